@@ -1,0 +1,70 @@
+// Package topology names nodes and groups, maps a decision key to its group,
+// and holds the authority-signed list of node addresses.
+package topology
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wilhaven/qcmesh/certificate"
+)
+
+// MaxReplicas is the largest supported group size.
+const MaxReplicas = 9
+
+// NodeID identifies a verifier. Consecutive IDs form a group.
+type NodeID uint32
+
+func (n NodeID) String() string { return "node-" + strconv.FormatUint(uint64(n), 10) }
+
+// ParseNodeID is the inverse of NodeID.String.
+func ParseNodeID(text string) (NodeID, error) {
+	number, err := strconv.ParseUint(strings.TrimPrefix(text, "node-"), 10, 32)
+	if err != nil || NodeID(number).String() != text {
+		return 0, fmt.Errorf("node ID %q is invalid, expected the form node-3", text)
+	}
+	return NodeID(number), nil
+}
+
+// GroupID identifies a group of owners.
+type GroupID uint32
+
+// RegistryGroup holds the Paxos acceptors of the registry log.
+const RegistryGroup GroupID = 0
+
+// Layout is the arithmetic between nodes, groups and slots. A slot is a node's
+// index within its group.
+type Layout struct{ Replicas int }
+
+// Group returns the group of node.
+func (l Layout) Group(node NodeID) GroupID { return GroupID(int(node) / l.Replicas) }
+
+// Slot returns the index of node within its group.
+func (l Layout) Slot(node NodeID) int { return int(node) % l.Replicas }
+
+// Owner returns the node at slot of group.
+func (l Layout) Owner(group GroupID, slot int) NodeID { return NodeID(int(group)*l.Replicas + slot) }
+
+// Majority returns W, the number of owners in a write quorum.
+func (l Layout) Majority() int { return l.Replicas/2 + 1 }
+
+// RecoveryQuorum returns R, the number of peers that intersects every write
+// quorum in an owner other than the recovering one.
+func (l Layout) RecoveryQuorum() int { return l.Replicas - l.Majority() + 1 }
+
+// Stripes lists the groups that serve one committee epoch. It never changes.
+type Stripes []GroupID
+
+// Locate returns the group that owns key: the stripe at XXH64(committee |
+// big-endian epoch | big-endian round) modulo the stripe count. Stored data
+// depends on this function.
+func (s Stripes) Locate(key certificate.Key) GroupID {
+	input := append(make([]byte, 0, certificate.MaxNameLength+16), key.Committee...)
+	input = binary.BigEndian.AppendUint64(input, key.Epoch)
+	input = binary.BigEndian.AppendUint64(input, key.Round)
+	return s[xxhash.Sum64(input)%uint64(len(s))]
+}
