@@ -1,0 +1,126 @@
+package history
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+)
+
+// isPartial reports whether the history of some shard is absent.
+func (c *checker) isPartial() bool { return len(c.histories) < c.histories[0].ShardCount }
+
+// collectEvidence notes, from the events of one key, when signers equivocated
+// and when answers showed them as quarantined. An unanswered request counts as
+// sent, because it may have reached an owner.
+func (c *checker) collectEvidence(events []event) {
+	var signed Members
+	var firstDigests [certificate.MaxMembers]DigestID
+	for _, e := range events {
+		var equivocators Members
+		for index := range e.Valid.All() {
+			if signed&(1<<index) == 0 {
+				firstDigests[index] = e.Digest
+			} else if firstDigests[index] != e.Digest {
+				equivocators |= 1 << index
+			}
+		}
+		signed |= e.Valid
+		c.recordObservation(c.equivocatedSince, e.Committee, equivocators, e.getStart())
+		c.recordObservation(c.storedSince, e.Committee, e.Quarantined, e.getEnd())
+	}
+}
+
+func (c *checker) recordObservation(bySigner []earliest, committee uint32, members Members, observed instant) {
+	for index := range members.All() {
+		signer := c.Committees[committee].Members[index]
+		c.mutex.Lock()
+		bySigner[signer] = bySigner[signer].add(observed)
+		c.mutex.Unlock()
+	}
+}
+
+// mayHaveEquivocated reports whether two conflicting statements of signer may
+// have been sent by the time limit.
+func (c *checker) mayHaveEquivocated(signer int, limit instant) bool {
+	return c.isPartial() && c.Lineage[signer].Equivocator ||
+		slices.ContainsFunc(c.equivocatedSince[signer], func(sent instant) bool { return !c.isBefore(limit, sent) })
+}
+
+// checkAccusations checks that an answer accuses only signers that equivocated.
+func (c *checker) checkAccusations(e event) {
+	for index := range e.getAccused().All() {
+		if signer := c.Committees[e.Committee].Members[index]; !c.mayHaveEquivocated(signer, e.getEnd()) {
+			c.reportEvent(RuleFalseEvidence, e, "member %d (%q) is accused, but had not equivocated", index, c.Lineage[signer].ID)
+		}
+	}
+}
+
+// checkListings adds the listings to storedSince, and checks that each one holds
+// only authentic proofs, and every proof that was stored before it started.
+func (c *checker) checkListings() {
+	signers := c.IndexSigners()
+	for source, history := range c.histories {
+		for _, listing := range history.Listings {
+			end := instant{source, listing.End}
+			for _, proof := range listing.Evidence {
+				signer, known := signers[proof.PublicKey]
+				if !known || !isAuthentic(&proof.Evidence, history.Mesh) || !c.mayHaveEquivocated(signer, end) {
+					c.reportViolation(RuleFalseEvidence, "the listed evidence against %s for %s does not prove an equivocation", proof.PublicKey, proof.Key)
+				} else if proof.Stored {
+					c.storedSince[signer] = c.storedSince[signer].add(end)
+				}
+			}
+		}
+	}
+	for source, history := range c.histories {
+		for _, listing := range history.Listings {
+			c.checkListingIsComplete(source, listing)
+		}
+	}
+}
+
+func (c *checker) checkListingIsComplete(source int, listing Listing) {
+	stored := make(map[string]bool)
+	for _, proof := range listing.Evidence {
+		if proof.Stored {
+			stored[string(proof.PublicKey[:])] = true
+		}
+	}
+	for signer, since := range c.storedSince {
+		if c.isAnyBefore(since, instant{source, listing.Start}) && !stored[string(c.Lineage[signer].PublicKey)] {
+			c.reportViolation(RuleLostEvidence, "ListEvidence at %v lacks stored evidence against %q, which an earlier response showed",
+				listing.Start-c.histories[source].TimedStart, c.Lineage[signer].ID)
+		}
+	}
+}
+
+func isAuthentic(proof *certificate.Evidence, mesh string) bool {
+	for _, statement := range proof.Statements {
+		message := certificate.AppendSignedBytes(nil, mesh, proof.Key, statement.HeadDigest)
+		if !ed25519.Verify(proof.PublicKey[:], message, statement.Signature[:]) {
+			return false
+		}
+	}
+	return proof.Mesh == mesh && proof.Statements[0].HeadDigest != proof.Statements[1].HeadDigest
+}
+
+// measureEvidence returns, per equivocator, the time from the conflicting request
+// to the first response that showed its evidence as stored, on one clock. It
+// also counts the equivocators for which no response showed that.
+func (c *checker) measureEvidence() (delays []time.Duration, unconfirmedCount int) {
+	for signer, equivocated := range c.equivocatedSince {
+		if len(equivocated) == 0 {
+			continue
+		}
+		sent := slices.MinFunc(equivocated, c.compareInstants)
+		stored := c.storedSince[signer]
+		if index := slices.IndexFunc(stored, func(shown instant) bool { return shown.source == sent.source }); index >= 0 {
+			delays = append(delays, max(0, stored[index].offset-sent.offset))
+		} else {
+			unconfirmedCount++
+		}
+	}
+	return delays, unconfirmedCount
+}
