@@ -9,6 +9,9 @@ import (
 // Set is a set of member indexes, 0 to 31. Combine sets with |, & and &^.
 type Set uint32
 
+// Every is the set of all indexes.
+const Every = ^Set(0)
+
 // Only returns the set that holds just index.
 func Only(index int) Set { return 1 << index }
 

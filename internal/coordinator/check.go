@@ -1,0 +1,120 @@
+package coordinator
+
+import (
+	"crypto/ed25519"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/member"
+	"github.com/wilhaven/qcmesh/internal/record"
+	"github.com/wilhaven/qcmesh/internal/signature"
+)
+
+// A batch takes what is queued and never waits for more. Below the minimum
+// size, a second worker would cost more than it saves.
+const (
+	minSplitBatchSize = 8
+	maxBatchSize      = 32
+)
+
+// checked is the outcome of a certificate's signature checks.
+type checked struct {
+	// members has, for each signature, the signer's member index or -1.
+	members [certificate.MaxSignatures]int8
+	// chosen has, for each member in present, the index of the signature that
+	// carries its status: the first valid one, or else the first.
+	chosen     [certificate.MaxMembers]uint8
+	present    member.Set
+	statements record.StatementSet
+}
+
+// batch is the work of one signature worker, with reusable buffers.
+type batch struct {
+	operations []*operation
+	checks     []signature.Check
+	messages   []byte
+	work, done func()
+}
+
+func (c *Coordinator) newBatch() *batch {
+	b := new(batch)
+	b.work = func() { b.check(c.host.Genesis.Anchor.Mesh, c.Signatures) }
+	b.done = func() {
+		for _, o := range b.operations {
+			c.beginMerging(o)
+		}
+		clear(b.operations)
+		b.operations = b.operations[:0]
+		c.batches = append(c.batches, b)
+	}
+	return b
+}
+
+func (c *Coordinator) startChecks() {
+	for len(c.batches) > 0 && c.admission.queuedCount > 0 {
+		size := min(max(c.admission.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.admission.queuedCount)
+		b := c.batches[len(c.batches)-1]
+		c.batches = c.batches[:len(c.batches)-1]
+		for range size {
+			o := c.admission.dequeue()
+			o.accused = o.epoch.Accused
+			b.operations = append(b.operations, o)
+		}
+		c.host.Environment.Offload(host.WorkCPU, b.work, b.done)
+	}
+}
+
+// check runs off the event loop, and reads only the immutable fields of an
+// epoch. It checks every member's signature, also past the threshold, because
+// each may become evidence. A member with evidence can never count again.
+func (b *batch) check(mesh string, verifier SignatureVerifier) {
+	b.checks, b.messages = b.checks[:0], b.messages[:0]
+	for _, o := range b.operations {
+		start := len(b.messages)
+		b.messages = certificate.AppendSignedBytes(b.messages, mesh, o.Certificate.Key, o.Certificate.HeadDigest)
+		for index := range o.Certificate.Signatures {
+			entry := &o.Certificate.Signatures[index]
+			o.members[index] = int8(o.epoch.FindMember(&entry.PublicKey))
+			if o.needsCheck(index) {
+				b.checks = append(b.checks, signature.Check{
+					PublicKey: (*[32]byte)(&entry.PublicKey), Message: b.messages[start:], Signature: &entry.Signature,
+				})
+			}
+		}
+	}
+	verifier.VerifyBatch(b.checks)
+	checks := b.checks
+	for _, o := range b.operations {
+		checks = o.collectStatements(checks)
+	}
+	clear(b.checks)
+}
+
+func (o *operation) needsCheck(signatureIndex int) bool {
+	return o.members[signatureIndex] >= 0 && !o.accused.Has(int(o.members[signatureIndex]))
+}
+
+// collectStatements consumes the operation's checks and returns the rest.
+func (o *operation) collectStatements(checks []signature.Check) []signature.Check {
+	var valid member.Set
+	for index := range o.Certificate.Signatures {
+		memberIndex := int(o.members[index])
+		if memberIndex >= 0 && !o.present.Has(memberIndex) {
+			o.present |= member.Only(memberIndex)
+			o.chosen[memberIndex] = uint8(index)
+		}
+		if o.needsCheck(index) {
+			if checks[0].Valid && !valid.Has(memberIndex) {
+				valid |= member.Only(memberIndex)
+				o.chosen[memberIndex] = uint8(index)
+			}
+			checks = checks[1:]
+		}
+	}
+	signatures := make([]byte, 0, valid.Count()*ed25519.SignatureSize)
+	for memberIndex := range valid.All() {
+		signatures = append(signatures, o.Certificate.Signatures[o.chosen[memberIndex]].Signature[:]...)
+	}
+	o.statements = record.StatementSet{Digest: o.Certificate.HeadDigest, Members: valid, Signatures: signatures}
+	return checks
+}

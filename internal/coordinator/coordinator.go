@@ -1,0 +1,186 @@
+// Package coordinator is the request path. A certificate passes admission
+// (admission.go), has its signatures checked once (check.go), and is merged at
+// a majority of its key's owners, whose replies decide it (decide.go).
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/registry"
+	"github.com/wilhaven/qcmesh/internal/registrylog"
+	"github.com/wilhaven/qcmesh/internal/replica"
+	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/wire"
+)
+
+// RequestTimeout is the time after which an undecided request is held.
+const RequestTimeout = 1500 * time.Millisecond
+
+// Request is one certificate to decide.
+type Request struct {
+	// Certificate must have passed Validate.
+	Certificate certificate.Certificate
+	// Client is the identity of the payment service.
+	Client    string
+	Responder Responder
+}
+
+// Responder receives exactly one call per request, on the event loop. It must
+// not block.
+type Responder interface {
+	// Respond delivers a result that is valid only during the call.
+	Respond(result *certificate.Result)
+	// Redirect reports that this node is not an active owner of the key, which
+	// belongs to group. The request arrived at arrival.
+	Redirect(group topology.GroupID, arrival time.Time)
+}
+
+// SignatureVerifier checks batches of signatures. It is called off the event
+// loop, from several goroutines.
+type SignatureVerifier interface {
+	VerifyBatch(checks []signature.Check)
+}
+
+// Config holds a coordinator's inputs.
+type Config struct {
+	Signatures SignatureVerifier
+	// WorkerCount bounds the batches of signatures that are checked at once.
+	WorkerCount int
+}
+
+// Coordinator is the state machine of the request path.
+type Coordinator struct {
+	Config
+	host    *host.Host
+	log     *registrylog.Log
+	replica *replica.Replica
+
+	admission admission
+	quota     quota
+	batches   []*batch // idle ones, one per free worker
+	// merging has the operations that have started a merge, oldest first. Finished
+	// ones stay until the next tick.
+	merging     []*operation
+	byRequestID map[wire.RequestID]*operation
+	reads       []*read
+	flushedSize uint64
+	result      certificate.Result
+}
+
+// New returns a coordinator for the keys of owner's group.
+func New(h *host.Host, log *registrylog.Log, owner *replica.Replica, config Config) *Coordinator {
+	c := &Coordinator{
+		Config: config, host: h, log: log, replica: owner,
+		admission:   newAdmission(),
+		quota:       make(quota),
+		byRequestID: make(map[wire.RequestID]*operation),
+	}
+	for range config.WorkerCount {
+		c.batches = append(c.batches, c.newBatch())
+	}
+	return c
+}
+
+// NewHold returns a hold with the retry delay that suits reason.
+func NewHold(reason certificate.Reason) certificate.Result {
+	delay := 100 * time.Millisecond
+	if reason == certificate.ReasonUnknownCommittee {
+		delay = 500 * time.Millisecond
+	}
+	return certificate.Result{Verdict: certificate.VerdictHold, Reason: reason, RetryAfter: delay}
+}
+
+func (c *Coordinator) buildHold(reason certificate.Reason) *certificate.Result {
+	signers := c.result.Signers[:0]
+	c.result = NewHold(reason)
+	c.result.Signers = signers
+	return &c.result
+}
+
+// Verify starts to decide request.
+func (c *Coordinator) Verify(request *Request) {
+	arrival := c.host.Now
+	if epoch := c.host.Registry.FindEpoch(request.Certificate.Committee, request.Certificate.Epoch); epoch != nil {
+		c.admit(request, epoch, arrival)
+		return
+	}
+	c.syncEpoch(request.Certificate.Key, func(epoch *registry.Epoch, _ error) {
+		if epoch == nil {
+			request.Responder.Respond(c.buildHold(certificate.ReasonUnknownCommittee))
+			return
+		}
+		c.admit(request, epoch, arrival)
+	})
+}
+
+// syncEpoch looks up key's committee epoch after a majority read of the log.
+func (c *Coordinator) syncEpoch(key certificate.Key, done func(*registry.Epoch, error)) {
+	c.log.Sync(func(err error) { done(c.host.Registry.FindEpoch(key.Committee, key.Epoch), err) })
+}
+
+func (c *Coordinator) admit(request *Request, epoch *registry.Epoch, arrival time.Time) {
+	if c.log.GetSplitView() != nil {
+		request.Responder.Respond(c.buildHold(certificate.ReasonNoMajority))
+		return
+	}
+	if group := epoch.Stripes.Locate(request.Certificate.Key); group != c.host.Group || !c.replica.IsServing() {
+		request.Responder.Redirect(group, arrival)
+		return
+	}
+	key := storage.Key{Space: epoch.ID, Round: request.Certificate.Round}
+	permit, ok := c.admission.acquire(key, request.Client)
+	if !ok {
+		request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
+		return
+	}
+	c.admission.enqueue(&operation{Request: request, epoch: epoch, permit: permit, deadline: arrival.Add(RequestTimeout)})
+}
+
+func (c *Coordinator) finish(o *operation, result *certificate.Result) {
+	delete(c.byRequestID, o.attempt.id)
+	c.admission.release(o.permit)
+	o.Responder.Respond(result)
+	o.Request = nil
+}
+
+// Handle processes a reply to a merge or a read and ignores any other message.
+func (c *Coordinator) Handle(from host.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.MergeReply:
+		c.handleMergeReply(from, m)
+	case *wire.ReadReply:
+		c.handleReadReply(from, m)
+	}
+}
+
+// Flush acts on everything that changed in a batch of events.
+func (c *Coordinator) Flush() {
+	if size := c.host.Registry.Size(); size != c.flushedSize {
+		c.flushedSize = size
+		c.revisitMerges()
+	}
+	c.startChecks()
+}
+
+// Tick handles timeouts.
+func (c *Coordinator) Tick() {
+	c.revisitMerges()
+	c.revisitReads()
+}
+
+func (c *Coordinator) revisitMerges() {
+	for _, o := range c.merging {
+		if !o.isFinished() {
+			c.revisitMerge(o)
+		}
+	}
+	c.merging = slices.DeleteFunc(c.merging, (*operation).isFinished)
+}
+
+// IsBusy reports whether a short timeout is running.
+func (c *Coordinator) IsBusy() bool { return len(c.merging) > 0 || len(c.reads) > 0 }

@@ -1,0 +1,243 @@
+package coordinator
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/member"
+	"github.com/wilhaven/qcmesh/internal/quorum"
+	"github.com/wilhaven/qcmesh/internal/record"
+	"github.com/wilhaven/qcmesh/internal/registry"
+	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/verdict"
+	"github.com/wilhaven/qcmesh/internal/wire"
+)
+
+const (
+	// Connections are reliable, so a resend matters only after one broke or an
+	// owner restarted. A short interval would add load when the mesh is slow.
+	resendInterval = 400 * time.Millisecond
+	// maxEvidenceWait is how long evidence may be pending before requests stop
+	// waiting for it to be stored.
+	maxEvidenceWait = time.Second
+)
+
+// operation is an admitted request.
+type operation struct {
+	*Request // nil once finished
+	epoch    *registry.Epoch
+	permit   permit
+	deadline time.Time
+	next     *operation
+	// accused is epoch.Accused at the start of the signature check.
+	accused member.Set
+	checked
+
+	attempt attempt
+	// conflicts and marks accumulate over all attempts.
+	conflicts record.Record
+	marks     []certificate.Digest
+	isMarked  bool // an owner endorsed the certificate's own digest
+}
+
+// attempt is one merge at the key's owners.
+type attempt struct {
+	id       wire.RequestID
+	request  *wire.Merge
+	nextSend time.Time
+	tally    quorum.Tally
+	endorsed quorum.Slots
+	// conflicting has, by slot, the conflicts that each owner holds durably.
+	conflicting [topology.MaxReplicas]member.Set
+}
+
+func (o *operation) isFinished() bool { return o.Request == nil }
+
+func (c *Coordinator) getFacts(o *operation) verdict.Facts {
+	return verdict.Facts{
+		Epoch:       o.epoch,
+		Relations:   c.host.Registry.Resolve(o.epoch),
+		Round:       o.Certificate.Round,
+		Valid:       o.statements.Members,
+		Conflicting: o.conflicts.GetConflicting(),
+		Unlogged:    c.log.GetUnlogged(o.epoch),
+	}
+}
+
+func (c *Coordinator) beginMerging(o *operation) {
+	if c.isOverQuota(o) {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		return
+	}
+	c.merging = append(c.merging, o)
+	c.startAttempt(o)
+}
+
+// isOverQuota charges the signers of a certificate that would create a record
+// without being accepted. One signer with allowance left admits all of it.
+func (c *Coordinator) isOverQuota(o *operation) bool {
+	facts := c.getFacts(o)
+	if facts.Valid == 0 || verdict.Evaluate(&facts).Counted.Count() >= o.epoch.Threshold || c.host.Get(o.permit.key) != nil {
+		return false
+	}
+	isOver := true
+	for index := range facts.Valid.All() {
+		isOver = !c.quota.consume(o.epoch.Members[index].PublicKey, c.host.Now) && isOver
+	}
+	return isOver
+}
+
+func (c *Coordinator) startAttempt(o *operation) {
+	h := c.host
+	if o.attempt.request != nil {
+		delete(c.byRequestID, o.attempt.id)
+	}
+	id := h.NewRequestID()
+	c.byRequestID[id] = o
+	o.attempt = attempt{id: id, request: &wire.Merge{
+		Dependency: h.DependOn(o.epoch.Version),
+		ID:         id,
+		Key:        o.permit.key,
+		Statements: o.statements,
+		Unlogged:   c.log.GetUnlogged(o.epoch),
+		Conflicts:  slices.Clone(o.conflicts.Sets),
+		Client:     o.Client,
+	}}
+	c.sendAttempt(&o.attempt)
+}
+
+func (c *Coordinator) sendAttempt(a *attempt) {
+	a.nextSend = c.host.Now.Add(resendInterval)
+	c.host.Broadcast(c.host.Group, a.tally.GetValid(), a.request)
+}
+
+func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
+	o := c.byRequestID[m.ID]
+	if o == nil || c.host.Layout.Group(from.Node) != c.host.Group {
+		return
+	}
+	reported := record.Record{Sets: m.Conflicts}
+	if o.conflicts.Join(&reported) {
+		c.log.SubmitConflicts(o.epoch, o.Certificate.Round, &o.conflicts)
+	}
+	o.marks, o.isMarked = append(o.marks, m.Marks...), o.isMarked || m.Endorsed
+
+	a, slot := &o.attempt, c.host.Layout.Slot(from.Node)
+	if a.tally.Add(slot, &m.Vector) {
+		a.conflicting[slot] = reported.GetConflicting()
+		if a.endorsed &^= member.Only(slot); m.Endorsed {
+			a.endorsed |= member.Only(slot)
+		}
+	}
+	c.decide(o)
+}
+
+func (c *Coordinator) revisitMerge(o *operation) {
+	c.decide(o)
+	switch {
+	case o.isFinished():
+	case c.host.IsDue(o.deadline):
+		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
+	case c.host.IsDue(o.attempt.nextSend):
+		c.sendAttempt(&o.attempt)
+	}
+}
+
+// decide answers the request if the replies so far are enough.
+func (c *Coordinator) decide(o *operation) {
+	a, majority := &o.attempt, c.host.Layout.Majority()
+	// A reply is delivered only once this node has the owner's entries about the
+	// epoch, so this also catches an owner that was ahead.
+	if a.request.Checkpoint.Size != o.epoch.Version {
+		c.startAttempt(o)
+		return
+	}
+	valid := a.tally.GetValid()
+	if valid.Count() < majority || c.log.GetSplitView() != nil {
+		return
+	}
+	facts := c.getFacts(o)
+	decision := verdict.Evaluate(&facts)
+	if (valid & a.getSupporters(&facts, decision)).Count() < majority {
+		c.startAttempt(o)
+		return
+	}
+	if c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
+		return
+	}
+	if merged := a.request.Statements.Members; decision.Counted&^merged != 0 {
+		panic(fmt.Sprintf("%s: counted members %b, but merged only %b", o.Certificate.Key, decision.Counted, merged))
+	}
+	c.finish(o, c.buildResult(o, &facts, decision))
+}
+
+// getSupporters returns the owners whose durable state backs decision. For a
+// refusal they must hold every conflict that it uses, or a later majority
+// could accept the same certificate.
+func (a *attempt) getSupporters(facts *verdict.Facts, decision verdict.Decision) quorum.Slots {
+	if decision.Verdict == certificate.VerdictAccept {
+		return a.endorsed
+	}
+	var supporters quorum.Slots
+	used := facts.Conflicting & facts.Valid &^ facts.Epoch.Accused
+	for slot, conflicting := range a.conflicting {
+		if used&^conflicting == 0 {
+			supporters |= member.Only(slot)
+		}
+	}
+	return supporters
+}
+
+// isAwaitingEvidence delays an answer until new evidence against its signers is
+// stored, so that the caller's next request sees the quarantine at any verifier.
+func (c *Coordinator) isAwaitingEvidence(o *operation, pending member.Set) bool {
+	for index := range pending.All() {
+		since := c.log.GetPendingSince(o.epoch.Members[index].PublicKey)
+		if !c.host.IsDue(since.Add(maxEvidenceWait)) && !c.host.IsDue(o.deadline) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Coordinator) buildResult(o *operation, facts *verdict.Facts, decision verdict.Decision) *certificate.Result {
+	result := c.buildHold(decision.Reason)
+	if decision.Verdict != certificate.VerdictHold {
+		result.Verdict, result.RetryAfter = decision.Verdict, 0
+	}
+	result.Weight, result.Threshold = decision.Counted.Count(), o.epoch.Threshold
+	for index := range o.Certificate.Signatures {
+		signer := certificate.SignerResult{PublicKey: o.Certificate.Signatures[index].PublicKey, Status: certificate.SignerStatusNotMember}
+		if memberIndex := int(o.members[index]); memberIndex >= 0 {
+			if signer = facts.DescribeMember(memberIndex, decision); int(o.chosen[memberIndex]) != index {
+				signer.Status, signer.SharedAncestor = certificate.SignerStatusDuplicate, ""
+			}
+		}
+		result.Signers = append(result.Signers, signer)
+	}
+	if decision.Verdict == certificate.VerdictRefuse {
+		o.reportHistory(result)
+	}
+	return result
+}
+
+// reportHistory tells the receiver of a refusal what may have been paid.
+func (o *operation) reportHistory(result *certificate.Result) {
+	if o.isMarked {
+		o.marks = append(o.marks, o.Certificate.HeadDigest)
+	}
+	slices.SortFunc(o.marks, func(a, b certificate.Digest) int { return bytes.Compare(a[:], b[:]) })
+	result.PossiblyAcceptedDigests = slices.Compact(o.marks)
+	result.HistoryIncomplete = isHistoryIncomplete(o.epoch, o.Certificate.Round)
+	if result.Reason == certificate.ReasonBelowThreshold && slices.Contains(result.PossiblyAcceptedDigests, o.Certificate.HeadDigest) {
+		result.Reason = certificate.ReasonQuorumLost
+	}
+}
+
+func isHistoryIncomplete(epoch *registry.Epoch, round uint64) bool {
+	return epoch.Restored || epoch.IsPruned(round)
+}

@@ -1,0 +1,175 @@
+package registrylog
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/registry"
+	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/wire"
+)
+
+const (
+	heartbeatInterval = time.Second
+	pullTimeout       = 100 * time.Millisecond
+	// A node hears a push from each neighbour, so only small suffixes are pushed.
+	maxPushBytes = 8 << 10
+	maxPullBytes = 1 << 20
+)
+
+type gossipState struct {
+	pushedSize     uint64
+	nextHeartbeat  time.Time
+	heartbeatCount int
+	// pullDeadline limits the node to one pull at a time.
+	pullDeadline time.Time
+	// nextSource showed nextSize entries while a pull was outstanding.
+	nextSource *host.Peer
+	nextSize   uint64
+}
+
+// getNeighbours returns the group's other owners and one owner each of groups
+// g+1, 2g and 2g+1. The last two form a de Bruijn graph, whose diameter is
+// logarithmic in the group count; the first adds a ring around a failed group.
+func (l *Log) getNeighbours() []host.Peer {
+	h := l.host
+	neighbours := make([]host.Peer, 0, h.Layout.Replicas+2)
+	add := func(peer host.Peer) {
+		if peer.Node != h.ID && !slices.Contains(neighbours, peer) {
+			neighbours = append(neighbours, peer)
+		}
+	}
+	for slot := range h.Layout.Replicas {
+		add(h.GetOwner(h.Group, slot))
+	}
+	for _, group := range []topology.GroupID{h.Group + 1, 2 * h.Group, 2*h.Group + 1} {
+		add(h.GetOwner(group%topology.GroupID(h.GetGroupCount()), h.Slot))
+	}
+	return neighbours
+}
+
+func (l *Log) sendToNeighbours(message wire.Message) {
+	for _, neighbour := range l.getNeighbours() {
+		l.host.Send(neighbour, message)
+	}
+}
+
+func (l *Log) buildGossip() *wire.Gossip {
+	return &wire.Gossip{Checkpoint: l.host.Registry.Checkpoint(), AddressBookVersion: l.addressBook.book.Version}
+}
+
+func (l *Log) announce() { l.sendToNeighbours(l.buildGossip()) }
+
+// tickGossip repairs lost pushes, with one neighbour per heartbeat.
+func (l *Log) tickGossip() {
+	l.resumePull()
+	if !l.host.IsDue(l.gossip.nextHeartbeat) {
+		return
+	}
+	l.gossip.nextHeartbeat = l.host.Now.Add(heartbeatInterval)
+	l.gossip.heartbeatCount++
+	if neighbours := l.getNeighbours(); len(neighbours) > 0 {
+		neighbour := neighbours[l.gossip.heartbeatCount%len(neighbours)]
+		l.host.Send(neighbour, l.buildGossip())
+		for _, message := range l.buildProofMessages(func(*pendingProof) bool { return true }) {
+			l.host.Send(neighbour, message)
+		}
+	}
+}
+
+// Observe compares a peer's checkpoint with the local log, and reports whether
+// the log contains it. If the peer is ahead, it starts to pull the suffix.
+func (l *Log) Observe(from host.Peer, checkpoint *registry.Checkpoint) bool {
+	h := l.host
+	if checkpoint.Size <= h.Registry.Size() {
+		local := h.Registry.CheckpointAt(checkpoint.Size)
+		if local != *checkpoint {
+			l.reportSplitView(fmt.Errorf("at registry log size %d, %s has head %x and this node has %x",
+				local.Size, from.Node, checkpoint.Head, local.Head))
+		}
+		return local == *checkpoint
+	}
+	if h.IsDue(l.gossip.pullDeadline) {
+		l.gossip.pullDeadline = h.Now.Add(pullTimeout)
+		h.Send(from, &wire.LogPull{StartIndex: h.Registry.Size()})
+	} else {
+		source := from
+		l.gossip.nextSource, l.gossip.nextSize = &source, checkpoint.Size
+	}
+	return false
+}
+
+func (l *Log) resumePull() {
+	if source := l.gossip.nextSource; source != nil && l.host.IsDue(l.gossip.pullDeadline) {
+		l.gossip.nextSource = nil
+		if l.gossip.nextSize > l.host.Registry.Size() {
+			l.Observe(*source, &registry.Checkpoint{Size: l.gossip.nextSize})
+		}
+	}
+}
+
+func (l *Log) reportSplitView(err error) {
+	if l.splitView == nil {
+		l.splitView = fmt.Errorf("split view: %w", err)
+		l.host.Logger.Error("holding all traffic", "error", l.splitView)
+	}
+}
+
+func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
+	if m.AddressBookVersion < l.addressBook.book.Version {
+		l.host.Send(from, &l.addressBook.message)
+	}
+	if l.Observe(from, &m.Checkpoint) && m.Checkpoint.Size < l.host.Registry.Size() {
+		l.host.Send(from, l.buildGossip())
+	}
+}
+
+func (l *Log) handlePull(from host.Peer, m *wire.LogPull) {
+	start := min(m.StartIndex, l.host.Registry.Size())
+	l.host.Send(from, l.buildEntries(start, maxPullBytes+registry.MaxUpdateBytes))
+}
+
+// buildEntries returns as many entries from start on as fit in maxBytes.
+func (l *Log) buildEntries(start uint64, maxBytes int) *wire.LogEntries {
+	state := l.host.Registry
+	message := &wire.LogEntries{Start: state.CheckpointAt(start), Latest: state.Checkpoint()}
+	for index := start; index < state.Size(); index++ {
+		entry := state.GetEntry(index)
+		if maxBytes -= len(entry); maxBytes < 0 {
+			break
+		}
+		message.Entries = append(message.Entries, entry)
+	}
+	return message
+}
+
+// pushEntries forwards new entries without waiting for the local disk: a chosen
+// entry is already durable at a majority of the acceptors.
+func (l *Log) pushEntries() {
+	if size := l.host.Registry.Size(); l.gossip.pushedSize < size {
+		l.sendToNeighbours(l.buildEntries(l.gossip.pushedSize, maxPushBytes))
+		l.gossip.pushedSize = size
+	}
+}
+
+func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
+	state := l.host.Registry
+	if l.splitView != nil || !l.Observe(from, &m.Start) {
+		return
+	}
+	for offset, entry := range m.Entries {
+		switch index := m.Start.Size + uint64(offset); {
+		case index == state.Size():
+			l.appendEntry(entry)
+			l.gossip.pullDeadline = time.Time{}
+		case index < state.Size() && !bytes.Equal(entry, state.GetEntry(index)):
+			l.reportSplitView(fmt.Errorf("%s has a different registry log entry at index %d", from.Node, index))
+			return
+		}
+	}
+	l.Observe(from, &m.Latest)
+	l.resumePull()
+}

@@ -1,0 +1,98 @@
+package wire
+
+import (
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/codec"
+	"github.com/wilhaven/qcmesh/internal/member"
+	"github.com/wilhaven/qcmesh/internal/quorum"
+	"github.com/wilhaven/qcmesh/internal/record"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+func codeKey(key *storage.Key, c *codec.Coder) {
+	codec.Uint(c, &key.Space)
+	codec.Uint(c, &key.Round)
+}
+
+// Merge asks an owner to store a certificate's statements and endorse it. It
+// depends on the committee epoch's version at the coordinator.
+type Merge struct {
+	Dependency
+	ID         RequestID
+	Key        storage.Key
+	Statements record.StatementSet
+	// Unlogged are members whom the coordinator will not count.
+	Unlogged member.Set
+	// Conflicts are statements from earlier replies that a refusal relies on.
+	Conflicts []record.StatementSet
+	Client    string
+}
+
+func (*Merge) Kind() Kind { return kindMerge }
+
+func (m *Merge) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	codeKey(&m.Key, c)
+	m.Statements.Code(c)
+	codec.Uint(c, &m.Unlogged)
+	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
+	c.String(&m.Client)
+}
+
+// MergeReply reports an owner's durable state after a Merge. It depends on the
+// committee epoch's version at the owner.
+type MergeReply struct {
+	Dependency
+	ID     RequestID
+	Vector quorum.Vector
+	// Endorsed also implies a mark for the merged digest.
+	Endorsed bool
+	// Conflicts prove each conflict slot whose member has no logged evidence.
+	Conflicts []record.StatementSet
+	// Marks are the marked digests, except the one that Endorsed implies.
+	Marks []certificate.Digest
+}
+
+func (*MergeReply) Kind() Kind { return kindMergeReply }
+
+func (m *MergeReply) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	m.Vector.Code(c)
+	c.Bool(&m.Endorsed)
+	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
+	codec.Slice(c, &m.Marks, codec.Digest)
+}
+
+// Read asks an owner for a key's whole record. Any node may send it.
+type Read struct {
+	Dependency
+	ID  RequestID
+	Key storage.Key
+}
+
+func (*Read) Kind() Kind { return kindRead }
+
+func (m *Read) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	codeKey(&m.Key, c)
+}
+
+// ReadReply answers a Read.
+type ReadReply struct {
+	Dependency
+	ID     RequestID
+	Vector quorum.Vector
+	Record record.Record
+}
+
+func (*ReadReply) Kind() Kind { return kindReadReply }
+
+func (m *ReadReply) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	m.Vector.Code(c)
+	m.Record.Code(c)
+}
