@@ -61,6 +61,9 @@ func (h *Host) CheckFormat() {
 // Get returns the bytes at key, or nil. They are valid until the next store
 // access. A read error stops the node.
 func (h *Host) Get(key storage.Key) []byte {
+	if h.err != nil {
+		return nil
+	}
 	data, err := h.Store.Get(key)
 	if err != nil {
 		h.Fail(fmt.Errorf("read key %+v: %w", key, err))

@@ -217,3 +217,9 @@ func (l *Log) GetPendingSince(signer certificate.PublicKey) time.Time {
 	}
 	return l.host.Now // logged in the current batch of events
 }
+
+// CountProofs returns the numbers of signers with pending and with stored evidence.
+func (l *Log) CountProofs() (pendingCount, storedCount int) {
+	pendingCount = len(l.proofs.pending)
+	return pendingCount, l.proofs.reconciledCount - (pendingCount - len(l.ListUnloggedProofs()))
+}

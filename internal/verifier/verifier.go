@@ -9,7 +9,7 @@
 //	v.Flush()
 //
 // and runs an empty batch at v.GetNextTick(). Once v.Err() is not nil, the
-// driver discards the verifier; its open requests get no answer.
+// verifier only redirects new requests and times out the open ones.
 package verifier
 
 import (
@@ -101,15 +101,19 @@ func (v *Verifier) Flush() {
 		v.Replica.Tick()
 		v.Coordinator.Tick()
 	}
-	for isPending := true; isPending && v.Err() == nil; {
+	for isPending := true; isPending; {
 		v.DeliverLoopback(v.HandleMessage)
-		v.Log.Flush()
 		v.resumeDeferred()
-		v.Replica.Flush()
+		if v.Err() == nil {
+			v.Log.Flush()
+			v.Replica.Flush()
+		}
 		v.Coordinator.Flush()
 		isPending = v.DeliverLoopback(v.HandleMessage)
 	}
-	v.Store.Commit()
+	if v.Err() == nil {
+		v.Store.Commit()
+	}
 }
 
 func (v *Verifier) resumeDeferred() {

@@ -1691,11 +1691,12 @@ type GetStatusResponse struct {
 	UsedDiskBytes        uint64 `protobuf:"varint,13,opt,name=used_disk_bytes,json=usedDiskBytes,proto3" json:"used_disk_bytes,omitempty"`
 	AddressBookVersion   uint64 `protobuf:"varint,14,opt,name=address_book_version,json=addressBookVersion,proto3" json:"address_book_version,omitempty"`
 	// The highest restore ID that this node has seen for its group.
-	RestoreId     uint64 `protobuf:"varint,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	Version       string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
-	Usage         *Usage `protobuf:"bytes,17,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreId           uint64 `protobuf:"varint,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	Version             string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
+	Usage               *Usage `protobuf:"bytes,17,opt,name=usage,proto3" json:"usage,omitempty"`
+	StoredEvidenceCount uint32 `protobuf:"varint,18,opt,name=stored_evidence_count,json=storedEvidenceCount,proto3" json:"stored_evidence_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1845,6 +1846,13 @@ func (x *GetStatusResponse) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetStoredEvidenceCount() uint32 {
+	if x != nil {
+		return x.StoredEvidenceCount
+	}
+	return 0
 }
 
 // Usage holds a process's resource use. Counts are totals since its start.
@@ -2077,7 +2085,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xd8\x04\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x8c\x05\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2102,7 +2110,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x0f \x01(\x04R\trestoreId\x12\x18\n" +
 	"\aversion\x18\x10 \x01(\tR\aversion\x12&\n" +
-	"\x05usage\x18\x11 \x01(\v2\x10.qcmesh.v1.UsageR\x05usage\"\xf6\x02\n" +
+	"\x05usage\x18\x11 \x01(\v2\x10.qcmesh.v1.UsageR\x05usage\x122\n" +
+	"\x15stored_evidence_count\x18\x12 \x01(\rR\x13storedEvidenceCount\"\xf6\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +

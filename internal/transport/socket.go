@@ -1,0 +1,104 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	keepAliveInterval = time.Minute
+	// acknowledgementTimeout replaces a connection that TCP would retry with
+	// exponential backoff, long after a partition has healed.
+	acknowledgementTimeout = 5 * time.Second
+)
+
+// socket is the TCP connection under TLS. It is an ordinary net.Conn until
+// startFraming; from then on Write only queues, and flush transmits.
+type socket struct {
+	net.Conn
+	raw        syscall.RawConn
+	beforeRead func()
+
+	mutex sync.Mutex
+	queue []byte
+	// drainingBytes is what the drain goroutine is writing, if one runs.
+	drainingBytes int
+}
+
+func newSocket(conn *net.TCPConn) *socket {
+	raw, _ := conn.SyscallConn() // fails only for a nil connection
+	return &socket{Conn: conn, raw: raw}
+}
+
+func (s *socket) startFraming(beforeRead func()) {
+	s.beforeRead = beforeRead
+	setAcknowledgementTimeout(s.raw)
+}
+
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.beforeRead != nil {
+		s.beforeRead()
+	}
+	return s.Conn.Read(buffer)
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	if s.beforeRead == nil {
+		return s.Conn.Write(data)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = append(s.queue, data...)
+	return len(data), nil
+}
+
+// flush starts to transmit the queue, and returns how many bytes must wait.
+func (s *socket) flush() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.drainingBytes == 0 {
+		if rest := s.queue[writeWithoutBlocking(s.raw, s.queue):]; len(rest) == 0 {
+			s.queue = resetBuffer(s.queue)
+		} else {
+			s.queue, s.drainingBytes = nil, len(rest)
+			go s.drain(rest)
+		}
+	}
+	return s.drainingBytes + len(s.queue)
+}
+
+func (s *socket) drain(data []byte) {
+	for len(data) > 0 {
+		if _, err := s.Conn.Write(data); err != nil {
+			s.Close() // the reader reports the failure
+			return
+		}
+		s.mutex.Lock()
+		data, s.queue = s.queue, nil
+		s.drainingBytes = len(data)
+		s.mutex.Unlock()
+	}
+}
+
+// Listen returns a TCP listener whose connections, once wrapped in TLS, may be
+// passed to Conn.Serve or used for any other protocol.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	inner, err := (&net.ListenConfig{KeepAlive: keepAliveInterval}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return listener{inner}, nil
+}
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return newSocket(conn.(*net.TCPConn)), nil
+}
