@@ -1,0 +1,127 @@
+package deployment
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/authority"
+	"github.com/wilhaven/qcmesh/internal/identity"
+	"github.com/wilhaven/qcmesh/internal/registry"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/topology"
+)
+
+// maxConcurrency bounds per-node work, which mostly waits for fsync or a socket.
+const maxConcurrency = 64
+
+// Mesh is the authority's view of a mesh directory.
+type Mesh struct {
+	Directory   string
+	Genesis     registry.Genesis
+	Authority   authority.Signer
+	CA          *identity.CA
+	AddressBook topology.AddressBook
+	settings    meshSettings
+}
+
+// LoadMesh reads the admin directory of meshDirectory.
+func LoadMesh(meshDirectory string) (*Mesh, error) {
+	directory := GetAdminDirectory(meshDirectory)
+	mesh := &Mesh{Directory: meshDirectory}
+	if err := readSettings(directory, &mesh.settings); err != nil {
+		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
+	}
+	mesh.Genesis = mesh.settings.getGenesis()
+	privateKey, err := identity.ReadPrivateKey[ed25519.PrivateKey](filepath.Join(directory, authorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, PrivateKey: privateKey}
+	if mesh.CA, err = identity.LoadCA(directory); err != nil {
+		return nil, err
+	}
+	if _, err := readAddressBook(directory, mesh.Authority.Anchor(), &mesh.AddressBook); err != nil {
+		return nil, err
+	}
+	return mesh, nil
+}
+
+// IssueClient writes a client directory for a new identity.
+func (m *Mesh) IssueClient(directory, name string) error {
+	if err := m.issueIdentity(directory, name); err != nil {
+		return err
+	}
+	return m.writeEndpoints(directory)
+}
+
+func (m *Mesh) issueIdentity(directory, name string, hosts ...string) error {
+	credentials, err := m.CA.NewCredentials(identity.FromName(name), hosts...)
+	if err != nil {
+		return err
+	}
+	return credentials.Save(directory)
+}
+
+func (m *Mesh) writeEndpoints(clientDirectory string) error {
+	var settings clientSettings
+	for _, address := range m.AddressBook.Nodes {
+		settings.Endpoints = append(settings.Endpoints, address.API)
+	}
+	return writeSettings(clientDirectory, settings)
+}
+
+func (m *Mesh) writeAddressBook(directory string) error {
+	if err := renameio.WriteFile(filepath.Join(directory, addressBookFile), m.Authority.Sign(&m.AddressBook), 0o600); err != nil {
+		return err
+	}
+	return SyncDirectory(directory)
+}
+
+// createNodes writes the directories of the nodes from first on, with formatted
+// data directories. Only a node of a new group may start from a formatted disk.
+func (m *Mesh) createNodes(first topology.NodeID) error {
+	return runForNodes(m.ListNodes()[first:], func(id topology.NodeID) error {
+		if err := m.writeNode(GetNodeDirectory(m.Directory, id), id); err != nil {
+			return err
+		}
+		return storage.Format(GetDataDirectory(m.Directory, id))
+	})
+}
+
+// writeNode writes a node's identity and configuration, but no data directory.
+func (m *Mesh) writeNode(directory string, id topology.NodeID) error {
+	address := m.AddressBook.Nodes[id]
+	hosts := []string{GetHost(address).Name}
+	if hosts[0] == loopbackHost {
+		hosts = append(hosts, "localhost")
+	}
+	if err := m.issueIdentity(directory, id.String(), hosts...); err != nil {
+		return err
+	}
+	settings := nodeSettings{meshSettings: m.settings, Listen: getListenAddress(address)}
+	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
+}
+
+// ListNodes returns the IDs of all nodes in the address book.
+func (m *Mesh) ListNodes() []topology.NodeID {
+	ids := make([]topology.NodeID, len(m.AddressBook.Nodes))
+	for index := range ids {
+		ids[index] = topology.NodeID(index)
+	}
+	return ids
+}
+
+// runForNodes calls action concurrently for all ids, and returns the first error.
+func runForNodes(ids []topology.NodeID, action func(topology.NodeID) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for _, id := range ids {
+		group.Go(func() error { return action(id) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,174 @@
+package deployment
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/topology"
+)
+
+const (
+	stopTimeout           = 10 * time.Second
+	readinessPollInterval = 25 * time.Millisecond
+	maxDiagnosticBytes    = 1024
+)
+
+var readinessClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 2 * time.Second}
+
+// Process is one run of `qcmesh node`. It is safe for concurrent use.
+type Process struct {
+	ID       topology.NodeID
+	LogPath  string
+	command  *exec.Cmd
+	readyURL string
+	done     chan struct{}
+}
+
+// StartProcess runs node id of meshDirectory with the qcmesh binary at
+// executable. environment holds KEY=value additions to this process's own.
+func StartProcess(executable, meshDirectory string, id topology.NodeID, environment ...string) (*Process, error) {
+	var settings nodeSettings
+	if err := readSettings(GetNodeDirectory(meshDirectory, id), &settings); err != nil {
+		return nil, err
+	}
+	metricsEndpoint := settings.Listen.Metrics
+	if strings.HasPrefix(metricsEndpoint, ":") {
+		metricsEndpoint = loopbackHost + metricsEndpoint
+	}
+	logPath := GetLogPath(meshDirectory, id)
+	if err := os.MkdirAll(filepath.Dir(logPath), 0o750); err != nil {
+		return nil, err
+	}
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer logFile.Close()
+
+	command := exec.Command(executable, "node", "--directory", meshDirectory, "--id", id.String())
+	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(os.Environ(), environment...)
+	command.SysProcAttr = getProcessAttributes()
+	process := &Process{ID: id, LogPath: logPath, command: command, readyURL: "http://" + metricsEndpoint + "/readyz", done: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// The parent-death signal follows the thread, which must outlive the child.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer close(process.done)
+		started <- command.Start()
+		_ = command.Wait() // The outcome is in command.ProcessState.
+	}()
+	if err := <-started; err != nil {
+		return nil, fmt.Errorf("start %s: %w", id, err)
+	}
+	return process, nil
+}
+
+// PID returns the operating system's process ID.
+func (p *Process) PID() int { return p.command.Process.Pid }
+
+// Done is closed once the process has exited.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// HasExited reports whether the process has exited.
+func (p *Process) HasExited() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// Wait blocks until the process has exited.
+func (p *Process) Wait() *os.ProcessState {
+	<-p.done
+	return p.command.ProcessState
+}
+
+// Signal sends signal, unless the process has exited.
+func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+// Kill sends SIGKILL and waits for the exit.
+func (p *Process) Kill() {
+	p.Signal(syscall.SIGKILL)
+	<-p.done
+}
+
+// Stop sends SIGTERM, and SIGKILL after a timeout, and waits for the exit.
+func (p *Process) Stop() {
+	p.Signal(syscall.SIGTERM)
+	p.Signal(syscall.SIGCONT) // A paused process cannot handle SIGTERM.
+	select {
+	case <-p.done:
+	case <-time.After(stopTimeout):
+		p.Kill()
+	}
+}
+
+// WaitUntilReady blocks until the node has recovered. It fails if the process
+// exits or ctx ends first.
+func (p *Process) WaitUntilReady(ctx context.Context) error {
+	for {
+		// Without cancellation, the last poll still reports what the node waits for.
+		err := p.CheckReady(context.WithoutCancel(ctx))
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-p.done:
+			return p.DescribeExit()
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		case <-time.After(readinessPollInterval):
+		}
+	}
+}
+
+// CheckReady returns nil if the node's readiness endpoint reports success.
+func (p *Process) CheckReady(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.readyURL, http.NoBody)
+	if err != nil {
+		return err
+	}
+	response, err := readinessClient.Do(request)
+	if err != nil {
+		return fmt.Errorf("%s is not ready: %w", p.ID, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxDiagnosticBytes))
+	return fmt.Errorf("%s is not ready: %s", p.ID, bytes.TrimSpace(body))
+}
+
+// DescribeExit waits for the exit, and returns an error with the exit status and
+// the last line of the log.
+func (p *Process) DescribeExit() error {
+	state := p.Wait()
+	return fmt.Errorf("%s exited (%s); %s ends with: %s", p.ID, state, p.LogPath, readLastLine(p.LogPath))
+}
+
+func readLastLine(path string) string {
+	file, err := os.Open(path)
+	if err != nil {
+		return err.Error()
+	}
+	defer file.Close()
+	_, _ = file.Seek(-maxDiagnosticBytes, io.SeekEnd) // A shorter file is read from its start.
+	tail, _ := io.ReadAll(file)
+	tail = bytes.TrimSpace(tail)
+	return string(tail[bytes.LastIndexByte(tail, '\n')+1:])
+}
