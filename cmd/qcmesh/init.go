@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/deployment"
+)
+
+// initFlags are the flags that init and up share.
+type initFlags struct {
+	options   deployment.Options
+	hostsPath string
+}
+
+func (f *initFlags) register(command *cobra.Command) {
+	flags := command.Flags()
+	flags.IntVar(&f.options.NodeCount, "nodes", 0, "number of verifiers, a multiple of --replicas (default one group)")
+	flags.IntVar(&f.options.Replicas, "replicas", deployment.DefaultReplicas, "number of owners in a group")
+	flags.StringVar(&f.options.Mesh, "mesh", deployment.DefaultMesh, "mesh name, which every statement's signature covers")
+	flags.IntVar(&f.options.BasePort, "base-port", deployment.DefaultBasePort, "first port on each host; a node uses three")
+	flags.StringVar(&f.hostsPath, "hosts", "", "`file` with one \"host [site]\" per line (default 127.0.0.1)")
+}
+
+func (f *initFlags) initMesh(command *cobra.Command, directory string) (err error) {
+	options := &f.options
+	options.Directory = directory
+	// Init would read these values as requests for the defaults.
+	if options.Replicas == 0 || options.BasePort == 0 || options.Mesh == "" {
+		return errors.New("--replicas and --base-port must not be 0, and --mesh must not be empty")
+	}
+	if !command.Flags().Changed("nodes") {
+		options.NodeCount = options.Replicas
+	}
+	if f.hostsPath != "" {
+		if options.Hosts, err = deployment.ReadHosts(f.hostsPath); err != nil {
+			return err
+		}
+	}
+	return deployment.Init(*options)
+}
+
+func newInitCommand(global *globalOptions) *cobra.Command {
+	var flags initFlags
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Write the keys, certificates and configuration of a new mesh",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := flags.initMesh(command, global.directory); err != nil {
+				return err
+			}
+			options := flags.options
+			result := map[string]any{"directory": options.Directory, "mesh": options.Mesh, "nodeCount": options.NodeCount, "replicas": options.Replicas}
+			return global.printResult(result, func(w io.Writer) {
+				fmt.Fprintf(w, "Created mesh %q in %s: %d nodes in groups of %d.\n", options.Mesh, options.Directory, options.NodeCount, options.Replicas)
+			})
+		},
+	}
+	flags.register(command)
+	return command
+}

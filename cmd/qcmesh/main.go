@@ -1,0 +1,84 @@
+// Command qcmesh runs, operates and tests a mesh of quorum certificate verifiers.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit statuses. An error without one exits with exitError, so that a mistake or
+// a failure is never read as an answer.
+const (
+	exitNegative   = 1 // a refusal, a violation, or "no" from a check
+	exitError      = 2
+	exitHold       = 3
+	exitReconcile  = 4
+	exitSuperseded = 78
+)
+
+// statusError selects the exit status. If err is nil, nothing more is printed.
+type statusError struct {
+	status int
+	err    error
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("exit status %d: %v", e.status, e.err) }
+
+// globalOptions holds the flags that all commands share.
+type globalOptions struct {
+	directory string
+	json      bool
+}
+
+func newRootCommand() *cobra.Command {
+	global := &globalOptions{}
+	root := &cobra.Command{
+		Use:           "qcmesh",
+		Short:         "A verifier mesh that catches equivocating and cloned signers before money moves",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		root.Version = info.Main.Version
+	}
+	root.PersistentFlags().StringVar(&global.directory, "directory", "./qcmesh-data", "mesh directory")
+	root.PersistentFlags().BoolVar(&global.json, "json", false, "print the result as JSON")
+	root.AddCommand(
+		newInitCommand(global),
+		newNodeCommand(global),
+	)
+	return root
+}
+
+// requireFlags makes command fail unless the named flags are given.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err == nil {
+		return
+	}
+	status := exitError
+	if selected, ok := errors.AsType[*statusError](err); ok {
+		status, err = selected.status, selected.err
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "qcmesh:", err)
+	}
+	os.Exit(status)
+}

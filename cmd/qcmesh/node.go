@@ -1,0 +1,47 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/server"
+	"github.com/wilhaven/qcmesh/internal/topology"
+)
+
+func newNodeCommand(global *globalOptions) *cobra.Command {
+	var (
+		idText   string
+		logLevel slog.Level
+	)
+	command := &cobra.Command{
+		Use:   "node --id NODE",
+		Short: "Run one verifier in the foreground",
+		Long: "Run one verifier in the foreground, with JSON logs on standard error.\n" +
+			"Exit status 78 means that another copy has superseded it: do not restart it.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			id, err := topology.ParseNodeID(idText)
+			if err != nil {
+				return err
+			}
+			config, err := deployment.LoadNodeConfig(global.directory, id)
+			if err != nil {
+				return err
+			}
+			logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
+			err = server.Run(command.Context(), config, logger)
+			if errors.Is(err, server.ErrSuperseded) {
+				return &statusError{exitSuperseded, err}
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&idText, "id", "", "node ID, such as node-3")
+	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	requireFlags(command, "id")
+	return command
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// printResult writes a command's result to standard output: value with --json,
+// and otherwise what printText writes, with tab-separated columns aligned.
+func (g *globalOptions) printResult(value any, printText func(w io.Writer)) error {
+	if g.json {
+		content, err := formatJSON(value)
+		if err != nil {
+			return err
+		}
+		_, err = os.Stdout.Write(content)
+		return err
+	}
+	var text bytes.Buffer
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	printText(table)
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := text.WriteTo(os.Stdout)
+	return err
+}
+
+// formatJSON returns indented JSON, which is protobuf JSON for a message.
+func formatJSON(value any) ([]byte, error) {
+	if message, ok := value.(proto.Message); ok {
+		content, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message)
+		if err != nil {
+			return nil, err
+		}
+		value = json.RawMessage(content)
+	}
+	content, err := json.MarshalIndent(value, "", "  ")
+	return append(content, '\n'), err
+}
+
+// printProgress writes one line to standard error.
+func printProgress(format string, arguments ...any) {
+	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+}
