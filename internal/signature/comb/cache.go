@@ -1,0 +1,129 @@
+package comb
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	tableBytes = int(unsafe.Sizeof(keyTable{}))
+	// bytesPerKey is a table plus an allowance for its slot and its index entry.
+	bytesPerKey = tableBytes + 160
+	// maxUseCount is the number of passes of the clock hand that an unused key can remain cached.
+	maxUseCount = 7
+)
+
+// slot is the state of one table. Its atomic fields change under the read lock, the others under the write lock.
+type slot struct {
+	key      [32]byte
+	ready    bool // the table is complete; never set for a key that is not a curve point
+	pinCount atomic.Int32
+	useCount atomic.Int32
+}
+
+// tableCache maps public keys to tables. Tables are built and read outside the lock, while their slot is pinned;
+// a pinned slot is never reassigned. No element of the index, the slots or the tables contains a pointer.
+//
+// Every key is admitted until the cache is full. After that each miss advances a clock hand by one slot, and takes
+// the slot only if its use count has reached zero. A scan of rare keys therefore does not evict the frequent ones.
+type tableCache struct {
+	tables []keyTable // fixed length; untouched pages take no memory
+
+	mutex     sync.RWMutex
+	index     map[[32]byte]int32
+	slots     []slot
+	clockHand int
+}
+
+func newTableCache(cacheBytes int) *tableCache {
+	cache := &tableCache{index: map[[32]byte]int32{}}
+	if capacity := min(cacheBytes/bytesPerKey, math.MaxInt32); capacity > 0 {
+		cache.allocateTables(capacity)
+	}
+	return cache
+}
+
+// pinTables appends to hits the jobs whose table is ready, pinned. It moves the others to the front of jobs.
+func (c *tableCache) pinTables(hits, jobs []job) (allHits, misses []job) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	misses = jobs[:0]
+	for _, pending := range jobs {
+		slotIndex, found := c.index[*pending.PublicKey]
+		if !found || !c.slots[slotIndex].ready {
+			misses = append(misses, pending)
+			continue
+		}
+		state := &c.slots[slotIndex]
+		state.pinCount.Add(1)
+		if useCount := state.useCount.Load(); useCount < maxUseCount {
+			state.useCount.Store(useCount + 1)
+		}
+		hits = append(hits, job{pending.Check, &c.tables[slotIndex], slotIndex})
+	}
+	return hits, misses
+}
+
+// unpinTables releases the hits of pinTables.
+func (c *tableCache) unpinTables(hits []job) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, hit := range hits {
+		c.slots[hit.slotIndex].pinCount.Add(-1)
+	}
+}
+
+// reserveSlots appends to reserved one job for each key of misses that is admitted. The caller has exclusive access
+// to their tables until it calls publishTables.
+func (c *tableCache) reserveSlots(reserved, misses []job) []job {
+	if len(misses) == 0 || len(c.tables) == 0 {
+		return reserved
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, miss := range misses {
+		if _, found := c.index[*miss.PublicKey]; found {
+			continue
+		}
+		if slotIndex, ok := c.acquireSlot(); ok {
+			state := &c.slots[slotIndex]
+			state.key, state.ready = *miss.PublicKey, false
+			state.pinCount.Store(1)
+			c.index[state.key] = slotIndex
+			reserved = append(reserved, job{miss.Check, &c.tables[slotIndex], slotIndex})
+		}
+	}
+	return reserved
+}
+
+// acquireSlot returns an unused slot, or evicts the slot at the clock hand if it is eligible.
+func (c *tableCache) acquireSlot() (slotIndex int32, ok bool) {
+	if len(c.slots) < len(c.tables) {
+		c.slots = append(c.slots, slot{})
+		return int32(len(c.slots) - 1), true
+	}
+	c.clockHand = (c.clockHand + 1) % len(c.slots)
+	candidate := &c.slots[c.clockHand]
+	if candidate.pinCount.Load() > 0 {
+		return 0, false
+	}
+	if candidate.useCount.Load() > 0 {
+		candidate.useCount.Add(-1)
+		return 0, false
+	}
+	delete(c.index, candidate.key)
+	return int32(c.clockHand), true
+}
+
+// publishTables releases reserved slots, and makes those whose job has a table visible to pinTables.
+func (c *tableCache) publishTables(reserved []job) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, built := range reserved {
+		state := &c.slots[built.slotIndex]
+		state.ready = built.table != nil
+		state.pinCount.Add(-1)
+	}
+}

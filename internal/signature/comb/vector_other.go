@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package comb
+
+func newFastestEngine(fallback VerifyFunc) engine { return newSerialEngine(fallback) }

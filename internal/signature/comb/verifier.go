@@ -1,0 +1,111 @@
+// Package comb verifies batches of ZIP-215 signatures with a cache of per-key comb tables.
+//
+// For each signature (R, s) by a key A it computes the point R' = sB - kA, where k is congruent to the challenge
+// hash modulo the group order L. All R' of a batch are encoded with one shared field inversion. If an encoding
+// equals the bytes of R, the signature is valid. Otherwise R is decoded, and the signature is valid exactly when
+// 8(R' - R) is the identity; the factor 8 also cancels the difference between k and the reduced hash. There are no
+// random coefficients and no combined equation, so a forgery affects no other signature of its batch.
+//
+// The same algorithm runs on two engines: eight signatures at once on AVX-512 IFMA, or one at a time elsewhere.
+package comb
+
+import (
+	"slices"
+	"sync"
+)
+
+// chunkSize is the maximum number of checks that share an inversion and a cache lookup.
+const chunkSize = 384
+
+// Check is one signature to verify, and its result.
+type Check struct {
+	PublicKey *[32]byte
+	Message   []byte
+	Signature *[64]byte
+	Valid     bool // set by VerifyBatch
+}
+
+func (c *Check) getR() *[32]byte { return (*[32]byte)(c.Signature[:32]) }
+func (c *Check) getS() *[32]byte { return (*[32]byte)(c.Signature[32:]) }
+
+// VerifyFunc verifies one signature under the ZIP-215 rules.
+type VerifyFunc func(publicKey *[32]byte, message []byte, signature *[64]byte) bool
+
+// job is a check whose s is below L, and the cache slot of its key if there is one.
+type job struct {
+	*Check
+	table     *keyTable
+	slotIndex int32
+}
+
+// engine is the curve arithmetic and its scratch space. It takes at most chunkSize jobs per call, from one
+// goroutine at a time.
+type engine interface {
+	// buildTables fills the table of each job, or sets it to nil if the key is not a curve point.
+	buildTables(jobs []job)
+	// verifyCached sets Valid for jobs that have a table.
+	verifyCached(jobs []job)
+	// verifyUncached sets Valid for jobs that have none.
+	verifyUncached(jobs []job)
+}
+
+// workspace is the memory of one VerifyBatch call.
+type workspace struct {
+	engine                     engine
+	cached, uncached, reserved [chunkSize]job
+}
+
+// Verifier verifies batches of signatures. It is safe for concurrent use.
+type Verifier struct {
+	cache      *tableCache
+	workspaces sync.Pool
+}
+
+// NewVerifier returns a Verifier whose cache takes at most cacheBytes, allocated as keys are seen.
+// On a CPU without AVX-512 IFMA, it calls fallback for the keys that are not in the cache.
+func NewVerifier(cacheBytes int, fallback VerifyFunc) *Verifier {
+	return newVerifier(cacheBytes, func() engine { return newFastestEngine(fallback) })
+}
+
+func newVerifier(cacheBytes int, newEngine func() engine) *Verifier {
+	return &Verifier{
+		cache:      newTableCache(cacheBytes),
+		workspaces: sync.Pool{New: func() any { return &workspace{engine: newEngine()} }},
+	}
+}
+
+// VerifyBatch sets the Valid field of each check.
+func (v *Verifier) VerifyBatch(checks []Check) {
+	w := v.workspaces.Get().(*workspace)
+	for chunk := range slices.Chunk(checks, chunkSize) {
+		v.verifyChunk(w, chunk)
+	}
+	v.workspaces.Put(w)
+}
+
+func (v *Verifier) verifyChunk(w *workspace, checks []Check) {
+	jobs := w.uncached[:0]
+	for i := range checks {
+		check := &checks[i]
+		check.Valid = false
+		if isBelowOrder(check.getS()) {
+			jobs = append(jobs, job{Check: check})
+		}
+	}
+
+	cached, uncached := v.cache.pinTables(w.cached[:0], jobs)
+	reserved := v.cache.reserveSlots(w.reserved[:0], uncached)
+	if len(reserved) > 0 {
+		w.engine.buildTables(reserved)
+		v.cache.publishTables(reserved)
+		cached, uncached = v.cache.pinTables(cached, uncached)
+	}
+	w.engine.verifyCached(cached)
+	v.cache.unpinTables(cached)
+	w.engine.verifyUncached(uncached)
+
+	// A pooled workspace must not keep the caller's buffers reachable.
+	clear(jobs)
+	clear(cached)
+	clear(reserved)
+}

@@ -1,0 +1,17 @@
+// Package layout declares the type names of package ifma for avo, which type-checks function signatures. The
+// assembly takes them only by pointer, so only fields that it reads by name are declared.
+package layout
+
+// The types of package ifma that appear in the signatures of assembly functions.
+type (
+	Element     struct{}
+	Point       struct{}
+	Scalars     struct{}
+	Selection   struct{}
+	Tables      struct{}
+	Words       struct{}
+	Digit       struct{ FirstBit, BitStride, BitCount, FirstEntry int }
+	wideElement struct{} //nolint:unused // named in a signature string
+	tablePoint  struct{} //nolint:unused // named in a signature string
+	hashState   struct{} //nolint:unused // named in a signature string
+)
