@@ -50,6 +50,16 @@ type Findings struct {
 	Violations []Violation `json:"violations,omitempty"`
 }
 
+// AddViolation counts a breach of rule, and keeps its message as an example.
+func (f *Findings) AddViolation(rule Rule, format string, arguments ...any) {
+	if f.ViolationCount++; f.ViolationsByRule == nil {
+		f.ViolationsByRule = make(map[Rule]int)
+	}
+	if f.ViolationsByRule[rule]++; f.ViolationsByRule[rule] <= maxExamplesPerRule {
+		f.Violations = append(f.Violations, Violation{rule, fmt.Sprintf(format, arguments...)})
+	}
+}
+
 // instant is a time on the clock of the history at index source.
 type instant struct {
 	source int
@@ -108,7 +118,6 @@ func newChecker(histories []*History, clockSkew time.Duration) *checker {
 		Population:       &histories[0].Population,
 		histories:        histories,
 		clockSkew:        clockSkew,
-		findings:         Findings{ViolationsByRule: make(map[Rule]int)},
 		equivocatedSince: make([]earliest, len(histories[0].Lineage)),
 		storedSince:      make([]earliest, len(histories[0].Lineage)),
 	}
@@ -229,10 +238,7 @@ func (c *checker) isAnyBefore(observations earliest, limit instant) bool {
 func (c *checker) reportViolation(rule Rule, format string, arguments ...any) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.findings.ViolationCount++
-	if c.findings.ViolationsByRule[rule]++; c.findings.ViolationsByRule[rule] <= maxExamplesPerRule {
-		c.findings.Violations = append(c.findings.Violations, Violation{rule, fmt.Sprintf(format, arguments...)})
-	}
+	c.findings.AddViolation(rule, format, arguments...)
 }
 
 func (c *checker) reportEvent(rule Rule, e event, format string, arguments ...any) {

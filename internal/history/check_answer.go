@@ -55,8 +55,7 @@ func (c *checker) checkMajority(e event) {
 	}
 	history := c.histories[e.source]
 	for _, outage := range history.Outages {
-		if outage.Start < e.Start && e.End < outage.End && outage.Group == e.Group &&
-			(outage.Verifier == AnyVerifier || outage.Verifier == e.Verifier) {
+		if outage.CoversStart(e.Operation) && e.End < outage.End {
 			c.reportEvent(RuleMajority, e, "no majority of the group was reachable from %v to %v",
 				outage.Start-history.TimedStart, outage.End-history.TimedStart)
 			return

@@ -82,12 +82,7 @@ func (c *checker) checkListings() {
 }
 
 func (c *checker) checkListingIsComplete(source int, listing Listing) {
-	stored := make(map[string]bool)
-	for _, proof := range listing.Evidence {
-		if proof.Stored {
-			stored[string(proof.PublicKey[:])] = true
-		}
-	}
+	stored := listing.IndexStored()
 	for signer, since := range c.storedSince {
 		if c.isAnyBefore(since, instant{source, listing.Start}) && !stored[string(c.Lineage[signer].PublicKey)] {
 			c.reportViolation(RuleLostEvidence, "ListEvidence at %v lacks stored evidence against %q, which an earlier response showed",

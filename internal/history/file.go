@@ -74,6 +74,15 @@ func (h *History) Write(output io.Writer) error {
 	return binary.Write(output, binary.BigEndian, uint32(0))
 }
 
+// WriteFile replaces the file at path with the history.
+func (h *History) WriteFile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(h.Write(file), file.Close())
+}
+
 // ReadFile reads and validates the history at path.
 func ReadFile(path string) (*History, error) {
 	file, err := os.Open(path)

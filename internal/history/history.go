@@ -79,6 +79,17 @@ type Listing struct {
 	Evidence   []ListedEvidence
 }
 
+// IndexStored returns the set of public keys whose evidence is listed as stored.
+func (l *Listing) IndexStored() map[string]bool {
+	stored := make(map[string]bool)
+	for _, proof := range l.Evidence {
+		if proof.Stored {
+			stored[string(proof.PublicKey[:])] = true
+		}
+	}
+	return stored
+}
+
 // ListedEvidence is a proof and its state.
 type ListedEvidence struct {
 	certificate.Evidence
@@ -91,6 +102,12 @@ type Outage struct {
 	Group      topology.GroupID
 	Verifier   Verifier
 	Start, End time.Duration
+}
+
+// CoversStart reports whether the outage affected operation when it was sent.
+func (o *Outage) CoversStart(operation *Operation) bool {
+	return o.Start < operation.Start && operation.Start < o.End && o.Group == operation.Group &&
+		(o.Verifier == AnyVerifier || o.Verifier == operation.Verifier)
 }
 
 // Verifier is a node ID plus one, or AnyVerifier.

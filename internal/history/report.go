@@ -52,6 +52,9 @@ func Check(histories []*History, options Options) (*Report, error) {
 	if err := validateShards(histories); err != nil {
 		return nil, err
 	}
+	if options.ClockSkew < 0 {
+		return nil, fmt.Errorf("clock skew is %v, expected at least 0", options.ClockSkew)
+	}
 	report := Summarize(histories, options.AffectedNodes)
 	checker := newChecker(histories, options.ClockSkew)
 	report.Findings = checker.checkRules()

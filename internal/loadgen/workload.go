@@ -59,7 +59,10 @@ func (w *Workload) planRequests() {
 	config := &w.config
 	population := newPopulation(config, w.History.RunID)
 	conflicts := population.addConflicts(config)
-	sprayedCommittee := population.addContestedCommittee(allMembers)
+	var sprayedCommittee int
+	if config.Spray != SprayNone {
+		sprayedCommittee = population.addContestedCommittee(allMembers)
+	}
 
 	planner := newPlanner(config, population)
 	poison := planner.planClonesAndForgeries()
