@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"strings"
 )
 
@@ -47,35 +48,44 @@ var hashSeed = maphash.MakeSeed()
 // hashIndex maps the distinct keys of an append-only array to their indexes, by
 // linear probing at a load factor of at most 1/2. Unlike a map it stores no
 // keys: the getKey parameter reads them from the array.
-type hashIndex[K comparable] []link
+//
+// The length is a power of two. A slot is 0, or holds an index plus one in its
+// bits below the length and the key's hash in the others, so that a collision
+// rarely needs getKey.
+type hashIndex[K comparable] []uint32
 
 // add indexes the array's newest element.
 func (h *hashIndex[K]) add(index int, getKey func(int) K) {
-	if 2*index >= len(*h) {
-		*h = make(hashIndex[K], max(2*len(*h), 32))
-		for earlier := range index {
-			h.insert(getKey(earlier), earlier)
-		}
-	}
+	h.reserve(index, 1, getKey)
 	h.insert(getKey(index), index)
 }
 
+// reserve makes room for addedCount elements beyond the count that are indexed.
+func (h *hashIndex[K]) reserve(count, addedCount int, getKey func(int) K) {
+	if slotCount := 2 * (count + addedCount); slotCount > len(*h) {
+		*h = make(hashIndex[K], 1<<bits.Len(uint(slotCount-1)))
+		for index := range count {
+			h.insert(getKey(index), index)
+		}
+	}
+}
+
 func (h hashIndex[K]) insert(key K, index int) {
-	mask := uint64(len(h) - 1)
-	slot := maphash.Comparable(hashSeed, key) & mask
+	hash, mask := uint32(maphash.Comparable(hashSeed, key)), uint32(len(h)-1)
+	slot := hash & mask
 	for h[slot] != 0 {
 		slot = (slot + 1) & mask
 	}
-	h[slot] = link(index + 1)
+	h[slot] = hash&^mask | uint32(index+1)
 }
 
 func (h hashIndex[K]) find(key K, getKey func(int) K) (int, bool) {
 	if len(h) == 0 {
 		return 0, false
 	}
-	mask := uint64(len(h) - 1)
-	for slot := maphash.Comparable(hashSeed, key) & mask; h[slot] != 0; slot = (slot + 1) & mask {
-		if index := int(h[slot] - 1); getKey(index) == key {
+	hash, mask := uint32(maphash.Comparable(hashSeed, key)), uint32(len(h)-1)
+	for slot := hash & mask; h[slot] != 0; slot = (slot + 1) & mask {
+		if index := int(h[slot]&mask - 1); (h[slot]^hash)&^mask == 0 && getKey(index) == key {
 			return index, true
 		}
 	}

@@ -74,6 +74,18 @@ func (g *Graph) Clone() *Graph {
 // NodeCount returns the number of nodes.
 func (g *Graph) NodeCount() int { return len(g.nodes) }
 
+// SignerCount returns the number of nodes that have a public key.
+func (g *Graph) SignerCount() int { return len(g.signers) }
+
+// Reserve makes room for that many more nodes, signers and edges.
+func (g *Graph) Reserve(nodeCount, signerCount, edgeCount int) {
+	g.nodes = slices.Grow(g.nodes, nodeCount)
+	g.signers = slices.Grow(g.signers, signerCount)
+	g.edges = slices.Grow(g.edges, edgeCount)
+	g.idIndex.reserve(len(g.nodes), nodeCount, g.getIDAt)
+	g.keyIndex.reserve(len(g.signers), signerCount, g.getPublicKeyAt)
+}
+
 // AddNode adds a node without parents. The ID must pass
 // certificate.ValidateName and must not be in the graph.
 func (g *Graph) AddNode(id string) Node {
@@ -138,6 +150,17 @@ func (g *Graph) Parents(node Node) iter.Seq[Node] {
 	}
 }
 
+// Children iterates over the direct children of node, newest edge first.
+func (g *Graph) Children(node Node) iter.Seq[Node] {
+	return func(yield func(Node) bool) {
+		for next := g.nodes[node].firstChild; next != 0; next = g.edges[next-1].nextChild {
+			if !yield(g.edges[next-1].Child) {
+				return
+			}
+		}
+	}
+}
+
 // ListDescendants returns, once each, the nodes that have an ancestor in
 // ancestors. That includes those nodes themselves.
 func (g *Graph) ListDescendants(ancestors []Node) []Node {
@@ -153,8 +176,8 @@ func (g *Graph) ListDescendants(ancestors []Node) []Node {
 		visitNode(node)
 	}
 	for index := 0; index < len(descendants); index++ {
-		for next := g.nodes[descendants[index]].firstChild; next != 0; next = g.edges[next-1].nextChild {
-			visitNode(g.edges[next-1].Child)
+		for child := range g.Children(descendants[index]) {
+			visitNode(child)
 		}
 	}
 	g.setVisited(descendants, false)

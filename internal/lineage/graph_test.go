@@ -80,6 +80,25 @@ func TestRelationsMatchTransitiveClosure(t *testing.T) {
 	}
 }
 
+func TestSketchIsSoundAndReportsWhenItIsComplete(t *testing.T) {
+	outcomeCounts := make(map[bool]int)
+	for seed := range uint64(500) {
+		graph, ancestors := buildRandomGraph(rand.New(rand.NewPCG(seed, 0)), seed%2 == 0)
+		sketch := graph.BuildSketch()
+		for node := range Node(63) {
+			relations, isComplete := sketch.Relate([]Node{node, node + 1})
+			outcomeCounts[isComplete]++
+			shared := ancestors[node] & ancestors[node+1]
+			if named, found := graph.FindNode(relations.SharedAncestor(0, 1)); found && shared>>named&1 == 0 || !found && isComplete && shared != 0 {
+				t.Fatalf("seed %d: nodes %d and %d share %b, but SharedAncestor is %q", seed, node, node+1, shared, relations.SharedAncestor(0, 1))
+			}
+		}
+	}
+	if len(outcomeCounts) != 2 {
+		t.Errorf("isComplete counts are %v, expected both outcomes", outcomeCounts)
+	}
+}
+
 func TestDescendantsMatchTransitiveClosure(t *testing.T) {
 	for seed := range uint64(200) {
 		graph, ancestors := buildRandomGraph(rand.New(rand.NewPCG(seed, 0)), true)

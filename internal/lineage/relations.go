@@ -20,6 +20,10 @@ type Relations struct {
 // unrelated serves every committee without a shared ancestor: the usual case.
 var unrelated Relations
 
+func newRelations(memberCount int) *Relations {
+	return &Relations{pairAncestors: make([]uint16, getPairIndex(0, memberCount))}
+}
+
 // Relate computes the relations among up to certificate.MaxMembers nodes. The
 // result depends only on the edges among their ancestors and on the order of
 // those edges, so it stays valid until one of the ancestors gets a new parent.
@@ -57,7 +61,7 @@ func (g *Graph) Relate(members []Node) *Relations {
 			continue
 		}
 		if relations == &unrelated {
-			relations = &Relations{pairAncestors: make([]uint16, getPairIndex(0, len(members)))}
+			relations = newRelations(len(members))
 		}
 		relations.addAncestor(g.GetID(node), descendants)
 		previous = descendants

@@ -28,8 +28,10 @@ func (s *State) applyChange(c *change) {
 		epoch.relations = nil
 	}
 	c.lineage.applyTo(&s.graph)
-	for index := range c.facts.Committees {
-		s.registerEpoch(&c.facts.Committees[index])
+	memberNodes := c.memberNodes
+	for _, committee := range c.facts.Committees {
+		s.registerEpoch(&committee, memberNodes[:len(committee.Members)])
+		memberNodes = memberNodes[len(committee.Members):]
 	}
 
 	closeRounds := func(epoch *Epoch, added closedRounds) {
@@ -86,7 +88,7 @@ func (s *State) listEpochsBelow(edges []lineage.Edge) []*Epoch {
 	return epochs
 }
 
-func (s *State) registerEpoch(committee *Committee) {
+func (s *State) registerEpoch(committee *Committee, memberNodes []lineage.Node) {
 	epoch := &Epoch{
 		ID:                   uint32(len(s.epochs)),
 		Name:                 committee.Name,
@@ -98,8 +100,7 @@ func (s *State) registerEpoch(committee *Committee) {
 		requestedStripeCount: committee.getStripeCount(),
 	}
 	epoch.Stripes = s.placeStripes(epoch.ID, epoch.requestedStripeCount)
-	for index, id := range committee.Members {
-		node, _ := s.graph.FindNode(id)
+	for index, node := range memberNodes {
 		publicKey, _ := s.graph.GetPublicKey(node)
 		epoch.Members[index] = Member{ID: s.graph.GetID(node), PublicKey: publicKey}
 		s.memberships.add(node, epoch.ID)

@@ -12,14 +12,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/registry/registrytest"
 )
 
-// buildLargeLog registers population in updates close to the size limit.
+// buildLargeLog registers population in updates of about 128 KiB.
 func buildLargeLog(b *testing.B, population registrytest.Population) *registrytest.Log {
 	log := registrytest.NewLog(b, 200)
 	update := population.BuildUpdate(registrytest.DeriveFakeKey)
-	for declarations := range slices.Chunk(update.Lineage, 7000) {
+	for declarations := range slices.Chunk(update.Lineage, 2000) {
 		log.Apply(&registry.Update{Lineage: declarations})
 	}
-	for committees := range slices.Chunk(update.Committees, 2000) {
+	for committees := range slices.Chunk(update.Committees, 600) {
 		log.Apply(&registry.Update{Committees: committees})
 	}
 	return log

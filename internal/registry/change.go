@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/lineage"
 	"github.com/wilhaven/qcmesh/internal/topology"
 )
 
@@ -66,6 +67,8 @@ type change struct {
 	lineage lineageChange
 	facts   Update // all other facts that are new or pending
 
+	// memberNodes concatenates the members of facts.Committees.
+	memberNodes   []lineage.Node
 	newCommittees map[epochKey]*Committee
 	addedSeals    map[epochKey]roundPrefix
 }

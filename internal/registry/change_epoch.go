@@ -21,7 +21,11 @@ func (e *Epoch) buildDefinition() *Committee {
 }
 
 func (c *change) addCommittee(committee *Committee) error {
-	if err := c.validateCommittee(committee); err != nil {
+	if err := committee.validateFields(); err != nil {
+		return err
+	}
+	nodes := make([]lineage.Node, len(committee.Members), certificate.MaxMembers)
+	if err := c.resolveMembers(nodes, committee.Members); err != nil {
 		return err
 	}
 	key := epochKey{committee.Name, committee.Epoch}
@@ -36,37 +40,37 @@ func (c *change) addCommittee(committee *Committee) error {
 	if committee.Restored {
 		setMapEntry(&c.addedSeals, key, newRoundPrefix(AllRounds))
 	}
+	c.memberNodes = append(c.memberNodes, nodes...)
 	addFact(c, &c.facts.Committees, *committee, UpdateNew)
 	return nil
 }
 
-func (c *change) validateCommittee(committee *Committee) error {
-	if err := certificate.ValidateName("name", committee.Name); err != nil {
-		return err
-	}
-	memberCount := len(committee.Members)
+func (m *Committee) validateFields() error {
+	memberCount := len(m.Members)
 	switch {
 	case memberCount == 0 || memberCount > certificate.MaxMembers:
 		return fmt.Errorf("members has %d elements, expected 1 to %d", memberCount, certificate.MaxMembers)
-	case committee.Threshold <= memberCount/2 || committee.Threshold > memberCount:
+	case m.Threshold <= memberCount/2 || m.Threshold > memberCount:
 		return fmt.Errorf("threshold is %d, expected %d to %d: more than half of the members, and at most all",
-			committee.Threshold, memberCount/2+1, memberCount)
-	case committee.StripeCount < 0 || committee.StripeCount > MaxGroupCount:
-		return fmt.Errorf("stripeCount is %d, expected 1 to %d", committee.StripeCount, MaxGroupCount)
+			m.Threshold, memberCount/2+1, memberCount)
+	case m.StripeCount < 0 || m.StripeCount > MaxGroupCount:
+		return fmt.Errorf("stripeCount is %d, expected 1 to %d", m.StripeCount, MaxGroupCount)
 	}
-	nodes := make([]lineage.Node, 0, certificate.MaxMembers)
-	for index, id := range committee.Members {
-		node, err := c.lineage.resolveReference("members", index, id)
-		if err != nil {
+	return certificate.ValidateName("name", m.Name)
+}
+
+// resolveMembers fills nodes with the distinct signers that members names.
+func (c *change) resolveMembers(nodes []lineage.Node, members []string) (err error) {
+	for index, id := range members {
+		if nodes[index], err = c.lineage.resolveReference("members", index, id); err != nil {
 			return err
 		}
-		if _, isSigner := c.lineage.getPublicKey(node); !isSigner {
+		if _, isSigner := c.lineage.getPublicKey(nodes[index]); !isSigner {
 			return fmt.Errorf("members[%d] %q is not a signer: its lineage declaration has no publicKey", index, id)
 		}
-		if earlier := slices.Index(nodes, node); earlier >= 0 {
+		if earlier := slices.Index(nodes, nodes[index]); earlier < index {
 			return fmt.Errorf("members[%d] %q repeats members[%d]", index, id, earlier)
 		}
-		nodes = append(nodes, node)
 	}
 	return nil
 }

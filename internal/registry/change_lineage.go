@@ -26,6 +26,16 @@ type lineageChange struct {
 
 func (c *lineageChange) prepare(base *lineage.Graph, declarations []Declaration, isEdgePending map[lineage.Edge]bool) error {
 	c.base, c.baseCount = base, lineage.Node(base.NodeCount())
+	keyCount, parentCount := 0, 0
+	for index := range declarations {
+		parentCount += len(declarations[index].Parents)
+		if declarations[index].HasPublicKey() {
+			keyCount++
+		}
+	}
+	c.added.Reserve(len(declarations), keyCount, 0)
+	c.edges = make([]lineage.Edge, 0, parentCount)
+
 	// All IDs come before all edges, so that declarations may be in any order.
 	nodes := make([]lineage.Node, len(declarations))
 	for index := range declarations {
@@ -141,6 +151,7 @@ func (c *lineageChange) getStatus() UpdateStatus {
 
 // applyTo adds the change to graph, which is the base graph or a clone of it.
 func (c *lineageChange) applyTo(graph *lineage.Graph) {
+	graph.Reserve(c.added.NodeCount(), c.added.SignerCount(), len(c.edges))
 	for source := range lineage.Node(c.added.NodeCount()) {
 		node := graph.AddNode(c.added.GetID(source))
 		if publicKey, isSigner := c.added.GetPublicKey(source); isSigner {

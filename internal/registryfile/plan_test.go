@@ -113,7 +113,7 @@ func TestPlanRepeatsExactlyThePendingFacts(t *testing.T) {
 }
 
 func TestUnreachableThresholdWarnsWithTheSharedAncestor(t *testing.T) {
-	expected := []string{`committee "eur" epoch 1 cannot reach its threshold of 2: its 3 members have weight 1, ` +
+	expected := []string{`committee "eur" epoch 1 cannot reach its threshold of 2: its 3 members have a weight of at most 1, ` +
 		`because 2 share the ancestor "a", 2 share the ancestor "snapshot"`}
 	log, update := registrytest.NewLog(t, 1), buildCommitteeUpdate()
 	if warnings := applyPlan(t, log, update); warnings != nil {
@@ -129,6 +129,33 @@ func TestUnreachableThresholdWarnsWithTheSharedAncestor(t *testing.T) {
 	} {
 		if !slices.Equal(warnings, expected) {
 			t.Errorf("%s: warnings are %q, expected %q", name, warnings, expected)
+		}
+	}
+}
+
+func TestWarningsMatchTheVerifiersWeights(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	update := new(registry.Update)
+	const count = 400
+	for index := range count {
+		signer := declareSigner(fmt.Sprint("signer-", index))
+		for range random.IntN(1 + index/20) {
+			signer.Parents = append(signer.Parents, fmt.Sprint("root-", random.IntN(count/2)))
+		}
+		update.Lineage = append(update.Lineage, signer, registry.Declaration{ID: fmt.Sprint("root-", index)})
+		members := []string{signer.ID, fmt.Sprint("signer-", (index+1)%count), fmt.Sprint("signer-", (index+2)%count)}
+		update.Committees = append(update.Committees, registry.Committee{Name: "eur", Epoch: uint64(index), Threshold: 3, Members: members})
+	}
+	log := registrytest.NewLog(t, 1)
+	warnings := applyPlan(t, log, update)
+	if len(warnings) < 2*preciseWarningCount {
+		t.Fatalf("%d warnings, expected enough to use the sketch", len(warnings))
+	}
+	text := strings.Join(warnings, "\n")
+	for _, epoch := range log.Epochs() {
+		weight := log.Resolve(epoch).SelectIndependent(0b111).Count()
+		if hasWarning := strings.Contains(text, fmt.Sprintf("epoch %d cannot", epoch.Number)); hasWarning != (weight < epoch.Threshold) {
+			t.Errorf("epoch %d has weight %d, but hasWarning is %t", epoch.Number, weight, hasWarning)
 		}
 	}
 }

@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// maxItemBytes leaves room in a part for the signature and the list lengths.
-	maxItemBytes = registry.MaxUpdateBytes - 256
+	// partBytes bounds the items of a part. It is far below the limit because a
+	// verifier serves no request while it applies a part.
+	partBytes = registry.MaxUpdateBytes / 4
 	// maxParentCount keeps a declaration well within a part, and within a line.
-	maxParentCount = 1024
+	maxParentCount = 512
 )
 
 // splitter packs items, in order, into parts under the size limit.
@@ -27,7 +28,7 @@ type splitter struct {
 func (s *splitter) reserveItem(item codec.Value) *registry.Update {
 	s.scratch = s.coder.Append(s.scratch[:0], item)
 	if len(s.scratch) > s.freeBytes {
-		s.parts, s.freeBytes = append(s.parts, new(registry.Update)), maxItemBytes
+		s.parts, s.freeBytes = append(s.parts, new(registry.Update)), partBytes
 	}
 	s.freeBytes -= len(s.scratch)
 	return s.parts[len(s.parts)-1]

@@ -10,29 +10,37 @@ import (
 	"github.com/wilhaven/qcmesh/internal/registry"
 )
 
+// preciseWarningCount is how many warnings always give the exact weight and the
+// lowest common ancestors, at the cost of a graph traversal each. Later ones may
+// give an upper bound and roots.
+const preciseWarningCount = 16
+
 // listWarnings describes, once each, the committees that cannot reach their
 // thresholds. All members must be in graph.
 func listWarnings(graph *lineage.Graph, committees []registry.Committee) []string {
 	var warnings []string
-	isListed := make(map[string]bool)
+	sketch := graph.BuildSketch()
+	isChecked := make(map[string]bool)
 	for _, committee := range committees {
+		title := fmt.Sprintf("committee %q epoch %d", committee.Name, committee.Epoch)
+		if isChecked[title] {
+			continue
+		}
+		isChecked[title] = true
 		var everyone member.Set
 		nodes := make([]lineage.Node, len(committee.Members))
 		for index, id := range committee.Members {
 			nodes[index], _ = graph.FindNode(id)
 			everyone |= member.Only(index)
 		}
-		relations := graph.Relate(nodes)
-		counted := relations.SelectIndependent(everyone)
-		if counted.Count() >= committee.Threshold {
-			continue
+		relations, isComplete := sketch.Relate(nodes)
+		isBelowThreshold := relations.SelectIndependent(everyone).Count() < committee.Threshold
+		if !isComplete && !isBelowThreshold || isBelowThreshold && len(warnings) < preciseWarningCount {
+			relations = graph.Relate(nodes)
 		}
-		warning := fmt.Sprintf("committee %q epoch %d cannot reach its threshold of %d: its %d members have weight %d, because %s",
-			committee.Name, committee.Epoch, committee.Threshold, len(nodes), counted.Count(),
-			describeSharedAncestors(relations, counted, everyone&^counted))
-		if !isListed[warning] {
-			isListed[warning] = true
-			warnings = append(warnings, warning)
+		if counted := relations.SelectIndependent(everyone); counted.Count() < committee.Threshold {
+			warnings = append(warnings, fmt.Sprintf("%s cannot reach its threshold of %d: its %d members have a weight of at most %d, because %s",
+				title, committee.Threshold, len(nodes), counted.Count(), describeSharedAncestors(relations, counted, everyone&^counted)))
 		}
 	}
 	return warnings

@@ -132,7 +132,9 @@ func (p Population) BuildUpdate(deriveKey func(name string) certificate.PublicKe
 	for index := range p.SignerCount / 10 {
 		committee := registry.Committee{Name: fmt.Sprintf("committee-%d", index), Epoch: 1, Threshold: 7}
 		for offset := range 11 {
-			committee.Members = append(committee.Members, formatSignerID((10*index+offset)%p.SignerCount))
+			// A stride of 2 takes each member from a different family.
+			signer := (20*(index/2) + index%2 + 2*offset) % p.SignerCount
+			committee.Members = append(committee.Members, formatSignerID(signer))
 		}
 		update.Committees = append(update.Committees, committee)
 	}
