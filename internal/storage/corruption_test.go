@@ -1,0 +1,236 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func flipByte(fileSystem *memoryFS, name string, offset int) {
+	data := fileSystem.getFile(name)
+	data[offset] ^= 0x10
+	fileSystem.setFile(name, data)
+}
+
+func TestZeroedSector(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		batchIndex     int
+		isClosed       bool
+		expectedOrigin Origin
+	}{
+		"in the last batch after a crash": {2, false, OriginFormatted},
+		"in the last batch after Close":   {2, true, OriginSalvaged},
+		"before a later batch":            {1, false, OriginSalvaged},
+		"in the first batch":              {0, false, OriginSalvaged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := formatMemoryFS(t, 1)
+			store := openMemoryStore(t, fileSystem)
+			// Three batches of two records, each of which fills one sector.
+			for round := range uint64(6) {
+				if store.Put(Key{Round: round}, round, make([]byte, sectorSize-headerSize)); round%2 == 1 {
+					requireNoError(t, store.commitAndWait())
+				}
+			}
+			crashed := fileSystem.simulateCrash(1)
+			if store.closeStore(); !scenario.isClosed {
+				fileSystem = crashed
+			}
+			segmentName, lost := fileSystem.findNames(".log")[0], 2*scenario.batchIndex
+			data := fileSystem.getFile(segmentName)
+			clear(data[lost*sectorSize:][:sectorSize])
+			fileSystem.setFile(segmentName, data)
+
+			store = openMemoryStore(t, fileSystem)
+			defer store.closeStore()
+			requireEqual(t, "origin", store.GetOrigin(), scenario.expectedOrigin)
+			for round := range 6 {
+				_, found, err := store.GetFingerprint(Key{Round: uint64(round)})
+				requireNoError(t, err)
+				requireEqual(t, "found", found, round < lost || round > lost && scenario.expectedOrigin == OriginSalvaged)
+			}
+		})
+	}
+}
+
+// buildClosedStore returns a store with several segments and runs, and the summary of each Put.
+func buildClosedStore(t testing.TB, batchCount int) (*memoryFS, *workload, []Summary) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
+	store := openMemoryStore(t, fileSystem)
+	requireNoError(t, load.writeBatches(store, batchCount, 10))
+	requireNoError(t, store.sealLog())
+	requireNoError(t, load.writeBatches(store, 2, 2))
+	summaries, err := store.scanRange(0, store.GetEnd(), 100)
+	requireNoError(t, err)
+	requireEqual(t, "summary count", len(summaries), len(load.puts))
+	store.closeStore()
+	return fileSystem, load, summaries
+}
+
+// detectCorruption reads everything. Each result must be right or ErrCorrupt.
+func detectCorruption(t *testing.T, store *testStore, load *workload) bool {
+	_, firstErr := store.copyRecords(50)
+	for key, fingerprint := range load.getLatest(len(load.puts)) {
+		value, err := store.Get(key)
+		if err == nil && !bytes.Equal(value, load.puts[fingerprint-1].value) || err != nil && !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("Get(%v) = %x, %v; expected the latest value or ErrCorrupt", key, value, err)
+		}
+		firstErr = errors.Join(firstErr, err)
+	}
+	return errors.Is(firstErr, ErrCorrupt)
+}
+
+func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
+	t.Parallel()
+	original, load, summaries := buildClosedStore(t, 20)
+	atOpenCount, atRunTimeCount := 0, 0
+	for _, name := range original.findNames("") {
+		damaged, isSegment := parseSegmentName(name)
+		for offset := 0; offset < len(original.getFile(name)); offset += 1 + load.random.IntN(30) {
+			fileSystem := original.simulateCrash(1)
+			flipByte(fileSystem, name, offset)
+			store := openMemoryStore(t, fileSystem)
+			if store.GetOrigin() == OriginSalvaged {
+				atOpenCount++
+			} else {
+				isDetected := detectCorruption(t, store, load)
+				// A background merge may also find the damage.
+				isDetected = errors.Is(store.Close(), ErrCorrupt) || isDetected
+				if !isDetected {
+					continue // Unread padding, filter or superseded index entry.
+				}
+				atRunTimeCount++
+				store = openMemoryStore(t, fileSystem)
+				requireEqual(t, "origin after ErrCorrupt", store.GetOrigin(), OriginSalvaged)
+			}
+			expected := slices.DeleteFunc(slices.Clone(summaries), func(s Summary) bool {
+				position, size := damaged.base+Position(offset), headerSize+len(load.puts[s.Fingerprint-1].value)
+				return isSegment && s.Position <= position && position < s.Position+Position(size)
+			})
+			verifySurvivors(t, store, load, expected)
+			store.closeStore()
+		}
+	}
+	requireEqual(t, "damage was found both by Open and at run time", atOpenCount > 0 && atRunTimeCount > 0, true)
+}
+
+func verifySurvivors(t *testing.T, store *testStore, load *workload, expected []Summary) {
+	t.Helper()
+	actual, err := store.scanRange(0, store.GetEnd(), 9)
+	requireNoError(t, err)
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("scan returns %v, expected %v", actual, expected)
+	}
+	latest := map[Key]uint64{}
+	for _, summary := range expected {
+		latest[summary.Key] = summary.Fingerprint
+	}
+	for key, fingerprint := range latest {
+		value, err := store.Get(key)
+		requireNoError(t, err)
+		requireEqual(t, "value", string(value), string(load.puts[fingerprint-1].value))
+	}
+}
+
+func TestMissingOrTruncatedFileIsSalvaged(t *testing.T) {
+	original, load, summaries := buildClosedStore(t, 20)
+	for _, name := range original.findNames("") {
+		for _, isRemoved := range []bool{true, false} {
+			fileSystem := original.simulateCrash(1)
+			lost, isSegment := parseSegmentName(name)
+			lost.end += Position(len(bytes.TrimRight(fileSystem.getFile(name), "\x00")))
+			if fileSystem.setFile(name, nil); isRemoved {
+				requireNoError(t, fileSystem.Remove(name))
+			}
+			store := openMemoryStore(t, fileSystem)
+			requireEqual(t, "origin without "+name, store.GetOrigin(), OriginSalvaged)
+			verifySurvivors(t, store, load, slices.DeleteFunc(slices.Clone(summaries), func(s Summary) bool {
+				return isSegment && lost.base <= s.Position && s.Position < lost.end
+			}))
+			requireEqual(t, "the end is above every earlier position", store.GetEnd() > summaries[len(summaries)-1].Position, true)
+			store.closeStore()
+		}
+	}
+}
+
+func TestCrashDuringSalvage(t *testing.T) {
+	fileSystem, load, _ := buildClosedStore(t, 20)
+	flipByte(fileSystem, manifestName, len(manifestMagic))
+	for _, image := range collectCrashImages(fileSystem, load, func() {
+		store := openMemoryStore(t, fileSystem)
+		requireNoError(t, load.writeBatches(store, 3, 5))
+		store.closeStore()
+	}) {
+		verifyCrashImage(t, image, OriginSalvaged)
+	}
+	store := openMemoryStore(t, fileSystem)
+	store.ClearOrigin()
+	store.closeStore()
+	verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
+}
+
+func TestOldManifestDoesNotDeleteNewerSegments(t *testing.T) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
+	oldManifest := fileSystem.getFile(manifestName)
+	store := openMemoryStore(t, fileSystem)
+	requireNoError(t, load.writeBatches(store, 20, 10))
+	store.closeStore()
+	fileSystem.setFile(manifestName, oldManifest)
+	verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged)
+}
+
+func TestNewerFormatVersionIsAnError(t *testing.T) {
+	fileSystem := formatMemoryFS(t, 1)
+	newer := sealBlock(littleEndian.AppendUint64([]byte(manifestMagic), formatVersion+1), 0, 0, 0)
+	fileSystem.setFile(manifestName, newer)
+	fileSystem.setFile(corruptionMarkerName, nil)
+	failedCount := failOperations(fileSystem, 0, 1)
+	_, err := Open("store", Options{FS: fileSystem})
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 2") {
+		t.Fatalf("error = %v, expected one that names version 2", err)
+	}
+	requireEqual(t, "attempted file changes", *failedCount, 0)
+}
+
+// Files are copied one at a time in a random order, with writes, merges and pruning in between.
+func TestCopyOfRunningStoreOpens(t *testing.T) {
+	t.Parallel()
+	source, load := t.TempDir(), newWorkload(1, 200)
+	requireNoError(t, Format(source))
+	store := openStore(t, source, nil, &smallLimits)
+	defer store.closeStore()
+	for copyIndex := range uint64(8) {
+		requireNoError(t, load.writeBatches(store, 2, 20))
+		load.pruneThrough(store, Key{Round: 20 * copyIndex})
+		target, durableCount := t.TempDir(), load.durableCount
+		names, err := OSFS{}.ListDirectory(source)
+		requireNoError(t, err)
+		for _, index := range load.random.Perm(len(names)) {
+			if data, err := os.ReadFile(filepath.Join(source, names[index])); !errors.Is(err, fs.ErrNotExist) {
+				requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(target, names[index]), data, 0o600)))
+			}
+			requireNoError(t, load.writeBatches(store, int(copyIndex%2), 10))
+		}
+		copied := openStore(t, target, nil, &smallLimits)
+		_, err = copied.copyRecords(100)
+		if errors.Is(errors.Join(err, copied.Close()), ErrCorrupt) {
+			copied = openStore(t, target, nil, &smallLimits)
+			requireEqual(t, "origin after ErrCorrupt", copied.GetOrigin(), OriginSalvaged)
+		} else {
+			copied = openStore(t, target, nil, &smallLimits)
+		}
+		if expected := load.copyHistory(); copied.GetOrigin() == OriginFormatted {
+			expected.durableCount = durableCount
+			expected.verifyPrefix(copied)
+		} else {
+			_, err := copied.copyRecords(100)
+			requireNoError(t, err)
+		}
+		copied.closeStore()
+	}
+}

@@ -1,0 +1,49 @@
+// Package storage is a key-value log: a checksummed, segmented write-ahead log with group commit
+// that holds the only copy of each value, and an index from keys to log positions.
+//
+// The index has two parts. The newest entries are in memory, in log order (recentIndex). All
+// entries before the checkpoint are in immutable files sorted by key (run), which a background
+// goroutine merges. Open replays the log from the checkpoint.
+//
+// # Files
+//
+//	MANIFEST       format version, origin, checkpoint, pruned ranges, and the list of files
+//	BASE-SALT.log  a segment: the log from position BASE
+//	SALT.run       a run
+//	CORRUPT        an empty marker that makes the next Open salvage
+//
+// Integers are little-endian and checksums are CRC-32C. A block is a payload followed by its
+// checksum XOR a hash of the file's random salt and the block's offset, so it verifies nowhere else.
+//
+// # Segments
+//
+// A segment is a sequence of batches. A batch is the records of one sync, padded with 0xA7 to a
+// multiple of 512 bytes, so that no batch shares a sector with an earlier one. A record is a
+// 32-byte header block followed by the value:
+//
+//	tag (1) | value length (3) | space (4) | round (8) | fingerprint (8) |
+//	value checksum (4) | header checksum (4) | value
+//
+// The tag is 0xD0, plus 1 in the first record of a batch, plus 2 in the last.
+//
+// # Runs
+//
+// A run is a sequence of partitions of 8,192 entries (the last may have fewer) and a footer:
+//
+//	partition     leaf blocks | fence block | filter blocks
+//	leaf block    up to 64 of: space (4) | round (8) | value length (4) | fingerprint (8) | position (8)
+//	fence block   the first key (12) of each leaf block
+//	filter block  a 480-bit Bloom filter; one block per 40 entries, selected by the key's hash
+//	footer block  the first key (12) of each partition, then per space:
+//	              space (4) | lowest round (8) | highest round (8)
+//
+// # Manifest
+//
+// The manifest is one block with salt 0, replaced by rename. After the magic, every field is an
+// 8-byte integer, and a list starts with its length. Every version keeps the magic, the version
+// field and the checksum where they are.
+//
+//	"qcmeshkv" | version | origin | checkpoint | prune pending |
+//	list of segments (base | end | salt | list of holes (start | end)) |
+//	list of runs (salt | entry count | space count) | list of pruned ranges (space | round)
+package storage

@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"slices"
+	"weak"
+)
+
+// indexFlusher moves durable entries from memory to runs.
+type indexFlusher struct {
+	store *Store
+	// sorter is weak, so that a busy store reuses its buffers and an idle one releases them.
+	sorter weak.Pointer[entrySorter]
+}
+
+// flushIndex writes the durable entries after the checkpoint to a run, and advances the checkpoint.
+func (f *indexFlusher) flushIndex() error {
+	s := f.store
+	s.mutex.Lock()
+	first, limit, checkpoint := s.recent.flushed, s.durableSequence.Load(), s.getDurable()
+	current := s.recent.window.Load()
+	s.mutex.Unlock()
+	if first == limit {
+		return nil
+	}
+	sorter := f.sorter.Value()
+	if sorter == nil {
+		sorter = &entrySorter{}
+		f.sorter = weak.Make(sorter)
+	}
+	sorter.entries = resizeBuffer(sorter.entries, int(limit-first))
+	for i := range sorter.entries {
+		sorter.entries[i] = current.getEntry(first + uint64(i)).entry
+	}
+	err := s.installRun(sorter.drainEntries, func(next *manifest, created []*run) {
+		next.setRuns(slices.Concat(next.runs, created))
+		next.checkpoint = checkpoint
+	})
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.recent.flushed = limit
+	s.mutex.Unlock()
+	s.progress.Broadcast()
+	s.compactorSignal.notify()
+	return nil
+}
+
+// installRun writes a run with produce, and lets change add it to the manifest.
+func (s *Store) installRun(produce func(*runWriter) error, change func(next *manifest, created []*run)) error {
+	created, err := s.directory.writeRun(produce)
+	if err != nil {
+		return err
+	}
+	if err = s.updateManifest(func(next *manifest) { change(next, created) }); err != nil {
+		// The manifest on disk may list the run, so only the next Open can remove it.
+		for _, unpublished := range created {
+			unpublished.file.Close()
+		}
+	}
+	return err
+}
+
+// entrySorter turns entries in log order into the content of a run.
+type entrySorter struct {
+	entries, scratch []entry
+}
+
+// drainEntries passes the last entry of each key to writer, in key order, and empties the sorter.
+func (s *entrySorter) drainEntries(writer *runWriter) error {
+	s.sortEntries()
+	entries := s.entries
+	s.entries = entries[:0]
+	for i := range entries {
+		if i+1 == len(entries) || entries[i].getKey() != entries[i+1].getKey() {
+			if err := writer.addEntry(&entries[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// getKeyByte returns a byte of the key, counted from the least significant.
+func (e *entry) getKeyByte(index uint) byte {
+	if index < 8 {
+		return byte(e.round >> (index * 8))
+	}
+	return byte(e.space >> (index % 4 * 8))
+}
+
+// sortEntries is a stable radix sort that skips the key bytes on which all entries agree.
+func (s *entrySorter) sortEntries() {
+	source, target := s.entries, resizeBuffer(s.scratch, len(s.entries))
+	var varying entry
+	for i := range source {
+		varying.round |= source[i].round ^ source[0].round
+		varying.space |= source[i].space ^ source[0].space
+	}
+	for index := range uint(keySize) {
+		if varying.getKeyByte(index) == 0 {
+			continue
+		}
+		var offsets [256]int
+		for i := range source {
+			offsets[source[i].getKeyByte(index)]++
+		}
+		total := 0
+		for digit, count := range offsets {
+			offsets[digit], total = total, total+count
+		}
+		for i := range source {
+			digit := source[i].getKeyByte(index)
+			target[offsets[digit]] = source[i]
+			offsets[digit]++
+		}
+		source, target = target, source
+	}
+	s.entries, s.scratch = source, target
+}

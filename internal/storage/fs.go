@@ -1,0 +1,160 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// FS is the file system under a store. Implementations must be safe for concurrent use.
+// Create, Rename and Remove are durable only after SyncDirectory.
+type FS interface {
+	// MakeDirectory durably creates directory and its parents, unless they exist.
+	MakeDirectory(directory string) error
+	// LockDirectory takes an exclusive lock without waiting. Closing the result releases it.
+	LockDirectory(directory string) (io.Closer, error)
+	// ListDirectory returns the names of the files in directory.
+	ListDirectory(directory string) ([]string, error)
+	SyncDirectory(directory string) error
+	GetFreeBytes(directory string) (uint64, error)
+	// Create opens an empty file for reading and writing, truncating any existing one.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+}
+
+// File is an open file. All methods, Close included, must be safe for concurrent use.
+// WriteAt and Truncate are durable only after Sync.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+	Truncate(size int64) error
+	GetSize() (int64, error)
+}
+
+// OSFS is the operating system's file system, and the default FS.
+type OSFS struct{}
+
+// MakeDirectory implements FS.
+func (o OSFS) MakeDirectory(directory string) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(directory))
+	if err := o.MakeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return o.SyncDirectory(parent)
+}
+
+// LockDirectory implements FS with flock.
+func (OSFS) LockDirectory(directory string) (io.Closer, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("lock %s, which another process may be using: %w", directory, err)
+	}
+	return directoryLock{file}, nil
+}
+
+type directoryLock struct{ file *os.File }
+
+// Close unlocks explicitly, because a child process between fork and exec shares the descriptor.
+func (l directoryLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
+}
+
+// ListDirectory implements FS.
+func (OSFS) ListDirectory(directory string) ([]string, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return file.Readdirnames(0)
+}
+
+// SyncDirectory implements FS.
+func (OSFS) SyncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}
+
+// GetFreeBytes implements FS.
+func (OSFS) GetFreeBytes(directory string) (uint64, error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(directory, &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	return stat.Bavail * uint64(stat.Frsize), nil
+}
+
+// Create implements FS.
+func (OSFS) Create(path string) (File, error) { return openOSFile(path, os.O_CREATE|os.O_TRUNC) }
+
+// Open implements FS.
+func (OSFS) Open(path string) (File, error) { return openOSFile(path, 0) }
+
+// Rename implements FS.
+func (OSFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove implements FS.
+func (OSFS) Remove(path string) error { return os.Remove(path) }
+
+type osFile struct{ *os.File }
+
+func openOSFile(path string, flags int) (File, error) {
+	// An access time update can make a read wait for the file system's journal.
+	// Only the file's owner may turn it off.
+	file, err := os.OpenFile(path, flags|os.O_RDWR|syscall.O_NOATIME, 0o600)
+	if errors.Is(err, syscall.EPERM) {
+		file, err = os.OpenFile(path, flags|os.O_RDWR, 0o600)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (f osFile) Sync() error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var syncErr error = syscall.EINTR
+	for errors.Is(syncErr, syscall.EINTR) {
+		if err := connection.Control(func(fd uintptr) { syncErr = syscall.Fdatasync(int(fd)) }); err != nil {
+			return err
+		}
+	}
+	if syncErr != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: syncErr}
+	}
+	return nil
+}
+
+func (f osFile) GetSize() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+)
+
+func openMemoryFile(t *testing.T, data []byte) File {
+	fileSystem := newMemoryFS(1)
+	fileSystem.setFile("file", data)
+	file, err := fileSystem.Open("file")
+	requireNoError(t, err)
+	return file
+}
+
+// The target adds a valid checksum, so that the input reaches the field decoder.
+func FuzzManifest(f *testing.F) {
+	seed := encodeManifest(&manifest{
+		origin:   OriginSalvaged,
+		segments: []segment{{end: 900, holes: []hole{{100, 200}}}, {base: 1024, end: 1024}},
+		runs:     []*run{{entryCount: 3, spaceCount: 1}},
+		pruned:   roundLimits{4: 5},
+	})
+	f.Add(seed[:len(seed)-checksumSize])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		decoded, err := decodeManifest(sealBlock(bytes.Clone(payload), 0, 0, 0))
+		if err != nil {
+			return
+		}
+		encoded := encodeManifest(decoded)
+		decoded, err = decodeManifest(encoded)
+		requireNoError(t, err)
+		requireEqual(t, "second encoding", string(encodeManifest(decoded)), string(encoded))
+	})
+}
+
+// The reader must find a valid record between arbitrary bytes.
+func FuzzSegmentReader(f *testing.F) {
+	f.Add([]byte{}, []byte("value"), []byte{})
+	f.Add(appendRecord(nil, Key{}, 0, []byte("unsealed")), []byte{}, appendPadding(nil, 72))
+	f.Fuzz(func(t *testing.T, prefix, value, suffix []byte) {
+		const salt = 7
+		position := Position(len(prefix))
+		data := appendRecord(bytes.Clone(prefix), Key{Space: 1, Round: 2}, 3, value)
+		sealRecord(data[position:], batchStartFlag, salt, position)
+		data = append(data, suffix...)
+		reader := newSegmentReader(segment{end: Position(len(data)), salt: salt, file: openMemoryFile(t, data)}, 0)
+		found, skipped, err := reader.readNextValid()
+		requireNoError(t, err)
+		requireEqual(t, "entry", found.entry, newEntry(Key{Space: 1, Round: 2}, 3, position, uint32(len(value))))
+		requireEqual(t, "value", string(found.value), string(value))
+		requireEqual(t, "hole", skipped, hole{0, position})
+		_, _, err = reader.readNextValid()
+		requireEqual(t, "the segment has ended", errors.Is(err, io.EOF), true)
+	})
+}
+
+// The input becomes the payload of every block of a run, with or without valid checksums.
+func FuzzRun(f *testing.F) {
+	f.Add([]byte{0xFF}, uint16(1), true)
+	f.Add([]byte{0xFF, 0xFE, 0xFF, 0xFF, 0x7F}, uint16(partitionEntryCount+70), true)
+	f.Add([]byte{1, 2, 3}, uint16(200), false)
+	f.Fuzz(func(t *testing.T, pattern []byte, count uint16, isSealed bool) {
+		source := &run{entryCount: int(count)%(2*partitionEntryCount) + 1, spaceCount: int(count)%3 + 1}
+		data := make([]byte, source.getFileSize())
+		for offset := 0; len(pattern) > 0 && offset < len(data); {
+			offset += copy(data[offset:], pattern)
+		}
+		if isSealed {
+			sealRunBlocks(source, data)
+		}
+		source.file = openMemoryFile(t, data)
+		var block blockBuffer
+		err := errors.Join(source.loadFooter(), mergeRuns([]*run{source, source}, func(next *entry) error {
+			result, found, err := source.findEntry(next.getKey(), &block)
+			requireEqual(t, "a found entry has the key", !found || result.getKey() == next.getKey(), true)
+			return err
+		}))
+		requireEqual(t, "success", err == nil, isSealed)
+		requireEqual(t, "ErrCorrupt", errors.Is(err, ErrCorrupt), !isSealed)
+	})
+}
+
+func sealRunBlocks(target *run, data []byte) {
+	sealRange := func(start, end, blockSize int) {
+		for ; start < end; start += blockSize {
+			sealBlock(data[:min(start+blockSize, end)-checksumSize], start, target.salt, 0)
+		}
+	}
+	for partition := range target.getPartitionCount() {
+		layout := target.getLayout(partition)
+		sealRange(layout.start, layout.fenceOffset, leafBlockSize)
+		sealRange(layout.fenceOffset, layout.filterOffset, leafBlockSize)
+		sealRange(layout.filterOffset, layout.end, filterBlockSize)
+	}
+	offset, size := target.locateFooter()
+	sealRange(offset, offset+size, size)
+}

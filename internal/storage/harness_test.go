@@ -1,0 +1,290 @@
+package storage
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+const testTimeout = 60 * time.Second
+
+// smallLimits makes a few kilobytes of records reach rotation, flush, merge and eviction.
+var smallLimits = limits{
+	segmentSize:          8 << 10,
+	prewriteSize:         2 << 10,
+	maxPrewriteBatchSize: 1 << 10,
+	minFlushEntryCount:   16,
+	maxFlushEntryCount:   64,
+	maxReplaySize:        64 << 10,
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
+	if actual != expected {
+		t.Helper()
+		t.Fatalf("%s = %v, expected %v", name, actual, expected)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(100 * time.Microsecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+// testStore is a Store that exposes its callbacks.
+type testStore struct {
+	*Store
+	t        testing.TB
+	reported chan Position // Holds the latest OnDurable argument.
+	failures chan error
+	known    Position
+}
+
+func tryOpenStore(t testing.TB, directory string, fileSystem FS, thresholds *limits) (*testStore, error) {
+	result := &testStore{t: t, reported: make(chan Position, 1), failures: make(chan error, 2)}
+	var err error
+	result.Store, err = Open(directory, Options{
+		FS:        fileSystem,
+		limits:    thresholds,
+		OnFailure: func(err error) { result.failures <- err },
+		OnDurable: func(end Position) {
+			select {
+			case <-result.reported:
+			default:
+			}
+			result.reported <- end
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.known = result.getDurable()
+	return result, nil
+}
+
+func openStore(t testing.TB, directory string, fileSystem FS, thresholds *limits) *testStore {
+	t.Helper()
+	store, err := tryOpenStore(t, directory, fileSystem, thresholds)
+	requireNoError(t, err)
+	return store
+}
+
+func openMemoryStore(t testing.TB, fileSystem FS) *testStore {
+	t.Helper()
+	return openStore(t, "store", fileSystem, &smallLimits)
+}
+
+func formatMemoryFS(t testing.TB, seed uint64) *memoryFS {
+	fileSystem := newMemoryFS(seed)
+	requireNoError(t, formatDirectory(fileSystem, "store"))
+	return fileSystem
+}
+
+// commitAndWait returns once OnDurable covers every Put, or with the argument of OnFailure.
+func (s *testStore) commitAndWait() error {
+	end := s.GetEnd()
+	s.Commit()
+	for s.known < end {
+		select {
+		case s.known = <-s.reported:
+		case err := <-s.failures:
+			return err
+		case <-time.After(testTimeout):
+			s.t.Fatalf("no callback for position %d", end)
+		}
+	}
+	return nil
+}
+
+// waitForPrune returns once the space of expected is freed, or the store has failed.
+func (s *testStore) waitForPrune(expected roundLimits) {
+	waitUntil(s.t, "pruning has finished", func() bool {
+		current := s.manifest.Load()
+		return maps.Equal(current.pruned, expected) && !current.prunePending || s.getFailure() != nil
+	})
+}
+
+func (s *testStore) closeStore() {
+	s.t.Helper()
+	requireNoError(s.t, s.Close())
+}
+
+func (s *testStore) scanRange(from, to Position, limit int) (all []Summary, err error) {
+	for from < to && err == nil {
+		var summaries []Summary
+		summaries, from, err = s.ScanSummaries(from, to, limit)
+		all = append(all, summaries...)
+	}
+	return all, err
+}
+
+// copyRecords reads the log as a replica does, and returns the last value of each key.
+func (s *testStore) copyRecords(limit int) (map[Key][]byte, error) {
+	values := map[Key][]byte{}
+	for from, to := Position(0), s.getDurable(); from < to; to = max(to, s.GetRelocationEnd()) {
+		summaries, next, err := s.ScanSummaries(from, to, limit)
+		if err != nil {
+			return nil, err
+		}
+		err = s.ReadRecords(getPositions(summaries), func(key Key, value []byte) { values[key] = bytes.Clone(value) })
+		if err != nil {
+			return nil, err
+		}
+		from = next
+	}
+	return values, nil
+}
+
+func getPositions(summaries []Summary) (positions []Position) {
+	for _, summary := range summaries {
+		positions = append(positions, summary.Position)
+	}
+	return positions
+}
+
+type put struct {
+	key   Key
+	value []byte
+}
+
+// history is the reference model. The fingerprint of puts[i] is i + 1.
+type history struct {
+	puts         []put
+	durableCount int
+	pruned       roundLimits
+}
+
+func (h *history) getLatest(count int) map[Key]int {
+	latest := map[Key]int{}
+	for i, next := range h.puts[:count] {
+		latest[next.key] = i + 1
+	}
+	return latest
+}
+
+// verifyPrefix checks that store holds exactly a prefix of the Puts that includes the durable
+// ones, except that pruned keys may be absent. It returns the length of the prefix.
+func (h *history) verifyPrefix(store *testStore) int {
+	t, count := store.t, h.durableCount
+	t.Helper()
+	fingerprints := map[Key]int{}
+	for key := range h.getLatest(len(h.puts)) {
+		fingerprint, found, err := store.GetFingerprint(key)
+		requireNoError(t, err)
+		requireEqual(t, "found", found, fingerprint != 0)
+		fingerprints[key], count = int(fingerprint), max(count, int(fingerprint))
+	}
+	copied, err := store.copyRecords(7)
+	requireNoError(t, err)
+	latest := h.getLatest(count)
+	for key, fingerprint := range fingerprints {
+		value, err := store.Get(key)
+		requireNoError(t, err)
+		requireEqual(t, "value is nil", value == nil, fingerprint == 0)
+		if fingerprint == 0 && h.pruned.containsKey(key) {
+			continue
+		}
+		if fingerprint != latest[key] {
+			t.Fatalf("key %v has Put %d, expected %d in a prefix of %d Puts", key, fingerprint, latest[key], count)
+		}
+		if !bytes.Equal(copied[key], value) || fingerprint > 0 && !bytes.Equal(value, h.puts[fingerprint-1].value) {
+			t.Fatalf("key %v: Get or the scan does not return the value of Put %d", key, fingerprint)
+		}
+	}
+	return count
+}
+
+// workload applies seeded operations to a store and to a history.
+type workload struct {
+	mutex sync.Mutex // Lets file system hooks copy the history.
+	history
+	random     *rand.Rand
+	roundCount uint64
+}
+
+func newWorkload(seed, roundCount uint64) *workload {
+	return &workload{random: rand.New(rand.NewPCG(seed, 2)), roundCount: roundCount, history: history{pruned: roundLimits{}}}
+}
+
+func (w *workload) copyHistory() history {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return history{puts: slices.Clip(w.puts), durableCount: w.durableCount, pruned: maps.Clone(w.pruned)}
+}
+
+// generateKey mixes dense rounds, rounds spread over 64 bits, and a few frequently overwritten keys.
+func (w *workload) generateKey() Key {
+	switch round := w.random.Uint64N(w.roundCount); w.random.IntN(8) {
+	case 0:
+		return Key{Space: math.MaxUint32, Round: math.MaxUint64 - round%2}
+	case 1, 2:
+		return Key{Space: 70000, Round: mixBits(round)}
+	default:
+		return Key{Space: w.random.Uint32N(3), Round: round}
+	}
+}
+
+func (w *workload) putValue(store *testStore, key Key, length int) Position {
+	value := make([]byte, length)
+	for i := range value {
+		value[i] = byte(w.random.Uint32())
+	}
+	w.mutex.Lock()
+	w.puts = append(w.puts, put{key, value})
+	w.mutex.Unlock()
+	return store.Put(key, uint64(len(w.puts)), value)
+}
+
+func (w *workload) commitPuts(store *testStore) error {
+	if err := store.commitAndWait(); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.durableCount = len(w.puts)
+	return nil
+}
+
+func (w *workload) writeBatches(store *testStore, batchCount, maxBatchSize int) error {
+	for range batchCount {
+		for range 1 + w.random.IntN(maxBatchSize) {
+			w.putValue(store, w.generateKey(), w.random.IntN(400))
+		}
+		if err := w.commitPuts(store); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *workload) pruneThrough(store *testStore, keys ...Key) {
+	w.mutex.Lock()
+	for _, key := range keys {
+		w.pruned.includeKey(key)
+	}
+	w.mutex.Unlock()
+	store.Prune(w.pruned)
+}
+
+// adoptPrefix verifies a recovered store and forgets the Puts that it lost.
+func (w *workload) adoptPrefix(store *testStore) {
+	count := w.verifyPrefix(store)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.puts, w.durableCount = slices.Clip(w.puts[:count]), count
+}

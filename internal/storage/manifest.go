@@ -1,0 +1,216 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+)
+
+const (
+	manifestMagic = "qcmeshkv"
+	formatVersion = 1
+	// These limits keep offset arithmetic on decoded fields from overflowing.
+	maxPosition      = 1 << 62
+	maxRunEntryCount = 1 << 48
+)
+
+// manifest is the durable description of a store, with its open files. A published manifest is
+// immutable. Files are closed only after a manifest without them is published, so a reader that
+// gets an error retries if the manifest has changed.
+type manifest struct {
+	origin       Origin
+	checkpoint   Position  // The runs cover every record before it.
+	segments     []segment // Ascending and never empty. The last one is active.
+	runs         []*run    // Oldest first.
+	pruned       roundLimits
+	prunePending bool // The space of the pruned ranges is not all freed yet.
+
+	indexed roundLimits // The highest round of each space in the runs. Not stored.
+}
+
+// roundLimits is a set of keys: for each space, the rounds up to and including a limit.
+type roundLimits map[uint32]uint64
+
+func (l roundLimits) containsKey(key Key) bool {
+	limit, found := l[key.Space]
+	return found && key.Round <= limit
+}
+
+// includeKey raises a limit so that the set contains key, and reports whether that changed the set.
+func (l roundLimits) includeKey(key Key) bool {
+	if l.containsKey(key) {
+		return false
+	}
+	l[key.Space] = key.Round
+	return true
+}
+
+func (m *manifest) setRuns(runs []*run) {
+	m.runs, m.indexed = runs, make(roundLimits, len(m.indexed))
+	for _, source := range slices.Backward(runs) {
+		for _, bounds := range source.spaces {
+			m.indexed.includeKey(Key{Space: bounds.space, Round: bounds.highest})
+		}
+	}
+}
+
+// findEntry returns the newest entry for key in the runs.
+func (m *manifest) findEntry(key Key, buffer *blockBuffer) (result entry, found bool, err error) {
+	if m.indexed.containsKey(key) {
+		for _, source := range slices.Backward(m.runs) {
+			if result, found, err = source.findEntry(key, buffer); found || err != nil {
+				return result, found, err
+			}
+		}
+	}
+	return entry{}, false, nil
+}
+
+func (m *manifest) getActiveSegment() *segment   { return &m.segments[len(m.segments)-1] }
+func (m *manifest) getSealedSegments() []segment { return m.segments[:len(m.segments)-1] }
+
+// findSegmentIndex selects the first segment that ends after position, or else the active one.
+func (m *manifest) findSegmentIndex(position Position) int {
+	return sort.Search(len(m.segments)-1, func(i int) bool { return m.segments[i].end > position })
+}
+
+// findSegment returns the segment that findSegmentIndex selects. It raises the end of the active
+// one to durable, which the caller must load before it loads the manifest.
+func (m *manifest) findSegment(position, durable Position) segment {
+	index := m.findSegmentIndex(position)
+	result := m.segments[index]
+	if index == len(m.segments)-1 {
+		result.end = max(result.end, durable)
+	}
+	return result
+}
+
+// closeFiles ignores errors: everything that was reported durable has been synced.
+func (m *manifest) closeFiles() {
+	for _, opened := range m.segments {
+		if opened.file != nil {
+			opened.file.Close()
+		}
+	}
+	for _, opened := range m.runs {
+		if opened.file != nil {
+			opened.file.Close()
+		}
+	}
+}
+
+func encodeManifest(m *manifest) []byte {
+	data := []byte(manifestMagic)
+	appendFields := func(fields ...uint64) {
+		for _, field := range fields {
+			data = littleEndian.AppendUint64(data, field)
+		}
+	}
+	var prunePending uint64
+	if m.prunePending {
+		prunePending = 1
+	}
+	appendFields(formatVersion, uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
+	for _, listed := range m.segments {
+		appendFields(uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
+		for _, skipped := range listed.holes {
+			appendFields(uint64(skipped.start), uint64(skipped.end))
+		}
+	}
+	appendFields(uint64(len(m.runs)))
+	for _, listed := range m.runs {
+		appendFields(listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
+	}
+	appendFields(uint64(len(m.pruned)))
+	for _, space := range slices.Sorted(maps.Keys(m.pruned)) {
+		appendFields(uint64(space), m.pruned[space])
+	}
+	return sealBlock(data, 0, 0, 0)
+}
+
+// fieldDecoder reads manifest fields. After the first error every field is 0.
+type fieldDecoder struct {
+	data []byte
+	err  error
+}
+
+func (d *fieldDecoder) readField(name string, lowest, highest uint64) uint64 {
+	if d.err == nil && len(d.data) < 8 {
+		d.err = newCorruptionError("manifest ends before field %q", name)
+	}
+	if d.err != nil {
+		return 0
+	}
+	value := littleEndian.Uint64(d.data)
+	d.data = d.data[8:]
+	if value < lowest || value > highest {
+		d.err = newCorruptionError("manifest field %q is %d, expected %d to %d", name, value, lowest, highest)
+		return 0
+	}
+	return value
+}
+
+func (d *fieldDecoder) readCount(name string, lowest uint64) uint64 {
+	return d.readField(name, lowest, uint64(len(d.data)/16))
+}
+
+func (d *fieldDecoder) readPosition(name string, lowest, highest Position) Position {
+	return Position(d.readField(name, uint64(lowest), uint64(highest)))
+}
+
+func (d *fieldDecoder) readSegment(previousEnd Position) segment {
+	result := segment{base: d.readPosition("segment base", previousEnd, maxPosition)}
+	result.end = d.readPosition("segment end", result.base, maxPosition)
+	result.salt = d.readField("segment salt", 0, math.MaxUint64)
+	skipped := hole{end: result.base}
+	for range d.readCount("hole count", 0) {
+		skipped.start = d.readPosition("hole start", skipped.end, result.end)
+		skipped.end = d.readPosition("hole end", skipped.start, result.end)
+		result.holes = append(result.holes, skipped)
+	}
+	return result
+}
+
+func decodeManifest(block []byte) (*manifest, error) {
+	payload, valid := verifyBlock(block, 0, 0)
+	payload, hasMagic := bytes.CutPrefix(payload, []byte(manifestMagic))
+	if !valid || !hasMagic {
+		return nil, newCorruptionError("manifest of %d bytes has a wrong checksum or magic", len(block))
+	}
+	decoder := fieldDecoder{data: payload}
+	if version := decoder.readField("version", 1, math.MaxUint64); version > formatVersion {
+		return nil, fmt.Errorf("format version is %d, but this program supports at most %d: upgrade it", version, formatVersion)
+	}
+	result := &manifest{
+		origin:       Origin(decoder.readField("origin", 0, uint64(OriginSalvaged))),
+		checkpoint:   decoder.readPosition("checkpoint", 0, maxPosition),
+		prunePending: decoder.readField("prune pending", 0, 1) == 1,
+		pruned:       roundLimits{},
+	}
+	var previousEnd Position
+	for range decoder.readCount("segment count", 1) {
+		result.segments = append(result.segments, decoder.readSegment(previousEnd))
+		previousEnd = result.getActiveSegment().end
+	}
+	for range decoder.readCount("run count", 0) {
+		result.runs = append(result.runs, &run{
+			salt:       decoder.readField("run salt", 0, math.MaxUint64),
+			entryCount: int(decoder.readField("run entry count", 1, maxRunEntryCount)),
+			spaceCount: int(decoder.readField("run space count", 1, maxRunEntryCount)),
+		})
+	}
+	for range decoder.readCount("pruned range count", 0) {
+		space := uint32(decoder.readField("pruned space", 0, math.MaxUint32))
+		result.pruned[space] = decoder.readField("pruned round", 0, math.MaxUint64)
+	}
+	if decoder.err != nil {
+		return nil, decoder.err
+	}
+	if len(decoder.data) > 0 {
+		return nil, newCorruptionError("manifest has %d trailing bytes", len(decoder.data))
+	}
+	return result, nil
+}

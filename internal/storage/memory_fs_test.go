@@ -1,0 +1,277 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// memoryFS is one directory with a page cache and a disk. A crash keeps what was synced and a
+// seeded share of the other sectors, size changes and directory changes.
+type memoryFS struct {
+	mutex     sync.Mutex
+	random    *rand.Rand
+	names     map[string]*inode
+	synced    map[string]*inode
+	unsynced  []map[string]*inode // Atomic directory changes; nil removes a name.
+	openCount int
+	// hook runs under mutex before each operation that changes anything. An error fails the operation.
+	hook func(operation, name string) error
+}
+
+type inode struct {
+	cache, disk []byte
+	dirty       map[int]bool // Sector indexes.
+}
+
+func newInode(data []byte) *inode {
+	return &inode{cache: slices.Clone(data), disk: slices.Clone(data), dirty: map[int]bool{}}
+}
+
+func newMemoryFS(seed uint64) *memoryFS {
+	return &memoryFS{random: rand.New(rand.NewPCG(seed, 1)), names: map[string]*inode{}, synced: map[string]*inode{}}
+}
+
+func setLength(data []byte, length int) []byte {
+	return append(data[:min(length, len(data))], make([]byte, max(0, length-len(data)))...)
+}
+
+func (n *inode) markDirty(start, end int) {
+	for sector := start / sectorSize; sector*sectorSize < end && start < end; sector++ {
+		n.dirty[sector] = true
+	}
+}
+
+// writeBack copies each dirty sector to disk with the given probability.
+func (n *inode) writeBack(disk []byte, random *rand.Rand, probability float64) []byte {
+	if random.Float64() < probability {
+		disk = setLength(disk, len(n.cache))
+	} else if growth := len(n.cache) - len(disk); growth > 0 && probability > 0 {
+		disk = setLength(disk, len(disk)+random.IntN(growth))
+	}
+	for _, sector := range slices.Sorted(maps.Keys(n.dirty)) {
+		if start := sector * sectorSize; start < min(len(disk), len(n.cache)) && random.Float64() < probability {
+			copy(disk[start:min(start+sectorSize, len(disk))], n.cache[start:])
+		}
+	}
+	return disk
+}
+
+func applyNameChange(names, change map[string]*inode) {
+	maps.Copy(names, change)
+	maps.DeleteFunc(names, func(_ string, node *inode) bool { return node == nil })
+}
+
+// crashLocked returns the disk after a power loss that keeps each unsynced change with the given probability.
+func (m *memoryFS) crashLocked(probability float64) *memoryFS {
+	names := maps.Clone(m.synced)
+	for _, change := range m.unsynced {
+		if m.random.Float64() < probability {
+			applyNameChange(names, change)
+		}
+	}
+	result := newMemoryFS(m.random.Uint64())
+	for name, node := range names {
+		result.setFile(name, node.writeBack(slices.Clone(node.disk), m.random, probability))
+	}
+	return result
+}
+
+func (m *memoryFS) simulateCrash(probability float64) *memoryFS {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.crashLocked(probability)
+}
+
+func (m *memoryFS) setHook(hook func(operation, name string) error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.hook = hook
+}
+
+// setFile durably replaces the content of a file, also for open handles.
+func (m *memoryFS) setFile(name string, data []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.names[name] == nil {
+		m.names[name] = &inode{}
+	}
+	*m.names[name] = *newInode(data)
+	m.synced[name] = m.names[name]
+}
+
+func (m *memoryFS) getFile(name string) []byte {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Clone(m.names[name].cache)
+}
+
+func (m *memoryFS) findNames(suffix string) []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool { return !strings.HasSuffix(name, suffix) })
+}
+
+func (m *memoryFS) runHook(operation, path string) error {
+	if m.hook == nil {
+		return nil
+	}
+	return m.hook(operation, filepath.Base(path))
+}
+
+// runOperation calls apply under the mutex, unless the hook fails.
+func (m *memoryFS) runOperation(operation, path string, apply func() error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.runHook(operation, path); err != nil {
+		return err
+	}
+	return apply()
+}
+
+func (m *memoryFS) changeNames(change map[string]*inode) {
+	applyNameChange(m.names, change)
+	m.unsynced = append(m.unsynced, change)
+}
+
+func (m *memoryFS) MakeDirectory(string) error             { return nil }
+func (m *memoryFS) GetFreeBytes(string) (uint64, error)    { return 0, errors.ErrUnsupported }
+func (m *memoryFS) ListDirectory(string) ([]string, error) { return m.findNames(""), nil }
+
+func (m *memoryFS) LockDirectory(string) (io.Closer, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.openCount++
+	return &memoryFile{fs: m}, nil
+}
+
+func (m *memoryFS) SyncDirectory(directory string) error {
+	return m.runOperation("sync directory", directory, func() error {
+		m.synced, m.unsynced = maps.Clone(m.names), nil
+		return nil
+	})
+}
+
+func (m *memoryFS) Create(path string) (File, error) {
+	err := m.runOperation("create", path, func() error {
+		m.changeNames(map[string]*inode{filepath.Base(path): newInode(nil)})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m.Open(path)
+}
+
+func (m *memoryFS) Open(path string) (File, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	node := m.names[filepath.Base(path)]
+	if node == nil {
+		return nil, fs.ErrNotExist
+	}
+	m.openCount++
+	return &memoryFile{fs: m, node: node, path: path}, nil
+}
+
+func (m *memoryFS) Rename(oldPath, newPath string) error {
+	return m.runOperation("rename", newPath, func() error {
+		m.changeNames(map[string]*inode{filepath.Base(oldPath): nil, filepath.Base(newPath): m.names[filepath.Base(oldPath)]})
+		return nil
+	})
+}
+
+func (m *memoryFS) Remove(path string) error {
+	return m.runOperation("remove", path, func() error {
+		if m.names[filepath.Base(path)] == nil {
+			return fs.ErrNotExist
+		}
+		m.changeNames(map[string]*inode{filepath.Base(path): nil})
+		return nil
+	})
+}
+
+type memoryFile struct {
+	fs       *memoryFS
+	node     *inode
+	path     string
+	isClosed bool
+}
+
+func (f *memoryFile) runLocked(apply func() error) error {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	if f.isClosed {
+		return fs.ErrClosed
+	}
+	return apply()
+}
+
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	err = f.runLocked(func() error {
+		if count = copy(buffer, f.node.cache[min(int(offset), len(f.node.cache)):]); count < len(buffer) {
+			return io.EOF
+		}
+		return nil
+	})
+	return count, err
+}
+
+// WriteAt writes a prefix of data when it fails, as on a full disk.
+func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	err = f.runLocked(func() error {
+		err := f.fs.runHook("write", f.path)
+		if err != nil {
+			data = data[:f.fs.random.IntN(len(data)+1)]
+		}
+		end := int(offset) + len(data)
+		f.node.cache = setLength(f.node.cache, max(end, len(f.node.cache)))
+		count = copy(f.node.cache[offset:], data)
+		f.node.markDirty(int(offset), end)
+		return err
+	})
+	return count, err
+}
+
+// Sync marks all sectors clean even when it fails, as Linux does.
+func (f *memoryFile) Sync() error {
+	return f.runLocked(func() error {
+		probability, err := 1.0, f.fs.runHook("sync", f.path)
+		if err != nil {
+			probability = 0.5
+		}
+		f.node.disk = f.node.writeBack(f.node.disk, f.fs.random, probability)
+		clear(f.node.dirty)
+		return err
+	})
+}
+
+func (f *memoryFile) Truncate(size int64) error {
+	return f.fs.runOperation("truncate", f.path, func() error {
+		f.node.markDirty(int(size), len(f.node.cache))
+		f.node.cache = setLength(f.node.cache, int(size))
+		return nil
+	})
+}
+
+func (f *memoryFile) GetSize() (size int64, err error) {
+	err = f.runLocked(func() error {
+		size = int64(len(f.node.cache))
+		return nil
+	})
+	return size, err
+}
+
+func (f *memoryFile) Close() error {
+	return f.runLocked(func() error {
+		f.isClosed = true
+		f.fs.openCount--
+		return nil
+	})
+}

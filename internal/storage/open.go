@@ -1,0 +1,203 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+)
+
+// Options configures Open. The zero value gives the defaults.
+//
+// The callbacks run on the writer goroutine and delay the next batch, so they should not block.
+// They must not call Close, and the batch that Close writes invokes neither.
+type Options struct {
+	// OnDurable reports that every Put up to and including the one that returned end is durable.
+	OnDurable func(end Position)
+	// OnFailure reports, once, a failed write or sync, or an error in background index work.
+	// OnDurable is not called afterwards. Close the store and open it again.
+	OnFailure func(error)
+	// FS replaces the operating system's file system.
+	FS FS
+
+	limits *limits // Set by tests only.
+}
+
+// limits are the thresholds for background work.
+type limits struct {
+	segmentSize Position
+	// A batch smaller than maxPrewriteBatchSize that extends the file also writes zeros up to the
+	// next multiple of prewriteSize. See journal/storage-commit.md.
+	prewriteSize, maxPrewriteBatchSize int64
+	// The index is flushed at maxFlushEntryCount entries or maxReplaySize bytes of log, and from
+	// minFlushEntryCount entries if the last flush was at least flushInterval ago.
+	minFlushEntryCount, maxFlushEntryCount uint64
+	maxReplaySize                          Position
+	flushInterval                          time.Duration
+	// retention is how long an entry stays in memory even though it is flushed.
+	retention time.Duration
+}
+
+var defaultLimits = limits{
+	segmentSize:          64 << 20,
+	prewriteSize:         int64(len(zeros)),
+	maxPrewriteBatchSize: 64 << 10,
+	minFlushEntryCount:   16 << 10,
+	maxFlushEntryCount:   128 << 10,
+	maxReplaySize:        64 << 20,
+	flushInterval:        2 * time.Second,
+	retention:            3 * time.Second,
+}
+
+// Format creates an empty store with OriginFormatted, and directory if it is missing.
+// It returns fs.ErrExist if directory already holds a store.
+func Format(directory string) error {
+	if err := formatDirectory(OSFS{}, directory); err != nil {
+		return fmt.Errorf("format store %s: %w", directory, err)
+	}
+	return nil
+}
+
+func formatDirectory(fileSystem FS, path string) error {
+	directory, err := lockDirectory(fileSystem, path)
+	if err != nil {
+		return err
+	}
+	defer directory.lock.Close()
+	files, err := directory.listFiles()
+	if err != nil {
+		return err
+	}
+	if files.containsStore() {
+		return fs.ErrExist
+	}
+	state := recovery{directory: directory, manifest: &manifest{origin: OriginFormatted}}
+	defer state.manifest.closeFiles()
+	if err := state.startLog(0); err != nil {
+		return err
+	}
+	return directory.writeManifest(state.manifest)
+}
+
+// Open locks directory and recovers the store in it, or creates one with OriginEmpty.
+// Everything in the returned store is durable.
+func Open(directory string, options Options) (*Store, error) {
+	if options.FS == nil {
+		options.FS = OSFS{}
+	}
+	if options.limits == nil {
+		options.limits = &defaultLimits
+	}
+	locked, err := lockDirectory(options.FS, directory)
+	if err != nil {
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	state := recovery{directory: locked, limits: options.limits, manifest: &manifest{}}
+	if err := state.recoverStore(); err != nil {
+		state.manifest.closeFiles()
+		locked.lock.Close()
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	return startStore(&state, options), nil
+}
+
+// recovery builds the state of a Store from a directory.
+type recovery struct {
+	directory *storeDirectory
+	limits    *limits
+	files     *listing
+	manifest  *manifest
+	recent    *recentIndex // The records after the checkpoint; nil if the log was not replayed.
+	end       Position
+}
+
+func (r *recovery) recoverStore() (err error) {
+	if r.files, err = r.directory.listFiles(); err != nil {
+		return err
+	}
+	if !r.files.containsStore() {
+		// A new disk, or a crash before the first manifest was written.
+		r.manifest.origin = OriginEmpty
+		err = r.startLog(0)
+	} else if err = r.loadStore(); errors.Is(err, ErrCorrupt) {
+		err = r.salvageStore()
+	}
+	if err != nil {
+		return err
+	}
+	// Even an unchanged manifest is rewritten: the last process may have died before its rename was durable.
+	if err := r.directory.writeManifest(r.manifest); err != nil {
+		return err
+	}
+	return r.removeUnlistedFiles()
+}
+
+// startLog adds an empty active segment at base. The runs must cover all earlier segments.
+func (r *recovery) startLog(base Position) error {
+	active, err := r.directory.createSegment(base)
+	if err != nil {
+		return err
+	}
+	r.manifest.segments = append(r.manifest.segments, active)
+	r.manifest.checkpoint, r.end = base, base
+	return nil
+}
+
+func (r *recovery) loadStore() error {
+	loaded, err := r.directory.readManifest()
+	if err != nil {
+		return err
+	}
+	r.manifest = loaded
+	if r.files.hasCorruptionMarker {
+		return newCorruptionError("%s exists", corruptionMarkerName)
+	}
+	// A segment is listed before its first write, so only a copy or a partial restore fails this check.
+	active := loaded.getActiveSegment()
+	for _, found := range r.files.segments {
+		if found.base >= active.base && found.salt != active.salt {
+			return newCorruptionError("%s is newer than the manifest", found.getName())
+		}
+	}
+	for i := range loaded.segments {
+		listed := &loaded.segments[i]
+		if listed.file, _, err = r.directory.openFile(listed.getName(), int64(listed.end-listed.base)); err != nil {
+			return err
+		}
+	}
+	for _, listed := range loaded.runs {
+		if listed.file, _, err = r.directory.openFile(listed.getName(), listed.getFileSize()); err != nil {
+			return err
+		}
+		if err := listed.loadFooter(); err != nil {
+			return err
+		}
+	}
+	loaded.setRuns(loaded.runs)
+	return r.replayLog()
+}
+
+// removeUnlistedFiles deletes what a crash left between a file's creation and its listing in the
+// manifest, or between its removal from the manifest and its deletion.
+func (r *recovery) removeUnlistedFiles() error {
+	isListed := map[string]bool{}
+	for _, listed := range r.manifest.segments {
+		isListed[listed.getName()] = true
+	}
+	for _, listed := range r.manifest.runs {
+		isListed[listed.getName()] = true
+	}
+	names := slices.Concat(r.files.segmentNames, r.files.runNames)
+	names = slices.DeleteFunc(names, func(name string) bool { return isListed[name] })
+	if r.files.hasCorruptionMarker {
+		names = append(names, corruptionMarkerName)
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	if err := r.directory.removeFiles(names); err != nil {
+		return err
+	}
+	return r.directory.fs.SyncDirectory(r.directory.path)
+}

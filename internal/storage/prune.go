@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"maps"
+	"slices"
+)
+
+const (
+	// Pruning rewrites a segment if less than maxLivePercent of it is live.
+	maxLivePercent = 80
+	// relocationBatchSize bounds the bytes that relocation adds to one commit.
+	relocationBatchSize = 256 << 10
+)
+
+// Prune drops, for each space in throughRound, the rounds up to and including the given one.
+// Get and GetFingerprint report those keys as absent from now on; scans may return their records
+// until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
+func (s *Store) Prune(throughRound map[uint32]uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for space, round := range throughRound {
+		if s.pruned.includeKey(Key{Space: space, Round: round}) {
+			s.pruneRequested = true
+			s.compactorSignal.notify()
+		}
+	}
+}
+
+// GetRelocationEnd returns how far a scan must continue to see the keys of the segments that
+// pruning has removed since Open: the end of the last record that was relocated from such a
+// segment, or that superseded one of its records; 0 if there is none. The position is durable,
+// and it is raised before the segment vanishes from scans.
+func (s *Store) GetRelocationEnd() Position { return Position(s.relocationEnd.Load()) }
+
+// waitUntil blocks until condition, which runs under mutex, holds, or the store fails or closes.
+func (s *Store) waitUntil(condition func() bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for {
+		switch {
+		case s.failure != nil:
+			return s.failure
+		case s.isClosing():
+			return errClosed
+		case condition():
+			return nil
+		}
+		s.progress.Wait()
+	}
+}
+
+func (s *Store) commitThrough(end Position) error {
+	s.Commit()
+	return s.waitUntil(func() bool { return s.getDurable() >= end })
+}
+
+// sealLog returns once every earlier Put is in a sealed segment and in a run.
+func (s *Store) sealLog() error {
+	s.mutex.Lock()
+	s.rotationRequested = true
+	s.mutex.Unlock()
+	s.Commit()
+	if err := s.waitUntil(func() bool { return !s.rotationRequested }); err != nil {
+		return err
+	}
+	sequence := s.durableSequence.Load()
+	s.flusherSignal.notify()
+	return s.waitUntil(func() bool { return s.recent.flushed >= sequence })
+}
+
+func (s *Store) pruneIfRequested() error {
+	s.mutex.Lock()
+	if !s.pruneRequested {
+		s.mutex.Unlock()
+		return nil
+	}
+	s.pruneRequested = false
+	pruned := maps.Clone(s.pruned)
+	s.mutex.Unlock()
+
+	// Sealing first makes the Puts before Prune durable before any effect of Prune is.
+	if err := s.sealLog(); err != nil {
+		return err
+	}
+	if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
+		return err
+	}
+	candidates, err := s.pruneIndex()
+	if err != nil {
+		return err
+	}
+	for _, candidate := range candidates {
+		if err := s.removeSegment(candidate); err != nil {
+			return err
+		}
+		if err := s.compactIndex(); err != nil {
+			return err
+		}
+	}
+	return s.updateManifest(func(next *manifest) { next.prunePending = false })
+}
+
+// pruneIndex merges all runs, and returns the segments that are worth rewriting.
+func (s *Store) pruneIndex() ([]segment, error) {
+	current := s.manifest.Load()
+	liveSizes := make([]Position, len(current.segments))
+	err := s.replaceRuns(current.runs, func(live *entry) {
+		if index := current.findSegmentIndex(live.position); live.position >= current.segments[index].base {
+			liveSizes[index] += Position(live.getSize())
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var candidates []segment
+	for i, sealed := range current.getSealedSegments() {
+		if sealed.end <= current.checkpoint && liveSizes[i]*100 < (sealed.end-sealed.base)*maxLivePercent {
+			candidates = append(candidates, sealed)
+		}
+	}
+	return candidates, nil
+}
+
+// removeSegment relocates the live records of target, and deletes it once every record that
+// replaces one of its records is durable.
+func (s *Store) removeSegment(target segment) error {
+	var block blockBuffer
+	replacementEnd, batchStart := s.GetRelocationEnd(), target.base
+	err := newSegmentReader(target, target.base).visitRecords(func(next record) error {
+		end, err := s.relocateRecord(next, &block)
+		replacementEnd = max(replacementEnd, end)
+		if err != nil || next.getEnd()-batchStart < relocationBatchSize {
+			return err
+		}
+		batchStart = next.getEnd()
+		return s.commitThrough(replacementEnd)
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.commitThrough(replacementEnd); err != nil {
+		return err
+	}
+	s.relocationEnd.Store(uint64(replacementEnd))
+	err = s.updateManifest(func(next *manifest) {
+		next.segments = slices.DeleteFunc(next.segments, func(listed segment) bool { return listed.base == target.base })
+	})
+	if err != nil {
+		return err
+	}
+	return s.directory.discardFile(target.file, target.getName())
+}
+
+// relocateRecord appends source again if it is the latest record of its key. It returns the end
+// of the key's latest record, or 0 if the key is pruned.
+func (s *Store) relocateRecord(source record, block *blockBuffer) (Position, error) {
+	// A range that is not in the manifest yet would be forgotten in a crash, so its records stay.
+	key, pruned := source.getKey(), s.manifest.Load().pruned
+	for {
+		before := s.recent.window.Load()
+		latest, found, err := s.findEntry(key, pruned, block)
+		switch {
+		case err != nil || !found:
+			return 0, err
+		case latest.position != source.position:
+			return latest.getEnd(), nil
+		}
+		// A Put since the lookup is in the recent index, unless entries have been evicted meanwhile.
+		s.mutex.Lock()
+		newest := s.recent.findEntry(key)
+		if s.recent.window.Load().first == before.first && (newest == nil || newest.position == source.position) {
+			end := s.putLocked(key, source.fingerprint, source.value)
+			s.mutex.Unlock()
+			return end, nil
+		}
+		s.mutex.Unlock()
+	}
+}

@@ -1,0 +1,162 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sort"
+)
+
+const (
+	segmentNameFormat  = "%016x-%016x.log"
+	sequentialReadSize = 256 << 10
+)
+
+// segment is one file of the log. The record at position p is at file offset p - base.
+type segment struct {
+	base  Position
+	end   Position // End of the last record known to be durable, or base.
+	salt  uint64
+	holes []hole // Ascending.
+	file  File
+}
+
+// hole is a range of a segment in which salvage found no valid record.
+type hole struct{ start, end Position }
+
+func (s *segment) getName() string { return fmt.Sprintf(segmentNameFormat, s.base, s.salt) }
+
+func parseSegmentName(name string) (parsed segment, valid bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.base, &parsed.salt)
+	parsed.end = parsed.base
+	return parsed, err == nil && parsed.getName() == name && parsed.base < maxPosition/2
+}
+
+// segmentReader reads and verifies the records of a segment, from position up to segment.end.
+type segmentReader struct {
+	segment     segment
+	position    Position
+	readSize    int // Least number of bytes to request from the file at once.
+	buffer      []byte
+	bufferStart Position
+}
+
+func newSegmentReader(source segment, from Position) *segmentReader {
+	return &segmentReader{segment: source, position: max(from, source.base), readSize: sequentialReadSize}
+}
+
+// reset points the reader at another segment and keeps its memory.
+func (r *segmentReader) reset(source segment, from Position, readSize int) {
+	*r = segmentReader{segment: source, position: max(from, source.base), readSize: readSize, buffer: r.buffer[:0]}
+}
+
+func (r *segmentReader) isBuffered(length int) bool {
+	return r.position >= r.bufferStart && r.position+Position(length) <= r.bufferStart+Position(len(r.buffer))
+}
+
+// peekBytes returns length bytes at the current position, or fewer at the end of the segment or file.
+func (r *segmentReader) peekBytes(length int) ([]byte, error) {
+	if !r.isBuffered(length) {
+		size := min(Position(max(length, r.readSize)), r.segment.end-min(r.position, r.segment.end))
+		var err error
+		r.bufferStart = r.position
+		r.buffer, err = readAvailable(r.segment.file, resizeBuffer(r.buffer, int(size)), int64(r.position-r.segment.base))
+		if err != nil {
+			return nil, err
+		}
+	}
+	data := r.buffer[r.position-r.bufferStart:]
+	length = min(length, len(data))
+	return data[:length:length], nil
+}
+
+// probeRecord consumes the record at the current position, if there is a valid one.
+func (r *segmentReader) probeRecord() (result record, valid bool, err error) {
+	data, err := r.peekBytes(headerSize)
+	if err != nil || len(data) < headerSize {
+		return record{}, false, err
+	}
+	header, valid := decodeHeader(data, r.segment.salt, r.position)
+	if !valid {
+		return record{}, false, nil
+	}
+	data, err = r.peekBytes(header.getSize())
+	if err != nil || len(data) < header.getSize() || !verifyValue(data) {
+		return record{}, false, err
+	}
+	r.position = header.getEnd()
+	return record{entry: header, tag: data[0], value: data[headerSize:]}, true, nil
+}
+
+// readRecord consumes the record at the current position. Its value is valid until the next read.
+func (r *segmentReader) readRecord() (record, error) {
+	result, valid, err := r.probeRecord()
+	if err == nil && !valid {
+		err = newCorruptionError("no valid record at offset %d of %s", r.position-r.segment.base, r.segment.getName())
+	}
+	return result, err
+}
+
+// readNext is readRecord after any padding and holes. It returns io.EOF at the end of the segment.
+// After ErrCorrupt, position is the start of the damage.
+func (r *segmentReader) readNext() (record, error) {
+	r.skipHole()
+	if err := r.skipPadding(); err != nil {
+		return record{}, err
+	}
+	r.skipHole()
+	if r.position >= r.segment.end {
+		return record{}, io.EOF
+	}
+	return r.readRecord()
+}
+
+// readNextValid is readNext that searches past damage, and returns the range that it skipped.
+func (r *segmentReader) readNextValid() (result record, skipped hole, err error) {
+	if result, err = r.readNext(); !errors.Is(err, ErrCorrupt) {
+		return result, hole{}, err
+	}
+	for start := r.position; r.position+headerSize <= r.segment.end; r.position++ {
+		if result, valid, err := r.probeRecord(); valid || err != nil {
+			return result, hole{start, result.position}, err
+		}
+	}
+	return record{}, hole{}, io.EOF
+}
+
+// visitRecords calls visit for each remaining record, up to the first error.
+func (r *segmentReader) visitRecords(visit func(record) error) error {
+	for {
+		next, err := r.readNext()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = visit(next)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *segmentReader) skipHole() {
+	holes := r.segment.holes
+	index := sort.Search(len(holes), func(i int) bool { return holes[i].end > r.position })
+	if index < len(holes) && holes[index].start <= r.position {
+		r.position = holes[index].end
+	}
+}
+
+func (r *segmentReader) skipPadding() error {
+	length := int(alignToSector(r.position) - r.position)
+	if length == 0 || r.position+Position(length) > r.segment.end {
+		return nil
+	}
+	data, err := r.peekBytes(length)
+	if len(data) > 0 && data[0] == paddingByte && bytes.Count(data, data[:1]) == length {
+		r.position += Position(length)
+	}
+	return err
+}

@@ -1,0 +1,264 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var errClosed = errors.New("storage: store is closed")
+
+// Store is an open key-value log.
+//
+// Get and GetFingerprint share buffers, so only one goroutine may call them at a time. All other
+// methods are safe for concurrent use.
+type Store struct {
+	directory *storeDirectory
+	options   Options
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex             sync.Mutex
+	progress          sync.Cond // Broadcast after a batch or a flush, on failure and on Close.
+	buffer            logBuffer
+	recent            *recentIndex
+	origin            Origin
+	pruned            roundLimits
+	pruneRequested    bool
+	rotationRequested bool
+	failure           error
+
+	// Written under mutex, and read without it.
+	durable         atomic.Uint64 // A Position.
+	durableSequence atomic.Uint64 // Entries of recent below it are durable.
+
+	manifestMutex sync.Mutex // Serializes updateManifest. Taken before mutex.
+	manifest      atomic.Pointer[manifest]
+
+	writerSignal, flusherSignal, compactorSignal signal
+	stop                                         chan struct{}
+	workers                                      sync.WaitGroup
+
+	corrupt        atomic.Bool
+	syncCount      atomic.Uint64
+	relocationEnd  atomic.Uint64 // A Position.
+	activeFileSize atomic.Int64
+
+	// Buffers of Get and GetFingerprint.
+	block  blockBuffer
+	reader segmentReader
+	value  []byte
+}
+
+// signal wakes a goroutine. Notifications coalesce.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func startStore(state *recovery, options Options) *Store {
+	s := &Store{
+		directory:       state.directory,
+		options:         options,
+		buffer:          logBuffer{end: state.end},
+		recent:          state.recent,
+		origin:          state.manifest.origin,
+		pruned:          roundLimits{},
+		pruneRequested:  state.manifest.prunePending,
+		writerSignal:    make(signal, 1),
+		flusherSignal:   make(signal, 1),
+		compactorSignal: make(signal, 1),
+		stop:            make(chan struct{}),
+		value:           []byte{},
+	}
+	if s.recent == nil {
+		s.recent = newRecentIndex(state.end, options.limits.retention)
+	}
+	s.progress.L = &s.mutex
+	maps.Copy(s.pruned, state.manifest.pruned)
+	s.manifest.Store(state.manifest)
+	s.durable.Store(uint64(state.end))
+	s.durableSequence.Store(s.recent.next)
+	writer := &logWriter{
+		store:         s,
+		active:        *state.manifest.getActiveSegment(),
+		flushSequence: firstSequence,
+		flushPosition: state.manifest.checkpoint,
+		flushTime:     time.Now(),
+	}
+	s.activeFileSize.Store(int64(alignToSector(state.end) - writer.active.base))
+	s.compactorSignal.notify()
+	s.workers.Go(writer.runLoop)
+	s.workers.Go(func() { s.runWorker(s.flusherSignal, (&indexFlusher{store: s}).flushIndex) })
+	s.workers.Go(func() { s.runWorker(s.compactorSignal, s.compactStore) })
+	return s
+}
+
+// runWorker calls work after each notification, until it fails or the store closes.
+func (s *Store) runWorker(wake signal, work func() error) {
+	for {
+		select {
+		case <-s.stop:
+			return
+		case <-wake:
+		}
+		if err := work(); err != nil {
+			if !errors.Is(err, errClosed) {
+				s.recordFailure(s.recordCorruption(err))
+			}
+			return
+		}
+	}
+}
+
+// recordFailure stops the durable position for good. The writer reports the first failure.
+func (s *Store) recordFailure(err error) {
+	s.mutex.Lock()
+	if s.failure == nil {
+		s.failure = err
+	}
+	s.mutex.Unlock()
+	s.progress.Broadcast()
+	s.writerSignal.notify()
+}
+
+func (s *Store) getFailure() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure
+}
+
+// recordCorruption makes the next Open salvage if err is ErrCorrupt. It returns err.
+func (s *Store) recordCorruption(err error) error {
+	if errors.Is(err, ErrCorrupt) && !s.corrupt.Swap(true) {
+		return errors.Join(err, s.directory.createCorruptionMarker())
+	}
+	return err
+}
+
+func (s *Store) isClosing() bool {
+	select {
+	case <-s.stop:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Store) getDurable() Position { return Position(s.durable.Load()) }
+
+// updateManifest applies change to a copy of the manifest, makes it durable and publishes it.
+func (s *Store) updateManifest(change func(*manifest)) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	if err := s.getFailure(); err != nil {
+		return err
+	}
+	next := *s.manifest.Load()
+	next.segments = slices.Clone(next.segments)
+	active := next.getActiveSegment()
+	active.end = max(active.end, s.getDurable())
+	change(&next)
+	if err := s.directory.writeManifest(&next); err != nil {
+		s.recordFailure(err)
+		return err
+	}
+	s.manifest.Store(&next)
+	return nil
+}
+
+// GetOrigin returns the origin that Open found, or OriginFormatted after ClearOrigin.
+func (s *Store) GetOrigin() Origin {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.origin
+}
+
+// ClearOrigin commits, and resets the origin on disk once every earlier Put is durable.
+// It does not block.
+func (s *Store) ClearOrigin() {
+	s.mutex.Lock()
+	s.origin = OriginFormatted
+	s.mutex.Unlock()
+	s.Commit()
+}
+
+// Put copies a record into the buffer and returns the new end of the log. It never waits for I/O,
+// so the caller must bound the bytes that are not durable. It panics if value exceeds MaxValueSize.
+func (s *Store) Put(key Key, fingerprint uint64, value []byte) Position {
+	if len(value) > MaxValueSize {
+		panic(fmt.Sprintf("storage: value for key %+v has %d bytes, the limit is %d", key, len(value), MaxValueSize))
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.putLocked(key, fingerprint, value)
+}
+
+func (s *Store) putLocked(key Key, fingerprint uint64, value []byte) Position {
+	s.recent.addEntry(s.buffer.addRecord(key, fingerprint, value))
+	return s.buffer.end
+}
+
+// Commit wakes the writer, which makes all Puts so far durable and then calls OnDurable.
+// It does not block. A crash keeps a prefix of the Puts that includes all those reported durable.
+// A Put may also become durable without a Commit.
+func (s *Store) Commit() { s.writerSignal.notify() }
+
+// GetEnd returns the end of the log, unsynced records included. Pruning also raises it.
+// The next record starts at or after it.
+func (s *Store) GetEnd() Position {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.buffer.end
+}
+
+// GetStats returns the current disk usage and counters.
+func (s *Store) GetStats() Stats {
+	stats := Stats{
+		DiskBytes:    uint64(s.activeFileSize.Load()),
+		SyncCount:    s.syncCount.Load(),
+		BytesWritten: s.directory.bytesWritten.Load(),
+	}
+	current := s.manifest.Load()
+	for _, sealed := range current.getSealedSegments() {
+		stats.DiskBytes += uint64(sealed.end - sealed.base)
+	}
+	for _, listed := range current.runs {
+		stats.DiskBytes += uint64(listed.getFileSize())
+	}
+	if freeBytes, err := s.directory.fs.GetFreeBytes(s.directory.path); err == nil {
+		stats.FreeDiskBytes = freeBytes
+	}
+	return stats
+}
+
+// Close makes all Puts durable, unless the store has failed, and releases the directory.
+// It returns the failure, if there was one.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	if s.isClosing() {
+		s.mutex.Unlock()
+		return errClosed
+	}
+	close(s.stop)
+	s.mutex.Unlock()
+	s.progress.Broadcast()
+	s.writerSignal.notify()
+	s.workers.Wait()
+
+	// With the durable end in the manifest, damage to the last batch is not mistaken for a torn write.
+	err := s.updateManifest(func(*manifest) {})
+	if s.corrupt.Load() {
+		// The attempt in recordCorruption may have failed.
+		err = errors.Join(err, s.directory.createCorruptionMarker())
+	}
+	s.manifest.Load().closeFiles()
+	return errors.Join(err, s.directory.lock.Close())
+}

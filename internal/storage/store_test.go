@@ -1,0 +1,228 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func TestRoundTripWithDefaults(t *testing.T) {
+	directory, load := filepath.Join(t.TempDir(), "node", "data"), newWorkload(1, 100)
+	requireNoError(t, Format(directory))
+	requireEqual(t, "second Format returns ErrExist", errors.Is(Format(directory), fs.ErrExist), true)
+	store := openStore(t, directory, nil, nil)
+	requireEqual(t, "origin", store.GetOrigin(), OriginFormatted)
+	requireEqual(t, "end", store.GetEnd(), 0)
+	_, err := Open(directory, Options{})
+	requireEqual(t, "second Open fails", err != nil, true)
+
+	var end Position
+	for round, length := range []int{0, 1, sectorSize - headerSize, extentSize - sectorSize - headerSize, extentSize, 2 << 20, 0} {
+		next := load.putValue(store, Key{Round: uint64(round)}, length)
+		requireEqual(t, "the end rises", next > end && next == store.GetEnd(), true)
+		end = next
+	}
+	requireNoError(t, load.commitPuts(store))
+	load.verifyPrefix(store)
+	stats := store.GetStats()
+	if stats.SyncCount != 1 || stats.DiskBytes < uint64(end) || stats.BytesWritten < uint64(end) || stats.FreeDiskBytes == 0 {
+		t.Fatalf("stats = %+v after one batch of %d bytes", stats, end)
+	}
+	end = load.putValue(store, Key{Space: 1}, 10)
+	store.closeStore()
+
+	store = openStore(t, directory, nil, nil)
+	defer store.closeStore()
+	requireEqual(t, "end after reopening", store.GetEnd(), end)
+	requireEqual(t, "Put count after Close", load.verifyPrefix(store), len(load.puts))
+}
+
+func TestOversizedValuePanics(t *testing.T) {
+	store := openMemoryStore(t, newMemoryFS(1))
+	defer store.closeStore()
+	defer func() { requireEqual(t, "Put panicked", recover() != nil, true) }()
+	store.Put(Key{}, 0, make([]byte, MaxValueSize+1))
+}
+
+// mediumLimits lets runs reach several partitions.
+var mediumLimits = limits{
+	segmentSize:          256 << 10,
+	prewriteSize:         16 << 10,
+	maxPrewriteBatchSize: 8 << 10,
+	minFlushEntryCount:   1500,
+	maxFlushEntryCount:   3000,
+	maxReplaySize:        1 << 20,
+}
+
+func TestRandomOperationsMatchMap(t *testing.T) {
+	t.Parallel()
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 12000)
+	for restart := range uint64(4) {
+		store := openStore(t, "store", fileSystem, &mediumLimits)
+		load.adoptPrefix(store)
+		store.Prune(load.pruned)
+		latest := load.getLatest(len(load.puts))
+		stopReader := startLogReader(t, store, latest)
+		for step := range uint64(20000) {
+			key := load.generateKey()
+			value, err := store.Get(key)
+			requireEqual(t, "error", err, nil)
+			if latest[key] == 0 || load.pruned.containsKey(key) {
+				requireEqual(t, "value is nil", value == nil, true)
+			} else if value == nil || !bytes.Equal(value, load.puts[latest[key]-1].value) {
+				t.Fatalf("Get(%v) does not return the value of Put %d", key, latest[key])
+			}
+			load.putValue(store, key, load.random.IntN(100))
+			latest[key] = len(load.puts)
+			switch {
+			case step%4000 == 2000:
+				load.pruneThrough(store, Key{Round: restart*3000 + step/8})
+			case step%500 == 0:
+				requireNoError(t, load.commitPuts(store))
+			case load.random.IntN(50) == 0:
+				store.Commit()
+			}
+		}
+		fileSystem = fileSystem.simulateCrash(0.7)
+		stopReader()
+		store.closeStore()
+	}
+}
+
+// startLogReader copies the log repeatedly. Every copy must hold the expected keys outside space 0.
+func startLogReader(t *testing.T, store *testStore, expected map[Key]int) (stop func()) {
+	keys := slices.Collect(maps.Keys(expected))
+	var group sync.WaitGroup
+	var isStopped atomic.Bool
+	group.Go(func() {
+		for !isStopped.Load() {
+			copied, err := store.copyRecords(300)
+			if err != nil || slices.ContainsFunc(keys, func(key Key) bool { return key.Space != 0 && copied[key] == nil }) {
+				t.Errorf("a concurrent copy lacks a key; error = %v, stats = %+v", err, store.GetStats())
+				return
+			}
+			store.GetStats()
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		group.Wait()
+	}
+}
+
+func TestScanBetweenAnyTwoBoundaries(t *testing.T) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 20)
+	store := openMemoryStore(t, fileSystem)
+	var all []Summary
+	boundaries := []Position{0}
+	for range 40 {
+		key, length := load.generateKey(), load.random.IntN(700)
+		end := load.putValue(store, key, length)
+		position := end - headerSize - Position(length)
+		all, boundaries = append(all, Summary{key, uint64(len(load.puts)), position}), append(boundaries, position, end)
+		if load.random.IntN(2) == 0 {
+			requireNoError(t, store.commitAndWait())
+		}
+	}
+	requireNoError(t, store.sealLog())
+	for _, source := range []string{"memory", "disk"} {
+		for i, from := range boundaries {
+			for _, to := range boundaries[i:] {
+				actual, err := store.scanRange(from, to, 1+load.random.IntN(10))
+				expected := slices.DeleteFunc(slices.Clone(all), func(s Summary) bool { return s.Position < from || s.Position >= to })
+				if err != nil || !slices.Equal(actual, expected) {
+					t.Fatalf("scan of [%d, %d) from %s = %v, %v; expected %v", from, to, source, actual, err, expected)
+				}
+			}
+		}
+		summaries, _, err := store.ScanSummaries(0, store.GetEnd(), 25)
+		requireNoError(t, err)
+		requireEqual(t, "summary count", len(summaries), 25)
+		store.closeStore()
+		store = openMemoryStore(t, fileSystem)
+	}
+	store.closeStore()
+}
+
+func TestWrongPositionIsNotCorruption(t *testing.T) {
+	fileSystem, load, summaries := buildClosedStore(t, 5)
+	store := openMemoryStore(t, fileSystem)
+	for _, position := range []Position{summaries[1].Position + 1, store.GetEnd() + 1, math.MaxUint64} {
+		_, _, scanErr := store.ScanSummaries(position, store.GetEnd(), 10)
+		readErr := store.ReadRecords([]Position{position}, func(Key, []byte) { t.Errorf("position %d was visited", position) })
+		if scanErr == nil || readErr == nil || errors.Is(errors.Join(scanErr, readErr), ErrCorrupt) {
+			t.Errorf("errors for position %d = %v, %v; expected two that are not ErrCorrupt", position, scanErr, readErr)
+		}
+	}
+	store.closeStore()
+	verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginFormatted)
+}
+
+func TestPruneFreesLogAndIndexSpace(t *testing.T) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 1)
+	store := openStore(t, "store", fileSystem, nil)
+	for round := range uint64(5000) {
+		load.putValue(store, Key{Space: 1, Round: round}, 200)
+	}
+	requireNoError(t, load.commitPuts(store))
+	end := store.GetEnd()
+	requireEqual(t, "relocation end before Prune", store.GetRelocationEnd(), 0)
+	load.pruneThrough(store, Key{Space: 1, Round: 4499})
+	store.waitForPrune(load.pruned)
+	requireEqual(t, "relocation end", store.GetRelocationEnd(), store.GetEnd())
+	load.verifyPrefix(store)
+	fileBytes := 0
+	for _, name := range fileSystem.findNames("") {
+		fileBytes += len(fileSystem.getFile(name))
+	}
+	if limit := int(end)/8 + len(zeros); fileBytes > limit || int(store.GetStats().DiskBytes) > limit {
+		t.Fatalf("files have %d bytes and stats are %+v, expected at most %d bytes", fileBytes, store.GetStats(), limit)
+	}
+	requireNoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("a pruned record was visited") }))
+	store.closeStore()
+
+	store = openStore(t, "store", fileSystem, nil)
+	defer store.closeStore()
+	before := store.GetStats().BytesWritten
+	store.Prune(load.pruned)
+	requireNoError(t, store.pruneIfRequested())
+	requireEqual(t, "bytes written after repeating Prune", store.GetStats().BytesWritten, before)
+	for round, expected := range map[uint64]bool{0: false, 4499: false, 4500: true} {
+		_, found, err := store.GetFingerprint(Key{Space: 1, Round: round})
+		requireNoError(t, err)
+		requireEqual(t, "found", found, expected)
+	}
+}
+
+func TestRecentIndexGrowsAndShrinks(t *testing.T) {
+	t.Parallel()
+	index, load := newRecentIndex(0, testTimeout), newWorkload(1, 200000)
+	latest := map[Key]uint64{}
+	addEntries := func(count int) {
+		for range count {
+			key := load.generateKey()
+			found := index.findEntry(key)
+			requireEqual(t, "found", found != nil, latest[key] >= index.window.Load().first)
+			if found != nil {
+				requireEqual(t, "fingerprint", found.fingerprint, latest[key])
+			}
+			latest[key] = index.next
+			index.addEntry(newEntry(key, index.next, Position(index.next*headerSize), 0))
+			index.flushed = index.next
+		}
+	}
+	addEntries((maxRetainedChunkCount + 10) * chunkEntryCount)
+	requireEqual(t, "chunk count", len(index.window.Load().chunks), maxRetainedChunkCount)
+	index.retention = 0
+	addEntries(5 * chunkEntryCount)
+	requireEqual(t, "chunk count", len(index.window.Load().chunks), 1)
+	requireEqual(t, "table count", len(index.tables), 1)
+	requireEqual(t, "bucket count", len(index.tables[0].heads), minBucketCount)
+}
