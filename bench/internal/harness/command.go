@@ -16,14 +16,12 @@ import (
 type ServerOptions struct {
 	CPUs      string
 	Directory string
-	BasePort  int
 }
 
 // AddFlags registers the options.
 func (o *ServerOptions) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.CPUs, "server-cpus", "", "pin all servers to this CPU list, such as 0-15")
 	flags.StringVar(&o.Directory, "directory", os.TempDir(), "parent of the temporary data directory; must be on the disk to measure, not on tmpfs")
-	flags.IntVar(&o.BasePort, "base-port", 13000, "first listening port")
 }
 
 // AddLoadFlags registers the flags that the references share with `qcmesh load`.

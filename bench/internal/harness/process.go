@@ -69,7 +69,7 @@ func (g *Group) StartServer(server Server) error {
 	for _, address := range server.Addresses {
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
-			return fmt.Errorf("%w; choose another --base-port", err)
+			return err
 		}
 		listener.Close()
 	}

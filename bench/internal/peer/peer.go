@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
+	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/history"
 	"github.com/wilhaven/qcmesh/internal/loadgen"
 )
@@ -46,12 +47,17 @@ func RunBenchmark(ctx context.Context, options Options) (*harness.Result, error)
 	if err != nil {
 		return nil, err
 	}
+	ports, err := deployment.ReservePorts(etcdMemberCount + options.VerifierCount)
+	if err != nil {
+		return nil, err
+	}
+	defer ports.Release()
 	group, ctx, err := harness.NewGroup(ctx, options.Servers)
 	if err != nil {
 		return nil, err
 	}
 	defer group.Close()
-	addresses, err := startServers(ctx, group, &options, workload.History)
+	addresses, err := startServers(ctx, group, ports.BasePort, &options, workload.History)
 	if err != nil {
 		return nil, err
 	}
@@ -72,8 +78,8 @@ func RunBenchmark(ctx context.Context, options Options) (*harness.Result, error)
 }
 
 // startServers starts etcd and then the verifiers, whose addresses it returns.
-func startServers(ctx context.Context, group *harness.Group, options *Options, recorded *history.History) ([]string, error) {
-	members, err := startEtcd(group, options.Servers.BasePort)
+func startServers(ctx context.Context, group *harness.Group, basePort int, options *Options, recorded *history.History) ([]string, error) {
+	members, err := startEtcd(group, basePort)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +97,7 @@ func startServers(ctx context.Context, group *harness.Group, options *Options, r
 	}
 	var addresses []string
 	for index := range options.VerifierCount {
-		address := harness.FormatLocalAddress(options.Servers.BasePort + 2*etcdMemberCount + index)
+		address := harness.FormatLocalAddress(basePort + 2*etcdMemberCount + index)
 		server := harness.Server{Arguments: []string{"verifier", configPath, address}, Environment: verifierTuning, Addresses: []string{address}}
 		if err := group.StartServer(server); err != nil {
 			return nil, err

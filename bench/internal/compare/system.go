@@ -1,0 +1,174 @@
+package compare
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wilhaven/qcmesh/bench/internal/harness"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+)
+
+// The systems that can be compared.
+const (
+	systemQcmesh     = "qcmesh"
+	systemPortable   = "qcmesh-portable" // without AVX-512
+	systemPeerPacked = "peer-packed"
+	systemPeerPlain  = "peer-plain"
+	systemBaseline   = "baseline"
+)
+
+// Systems lists all systems, in the order in which they alternate.
+var Systems = []string{systemQcmesh, systemPeerPacked, systemPortable, systemPeerPlain, systemBaseline}
+
+const (
+	productModule = "github.com/wilhaven/qcmesh"
+	nodeCount     = 5
+	// answerTimeout ends an overloaded run soon after its schedule.
+	answerTimeout     = 2 * time.Second
+	readinessTimeout  = time.Minute
+	readinessInterval = 20 * time.Millisecond
+)
+
+// runner runs the systems' commands, on new servers and empty disks each time.
+type runner struct {
+	*Options
+	binaryDirectory string
+}
+
+// buildBinaries builds qcmesh in its own module, so that it gets the dependency
+// versions of a release.
+func (r *runner) buildBinaries(ctx context.Context) error {
+	output, err := captureOutput(exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", productModule))
+	if err != nil {
+		return err
+	}
+	root := strings.TrimSpace(string(output))
+	for directory, packages := range map[string][]string{root: {"./cmd/qcmesh"}, filepath.Join(root, "bench"): {"./cmd/peer", "./cmd/baseline"}} {
+		build := exec.CommandContext(ctx, "go", append([]string{"build", "-o", r.binaryDirectory}, packages...)...)
+		build.Dir, build.Env = directory, append(os.Environ(), "CGO_ENABLED=0")
+		if _, err := captureOutput(build); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// captureOutput returns the standard output, also together with an error.
+func captureOutput(command *exec.Cmd) ([]byte, error) {
+	var log bytes.Buffer
+	command.Stderr = &log
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w\n%s", command, err, &log)
+	}
+	return output, err
+}
+
+func (r *runner) newCommand(ctx context.Context, cpus, binary string, arguments ...string) *exec.Cmd {
+	return harness.NewCommand(ctx, cpus, filepath.Join(r.binaryDirectory, binary), arguments...)
+}
+
+func (r *runner) runSystem(ctx context.Context, t trial) (*harness.Result, error) {
+	serverFlags := []string{"--server-cpus", r.Servers.CPUs, "--directory", r.Servers.Directory}
+	switch t.System {
+	case systemBaseline:
+		return r.runLoad(ctx, t, "baseline", serverFlags...)
+	case systemPeerPacked:
+		return r.runLoad(ctx, t, "peer", serverFlags...)
+	case systemPeerPlain:
+		return r.runLoad(ctx, t, "peer", append(serverFlags, "--pack", "1")...)
+	default:
+		return r.runMesh(ctx, t)
+	}
+}
+
+// runLoad runs a load generator. Unanswered requests are a result, whatever the
+// exit status; a wrong answer is an error.
+func (r *runner) runLoad(ctx context.Context, t trial, binary string, arguments ...string) (*harness.Result, error) {
+	output, err := captureOutput(r.newCommand(ctx, r.LoadCPUs, binary, append(arguments,
+		"--rate", strconv.Itoa(t.Rate), "--seed", strconv.Itoa(t.Round), "--duration", r.Duration.String(),
+		"--warm-up", r.WarmUp.String(), "--timeout", answerTimeout.String())...))
+	var result harness.Result
+	if parseErr := json.Unmarshal(output, &result); parseErr != nil {
+		return nil, errors.Join(err, fmt.Errorf("parse the output of %s: %w", binary, parseErr))
+	}
+	if result.ViolationCount > 0 {
+		return nil, fmt.Errorf("%d violations: %s", result.ViolationCount, output)
+	}
+	if err != nil && result.UnresolvedCount == 0 {
+		return nil, err
+	}
+	return &result, nil
+}
+
+func (r *runner) runMesh(ctx context.Context, t trial) (*harness.Result, error) {
+	directory, err := os.MkdirTemp(r.Servers.Directory, "qcmesh-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	ports, err := deployment.ReservePorts(nodeCount)
+	if err != nil {
+		return nil, err
+	}
+	defer ports.Release()
+	if _, err := captureOutput(r.newCommand(ctx, r.LoadCPUs, "qcmesh", "init", "--directory", directory,
+		"--nodes", strconv.Itoa(nodeCount), "--base-port", strconv.Itoa(ports.BasePort))); err != nil {
+		return nil, err
+	}
+
+	ctx, stopMesh := context.WithCancelCause(ctx)
+	up := r.newCommand(ctx, r.Servers.CPUs, "qcmesh", "up", "--directory", directory)
+	if t.System == systemPortable {
+		up.Env = append(os.Environ(), "GODEBUG=cpu.avx512ifma=off")
+	}
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		_, err := captureOutput(up)
+		stopMesh(err)
+	}()
+	defer func() { stopMesh(nil); <-stopped }()
+	if err := waitUntilReady(ctx, directory); err != nil {
+		return nil, err
+	}
+	result, err := r.runLoad(ctx, t, "qcmesh", "load", "--json", "--directory", directory)
+	return result, errors.Join(context.Cause(ctx), err)
+}
+
+func waitUntilReady(ctx context.Context, meshDirectory string) error {
+	mesh, err := deployment.LoadMesh(meshDirectory)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	client := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	for _, node := range mesh.AddressBook.Nodes {
+		for url := "http://" + node.Metrics + "/readyz"; !isReady(client, url); time.Sleep(readinessInterval) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("wait for %s: %w", url, context.Cause(ctx))
+			}
+		}
+	}
+	return nil
+}
+
+func isReady(client *http.Client, url string) bool {
+	response, err := client.Get(url)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
