@@ -1,0 +1,197 @@
+// Package client is the Go client of a qcmesh verifier mesh. It sends each
+// certificate straight to an owner of its decision key, hedges to another owner
+// when the first falls silent, and retries holds.
+//
+//	config, err := client.LoadConfig("qcmesh-data/client")
+//	mesh, err := client.New(config)
+//	defer mesh.Close()
+//	result, err := mesh.Verify(ctx, quorumCertificate)
+//	if err == nil && result.Verdict == certificate.VerdictAccept {
+//		// Pay, once per release ID.
+//	}
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/identity"
+	"github.com/wilhaven/qcmesh/internal/routing"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+// DefaultTimeout bounds a call whose context has no deadline.
+const DefaultTimeout = 30 * time.Second
+
+const (
+	maxConnections     = 1024
+	maxConcurrentDials = 4
+)
+
+// Config says how to reach a mesh.
+type Config struct {
+	// Endpoints are the host:port addresses of any of the mesh's verifiers. The
+	// client learns the others from them.
+	Endpoints []string `json:"endpoints"`
+	// TLS must present a client certificate and trust the mesh's CA.
+	TLS *tls.Config `json:"-"`
+}
+
+// LoadConfig reads config.json, ca.pem, cert.pem and key.pem from a directory
+// that `qcmesh init` or `qcmesh identity issue` wrote.
+func LoadConfig(directory string) (Config, error) {
+	var config Config
+	path := filepath.Join(directory, "config.json")
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return config, err
+	}
+	if err := json.Unmarshal(data, &config); err != nil {
+		return config, fmt.Errorf("%s: %w", path, err)
+	}
+	credentials, err := identity.LoadCredentials(directory)
+	if err != nil {
+		return config, err
+	}
+	config.TLS = credentials.ClientConfig()
+	return config, nil
+}
+
+// Client is safe for concurrent use. Create one per identity and keep it.
+type Client struct {
+	topology *topologyCache
+	router   *routing.Router
+	http     *http.Client
+}
+
+// New returns a client. It connects when it is first used.
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 || config.TLS == nil {
+		return nil, errors.New("config needs TLS and at least one element in Endpoints")
+	}
+	return newClient(newTopologyCache(config.Endpoints), config.TLS), nil
+}
+
+// WithIdentity returns a client with its own identity and connections, which
+// shares this client's knowledge of the topology. Close each separately.
+func (c *Client) WithIdentity(config *tls.Config) *Client { return newClient(c.topology, config) }
+
+func newClient(topology *topologyCache, config *tls.Config) *Client {
+	c := &Client{topology: topology, http: &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     config.Clone(),
+		ForceAttemptHTTP2:   true,
+		TLSHandshakeTimeout: 10 * time.Second,
+		IdleConnTimeout:     time.Minute,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
+	}}}
+	c.router = routing.NewRouter(routing.Config{TLS: config, MaxConnections: maxConnections, Locate: c.locate})
+	return c
+}
+
+// Verify returns the verdict on a certificate, retrying until it is accepted or
+// refused. If ctx ends first, Verify returns the last hold, or an error if no
+// verifier answered. Neither permits a payment or rules one out.
+func (c *Client) Verify(ctx context.Context, quorumCertificate *certificate.Certificate) (*certificate.Result, error) {
+	return c.awaitCall(ctx, &routing.Call{Certificate: quorumCertificate, Policy: routing.PolicyRetry})
+}
+
+// VerifyAt makes one attempt at one verifier, which forwards it if it must.
+func (c *Client) VerifyAt(ctx context.Context, endpoint string, quorumCertificate *certificate.Certificate) (*certificate.Result, error) {
+	return c.awaitCall(ctx, &routing.Call{Certificate: quorumCertificate, Endpoints: []string{endpoint}})
+}
+
+// Submit is Verify for callers with many requests in flight. It calls done once,
+// possibly before it returns. done must not block, and the certificate must not
+// change until then.
+func (c *Client) Submit(quorumCertificate *certificate.Certificate, deadline time.Time, done func(*certificate.Result, error)) {
+	c.startCall(&routing.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done, Policy: routing.PolicyRetry})
+}
+
+// SubmitOnce is Submit with one attempt: no hedge and no retry.
+func (c *Client) SubmitOnce(quorumCertificate *certificate.Certificate, deadline time.Time, done func(*certificate.Result, error)) {
+	c.startCall(&routing.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done})
+}
+
+func (c *Client) startCall(call *routing.Call) bool {
+	if err := call.Certificate.Validate(); err != nil {
+		call.Done(nil, fmt.Errorf("invalid certificate: %w", err))
+		return false
+	}
+	if call.Endpoints == nil {
+		call.Endpoints = c.locate(call.Certificate.Key)
+	}
+	c.router.Start(call)
+	return true
+}
+
+func (c *Client) awaitCall(ctx context.Context, call *routing.Call) (result *certificate.Result, err error) {
+	done := make(chan struct{})
+	call.Deadline = getDeadline(ctx)
+	call.Done = func(callResult *certificate.Result, callErr error) {
+		result, err = callResult, callErr
+		close(done)
+	}
+	if c.startCall(call) {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			c.router.Cancel(call, ctx.Err())
+			<-done
+		}
+	}
+	return result, err
+}
+
+func getDeadline(ctx context.Context) time.Time {
+	if deadline, ok := ctx.Deadline(); ok {
+		return deadline
+	}
+	return time.Now().Add(DefaultTimeout)
+}
+
+// Connect refreshes the topology and opens a connection to each group, so that
+// later requests wait for no handshake. It is optional, and a verifier that is
+// down does not make it fail.
+func (c *Client) Connect(ctx context.Context) error {
+	if err := c.refreshTopology(ctx); err != nil {
+		return err
+	}
+	var dials errgroup.Group
+	dials.SetLimit(maxConcurrentDials)
+	for _, endpoints := range shuffle(c.topology.current.Load().groups) {
+		dials.Go(func() error {
+			done := make(chan error, 1)
+			c.router.Connect(endpoints, time.Now().Add(topologyTimeout), func(err error) { done <- err })
+			select {
+			case <-done:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}
+	return dials.Wait()
+}
+
+// Service returns the whole API of one verifier, for the methods besides Verify.
+func (c *Client) Service(endpoint string) qcmeshv1connect.VerifierServiceClient {
+	return qcmeshv1connect.NewVerifierServiceClient(c.http, "https://"+endpoint, connect.WithGRPC())
+}
+
+// Close closes the connections. Open calls end with an error or their last hold.
+func (c *Client) Close() error {
+	c.router.Close()
+	c.http.CloseIdleConnections()
+	return nil
+}

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wilhaven/qcmesh/internal/coordinator"
+	"github.com/wilhaven/qcmesh/internal/driver"
+	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/identity"
+	"github.com/wilhaven/qcmesh/internal/verifier"
+)
+
+// callTimeout exceeds every timeout of the state machines. It ends a call whose
+// verifier was replaced after a storage failure.
+const callTimeout = 15 * time.Second
+
+type callerKey struct{}
+
+// authorize passes on the requests of unrevoked identities with one of roles.
+func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, err := driver.GetPeerIdentity(r.TLS)
+		if err == nil {
+			err = s.loop.CheckRevocation(caller.Name)
+		}
+		if err == nil && !slices.Contains(roles, caller.Role) {
+			err = fmt.Errorf("identity %q has role %v, expected one of %v", caller.Name, caller.Role, roles)
+		}
+		if err != nil {
+			_ = errorWriter.Write(w, r, connect.NewError(connect.CodePermissionDenied, err))
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller.Name)))
+	})
+}
+
+func getCaller(ctx context.Context) string { return ctx.Value(callerKey{}).(string) }
+
+// strictJSON is protobuf JSON under the content subtype that it holds. Unlike
+// Connect's default it rejects unknown fields, since a misspelled "round" would
+// otherwise mean round 0, and it writes zero values such as a weight of 0.
+type strictJSON string
+
+func (c strictJSON) Name() string { return string(c) }
+
+func (strictJSON) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (strictJSON) Unmarshal(data []byte, message any) error {
+	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), message.(proto.Message))
+}
+
+// callLoop is driver.Call with API error codes.
+func callLoop[T any](ctx context.Context, s *server, start func(v *verifier.Verifier, done func(T, error))) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	value, err := driver.Call(ctx, s.loop, start)
+	switch {
+	case err == nil:
+		return value, nil
+	case errors.Is(err, host.ErrUnavailable) || ctx.Err() != nil:
+		return value, connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, coordinator.ErrUnknownCommittee):
+		return value, connect.NewError(connect.CodeNotFound, err)
+	}
+	return value, newArgumentError(err)
+}
+
+func newArgumentError(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }

@@ -1,0 +1,152 @@
+// Package server is a verifier process: the event loop of package driver behind
+// the public API, the administrator's API and the metrics endpoint.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/coordinator"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/driver"
+	"github.com/wilhaven/qcmesh/internal/identity"
+	"github.com/wilhaven/qcmesh/internal/replica"
+	"github.com/wilhaven/qcmesh/internal/routing"
+	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/transport"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+const (
+	// signatureCacheBytes holds the tables of about 28,000 signers.
+	signatureCacheBytes     = 128 << 20
+	maxForwardedConnections = 256
+	maxAdminRequestBytes    = 4 << 20
+	headerTimeout           = 10 * time.Second
+	idleTimeout             = 5 * time.Minute
+)
+
+// ErrSuperseded is the error of a node that must not be restarted, because
+// another copy of it has taken over.
+var ErrSuperseded = replica.ErrSuperseded
+
+type server struct {
+	config    *deployment.NodeConfig
+	layout    topology.Layout
+	loop      *driver.Loop
+	forwarder *routing.Router
+	verdicts  verdictMetrics
+
+	clientConnectionCount atomic.Int64
+}
+
+// Run runs a verifier until ctx ends.
+func Run(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger) error {
+	return RunWithFileSystem(ctx, config, logger, storage.OSFS{})
+}
+
+// RunWithFileSystem is Run with the data directory on fileSystem.
+func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
+	group, ctx := errgroup.WithContext(ctx)
+	// Listen first: a second copy on the same ports must fail before it can
+	// supersede the one that runs.
+	var apiListener, peerListener, metricsListener net.Listener
+	for listener, address := range map[*net.Listener]string{
+		&apiListener: config.Listen.API, &peerListener: config.Listen.Peer, &metricsListener: config.Listen.Metrics,
+	} {
+		var err error
+		if *listener, err = transport.Listen(ctx, address); err != nil {
+			return err
+		}
+		defer (*listener).Close()
+	}
+
+	loop, err := driver.New(ctx, driver.Config{
+		Node: config, FileSystem: fileSystem, Logger: logger,
+		Coordinator: coordinator.Config{Signatures: signature.NewVerifier(signatureCacheBytes), WorkerCount: tuneRuntime(config.HostNodeCount)},
+	})
+	if err != nil {
+		return err
+	}
+	s := &server{
+		config:    config,
+		layout:    topology.Layout{Replicas: config.Genesis.Replicas},
+		loop:      loop,
+		forwarder: routing.NewRouter(routing.Config{TLS: config.Credentials.ClientConfig(), MaxConnections: maxForwardedConnections}),
+	}
+	defer s.forwarder.Close()
+
+	errorLog := slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
+	api := s.newAPIServer(ctx)
+	api.ErrorLog = errorLog
+	group.Go(func() error { return ignoreServerClosed(api.ServeTLS(apiListener, "", "")) })
+	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
+	go loop.ServePeers(peerListener)
+	group.Go(func() error {
+		defer metrics.Close()
+		defer api.Close()
+		return loop.Run(ctx)
+	})
+	logger.Info("listening", "api", config.Listen.API, "peer", config.Listen.Peer, "metrics", config.Listen.Metrics)
+	return group.Wait()
+}
+
+func ignoreServerClosed(err error) error {
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// newAPIServer serves gRPC, Connect JSON and the framed protocol on one port.
+func (s *server) newAPIServer(ctx context.Context) *http.Server {
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		connect.WithCompressMinBytes(routing.MaxRequestBytes))
+	mux := http.NewServeMux()
+	path, handler := qcmeshv1connect.NewVerifierServiceHandler(s, options, connect.WithReadMaxBytes(routing.MaxRequestBytes))
+	mux.Handle(path, s.authorize(handler, identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
+	path, handler = qcmeshv1connect.NewAdminServiceHandler(s, options, connect.WithReadMaxBytes(maxAdminRequestBytes))
+	mux.Handle(path, s.authorize(handler, identity.RoleAdministrator))
+	mux.Handle("/debug/pprof/", s.authorize(http.HandlerFunc(pprof.Index), identity.RoleAdministrator))
+	mux.Handle("/debug/pprof/profile", s.authorize(http.HandlerFunc(pprof.Profile), identity.RoleAdministrator))
+	mux.Handle("/debug/pprof/trace", s.authorize(http.HandlerFunc(pprof.Trace), identity.RoleAdministrator))
+
+	tlsConfig := s.config.Credentials.ServerConfig()
+	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{routing.Protocol.Name, "h2", "http/1.1"}, true
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	return &http.Server{
+		Handler:           mux,
+		TLSConfig:         tlsConfig,
+		Protocols:         &protocols,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			routing.Protocol.Name: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { s.serveFrames(ctx, conn) },
+		},
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				s.clientConnectionCount.Add(1)
+			case http.StateClosed:
+				s.clientConnectionCount.Add(-1)
+			}
+		},
+	}
+}
