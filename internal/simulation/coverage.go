@@ -1,0 +1,75 @@
+package simulation
+
+// Situation is a dangerous state that the schedules must reach for their
+// success to mean anything.
+type Situation int
+
+const (
+	lostUnsyncedWrites Situation = iota
+	crashDuringRecovery
+	oldDisk
+	emptyDisk
+	corruptDisk
+	failedDisk
+	maximumStaleDisks
+	coldStart
+	twoActiveCopies
+	supersededCopy
+	obsoleteReply
+	obsoleteFence
+	copiedVote
+	preemptedProposer
+	copyAfterRelocation
+	acceptanceWithStaleDisk
+	racingCertificates
+	refusalAfterAcceptance
+	lostQuorum
+	quarantinedSigner
+	pendingEvidence
+	sharedLineage
+	sealedKey
+	evidenceAfterFaults
+	restoredGroup
+	restoredRegistryGroup
+	situationCount
+)
+
+var situationNames = [situationCount]string{
+	lostUnsyncedWrites:      "a crash lost unsynced writes",
+	crashDuringRecovery:     "a node crashed during recovery",
+	oldDisk:                 "a disk was rolled back",
+	emptyDisk:               "a disk was erased",
+	corruptDisk:             "a disk was corrupted",
+	failedDisk:              "a read or write error stopped a node",
+	maximumStaleDisks:       "a group had W-1 stale disks",
+	coldStart:               "a stale disk recovered without R active peers",
+	twoActiveCopies:         "two copies of a node were active",
+	supersededCopy:          "a superseded copy exited",
+	obsoleteReply:           "a superseded incarnation's acknowledgement arrived",
+	obsoleteFence:           "a stopped process's fence arrived",
+	copiedVote:              "recovery copied an undecided Paxos value",
+	preemptedProposer:       "a proposer met another proposer's ballot",
+	copyAfterRelocation:     "a peer copied a log that pruning had relocated",
+	acceptanceWithStaleDisk: "a group with a stale disk accepted",
+	racingCertificates:      "conflicting certificates were open at once",
+	refusalAfterAcceptance:  "a refusal listed another, accepted digest",
+	lostQuorum:              "a marked digest lost its quorum",
+	quarantinedSigner:       "a certificate had a quarantined signer",
+	pendingEvidence:         "an answer preceded the storing of its evidence",
+	sharedLineage:           "shared lineage lowered a weight",
+	sealedKey:               "a sealed key was refused",
+	evidenceAfterFaults:     "evidence was logged after the faults, without a request",
+	restoredGroup:           "a whole group was restored from a backup",
+	restoredRegistryGroup:   "the registry group was restored from a backup",
+}
+
+func (s Situation) String() string { return situationNames[s] }
+
+// Coverage says, by Situation, whether a run reached it.
+type Coverage [situationCount]bool
+
+func (m *mesh) mark(situation Situation) { m.markIf(situation, true) }
+
+func (m *mesh) markIf(situation Situation, isReached bool) {
+	m.coverage[situation] = m.coverage[situation] || isReached
+}

@@ -1,0 +1,74 @@
+package main
+
+// mutant is the protocol without one of its safety rules.
+type mutant struct {
+	name  string
+	edits []edit
+}
+
+var mutants = []mutant{
+	{"no recovery", []edit{
+		{"replica/replica.go", "r.driveRecovery()", "r.activate()"},
+	}},
+	{"recovery from a majority that includes the node itself", []edit{
+		{"topology/topology.go", "l.Replicas - l.Majority() + 1", "l.Majority() - 1"},
+	}},
+	{"barrier and Paxos answered during recovery", []edit{
+		{"registrylog/log.go", "return l.host.Active && ", "return "},
+	}},
+	{"no discard rule", []edit{
+		{"quorum/quorum.go", "t.incarnations[slot] >= t.fenced[slot]", "true"},
+	}},
+	{"acceptor states joined by highest promise", []edit{
+		{"replica/recovery.go", "r.log.JoinAcceptorState(&m.Acceptor)", "r.log.AdoptHighestPromise(&m.Acceptor)"},
+		{"registrylog/acceptor.go", "func (l *Log) handleProposal(", `
+func (l *Log) AdoptHighestPromise(other *wire.AcceptorState) {
+	if state := l.getAcceptor(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {
+		*state = *other
+		l.host.Put(acceptorKey, 0, state)
+	}
+}
+
+func (l *Log) handleProposal(`},
+	}},
+	{"ballots without an incarnation", []edit{
+		{"registrylog/proposer.go", ", Incarnation: h.Vector[h.Slot]", ""},
+	}},
+	{"copying from a superseded peer that still runs", []edit{
+		{"replica/recovery.go", "s.Fenced[slot] > a.reservations[slot].Incarnation", "false"},
+	}},
+	{"a copied vote acknowledged below the promise", []edit{
+		{"registrylog/proposer.go", "m.State.Promised != request.Ballot", "m.State.Promised != request.Ballot && m.State.Accepted != request.Ballot"},
+	}},
+	{"no check that a peer's incarnation is unchanged since the reservation", []edit{
+		{"replica/recovery.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
+	}},
+	{"no barrier", []edit{
+		{"registrylog/barrier.go", "range pending.Groups", "range pending.Groups[:0]"},
+	}},
+	{"acknowledgement before fsync", []edit{
+		{"replica/merge.go", "r.merge(epoch, m, reply)", "r.merge(epoch, m, reply); h.Send(from, reply); return"},
+	}},
+	{"fencing at the reservation", []edit{
+		{"replica/recovery.go", "r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)",
+			"r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation); r.raiseIncarnation(&r.state.Fenced[slot], m.Incarnation)"},
+	}},
+	{"a refusal on conflicts that a minority holds", []edit{
+		{"coordinator/decide.go", "used&^conflicting == 0", "used&^conflicting == 0 || true"},
+	}},
+	{"cursors that survive a peer's rollback", []edit{
+		{"replica/source.go", "min(cursor.Position, boots[index+1].Position)", "cursor.Position"},
+	}},
+	{"cursors that survive corruption", []edit{
+		{"replica/replica.go", "clear(s.Cursors[:])", ""},
+	}},
+	{"a copy that ignores relocated records", []edit{
+		{"replica/copier.go", "max(s.target.Position, header.RelocationEnd)", "s.target.Position + 0"},
+	}},
+	{"no witnesses", []edit{
+		{"replica/witness.go", ", count > 1", ", false"},
+	}},
+	{"serving before a restore's seals", []edit{
+		{"replica/replica.go", " && !r.isRestoreUnsealed()", ""},
+	}},
+}

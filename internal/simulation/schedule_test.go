@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"bytes"
+	"flag"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+const (
+	quickScheduleCount  = 400
+	maxReportedFailures = 10
+)
+
+var (
+	firstSeed     = flag.Uint64("seed", 1, "the seed of the first random schedule")
+	scheduleCount = flag.Uint64("schedules", quickScheduleCount, "the number of random schedules")
+	isReplay      = flag.Bool("replay", false, "run only the first schedule, and print its events")
+)
+
+func TestRandomSchedules(t *testing.T) {
+	if *isReplay {
+		if err := RunSchedule(*firstSeed, os.Stdout).Err; err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var (
+		workers       sync.WaitGroup
+		startedCount  atomic.Uint64
+		mutex         sync.Mutex
+		reachedCounts [situationCount]int
+		failureCount  int
+		eventCount    uint64
+	)
+	addOutcome := func(seed uint64, outcome Outcome) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		eventCount += outcome.EventCount
+		for situation, isReached := range outcome.Coverage {
+			if isReached {
+				reachedCounts[situation]++
+			}
+		}
+		if outcome.Err != nil {
+			if failureCount++; failureCount <= maxReportedFailures {
+				t.Errorf("-seed %d -replay: %v", seed, outcome.Err)
+			}
+		}
+	}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for count := startedCount.Add(1); count <= *scheduleCount; count = startedCount.Add(1) {
+				seed := *firstSeed + count - 1
+				addOutcome(seed, RunSchedule(seed, nil))
+			}
+		})
+	}
+	workers.Wait()
+
+	t.Logf("%d of %d schedules failed, %d events", failureCount, *scheduleCount, eventCount)
+	for situation, count := range reachedCounts {
+		t.Logf("%8d schedules: %s", count, Situation(situation))
+		if count == 0 && failureCount == 0 && *scheduleCount >= quickScheduleCount {
+			t.Errorf("no schedule reached: %s", Situation(situation))
+		}
+	}
+}
+
+func TestSeedDeterminesEveryEvent(t *testing.T) {
+	for seed := range uint64(10) {
+		var first, second bytes.Buffer
+		RunSchedule(seed, &first)
+		traced := RunSchedule(seed, &second)
+		if !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d gave two different traces", seed)
+		}
+		if untraced := RunSchedule(seed, nil); untraced.EventCount != traced.EventCount {
+			t.Errorf("seed %d has %d events without a trace and %d with one", seed, untraced.EventCount, traced.EventCount)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const recordHeaderSize = 32
+
+var errInjected = errors.New("injected disk error")
+
+type logRecord struct {
+	storage.Summary
+	value []byte
+}
+
+// image is the content of a disk. Copies of an image share memory, so its
+// records and map are replaced, never modified.
+type image struct {
+	records []logRecord
+	end     storage.Position
+	origin  storage.Origin
+	pruned  map[uint32]uint64
+}
+
+// findRecord returns the latest record of key, or nil.
+func (i *image) findRecord(key storage.Key) *logRecord {
+	if throughRound, isPruned := i.pruned[key.Space]; isPruned && key.Round <= throughRound {
+		return nil
+	}
+	for index := len(i.records) - 1; index >= 0; index-- {
+		if i.records[index].Key == key {
+			return &i.records[index]
+		}
+	}
+	return nil
+}
+
+// store implements host.Store for one process. Its image includes the unsynced
+// writes; the durable image is the disk's.
+type store struct {
+	image
+	process       *process
+	relocationEnd storage.Position
+	// buffer holds the result of Get, and is overwritten when that expires.
+	buffer    []byte
+	isSyncing bool
+	// isSyncBlocked makes syncs hang, and isReadFailing makes reads fail.
+	isSyncBlocked, isReadFailing bool
+}
+
+func openStore(p *process) *store {
+	s := &store{image: p.disk.image, process: p}
+	s.records = slices.Clip(s.records)
+	return s
+}
+
+func (s *store) GetOrigin() storage.Origin          { return s.origin }
+func (s *store) GetEnd() storage.Position           { return s.end }
+func (s *store) GetRelocationEnd() storage.Position { return s.relocationEnd }
+
+func (s *store) ClearOrigin() {
+	s.origin = storage.OriginFormatted
+	s.Commit()
+}
+
+func (s *store) Get(key storage.Key) ([]byte, error) {
+	if s.isReadFailing {
+		return nil, errInjected
+	}
+	clear(s.buffer)
+	found := s.findRecord(key)
+	if found == nil {
+		return nil, nil
+	}
+	s.buffer = append(s.buffer[:0], found.value...)
+	return s.buffer, nil
+}
+
+func (s *store) GetFingerprint(key storage.Key) (uint64, bool, error) {
+	if s.isReadFailing {
+		return 0, false, errInjected
+	}
+	if found := s.findRecord(key); found != nil {
+		return found.Fingerprint, true, nil
+	}
+	return 0, false, nil
+}
+
+func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.Position {
+	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value)})
+	s.end += storage.Position(recordHeaderSize + len(value))
+	clear(s.buffer)
+	return s.end
+}
+
+func (s *store) Commit() {
+	p := s.process
+	if s.isSyncing || s.isSyncBlocked || s.end == p.disk.end {
+		return
+	}
+	s.isSyncing = true
+	synced := s.image
+	p.schedule(p.mesh.drawDuration(p.mesh.maxSyncDelay), func() {
+		if s.isSyncing = false; !s.isSyncBlocked && synced.end > p.disk.end {
+			s.makeDurable(synced)
+		}
+		s.Commit()
+	})
+}
+
+func (s *store) makeDurable(synced image) {
+	synced.pruned = s.pruned
+	s.process.handleSync(synced)
+}
+
+// crash leaves a random prefix of the unsynced writes on the disk.
+func (s *store) crash() {
+	m, d := s.process.mesh, s.process.disk
+	unsyncedCount := len(s.records) - len(d.records)
+	lostCount := drawElement(m.random, unsyncedCount, m.random.IntN(unsyncedCount+1))
+	d.records, d.end = s.records[:len(s.records)-lostCount], s.end
+	if lostCount > 0 {
+		d.end = s.records[len(d.records)].Position
+		m.mark(lostUnsyncedWrites)
+	}
+}
+
+func (s *store) ScanSummaries(from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
+	if to > s.process.disk.end {
+		reportViolation("the store's contract", "scan to %d, but the log is durable to %d", to, s.process.disk.end)
+	}
+	// Short pages stand in for long logs.
+	limit = drawElement(s.process.mesh.random, limit, min(limit, 16))
+	var summaries []storage.Summary
+	for index := range s.records {
+		if summary := &s.records[index].Summary; from <= summary.Position && summary.Position < to {
+			if len(summaries) == limit {
+				return summaries, summary.Position, nil
+			}
+			summaries = append(summaries, *summary)
+		}
+	}
+	return summaries, to, nil
+}
+
+func (s *store) ReadRecords(positions []storage.Position, visit func(storage.Key, []byte)) error {
+	if s.isReadFailing {
+		return errInjected
+	}
+	for _, stored := range s.records {
+		if slices.Contains(positions, stored.Position) {
+			visit(stored.Key, stored.value)
+		}
+	}
+	return nil
+}
+
+func (s *store) Prune(throughRound map[uint32]uint64) {
+	p, pruned := s.process, make(map[uint32]uint64)
+	maps.Copy(pruned, s.pruned)
+	for space, round := range throughRound {
+		pruned[space] = max(pruned[space], round)
+	}
+	s.pruned, p.disk.pruned = pruned, pruned
+	p.schedule(p.mesh.drawDuration(50*p.mesh.maxSyncDelay), s.compact)
+}
+
+// compact removes a prefix of the log, after moving its live records to the end
+// and syncing them.
+func (s *store) compact() {
+	if s.isSyncBlocked {
+		return
+	}
+	removedCount := s.process.mesh.random.IntN(len(s.process.disk.records) + 1)
+	for _, removed := range s.records[:removedCount] {
+		if latest := s.findRecord(removed.Key); latest != nil && latest.Position == removed.Position {
+			s.Put(removed.Key, removed.Fingerprint, removed.value)
+		}
+	}
+	s.records, s.relocationEnd = s.records[removedCount:], s.end
+	s.makeDurable(s.image)
+}
