@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
@@ -36,24 +37,31 @@ var getWorkloads = sync.OnceValue(func() map[string][]Check {
 	return workloads
 })
 
-// measureBatches reports the time per 8 signatures, and checks every result.
+// measureBatches reports the time per 8 signatures, and checks every result. The median leaves out
+// the batches that the scheduler preempted.
 func measureBatches(b *testing.B, workload string, batchSize int, verifyBatch func([]Check)) {
 	checks, expected := getWorkloads()[workload], int64(batchSize)
 	if workload == "forged" {
 		expected = 0
 	}
+	var durations []time.Duration
 	for index := 0; b.Loop(); index = (index + 1) % (len(checks) / batchSize) {
 		batch := checks[index*batchSize:][:batchSize]
+		start := time.Now()
 		verifyBatch(batch)
+		durations = append(durations, time.Since(start))
 		if actual := countValid(batch); actual != expected {
 			b.Fatalf("batch %d has %d valid signatures, expected %d", index, actual, expected)
 		}
 	}
-	b.ReportMetric(b.Elapsed().Seconds()*1e6*8/float64(b.N*batchSize), "µs/certificate")
+	slices.Sort(durations)
+	scale := 1e6 * 8 / float64(batchSize)
+	b.ReportMetric(scale*b.Elapsed().Seconds()/float64(b.N), "mean-µs/certificate")
+	b.ReportMetric(scale*durations[len(durations)/2].Seconds(), "median-µs/certificate")
 }
 
 func BenchmarkVerifyBatch(b *testing.B) {
-	for name, newEngine := range listEngines() {
+	for _, kind := range listEngines(verifyWithVoi) {
 		for _, c := range []struct {
 			workload            string
 			batchSize, cacheMiB int
@@ -61,8 +69,8 @@ func BenchmarkVerifyBatch(b *testing.B) {
 			{"zipf", 8, 128}, {"zipf", 9, 128}, {"zipf", 32, 128}, {"zipf", 256, 128}, {"uniform", 256, 128},
 			{"forged", 256, 128}, {"zipf", 256, 32}, {"zipf", 256, 0},
 		} {
-			b.Run(fmt.Sprintf("%s/%s/batch=%d/cache=%dMiB", name, c.workload, c.batchSize, c.cacheMiB), func(b *testing.B) {
-				verifier := newVerifier(c.cacheMiB<<20, newEngine)
+			b.Run(fmt.Sprintf("%s/%s/batch=%d/cache=%dMiB", kind.name, c.workload, c.batchSize, c.cacheMiB), func(b *testing.B) {
+				verifier := newVerifier(c.cacheMiB<<20, kind.newEngine)
 				if c.cacheMiB > 0 {
 					// All engines build identical tables, so the fastest one fills the cache.
 					loader := NewVerifier(0, verifyWithVoi)
@@ -101,9 +109,9 @@ func BenchmarkVoiBatch(b *testing.B) {
 func BenchmarkBuildEightTables(b *testing.B) {
 	check := newCaseGenerator(1).generateRegularCase()
 	jobs := slices.Repeat([]job{{Check: &check, table: new(keyTable)}}, 8)
-	for name, newEngine := range listEngines() {
-		b.Run(name, func(b *testing.B) {
-			builder := newEngine()
+	for _, kind := range listEngines(verifyWithVoi) {
+		b.Run(kind.name, func(b *testing.B) {
+			builder := kind.newEngine()
 			for b.Loop() {
 				builder.buildTables(jobs)
 			}

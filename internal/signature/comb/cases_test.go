@@ -19,15 +19,6 @@ func verifyWithVoi(publicKey *[32]byte, message []byte, signature *[64]byte) boo
 	return ed25519.VerifyWithOptions(publicKey[:], message, signature[:], zip215Options)
 }
 
-// listEngines returns the constructors of the engines that run on this CPU.
-func listEngines() map[string]func() engine {
-	engines := map[string]func() engine{"serial": func() engine { return newSerialEngine(verifyWithVoi) }}
-	if _, isSerial := newFastestEngine(verifyWithVoi).(*serialEngine); !isSerial {
-		engines["vector"] = func() engine { return newFastestEngine(nil) }
-	}
-	return engines
-}
-
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

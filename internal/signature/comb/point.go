@@ -16,8 +16,17 @@ type addend struct {
 	negative uint64
 }
 
-// setSum sets p to the result of cachedSchedule, given the addend of each step.
-func (p *extendedPoint) setSum(addends *[stepCount]addend) {
+// getFactors returns y+x and y-x, which negation swaps. Indexing avoids an unpredictable branch.
+func (q *addend) getFactors() (sum, difference *[32]byte) {
+	factors := [2]*[32]byte{&q.entry.Sum, &q.entry.Difference}
+	return factors[q.negative&1], factors[^q.negative&1]
+}
+
+// sumFunc sets p to the result of cachedSchedule, given the addend of each step.
+type sumFunc func(p *extendedPoint, addends *[stepCount]addend)
+
+// computeSumGeneric is the sumFunc for any CPU.
+func computeSumGeneric(p *extendedPoint, addends *[stepCount]addend) {
 	*p = extendedPoint{}
 	p.y.One()
 	p.z.One()
@@ -35,13 +44,12 @@ func decodeElement(e *field.Element, encoding *[32]byte) *field.Element {
 }
 
 func (p *extendedPoint) add(q *addend) {
-	// Negation swaps y+x with y-x, and f with g. Indexing avoids an unpredictable branch.
-	negative := q.negative & 1
-	factors := [2]*[32]byte{&q.entry.Difference, &q.entry.Sum}
+	negative := q.negative & 1 // negating 2dxy swaps f with g
+	sum, difference := q.getFactors()
 	var a, b, c, d, e, h field.Element
 	var fg [2]field.Element
-	a.Multiply(a.Subtract(&p.y, &p.x), decodeElement(&e, factors[negative]))
-	b.Multiply(b.Add(&p.y, &p.x), decodeElement(&h, factors[negative^1]))
+	a.Multiply(a.Subtract(&p.y, &p.x), decodeElement(&e, difference))
+	b.Multiply(b.Add(&p.y, &p.x), decodeElement(&h, sum))
 	c.Multiply(&p.t, decodeElement(&c, &q.entry.Product))
 	d.Add(&p.z, &p.z)
 	fg[negative].Subtract(&d, &c)

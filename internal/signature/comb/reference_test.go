@@ -21,9 +21,9 @@ const casesPerSeed = 2500
 // newTestVerifiers returns each engine with no cache, with a cache that evicts continually, and with a large one.
 func newTestVerifiers() map[string]*Verifier {
 	verifiers := map[string]*Verifier{}
-	for name, newEngine := range listEngines() {
+	for _, kind := range listEngines(verifyWithVoi) {
 		for _, capacity := range []int{0, 40, 4000} {
-			verifiers[fmt.Sprintf("%s/capacity=%d", name, capacity)] = newVerifier(capacity*bytesPerKey, newEngine)
+			verifiers[fmt.Sprintf("%s/capacity=%d", kind.name, capacity)] = newVerifier(capacity*bytesPerKey, kind.newEngine)
 		}
 	}
 	return verifiers

@@ -65,6 +65,7 @@ func (b *tableBuilder) fillTable(table []ifma.Entry, g geometry, point *edwards2
 
 // serialEngine processes one job at a time, on any CPU.
 type serialEngine struct {
+	computeSum  sumFunc
 	fallback    VerifyFunc
 	builder     *tableBuilder
 	key         edwards25519.Point
@@ -75,8 +76,13 @@ type serialEngine struct {
 	z, inverseZ [serialBatchSize]field.Element
 }
 
-func newSerialEngine(fallback VerifyFunc) engine {
-	return &serialEngine{fallback: fallback, builder: newTableBuilder(cachedEntryCount), hasher: sha512.New()}
+func newSerialEngine(computeSum sumFunc, fallback VerifyFunc) engine {
+	return &serialEngine{
+		computeSum: computeSum,
+		fallback:   fallback,
+		builder:    newTableBuilder(cachedEntryCount),
+		hasher:     sha512.New(),
+	}
 }
 
 func (e *serialEngine) buildTables(jobs []job) {
@@ -128,13 +134,17 @@ func (e *serialEngine) computeResult(result *extendedPoint, pending job) {
 	scalars[keyTerm].setKeyScalar(&digest)
 	tables := [termCount][]ifma.Entry{baseTerm: getBaseTable()[:], keyTerm: pending.table[:]}
 
-	// Copying all entries before the arithmetic lets their cache misses overlap.
+	var entries [stepCount]*ifma.Entry
 	for i := range cachedSchedule {
 		next := &cachedSchedule[i]
 		index, negative := scalars[next.term].selectEntry(&next.digit)
-		e.addends[i].entry, e.addends[i].negative = tables[next.term][index], negative
+		entries[i], e.addends[i].negative = &tables[next.term][index], negative
 	}
-	result.setSum(&e.addends)
+	// In a loop that only copies, the cache misses of many entries overlap.
+	for i, entry := range &entries {
+		e.addends[i].entry = *entry
+	}
+	e.computeSum(result, &e.addends)
 }
 
 // compareResult reports whether result equals the point that r encodes, up to a point of small order.

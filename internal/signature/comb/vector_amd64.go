@@ -39,13 +39,6 @@ type vectorEngine struct {
 	windowTables     [laneCount][uncachedEntryCount]ifma.Entry
 }
 
-func newFastestEngine(fallback VerifyFunc) engine {
-	if ifma.IsSupported() {
-		return new(vectorEngine)
-	}
-	return newSerialEngine(fallback)
-}
-
 func countGroups(jobs []job) int { return (len(jobs) + laneCount - 1) / laneCount }
 
 func getGroup(jobs []job, index int) []job {

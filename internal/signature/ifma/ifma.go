@@ -13,7 +13,7 @@
 // The destination of an operation may alias its operands.
 package ifma
 
-//go:generate go run -C generator . -out ../kernel_amd64.s -stubs ../kernel_amd64.go -pkg ifma
+//go:generate go run -C ../generator . -out ../ifma/kernel_amd64.s -stubs ../ifma/kernel_amd64.go -pkg ifma
 
 // LaneCount is the number of independent values that each operation processes.
 const LaneCount = 8

@@ -1,8 +1,11 @@
-// Command generator writes the assembly of package ifma. It is a module of its own so that the product does not
-// depend on avo. Run it through `go generate` in the parent directory.
+// Command generator writes the assembly of the package that -pkg names, ifma or mulx. It is a module of its own so
+// that the product does not depend on avo. Run it through `go generate ./internal/signature/...`.
 package main
 
 import (
+	"flag"
+	"log"
+
 	"github.com/mmcloughlin/avo/build"
 	"github.com/mmcloughlin/avo/operand"
 	"github.com/mmcloughlin/avo/reg"
@@ -14,12 +17,21 @@ const (
 )
 
 func main() {
-	build.Package("github.com/wilhaven/qcmesh/internal/signature/ifma/generator/layout")
-	generateFieldFunctions()
-	generatePointFunctions()
-	generateSelectEntries()
-	generateLoadEntries()
-	generateCompressBlocks()
+	flag.Parse()
+	build.Package("github.com/wilhaven/qcmesh/internal/signature/generator/layout")
+	switch name := flag.Lookup("pkg").Value.String(); name {
+	case "ifma":
+		generateFieldFunctions()
+		generatePointFunctions()
+		generateSelectEntries()
+		generateLoadEntries()
+		generateCompressBlocks()
+	case "mulx":
+		generateSerialAddition()
+		generateSerialDoubling()
+	default:
+		log.Fatalf("-pkg is %q, expected ifma or mulx", name)
+	}
 	build.Generate()
 }
 

@@ -1,4 +1,4 @@
-module github.com/wilhaven/qcmesh/internal/signature/ifma/generator
+module github.com/wilhaven/qcmesh/internal/signature/generator
 
 go 1.26.8
 

@@ -1,8 +1,8 @@
-// Package layout declares the type names of package ifma for avo, which type-checks function signatures. The
+// Package layout declares the type names of the kernels for avo, which type-checks function signatures. The
 // assembly takes them only by pointer, so only fields that it reads by name are declared.
 package layout
 
-// The types of package ifma that appear in the signatures of assembly functions.
+// The types that appear in the signatures of assembly functions.
 type (
 	Element     struct{}
 	Point       struct{}

@@ -11,9 +11,17 @@ import (
 // point is the addresses of the extended coordinates of a Point.
 type point struct{ x, y, z, t operand.Mem }
 
-func loadPoint(name string) point {
-	base := loadPointer(name)
-	return point{base, base.Offset(elementBytes), base.Offset(2 * elementBytes), base.Offset(3 * elementBytes)}
+func locateCoordinates(base operand.Mem, coordinateBytes int) point {
+	return point{base, base.Offset(coordinateBytes), base.Offset(2 * coordinateBytes), base.Offset(3 * coordinateBytes)}
+}
+
+func loadPoint(name string) point { return locateCoordinates(loadPointer(name), elementBytes) }
+
+type multiplication struct{ destination, left, right operand.Mem }
+
+// listProducts returns the last stage of both addition and doubling.
+func (p point) listProducts(e, f, g, h operand.Mem) []multiplication {
+	return []multiplication{{p.x, e, f}, {p.y, g, h}, {p.t, e, h}, {p.z, f, g}}
 }
 
 func (p point) loadSum() element {
@@ -49,11 +57,9 @@ func (f *frame) spillElement(a element) operand.Mem {
 	return address
 }
 
-// storeProducts is the last stage of both addition and doubling.
 func storeProducts(e, f, g, h operand.Mem) {
-	out := loadPoint("out")
-	for _, product := range [][3]operand.Mem{{out.t, e, h}, {out.x, e, f}, {out.y, g, h}, {out.z, f, g}} {
-		storeElement(product[0], multiplyElements(loadElement(product[1]), loadElement(product[2])))
+	for _, product := range loadPoint("out").listProducts(e, f, g, h) {
+		storeElement(product.destination, multiplyElements(loadElement(product.left), loadElement(product.right)))
 	}
 }
 

@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package comb
-
-func newFastestEngine(fallback VerifyFunc) engine { return newSerialEngine(fallback) }
