@@ -11,6 +11,8 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/wilhaven/qcmesh/internal/signature/fieldtest"
 )
 
 var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
@@ -27,16 +29,6 @@ func must[T any](value T, err error) T {
 }
 
 var bigOrder, _ = new(big.Int).SetString("7237005577332262213973186563042994240857116359379907606001950938285454250989", 10)
-
-func decodeInteger(littleEndian []byte) *big.Int {
-	bigEndian := slices.Clone(littleEndian)
-	slices.Reverse(bigEndian)
-	return new(big.Int).SetBytes(bigEndian)
-}
-
-func encodeInteger(littleEndian []byte, value *big.Int) {
-	slices.Reverse(value.FillBytes(littleEndian))
-}
 
 func encodePoint(point *curve.EdwardsPoint) [32]byte {
 	return *new(curve.CompressedEdwardsY).SetEdwardsPoint(point)
@@ -62,7 +54,7 @@ var boundaryEncodings, smallOrderEncodings = func() (boundary, smallOrder [][32]
 	for y := int64(-39); y < 20; y++ {
 		for sign := range byte(2) {
 			var encoding curve.CompressedEdwardsY
-			encodeInteger(encoding[:], new(big.Int).Mod(big.NewInt(y), new(big.Int).Lsh(big.NewInt(1), 255)))
+			fieldtest.EncodeInteger(encoding[:], new(big.Int).Mod(big.NewInt(y), new(big.Int).Lsh(big.NewInt(1), 255)))
 			encoding[31] |= sign << 7
 			boundary = append(boundary, encoding)
 			point, err := new(curve.EdwardsPoint).SetCompressedY(&encoding)
@@ -173,7 +165,7 @@ func (g *caseGenerator) generateIrregularCase() Check {
 		return signMessage(g.pickKey(kind != 2), g.generateIrregularPair(), g.generateMessage())
 	case 5: // Under a small-order key, R = sB satisfies the equation for any s, so only s < L decides.
 		var s [64]byte
-		encodeInteger(s[:], g.generateBoundaryScalar())
+		fieldtest.EncodeInteger(s[:], g.generateBoundaryScalar())
 		key := &keyPair{public: smallOrderEncodings[g.IntN(len(smallOrderEncodings))]}
 		check := signMessage(key, derivePair(must(scalar.NewFromBytesModOrderWide(s[:])), g.IntN(8)), g.generateMessage())
 		copy(check.getS()[:], s[:])
@@ -183,7 +175,7 @@ func (g *caseGenerator) generateIrregularCase() Check {
 	switch kind {
 	case 6: // The equation holds, but s is at or above L.
 		s := new(big.Int).Mul(bigOrder, big.NewInt(1+g.Int64N(14)))
-		encodeInteger(check.getS()[:], s.Add(s, decodeInteger(check.getS()[:])))
+		fieldtest.EncodeInteger(check.getS()[:], s.Add(s, fieldtest.DecodeInteger(check.getS()[:])))
 	case 7:
 		check.getR()[31] ^= 0x80
 	default:

@@ -1,0 +1,78 @@
+package comb
+
+import (
+	"encoding/binary"
+	"testing"
+)
+
+func makeJobs(keyNumbers ...int) (jobs []job) {
+	for _, number := range keyNumbers {
+		key := new([32]byte)
+		binary.LittleEndian.PutUint64(key[:], uint64(number))
+		jobs = append(jobs, job{Check: &Check{PublicKey: key}})
+	}
+	return jobs
+}
+
+// useKey looks a key up, offers it to the cache after a miss, and reports whether it was a hit.
+func useKey(cache *tableCache, keyNumber int) bool {
+	hits, misses := cache.pinTables(nil, makeJobs(keyNumber))
+	cache.publishTables(cache.reserveSlots(nil, misses))
+	cache.unpinTables(hits)
+	return len(hits) == 1
+}
+
+func TestCacheRespectsItsBound(t *testing.T) {
+	for cacheBytes, expected := range map[int]int{-bytesPerKey: 0, 0: 0, bytesPerKey - 1: 0, bytesPerKey: 1, 1 << 20: 219} {
+		cache := newTableCache(cacheBytes)
+		for keyNumber := range 1000 {
+			useKey(cache, keyNumber)
+		}
+		if len(cache.index) != expected || len(cache.slots) != expected {
+			t.Errorf("cacheBytes %d: %d keys in %d slots, expected %d", cacheBytes, len(cache.index), len(cache.slots), expected)
+		}
+	}
+}
+
+func TestScanDoesNotEvictFrequentKeys(t *testing.T) {
+	const frequentCount = 20
+	cache := newTableCache(50 * bytesPerKey)
+	for i := range 5000 {
+		if hit := useKey(cache, i%frequentCount); !hit && i >= frequentCount {
+			t.Fatalf("frequent key %d was evicted after %d rare keys", i%frequentCount, i)
+		}
+		useKey(cache, frequentCount+i)
+	}
+}
+
+func TestPinnedTableIsEvictedOnlyAfterRelease(t *testing.T) {
+	cache := newTableCache(bytesPerKey)
+	admitsOtherKey := func() (hit bool) {
+		for range maxUseCount + 2 {
+			hit = useKey(cache, 2)
+		}
+		return hit
+	}
+	reserved := cache.reserveSlots(nil, makeJobs(1))
+	if useKey(cache, 1) {
+		t.Error("a table was visible before publishTables")
+	}
+	if admitsOtherKey() {
+		t.Error("a table was evicted while it was reserved")
+	}
+	cache.publishTables(reserved)
+	hits, _ := cache.pinTables(nil, makeJobs(1))
+	if admitsOtherKey() {
+		t.Error("a table was evicted while it was pinned")
+	}
+	cache.unpinTables(hits)
+	if !admitsOtherKey() {
+		t.Error("an unused table was not evicted")
+	}
+}
+
+func TestRepeatedKeyReservesOneSlot(t *testing.T) {
+	if reserved := newTableCache(1<<20).reserveSlots(nil, makeJobs(1, 2, 1, 1)); len(reserved) != 2 {
+		t.Errorf("reserved %d slots for 2 distinct keys", len(reserved))
+	}
+}

@@ -1,0 +1,99 @@
+package comb
+
+import (
+	"slices"
+	"testing"
+)
+
+func generateRegularCases(count int) (checks []Check, expected []bool) {
+	generator := newCaseGenerator(1)
+	for range count {
+		checks, expected = append(checks, generator.generateRegularCase()), append(expected, true)
+	}
+	return checks, expected
+}
+
+func TestOneDifferentResultAtEachIndex(t *testing.T) {
+	verifiers := newTestVerifiers()
+	for size := range 18 {
+		checks, expected := generateRegularCases(size)
+		toggleForgery := func(index int) {
+			checks[index].getS()[0] ^= 1
+			expected[index] = !expected[index]
+		}
+		for range 2 { // one forgery among valid signatures, then the reverse
+			for index := range checks {
+				toggleForgery(index)
+				assertResults(t, verifiers, checks, expected)
+				toggleForgery(index)
+			}
+			for index := range checks {
+				toggleForgery(index)
+			}
+		}
+	}
+}
+
+// The 196 test vectors of ZIP-215 are every pair of small-order encodings as A and R, with s = 0.
+func TestAcceptsZIP215Vectors(t *testing.T) {
+	var checks []Check
+	for _, key := range smallOrderEncodings {
+		for _, r := range smallOrderEncodings {
+			checks = append(checks, signMessage(&keyPair{public: key}, &keyPair{public: r}, []byte("Zcash")))
+		}
+	}
+	if len(checks) != 196 {
+		t.Fatalf("generated %d vectors, expected 196", len(checks))
+	}
+	assertResults(t, newTestVerifiers(), checks, slices.Repeat([]bool{true}, len(checks)))
+}
+
+func TestEnginesBuildIdenticalTables(t *testing.T) {
+	generator := newCaseGenerator(1)
+	keys := slices.Concat(boundaryEncodings, smallOrderEncodings)
+	for i := range 100 {
+		keys = append(keys, generator.generatePair(i%8).public)
+	}
+	var previous []job
+	for _, kind := range listEngines(verifyWithVoi) {
+		jobs := make([]job, len(keys))
+		for i := range jobs {
+			jobs[i] = job{Check: &Check{PublicKey: &keys[i]}, table: new(keyTable)}
+		}
+		kind.newEngine().buildTables(jobs)
+		for i := range previous {
+			expected, actual := previous[i].table, jobs[i].table
+			if (expected == nil) != (actual == nil) || expected != nil && *expected != *actual {
+				t.Errorf("%s: the table of key %x differs from the previous engine's", kind.name, keys[i])
+			}
+		}
+		previous = jobs
+	}
+}
+
+// With a zeroed table every coordinate of the result is 0, and its encoding would match an R of 32 zero bytes.
+func TestZeroedTablePanicsInsteadOfAccepting(t *testing.T) {
+	for _, kind := range listEngines(verifyWithVoi) {
+		t.Run(kind.name, func(t *testing.T) {
+			check := Check{PublicKey: new([32]byte), Signature: new([64]byte)}
+			defer func() {
+				if recover() == nil || check.Valid {
+					t.Errorf("Valid = %t, expected false and a panic", check.Valid)
+				}
+			}()
+			kind.newEngine().verifyCached([]job{{Check: &check, table: new(keyTable)}})
+		})
+	}
+}
+
+func TestCachedKeysDoNotAllocate(t *testing.T) {
+	checks, _ := generateRegularCases(20)
+	checks[3].getS()[0] ^= 1
+	for _, kind := range listEngines(verifyWithVoi) {
+		verifier := newVerifier(1<<20, kind.newEngine)
+		w := verifier.workspaces.Get().(*workspace) // the race detector makes a sync.Pool discard items
+		if count := testing.AllocsPerRun(10, func() { verifier.verifyChunk(w, checks) }); count != 0 {
+			t.Errorf("%s: %v allocations per batch, expected 0", kind.name, count)
+		}
+	}
+}
