@@ -40,7 +40,14 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 			return err
 		}
 	}
-	return deployment.Init(*options)
+	if err := deployment.Init(*options); err != nil {
+		return err
+	}
+	mesh, err := deployment.LoadMesh(directory)
+	if err == nil {
+		printWarnings(mesh.ListPlacementWarnings())
+	}
+	return err
 }
 
 func newInitCommand(global *globalOptions) *cobra.Command {

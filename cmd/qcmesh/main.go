@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -22,6 +23,8 @@ const (
 	exitReconcile  = 4
 	exitSuperseded = 78
 )
+
+const defaultDirectory = "./qcmesh-data"
 
 // statusError selects the exit status. If err is nil, nothing more is printed.
 type statusError struct {
@@ -48,11 +51,25 @@ func newRootCommand() *cobra.Command {
 	if info, ok := debug.ReadBuildInfo(); ok {
 		root.Version = info.Main.Version
 	}
-	root.PersistentFlags().StringVar(&global.directory, "directory", "./qcmesh-data", "mesh directory")
+	root.PersistentFlags().StringVar(&global.directory, "directory", defaultDirectory, "mesh directory")
 	root.PersistentFlags().BoolVar(&global.json, "json", false, "print the result as JSON")
 	root.AddCommand(
 		newInitCommand(global),
 		newNodeCommand(global),
+		newUpCommand(global),
+		newDemoCommand(global),
+		newRegistryCommand(global),
+		newKeygenCommand(global),
+		newSignCommand(global),
+		newVerifyCommand(global),
+		newStatusCommand(global),
+		newRecordCommand(global),
+		newCommitteeCommand(global),
+		newLineageCommand(global),
+		newEvidenceCommand(global),
+		newTopologyCommand(global),
+		newIdentityCommand(global),
+		newRestoreCommand(global),
 	)
 	return root
 }
@@ -68,6 +85,8 @@ func requireFlags(command *cobra.Command, names ...string) {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A later signal ends a command that is blocked, for example on standard input.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err == nil {

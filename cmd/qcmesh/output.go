@@ -16,12 +16,7 @@ import (
 // and otherwise what printText writes, with tab-separated columns aligned.
 func (g *globalOptions) printResult(value any, printText func(w io.Writer)) error {
 	if g.json {
-		content, err := formatJSON(value)
-		if err != nil {
-			return err
-		}
-		_, err = os.Stdout.Write(content)
-		return err
+		return writeJSON("", value)
 	}
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -49,4 +44,32 @@ func formatJSON(value any) ([]byte, error) {
 // printProgress writes one line to standard error.
 func printProgress(format string, arguments ...any) {
 	fmt.Fprintf(os.Stderr, format+"\n", arguments...)
+}
+
+func printWarnings(warnings []string) {
+	for _, warning := range warnings {
+		printProgress("warning: %s", warning)
+	}
+}
+
+// printAnswer is printResult for a command that also answers by its exit status,
+// which is failureStatus unless isSuccess.
+func (g *globalOptions) printAnswer(isSuccess bool, failureStatus int, value any, printText func(w io.Writer)) error {
+	if err := g.printResult(value, printText); err != nil || isSuccess {
+		return err
+	}
+	return &statusError{status: failureStatus}
+}
+
+// writeJSON writes value to the file at path or, if path is empty, to standard output.
+func writeJSON(path string, value any) error {
+	content, err := formatJSON(value)
+	if err != nil {
+		return err
+	}
+	if path != "" {
+		return os.WriteFile(path, content, 0o644)
+	}
+	_, err = os.Stdout.Write(content)
+	return err
 }

@@ -5,7 +5,7 @@
 //	nodes/node-0/data/  all mutable state
 //	client/             config.json, ca.pem, cert.pem, key.pem
 //	admin/              config.json, address-book.bin, ca.pem, cert.pem, key.pem,
-//	                    ca-key.pem, authority-key.pem, journal/
+//	                    ca-key.pem, authority-key.pem, journal/, issued/
 //	logs/node-0.log     output of a supervised node
 //
 // address-book.bin is an authority-signed topology.AddressBook.
@@ -112,7 +112,8 @@ type NodeConfig struct {
 	AddressBook       topology.AddressBook
 	SignedAddressBook authority.Signed
 	// Listen holds the bind addresses.
-	Listen topology.Address
+	Listen   topology.Address
+	BasePort int
 	// FingerprintKey is random, and the same on all nodes.
 	FingerprintKey [fingerprintKeyBytes]byte
 	// HostNodeCount is the number of nodes that share this node's host.
@@ -133,6 +134,7 @@ func LoadNodeConfig(meshDirectory string, id topology.NodeID) (*NodeConfig, erro
 		ID:             id,
 		Genesis:        settings.getGenesis(),
 		Listen:         settings.Listen,
+		BasePort:       settings.BasePort,
 		FingerprintKey: [fingerprintKeyBytes]byte(settings.FingerprintKey),
 		DataDirectory:  GetDataDirectory(meshDirectory, id),
 	}

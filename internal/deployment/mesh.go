@@ -51,20 +51,20 @@ func LoadMesh(meshDirectory string) (*Mesh, error) {
 	return mesh, nil
 }
 
-// IssueClient writes a client directory for a new identity.
-func (m *Mesh) IssueClient(directory, name string) error {
-	if err := m.issueIdentity(directory, name); err != nil {
-		return err
+// ReadMeshName returns the name of the mesh in meshDirectory, or DefaultMesh if
+// it has no admin directory.
+func ReadMeshName(meshDirectory string) (string, error) {
+	if !HasAdminDirectory(meshDirectory) {
+		return DefaultMesh, nil
 	}
-	return m.writeEndpoints(directory)
+	var settings meshSettings
+	err := readSettings(GetAdminDirectory(meshDirectory), &settings)
+	return settings.Mesh, err
 }
 
-func (m *Mesh) issueIdentity(directory, name string, hosts ...string) error {
-	credentials, err := m.CA.NewCredentials(identity.FromName(name), hosts...)
-	if err != nil {
-		return err
-	}
-	return credentials.Save(directory)
+// HasAdminDirectory reports whether meshDirectory includes the authority's files.
+func HasAdminDirectory(meshDirectory string) bool {
+	return isPresent(filepath.Join(GetAdminDirectory(meshDirectory), configFile))
 }
 
 func (m *Mesh) writeEndpoints(clientDirectory string) error {
@@ -86,7 +86,7 @@ func (m *Mesh) writeAddressBook(directory string) error {
 // data directories. Only a node of a new group may start from a formatted disk.
 func (m *Mesh) createNodes(first topology.NodeID) error {
 	return runForNodes(m.ListNodes()[first:], func(id topology.NodeID) error {
-		if err := m.writeNode(GetNodeDirectory(m.Directory, id), id); err != nil {
+		if err := m.writeNode(id); err != nil {
 			return err
 		}
 		return storage.Format(GetDataDirectory(m.Directory, id))
@@ -94,8 +94,8 @@ func (m *Mesh) createNodes(first topology.NodeID) error {
 }
 
 // writeNode writes a node's identity and configuration, but no data directory.
-func (m *Mesh) writeNode(directory string, id topology.NodeID) error {
-	address := m.AddressBook.Nodes[id]
+func (m *Mesh) writeNode(id topology.NodeID) error {
+	directory, address := GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
 	hosts := []string{GetHost(address).Name}
 	if hosts[0] == loopbackHost {
 		hosts = append(hosts, "localhost")

@@ -13,7 +13,11 @@ import (
 // PortsPerNode counts a node's consecutive ports: API, peer and metrics.
 const PortsPerNode = 3
 
-const maxNodeCount = 10000
+const (
+	maxNodeCount = 10000
+	// With fewer hosts or sites, one of them always holds half of a group or more.
+	minFailureDomainCount = 3
+)
 
 func validateNodeCount(nodeCount, replicas int) error {
 	if replicas < 1 || replicas > topology.MaxReplicas {
@@ -37,7 +41,7 @@ func PlaceNodes(existing []topology.Address, hosts []Host, nodeCount, replicas, 
 	}
 	layout := topology.Layout{Replicas: replicas}
 	siteLimit := replicas
-	if countSites(hosts) >= 3 {
+	if countSites(hosts) >= minFailureDomainCount {
 		siteLimit = max(1, layout.Majority()-1)
 	}
 	hostNodeCounts := map[string]int{}

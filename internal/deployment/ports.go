@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 )
 
 // Temporary meshes take blocks of ports below Linux's ephemeral range, which
@@ -71,7 +72,13 @@ func openListener(endpoint string) (net.Listener, error) {
 	return new(net.ListenConfig).Listen(context.Background(), "tcp", endpoint)
 }
 
+// probeMutex excludes process starts during a port probe: a forked child would
+// keep the probe's socket bound until its exec.
+var probeMutex sync.RWMutex
+
 func checkEndpointFree(endpoint string) error {
+	probeMutex.Lock()
+	defer probeMutex.Unlock()
 	listener, err := openListener(endpoint)
 	if err != nil {
 		return err

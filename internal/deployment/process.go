@@ -3,6 +3,7 @@ package deployment
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -45,7 +46,13 @@ func StartProcess(executable, meshDirectory string, id topology.NodeID, environm
 	if strings.HasPrefix(metricsEndpoint, ":") {
 		metricsEndpoint = loopbackHost + metricsEndpoint
 	}
-	logPath := GetLogPath(meshDirectory, id)
+	command := exec.Command(executable, "node", "--directory", meshDirectory, "--id", id.String())
+	command.Env = append(os.Environ(), environment...)
+	return StartCommand(command, id, GetLogPath(meshDirectory, id), metricsEndpoint)
+}
+
+// StartCommand is StartProcess for any command that runs node id.
+func StartCommand(command *exec.Cmd, id topology.NodeID, logPath, metricsEndpoint string) (*Process, error) {
 	if err := os.MkdirAll(filepath.Dir(logPath), 0o750); err != nil {
 		return nil, err
 	}
@@ -55,11 +62,11 @@ func StartProcess(executable, meshDirectory string, id topology.NodeID, environm
 	}
 	defer logFile.Close()
 
-	command := exec.Command(executable, "node", "--directory", meshDirectory, "--id", id.String())
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = append(os.Environ(), environment...)
 	command.SysProcAttr = getProcessAttributes()
 	process := &Process{ID: id, LogPath: logPath, command: command, readyURL: "http://" + metricsEndpoint + "/readyz", done: make(chan struct{})}
+	probeMutex.RLock()
+	defer probeMutex.RUnlock()
 	started := make(chan error)
 	go func() {
 		// The parent-death signal follows the thread, which must outlive the child.
@@ -144,14 +151,14 @@ func (p *Process) CheckReady(ctx context.Context) error {
 	}
 	response, err := readinessClient.Do(request)
 	if err != nil {
-		return fmt.Errorf("%s is not ready: %w", p.ID, err)
+		return fmt.Errorf("%s does not answer: %w", p.ID, errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
 		return nil
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxDiagnosticBytes))
-	return fmt.Errorf("%s is not ready: %s", p.ID, bytes.TrimSpace(body))
+	return fmt.Errorf("%s: %s", p.ID, bytes.TrimSpace(body))
 }
 
 // DescribeExit waits for the exit, and returns an error with the exit status and

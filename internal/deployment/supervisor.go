@@ -45,14 +45,18 @@ func (s *Supervisor) Start(ids ...topology.NodeID) error {
 	})
 }
 
-// StartAll starts the nodes that ListNodes returns for hostName. It starts none
-// if one of their ports is in use, because that port's owner could otherwise
-// answer the readiness check.
+// StartAll starts the nodes that ListNodes returns for hostName.
 func (s *Supervisor) StartAll(hostName string) error {
 	ids, err := ListNodes(s.Directory, hostName)
 	if err != nil {
 		return err
 	}
+	return s.StartIfPortsFree(ids)
+}
+
+// StartIfPortsFree starts no node if one of their ports is in use, because that
+// port's owner could otherwise answer the readiness check.
+func (s *Supervisor) StartIfPortsFree(ids []topology.NodeID) error {
 	if err := runForNodes(ids, s.checkPortsFree); err != nil {
 		return err
 	}
@@ -95,7 +99,7 @@ func (s *Supervisor) WaitUntilReady(ctx context.Context, ids ...topology.NodeID)
 	// A node's exit can block its peers' recovery, so it ends the whole wait.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	NotifyOnExit(ctx, processes, func(process *Process) { cancel(process.DescribeExit()) })
+	notifyOnExit(ctx, processes, func(process *Process) { cancel(process.DescribeExit()) })
 	for _, process := range processes {
 		if err := process.WaitUntilReady(ctx); err != nil {
 			return err
@@ -104,9 +108,9 @@ func (s *Supervisor) WaitUntilReady(ctx context.Context, ids ...topology.NodeID)
 	return nil
 }
 
-// NotifyOnExit calls notify, concurrently, for each process that exits before
+// notifyOnExit calls notify, concurrently, for each process that exits before
 // ctx ends.
-func NotifyOnExit(ctx context.Context, processes []*Process, notify func(*Process)) {
+func notifyOnExit(ctx context.Context, processes []*Process, notify func(*Process)) {
 	for _, process := range processes {
 		go func() {
 			select {

@@ -47,3 +47,12 @@ func (m *TemporaryMesh) Close() error {
 	m.ports.Release()
 	return os.RemoveAll(m.Directory)
 }
+
+// ReplaceDirectory makes target a copy of source. On a stopped node's data
+// directory, it takes a backup or rolls the disk back to one.
+func ReplaceDirectory(target, source string) error {
+	if err := os.RemoveAll(target); err != nil {
+		return err
+	}
+	return os.CopyFS(target, os.DirFS(source))
+}

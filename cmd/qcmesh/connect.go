@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/admin"
+)
+
+// runFunc is the body of a command that works on a mesh through a T.
+type runFunc[T any] func(ctx context.Context, mesh T, arguments []string) error
+
+func addTimeoutFlag(command *cobra.Command) *admin.Options {
+	options := &admin.Options{Timeout: admin.DefaultTimeout, ReportProgress: printProgress}
+	command.Flags().Var((*positiveDuration)(&options.Timeout), "timeout", "time limit for each request to the mesh, with its retries")
+	return options
+}
+
+// bindAdmin makes command call run with the keys in the admin directory.
+func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
+	options := addTimeoutFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		mesh, err := admin.Open(g.directory)
+		if err != nil {
+			return err
+		}
+		defer mesh.Close()
+		mesh.Options = *options
+		return run(command.Context(), mesh, arguments)
+	}
+	return command
+}
+
+// bindObserver is bindAdmin for a command that also works with only a client directory.
+func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
+	options := addTimeoutFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		mesh, err := admin.OpenObserver(command.Context(), g.directory, *options)
+		if err != nil {
+			return err
+		}
+		defer mesh.Close()
+		return run(command.Context(), mesh, arguments)
+	}
+	return command
+}
+
+// newParentCommand groups subcommands. Unlike cobra's default, it fails on a
+// misspelled one, so that a script does not take the help text for success.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{Use: name, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		return fmt.Errorf("%s needs a subcommand\n\n%s", name, command.UsageString())
+	}}
+	command.AddCommand(subcommands...)
+	return command
+}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/messagefile"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const signerFlagUsage = "lineage ID or base64 public key of the signer"
+
+func newEvidenceCommand(global *globalOptions) *cobra.Command {
+	return newParentCommand("evidence", "List, export and verify proofs of equivocation, and find the affected releases",
+		newEvidenceListCommand(global), newEvidenceExportCommand(global), newEvidenceVerifyCommand(global), newExposureCommand(global))
+}
+
+func formatBase64(value []byte) string { return base64.StdEncoding.EncodeToString(value) }
+
+func newEvidenceListCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the signers with evidence against them", Args: cobra.NoArgs}
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		list, err := mesh.FetchEvidence(ctx)
+		if err != nil {
+			return err
+		}
+		return global.printResult(list, func(w io.Writer) {
+			fmt.Fprintln(w, "SIGNER\tSTATE\tCOMMITTEE\tEPOCH\tROUND\tPUBLIC KEY")
+			for _, proof := range list.Evidence {
+				state := strings.ToLower(strings.TrimPrefix(proof.State.String(), "EVIDENCE_STATE_"))
+				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\n", proof.Id, state, proof.Committee, proof.Epoch, proof.Round, formatBase64(proof.PublicKey))
+			}
+		})
+	})
+}
+
+func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "export", Short: "Write proofs as JSON, for \"evidence verify\" and \"restore\"", Args: cobra.NoArgs}
+	signer := command.Flags().String("signer", "", signerFlagUsage+" (default all)")
+	outputPath := command.Flags().String("output", "", "`file` for the proofs (default standard output)")
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		list, err := mesh.FetchEvidence(ctx)
+		if err != nil {
+			return err
+		}
+		if *signer == "" {
+			return writeJSON(*outputPath, list)
+		}
+		for _, proof := range list.Evidence {
+			if proof.Id == *signer || formatBase64(proof.PublicKey) == *signer {
+				return writeJSON(*outputPath, &qcmeshv1.ListEvidenceResponse{Evidence: []*qcmeshv1.Evidence{proof}})
+			}
+		}
+		return fmt.Errorf("there is no evidence against signer %q", *signer)
+	})
+}
+
+// proofCheck omits the file's lineage ID, which the signatures do not cover.
+type proofCheck struct {
+	PublicKey string `json:"publicKey"`
+	Valid     bool   `json:"valid"`
+	Message   string `json:"message"`
+}
+
+func newEvidenceVerifyCommand(global *globalOptions) *cobra.Command {
+	var meshName string
+	command := &cobra.Command{
+		Use:   "verify FILE...",
+		Short: "Check exported proofs offline; the exit status is 1 if one is invalid",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			proofs, err := messagefile.ReadEvidence(paths...)
+			if err != nil {
+				return err
+			}
+			if len(proofs) == 0 {
+				return errors.New("the input holds no proof")
+			}
+			checks, areAllValid := make([]proofCheck, len(proofs)), true
+			for index, proof := range proofs {
+				checks[index] = proofCheck{proof.PublicKey.String(), true, fmt.Sprintf("valid: signed two digests for mesh %q, %s", proof.Mesh, proof.Key)}
+				if err := admin.CheckEvidence(proof, meshName); err != nil {
+					checks[index].Valid, checks[index].Message, areAllValid = false, "INVALID: "+err.Error(), false
+				}
+			}
+			return global.printAnswer(areAllValid, exitNegative, map[string]any{"valid": areAllValid, "proofs": checks}, func(w io.Writer) {
+				for _, check := range checks {
+					fmt.Fprintf(w, "%s\t%s\n", check.PublicKey, check.Message)
+				}
+			})
+		},
+	}
+	command.Flags().StringVar(&meshName, "mesh", "", "also require this mesh name")
+	return command
+}
+
+func newExposureCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "exposure --signer SIGNER",
+		Short: "List the possibly accepted releases that carry a signer",
+		Long: "List the possibly accepted releases that carry a signer, each with the weight that remains without\n" +
+			"it and without all signers with evidence. The exit status is 3 if the list is incomplete.",
+		Args: cobra.NoArgs,
+	}
+	signer := command.Flags().String("signer", "", signerFlagUsage)
+	requireFlags(command, "signer")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		exposure, err := mesh.FetchExposure(ctx, *signer)
+		if err != nil {
+			return err
+		}
+		return global.printAnswer(!exposure.Incomplete, exitHold, exposure, func(w io.Writer) { printExposure(w, exposure) })
+	})
+}
+
+func printExposure(w io.Writer, exposure *admin.Exposure) {
+	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tROUND\tHEAD DIGEST\tREMAINING WEIGHT\tTHRESHOLD\tTIME\tCLIENT")
+	for _, release := range exposure.Releases {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\n", release.Committee, release.Epoch, release.Round, release.HeadDigest,
+			release.RemainingWeight, release.Threshold, release.Time.Format(time.RFC3339), release.Client)
+	}
+	fmt.Fprintf(w, "%d possibly accepted releases carry %s.\n", len(exposure.Releases), exposure.Signer)
+	for _, group := range exposure.IncompleteGroups {
+		fmt.Fprintf(w, "The list is incomplete: no majority of group %d answered.\n", group)
+	}
+	for _, epoch := range exposure.IncompleteEpochs {
+		fmt.Fprintf(w, "The list is incomplete: committee %q epoch %d was pruned or restored.\n", epoch.Committee, epoch.Epoch)
+	}
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/identity"
+)
+
+func newIdentityCommand(global *globalOptions) *cobra.Command {
+	return newParentCommand("identity", "Issue, renew and revoke TLS identities", newIssueCommand(global), newRenewCommand(global), newRevokeCommand(global))
+}
+
+func addValidityFlag(command *cobra.Command) *time.Duration {
+	validity := identity.DefaultValidity
+	command.Flags().Var((*positiveDuration)(&validity), "validity", "lifetime of the certificate")
+	return &validity
+}
+
+func printIdentities(w io.Writer, identities ...admin.IssuedIdentity) {
+	fmt.Fprintln(w, "NAME\tEXPIRES\tDIRECTORY")
+	for _, issued := range identities {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", issued.Name, issued.NotAfter.Format(time.RFC3339), issued.Directory)
+	}
+}
+
+func newIssueCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "issue NAME --output DIRECTORY",
+		Short: "Write a client directory for a new identity",
+		Long:  "Write a client directory for a new identity. The name administrator/NAME gets the administrator role.",
+		Args:  cobra.ExactArgs(1),
+	}
+	outputDirectory := command.Flags().String("output", "", "`directory` for ca.pem, cert.pem, key.pem and config.json")
+	validity := addValidityFlag(command)
+	requireFlags(command, "output")
+	return global.bindAdmin(command, func(_ context.Context, mesh *admin.Admin, arguments []string) error {
+		issued, err := mesh.IssueIdentity(arguments[0], *outputDirectory, *validity)
+		if err != nil {
+			return err
+		}
+		return global.printResult(issued, func(w io.Writer) { printIdentities(w, *issued) })
+	})
+}
+
+func newRenewCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "renew [DIRECTORY...]",
+		Short: "Replace cert.pem with a certificate that expires later",
+		Long: "Replace cert.pem in each DIRECTORY, by default the mesh directory's admin, client and node\n" +
+			"directories. The key stays. A running process uses the new file from its next handshake.",
+	}
+	validity := addValidityFlag(command)
+	return global.bindAdmin(command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
+		renewed, err := mesh.RenewIdentities(directories, *validity)
+		if err != nil {
+			return err
+		}
+		return global.printResult(map[string]any{"identities": renewed}, func(w io.Writer) { printIdentities(w, renewed...) })
+	})
+}
+
+func newRevokeCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "revoke NAME", Short: "Permanently reject an identity on every node, open connections included", Args: cobra.ExactArgs(1)}
+	allowNode := command.Flags().Bool("force", false, "allow revoking a node, whose ID can then never be used again")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		warnings, err := mesh.RevokeIdentity(ctx, arguments[0], *allowNode)
+		if err != nil {
+			return err
+		}
+		printWarnings(warnings)
+		return global.printResult(map[string]any{"revoked": arguments[0]}, func(w io.Writer) { fmt.Fprintf(w, "Revoked %q.\n", arguments[0]) })
+	})
+}

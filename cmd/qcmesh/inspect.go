@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/admin"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+func newRecordCommand(global *globalOptions) *cobra.Command {
+	var key certificate.Key
+	command := &cobra.Command{Use: "record --committee NAME --epoch N --round N", Short: "Show a decision key's owners, statements and acceptance marks", Args: cobra.NoArgs}
+	addKeyFlags(command, &key)
+	requireFlags(command, keyFlagNames...)
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		record, err := mesh.FetchRecord(ctx, key)
+		if err != nil {
+			return fmt.Errorf("read %s: %w", key, err)
+		}
+		return global.printResult(record, func(w io.Writer) { printRecord(w, record) })
+	})
+}
+
+func printRecord(w io.Writer, record *qcmeshv1.GetRecordResponse) {
+	fmt.Fprintf(w, "Owners: %s\nStatements: %d\n", strings.Join(record.Owners, ", "), len(record.Statements))
+	for _, statement := range record.Statements {
+		fmt.Fprintf(w, "  signer %s\tdigest %s\n", formatBase64(statement.PublicKey), formatBase64(statement.HeadDigest))
+	}
+	fmt.Fprintf(w, "Marks (possibly accepted digests): %d\n", len(record.Marks))
+	for _, mark := range record.Marks {
+		fmt.Fprintf(w, "  digest %s\t%d signers\t%s\tclient %q\n",
+			formatBase64(mark.HeadDigest), len(mark.PublicKeys), time.UnixMilli(mark.UnixTimeMs).UTC().Format(time.RFC3339), mark.Client)
+	}
+	if record.HistoryIncomplete {
+		fmt.Fprintln(w, historyIncompleteNotice)
+	}
+}
+
+func newCommitteeCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "committee [NAME]", Short: "Show attainable weights against thresholds; with NAME, also the members", Args: cobra.MaximumNArgs(1)}
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		state, err := mesh.FetchRegistry(ctx)
+		if err != nil {
+			return err
+		}
+		name := strings.Join(arguments, "")
+		committees, err := admin.DescribeCommittees(state, name)
+		if err != nil {
+			return err
+		}
+		return global.printResult(map[string]any{"committees": committees}, func(w io.Writer) { printCommittees(w, committees, name != "") })
+	})
+}
+
+func printCommittees(w io.Writer, committees []admin.Committee, withMembers bool) {
+	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tMEMBERS\tATTAINABLE WEIGHT\tTHRESHOLD\tSTATE")
+	for _, committee := range committees {
+		state := string(committee.State)
+		if committee.State != admin.CommitteeSealed && committee.SealedThroughRound != nil {
+			state += fmt.Sprintf(", sealed through round %d", *committee.SealedThroughRound)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%s\n", committee.Committee, committee.Epoch, len(committee.Members), committee.AttainableWeight, committee.Threshold, state)
+	}
+	if !withMembers {
+		return
+	}
+	for _, committee := range committees {
+		fmt.Fprintf(w, "\nEpoch %d, on groups %v, if every member signs:\n", committee.Epoch, committee.Groups)
+		for _, member := range committee.Members {
+			printSigner(w, member.ID+"\t"+member.PublicKey, member.Status, member.SharedAncestor)
+		}
+	}
+}
+
+func newLineageCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lineage SIGNER SIGNER",
+		Short: "Show why two signers count once",
+		Long:  "Show the paths from two signers to an ancestor that they share. A signer is a lineage ID or a base64 public key.",
+		Args:  cobra.ExactArgs(2),
+	}
+	asGraphviz := command.Flags().Bool("graphviz", false, "print a drawing in the DOT language")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		state, err := mesh.FetchRegistry(ctx)
+		if err != nil {
+			return err
+		}
+		first, second := admin.ResolveLineageID(state, arguments[0]), admin.ResolveLineageID(state, arguments[1])
+		trace, err := state.Lineage().TraceSharedAncestor(first, second)
+		if err != nil {
+			return err
+		}
+		return global.printResult(trace, func(w io.Writer) {
+			switch {
+			case *asGraphviz:
+				fmt.Fprint(w, trace.FormatGraphviz())
+			case trace.SharedAncestor == "":
+				fmt.Fprintf(w, "%s and %s are independent: they share no declared ancestor.\n", first, second)
+			default:
+				fmt.Fprintf(w, "%s and %s count once: both descend from %s.\n", first, second, trace.SharedAncestor)
+				for _, path := range trace.Paths {
+					fmt.Fprintf(w, "  %s\n", strings.Join(path, " -> "))
+				}
+			}
+		})
+	})
+}

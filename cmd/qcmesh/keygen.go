@@ -1,0 +1,57 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/identity"
+	"github.com/wilhaven/qcmesh/internal/registry"
+	"github.com/wilhaven/qcmesh/internal/registryfile"
+)
+
+func newKeygenCommand(global *globalOptions) *cobra.Command {
+	var (
+		outputPath  string
+		declaration registry.Declaration
+	)
+	command := &cobra.Command{
+		Use:   "keygen",
+		Short: "Write a new Ed25519 signing key, and print its public key or registry line",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			isDeclared := declaration.ID != "" || len(declaration.Parents) > 0
+			if err := certificate.ValidateName("--id", declaration.ID); isDeclared && err != nil {
+				return err
+			}
+			for _, parent := range declaration.Parents {
+				if err := certificate.ValidateName("--parent", parent); err != nil {
+					return err
+				}
+			}
+			publicKey, privateKey, err := ed25519.GenerateKey(nil)
+			if err != nil {
+				return err
+			}
+			if err := identity.WritePrivateKey(outputPath, privateKey); err != nil {
+				return err
+			}
+			printProgress("Wrote the private key to %s.", outputPath)
+			declaration.PublicKey = certificate.PublicKey(publicKey)
+			if isDeclared {
+				return registryfile.Write(os.Stdout, &registry.Update{Lineage: []registry.Declaration{declaration}})
+			}
+			return global.printResult(map[string]any{"publicKey": publicKey, "path": outputPath}, func(w io.Writer) {
+				fmt.Fprintln(w, declaration.PublicKey)
+			})
+		},
+	}
+	command.Flags().StringVar(&outputPath, "output", "signer.pem", "`file` for the private key, in PKCS #8 PEM; never overwritten")
+	command.Flags().StringVar(&declaration.ID, "id", "", "print a registry line that declares the key under this lineage ID")
+	command.Flags().StringSliceVar(&declaration.Parents, "parent", nil, "lineage `IDs` of the parents in that line")
+	return command
+}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/identity"
+	"github.com/wilhaven/qcmesh/internal/messagefile"
+)
+
+type signOptions struct {
+	key                                      certificate.Key
+	digest                                   []byte
+	mesh, message                            string
+	payloadPath, certificatePath, outputPath string
+}
+
+func newSignCommand(global *globalOptions) *cobra.Command {
+	var options signOptions
+	command := &cobra.Command{
+		Use:   "sign KEY_FILE...",
+		Short: "Create a certificate, or add signatures to one",
+		Example: "  qcmesh sign --committee eur-retail --epoch 1 --round 7 --payload release.xml --output release.json a.pem b.pem\n" +
+			"  qcmesh sign --certificate release.json --output release.json c.pem",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, keyPaths []string) (err error) {
+			if !command.Flags().Changed("mesh") {
+				if options.mesh, err = deployment.ReadMeshName(global.directory); err != nil {
+					return err
+				}
+			}
+			signed, err := options.buildCertificate(command)
+			if err != nil {
+				return err
+			}
+			if err := addSignatures(signed, options.mesh, keyPaths); err != nil {
+				return err
+			}
+			printProgress("Signed digest %s for mesh %q, %s.", signed.HeadDigest, options.mesh, signed.Key)
+			return writeJSON(options.outputPath, apiconvert.CertificateToProto(signed))
+		},
+	}
+	addKeyFlags(command, &options.key)
+	flags := command.Flags()
+	flags.StringVar(&options.mesh, "mesh", "", "mesh name (default that of --directory if it has an admin directory, else \"local\")")
+	flags.BytesBase64Var(&options.digest, "digest", nil, "sign this 32-byte head digest, in `base64`")
+	flags.StringVar(&options.message, "message", "", "sign the SHA-256 digest of this `text`")
+	flags.StringVar(&options.payloadPath, "payload", "", "sign the SHA-256 digest of this `file`")
+	flags.StringVar(&options.certificatePath, "certificate", "", "add signatures to the certificate in this `file`")
+	flags.StringVar(&options.outputPath, "output", "", "`file` for the certificate (default standard output)")
+	command.MarkFlagsRequiredTogether(keyFlagNames...)
+	for _, alternatives := range [][]string{{"committee", "certificate"}, {"digest", "message", "payload", "certificate"}} {
+		command.MarkFlagsOneRequired(alternatives...)
+		command.MarkFlagsMutuallyExclusive(alternatives...)
+	}
+	return command
+}
+
+func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Certificate, error) {
+	unsigned := &certificate.Certificate{Key: o.key}
+	switch isSet := command.Flags().Changed; {
+	case isSet("certificate"):
+		return messagefile.ReadCertificate(o.certificatePath)
+	case isSet("digest"):
+		return unsigned, apiconvert.CopyField(unsigned.HeadDigest[:], o.digest, "--digest")
+	case isSet("message"):
+		unsigned.HeadDigest = sha256.Sum256([]byte(o.message))
+		return unsigned, nil
+	}
+	payload, err := os.Open(o.payloadPath)
+	if err != nil {
+		return nil, err
+	}
+	defer payload.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, payload)
+	unsigned.HeadDigest = certificate.Digest(hash.Sum(nil))
+	return unsigned, err
+}
+
+// addSignatures replaces any earlier signature by the same key.
+func addSignatures(signed *certificate.Certificate, mesh string, keyPaths []string) error {
+	if err := certificate.ValidateName("--mesh", mesh); err != nil {
+		return err
+	}
+	for _, path := range keyPaths {
+		key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+		if err != nil {
+			return err
+		}
+		publicKey := certificate.PublicKey(key.Public().(ed25519.PublicKey))
+		signed.Signatures = slices.DeleteFunc(signed.Signatures, func(earlier certificate.Signature) bool { return earlier.PublicKey == publicKey })
+		signed.Sign(mesh, key)
+	}
+	return signed.Validate()
+}

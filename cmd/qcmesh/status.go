@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/admin"
+)
+
+func newStatusCommand(global *globalOptions) *cobra.Command {
+	var nodeText string
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show each group's health, or whether a node is safe to stop",
+		Long: "Show each group's health. The exit status is 1 if a group has no ready majority or the\n" +
+			"registry has a split view. With --safe-to-stop it is 0 for yes and 1 for no.",
+		Args: cobra.NoArgs,
+	}
+	command.Flags().StringVar(&nodeText, "safe-to-stop", "", "check that this `node`'s group can decide without it and let it recover")
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		if !command.Flags().Changed("safe-to-stop") {
+			status := mesh.FetchStatus(ctx)
+			return global.printAnswer(status.IsAvailable(), exitNegative, status, func(w io.Writer) { printStatus(w, status) })
+		}
+		id, err := mesh.ParseNodeID(nodeText)
+		if err != nil {
+			return err
+		}
+		check := mesh.CheckSafeToStop(ctx, id)
+		return global.printAnswer(check.SafeToStop, exitNegative, check, func(w io.Writer) {
+			answer := "not safe"
+			if check.SafeToStop {
+				answer = "safe"
+			}
+			fmt.Fprintf(w, "%s is %s to stop: %s.\n", id, answer, check.Reason)
+		})
+	})
+}
+
+func printStatus(w io.Writer, status *admin.Status) {
+	fmt.Fprintln(w, "GROUP\tNODES\tHEALTH\tREADY\tLEAST FREE DISK")
+	for _, group := range status.Groups {
+		freeDisk := "unknown"
+		if group.MinFreeDiskBytes != nil {
+			freeDisk = fmt.Sprintf("%.1f GiB", float64(*group.MinFreeDiskBytes)/(1<<30))
+		}
+		fmt.Fprintf(w, "%d\t%s to %s\t%s\t%d/%d\t%s\n",
+			group.ID, group.Nodes[0].ID, group.Nodes[len(group.Nodes)-1].ID, group.Health, group.ReadyCount, len(group.Nodes), freeDisk)
+	}
+	fmt.Fprintln(w)
+	for _, group := range status.Groups {
+		for _, node := range group.Nodes {
+			if node.Error != "" {
+				fmt.Fprintf(w, "%s at %s does not answer: %s\n", node.ID, node.Endpoint, node.Error)
+			} else if !node.Ready {
+				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
+			}
+		}
+	}
+	fmt.Fprintf(w, "Nodes:\t%d of %d ready\n", status.ReadyCount, status.NodeCount)
+	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)
+	fmt.Fprintf(w, "Evidence:\t%d stored, %d pending\n", status.StoredEvidenceCount, status.PendingEvidenceCount)
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/registry"
+)
+
+func newTopologyCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "topology", Short: "Show the groups and their nodes, or change them", Args: cobra.NoArgs}
+	command.AddCommand(newAddCommand(global), newActivateCommand(global), newReplaceCommand(global), newDrainCommand(global))
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		result, err := mesh.DescribeTopology(ctx)
+		if err != nil {
+			return err
+		}
+		printWarnings(result.Warnings)
+		return global.printResult(result, func(w io.Writer) {
+			fmt.Fprintf(w, "Mesh %q, address book version %d\n", result.Mesh, result.AddressBookVersion)
+			for _, group := range result.Groups {
+				fmt.Fprintf(w, "Group %d: %s, %d committee epochs, %d of them open\n", group.ID, group.State, group.EpochCount, group.OpenEpochCount)
+				printNodes(w, group.Nodes)
+			}
+		})
+	})
+}
+
+func printNodes(w io.Writer, nodes []admin.Node) {
+	for _, node := range nodes {
+		fmt.Fprintln(w, " ", strings.TrimSpace(node.ID+"\t"+node.API+"\t"+node.Site))
+	}
+}
+
+func (g *globalOptions) printTopologyChange(change *admin.TopologyChange, nextStep string) error {
+	printWarnings(change.Warnings)
+	return g.printResult(change, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote these directories under %s/nodes:\n", g.directory)
+		printNodes(w, change.Nodes)
+		fmt.Fprintln(w, nextStep)
+	})
+}
+
+func newAddCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "add --nodes N", Short: "Create the nodes of new groups", Args: cobra.NoArgs}
+	nodeCount := command.Flags().Int("nodes", 0, "number of new nodes, a multiple of the replica count")
+	hostsPath := command.Flags().String("hosts", "", "`file` with one \"host [site]\" per line (default the current hosts)")
+	requireFlags(command, "nodes")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
+		var hosts []deployment.Host
+		if *hostsPath != "" {
+			if hosts, err = deployment.ReadHosts(*hostsPath); err != nil {
+				return err
+			}
+		}
+		change, err := mesh.AddNodes(ctx, *nodeCount, hosts)
+		if err != nil {
+			return err
+		}
+		return global.printTopologyChange(change, "Copy each to its host and start it, then run `qcmesh topology activate`.")
+	})
+}
+
+func newActivateCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "activate", Short: "Let new committee epochs use the added groups, once their nodes are ready", Args: cobra.NoArgs}
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		groups, err := mesh.ActivateGroups(ctx)
+		if err != nil {
+			return err
+		}
+		return global.printResult(map[string]any{"activatedGroups": groups}, func(w io.Writer) {
+			fmt.Fprintf(w, "Activated groups %v. Existing committee epochs keep their groups.\n", groups)
+		})
+	})
+}
+
+func newReplaceCommand(global *globalOptions) *cobra.Command {
+	var host deployment.Host
+	command := &cobra.Command{Use: "replace NODE", Short: "Prepare a stopped node to start on a new host with an empty disk", Args: cobra.ExactArgs(1)}
+	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
+	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		id, err := mesh.ParseNodeID(arguments[0])
+		if err != nil {
+			return err
+		}
+		change, err := mesh.ReplaceNode(ctx, id, host)
+		if err != nil {
+			return err
+		}
+		return global.printTopologyChange(change, "Copy it to its host and start it. It copies its group's records before it answers.")
+	})
+}
+
+func newDrainCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "drain GROUP...", Short: "Permanently stop placing new committee epochs on groups", Args: cobra.MinimumNArgs(1)}
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		groups, err := parseEach(arguments, parseGroupID)
+		if err != nil {
+			return err
+		}
+		if _, err := mesh.Apply(ctx, &registry.Update{Drains: groups}); err != nil {
+			return err
+		}
+		return global.printResult(map[string]any{"drainedGroups": groups}, func(w io.Writer) {
+			fmt.Fprintf(w, "Drained groups %v. Keep them running: they still own the keys of their committee epochs.\n", groups)
+		})
+	})
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"al.essio.dev/pkg/shellescape"
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/demo"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/topology"
+)
+
+type upOptions struct {
+	*globalOptions
+	init        initFlags
+	hostName    string
+	idTexts     []string
+	withExample bool
+}
+
+func newUpCommand(global *globalOptions) *cobra.Command {
+	options := upOptions{globalOptions: global}
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Create a mesh if needed, and run its nodes until interrupted",
+		Long: "Create a mesh if needed, and run each node as its own process until SIGINT or SIGTERM.\n" +
+			"A node that exits is reported and is not restarted.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ids, err := options.prepareNodes(command)
+			if err != nil {
+				return err
+			}
+			if err := options.runNodes(command.Context(), ids); command.Context().Err() == nil {
+				return err
+			}
+			return nil // A signal is the normal way to stop.
+		},
+	}
+	options.init.register(command)
+	command.Flags().StringVar(&options.hostName, "host", "", "start only the nodes of this host")
+	command.Flags().StringSliceVar(&options.idTexts, "id", nil, "start only these `nodes`, such as node-5,node-6")
+	command.Flags().BoolVar(&options.withExample, "example", false, "register an example committee, and write its keys and a certificate")
+	command.MarkFlagsMutuallyExclusive("host", "id")
+	return command
+}
+
+// prepareNodes creates the mesh if needed, and returns the nodes to start.
+func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, error) {
+	ids, err := parseEach(o.idTexts, topology.ParseNodeID)
+	if err != nil {
+		return nil, err
+	}
+	if !deployment.HasMesh(o.directory) {
+		if (o.hostName != "" || len(ids) > 0) && !command.Flags().Changed("nodes") {
+			return nil, fmt.Errorf("directory %s holds no mesh; copy the node directories there, or pass --nodes to create one", o.directory)
+		}
+		if err := o.init.initMesh(command, o.directory); err != nil {
+			return nil, err
+		}
+	}
+	if len(ids) == 0 {
+		if ids, err = deployment.ListNodes(o.directory, o.hostName); err != nil {
+			return nil, err
+		}
+	}
+	config, err := deployment.LoadNodeConfig(o.directory, ids[0])
+	if err != nil {
+		return nil, err
+	}
+	for name, actual := range map[string]any{
+		"nodes": len(config.AddressBook.Nodes), "replicas": config.Genesis.Replicas, "mesh": config.Genesis.Anchor.Mesh, "base-port": config.BasePort,
+	} {
+		if flag := command.Flag(name); flag.Changed && flag.Value.String() != fmt.Sprint(actual) {
+			return nil, fmt.Errorf("--%s is %s, but the mesh in %s has %v; omit the flag or choose another --directory", name, flag.Value, o.directory, actual)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids), nil
+}
+
+func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	startTime := time.Now()
+	supervisor := &deployment.Supervisor{Executable: executable, Directory: o.directory}
+	defer supervisor.StopAll()
+	if err := supervisor.StartIfPortsFree(ids); err != nil {
+		return err
+	}
+	logDirectory := filepath.Dir(deployment.GetLogPath(o.directory, ids[0]))
+	printProgress("Started %d nodes. Logs are in %s.", len(ids), logDirectory)
+	return supervisor.Monitor(ctx, printProgress, func(readyCount int) error {
+		result := struct {
+			NodeCount  int            `json:"nodeCount"`
+			ReadyCount int            `json:"readyCount"`
+			PIDs       map[string]int `json:"pids"`
+			Example    *demo.Example  `json:"example,omitempty"`
+		}{NodeCount: len(ids), ReadyCount: readyCount, PIDs: map[string]int{}}
+		for _, process := range supervisor.ListProcesses() {
+			result.PIDs[process.ID.String()] = process.PID()
+		}
+		if o.withExample {
+			if result.Example, err = demo.InstallExample(ctx, o.directory); err != nil {
+				return fmt.Errorf("install the example: %w", err)
+			}
+		}
+		return o.printResult(result, func(w io.Writer) {
+			fmt.Fprintf(w, "%d of %d nodes are ready after %.1f s. Press Ctrl-C to stop them.\n", readyCount, len(ids), time.Since(startTime).Seconds())
+			if o.withExample {
+				printExampleCommands(w, o.directory, result.Example)
+			}
+		})
+	})
+}
+
+func printExampleCommands(w io.Writer, meshDirectory string, example *demo.Example) {
+	program := []string{os.Args[0]}
+	if meshDirectory != defaultDirectory {
+		program = append(program, "--directory", meshDirectory)
+	}
+	fmt.Fprintf(w, `
+In another terminal, verify the example certificate, then sign and verify your own:
+
+  %[1]s verify %[2]s
+  %[1]s sign --committee %[3]s --epoch %[4]d --round 1 --message 'release 1: pay 100 EUR' --output release.json %[5]s/signer-*.pem
+  %[1]s verify release.json
+
+Use a new round for each release: signers of two messages for one round are quarantined.
+`, shellescape.QuoteCommand(program), shellescape.Quote(example.CertificatePath), example.Committee, example.Epoch, shellescape.Quote(example.Directory))
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/messagefile"
+	"github.com/wilhaven/qcmesh/internal/routing"
+)
+
+func newVerifyCommand(global *globalOptions) *cobra.Command {
+	var clientDirectory string
+	timeout := 5 * time.Second
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Ask the mesh for its verdict on a certificate",
+		Long: `Ask the mesh for its verdict on the certificate in FILE ("-" for standard input).
+
+Exit status:
+  0  accept
+  1  refuse
+  2  usage or input error
+  3  hold, or no answer: the outcome is unknown
+  4  refuse, but another service may have acted on this key: reconcile`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			signed, err := messagefile.ReadCertificate(arguments[0])
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			result, err := verifyCertificate(ctx, cmp.Or(clientDirectory, deployment.GetClientDirectory(global.directory)), signed)
+			if err != nil {
+				return err
+			}
+			failureStatus := exitHold
+			if result.NeedsReconciliation() {
+				failureStatus = exitReconcile
+			} else if result.Verdict == certificate.VerdictRefuse {
+				failureStatus = exitNegative
+			}
+			return global.printAnswer(result.Verdict == certificate.VerdictAccept, failureStatus, apiconvert.ResultToProto(result), func(w io.Writer) {
+				printVerdict(w, result)
+			})
+		},
+	}
+	command.Flags().Var((*positiveDuration)(&timeout), "timeout", "time limit for retrying holds")
+	command.Flags().StringVar(&clientDirectory, "client-directory", "", "`directory` of the client identity (default DIRECTORY/client)")
+	return command
+}
+
+func verifyCertificate(ctx context.Context, clientDirectory string, signed *certificate.Certificate) (*certificate.Result, error) {
+	config, err := client.LoadConfig(clientDirectory)
+	if err != nil {
+		return nil, err
+	}
+	mesh, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	defer mesh.Close()
+	result, err := mesh.Verify(ctx, signed)
+	if err == nil || errors.Is(err, routing.ErrRejected) {
+		return result, err
+	}
+	// A verifier may have got the request, so the caller must treat it as a hold.
+	printProgress("qcmesh: %v", err)
+	return &certificate.Result{Verdict: certificate.VerdictHold, Reason: certificate.ReasonNoMajority}, nil
+}
+
+func printVerdict(w io.Writer, result *certificate.Result) {
+	fmt.Fprintf(w, "%s (%s): %s\n", result.Verdict, result.Reason, result.Message())
+	for _, signer := range result.Signers {
+		printSigner(w, cmp.Or(signer.ID, signer.PublicKey.String()), signer.Status.String(), signer.SharedAncestor)
+	}
+	for _, digest := range result.PossiblyAcceptedDigests {
+		fmt.Fprintf(w, "Possibly accepted earlier: %s\n", digest)
+	}
+	if result.HistoryIncomplete {
+		fmt.Fprintln(w, historyIncompleteNotice)
+	}
+	if result.NeedsReconciliation() {
+		fmt.Fprintln(w, "Do not pay. Reconcile: another service may have acted on this key.")
+	}
+}
+
+const historyIncompleteNotice = "The history is incomplete: this key was pruned or restored."
+
+func printSigner(w io.Writer, id, status, sharedAncestor string) {
+	if sharedAncestor != "" {
+		status += " (ancestor " + sharedAncestor + ")"
+	}
+	fmt.Fprintf(w, "  %s\t%s\n", id, status)
+}
