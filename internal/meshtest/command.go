@@ -1,0 +1,134 @@
+// Package meshtest runs the qcmesh binary and meshes of real processes for
+// tests. Several test packages can use it at once. Each needs
+//
+//	func TestMain(m *testing.M) { meshtest.Main(m) }
+package meshtest
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// Timeout bounds each command and each wait. It only ends a test that hangs.
+const Timeout = 90 * time.Second
+
+var buildDirectory string
+
+// Main runs the tests and then deletes the binary.
+func Main(m *testing.M) {
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "qcmesh-build-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
+	m.Run()
+}
+
+var buildExecutable = sync.OnceValues(func() (string, error) {
+	if buildDirectory == "" {
+		return "", errors.New("TestMain must call meshtest.Main")
+	}
+	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	path := filepath.Join(buildDirectory, "qcmesh")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/qcmesh")
+	build.Dir = filepath.Dir(string(modulePath))
+	// The test cache tracks only what this process opens, not what the build reads.
+	for _, name := range []string{"certificate", "client", "cmd", "internal", "proto"} {
+		_ = filepath.WalkDir(filepath.Join(build.Dir, name), func(string, fs.DirEntry, error) error { return nil })
+	}
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", build, err, output)
+	}
+	return path, nil
+})
+
+// GetExecutable returns the path of the qcmesh binary, which it builds once.
+func GetExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildExecutable()
+	RequireNoError(t, err)
+	return path
+}
+
+// RequireNoError ends the test if err is not nil.
+func RequireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Output is what a command printed.
+type Output struct {
+	Stdout, Stderr string
+	t              testing.TB
+}
+
+// RunCommand runs qcmesh and ends the test unless it exits with expectedStatus.
+func RunCommand(t testing.TB, expectedStatus int, arguments ...string) Output {
+	t.Helper()
+	executable := GetExecutable(t)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	var stdout, stderr strings.Builder
+	command := exec.CommandContext(ctx, executable, arguments...)
+	command.Stdout, command.Stderr = &stdout, &stderr
+	err := command.Run()
+	if command.ProcessState.ExitCode() != expectedStatus {
+		t.Fatalf("qcmesh %q: error %v, expected exit status %d\nstdout: %s\nstderr: %s", arguments, err, expectedStatus, &stdout, &stderr)
+	}
+	return Output{Stdout: stdout.String(), Stderr: stderr.String(), t: t}
+}
+
+// RequireText ends the test unless each fragment is in either stream. It treats
+// a run of white space as one space.
+func (o Output) RequireText(fragments ...string) {
+	o.t.Helper()
+	text := strings.Join(strings.Fields(o.Stdout+"\n"+o.Stderr), " ")
+	for _, fragment := range fragments {
+		if !strings.Contains(text, fragment) {
+			o.t.Fatalf("output lacks %q\nstdout: %s\nstderr: %s", fragment, o.Stdout, o.Stderr)
+		}
+	}
+}
+
+// DecodeJSON parses standard output, which must be exactly one JSON value.
+func (o Output) DecodeJSON(target any) {
+	o.t.Helper()
+	if err := json.Unmarshal([]byte(o.Stdout), target); err != nil {
+		o.t.Fatalf("decode standard output: %v\n%s", err, o.Stdout)
+	}
+}
+
+// WriteFile writes content to a new temporary directory and returns the path.
+func WriteFile(t testing.TB, name, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	return path
+}
+
+// WaitUntil polls check until it returns nil, and ends the test on a timeout.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Timeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %s: %v", Timeout, err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
