@@ -56,6 +56,10 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(global),
 		newNodeCommand(global),
+		newLoadCommand(global),
+		newCheckCommand(global),
+		newChaosCommand(global),
+		newChaosNodeCommand(),
 		newUpCommand(global),
 		newDemoCommand(global),
 		newRegistryCommand(global),

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/chaos"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/server"
+)
+
+func newChaosCommand(global *globalOptions) *cobra.Command {
+	config := chaos.Config{SupersededExitStatus: exitSuperseded, Progress: os.Stderr}
+	command := &cobra.Command{
+		Use:   "chaos",
+		Short: "Inject faults into a temporary mesh under load and check the history",
+		Long: "Start a temporary mesh, and under load kill, pause, partition and duplicate its nodes and damage their disks.\n" +
+			"Exit status 1 means a violation; the temporary directory is then kept.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Executable, err = os.Executable(); err != nil {
+				return err
+			}
+			report, err := chaos.Run(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			return global.printFindings(report, &report.Findings)
+		},
+	}
+	command.Flags().IntVar(&config.NodeCount, "nodes", 15, "number of verifiers")
+	command.Flags().IntVar(&config.Replicas, "replicas", deployment.DefaultReplicas, "owners per group")
+	command.Flags().Float64Var(&config.Rate, "rate", 300, "new valid certificates per second")
+	command.Flags().DurationVar(&config.Duration, "duration", 20*time.Second, "how long to inject faults")
+	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the load and the faults")
+	return command
+}
+
+func newChaosNodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    chaos.NodeCommand + " DIRECTORY",
+		Short:  "Run one verifier of a chaos run",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			err := chaos.RunNode(command.Context(), arguments[0], slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			if errors.Is(err, server.ErrSuperseded) {
+				return &statusError{exitSuperseded, err}
+			}
+			return err
+		},
+	}
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/loadgen"
+)
+
+func newLoadCommand(global *globalOptions) *cobra.Command {
+	var (
+		config      = loadgen.DefaultConfig()
+		options     history.Options
+		historyPath string
+	)
+	command := &cobra.Command{
+		Use:   "load",
+		Short: "Send open-loop load to a running test mesh and check every answer",
+		Long: "Register new committees on a running mesh, send open-loop load, and check every answer.\n" +
+			"The committees, their records and their evidence stay in the mesh. Exit status 1 means a violation.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if historyPath != "" { // fail before the run if the path is not writable
+				file, err := os.OpenFile(historyPath, os.O_WRONLY|os.O_CREATE, 0o666)
+				if err != nil {
+					return err
+				}
+				file.Close()
+			}
+			run, err := loadgen.Prepare(command.Context(), global.directory, config, os.Stderr)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(run.Execute(command.Context()), run.Close()); err != nil {
+				return err
+			}
+			if historyPath != "" {
+				if err := run.History.WriteFile(historyPath); err != nil {
+					return err
+				}
+			}
+			return global.checkHistories([]*history.History{run.History}, options)
+		},
+	}
+	addLoadFlags(command, &config)
+	addAffectedNodesFlag(command, &options)
+	command.Flags().StringVar(&historyPath, "history", "", "write the history to this `file`")
+	return command
+}
+
+func addLoadFlags(command *cobra.Command, c *loadgen.Config) {
+	flags := command.Flags()
+	flags.Float64Var(&c.Rate, "rate", c.Rate, "new valid certificates per second, over all shards")
+	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the timed part")
+	flags.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "length of the untimed load before it")
+	flags.DurationVar(&c.Timeout, "timeout", c.Timeout, "how long a client retries one request")
+	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the traffic; keys and names are new in every run")
+	flags.IntVar(&c.ClientCount, "clients", c.ClientCount, "clients over all shards, each with its own identity and connections")
+	flags.IntVar(&c.CommitteeCount, "committees", c.CommitteeCount, "committees that carry the valid load")
+	flags.IntVar(&c.SignerCount, "signers", c.SignerCount, "honest signers")
+	flags.IntVar(&c.StripeCount, "stripe-count", c.StripeCount, "stripes per committee (default: the registry's)")
+	flags.Float64Var(&c.RecheckShare, "recheck-share", c.RecheckShare, "re-checks per new certificate")
+	flags.Float64Var(&c.ConflictRate, "conflict-rate", c.ConflictRate, "contested keys per second")
+	flags.IntVar(&c.EquivocatorCommitteeCount, "equivocator-committees", c.EquivocatorCommitteeCount,
+		"other committees that one equivocator of each contested key belongs to")
+	flags.StringVar((*string)(&c.Spray), "spray", "", "spray one key for a second with conflicting, forged or replayed certificates")
+	flags.IntVar(&c.SprayCount, "spray-count", c.SprayCount, "certificates in the spray, over all shards")
+	flags.DurationVar(&c.SprayAt, "spray-at", c.SprayAt, "start of the spray within the timed part")
+	flags.BoolVar(&c.RetryWithoutBackoff, "retry-without-backoff", false, "resend at once after a hold, to test overload")
+	flags.Func("shard", "send part `i/n` of the load, with i from 0; all shards need the same other flags", func(text string) error {
+		index, count, _ := strings.Cut(text, "/")
+		var indexErr, countErr error
+		c.ShardIndex, indexErr = strconv.Atoi(index)
+		c.ShardCount, countErr = strconv.Atoi(count)
+		if indexErr != nil || countErr != nil {
+			return errors.New("expected the form 3/20")
+		}
+		return nil
+	})
+	flags.Func("start-at", "start the timed part at this `time`, in Unix seconds or RFC 3339", func(text string) (err error) {
+		if seconds, parseErr := strconv.ParseInt(text, 10, 64); parseErr == nil {
+			c.StartAt = time.Unix(seconds, 0)
+		} else if c.StartAt, err = time.Parse(time.RFC3339, text); err != nil {
+			return errors.New("expected Unix seconds or a time such as 2027-01-08T12:00:00Z")
+		}
+		if time.Now().After(c.StartAt) {
+			return fmt.Errorf("%s is in the past", c.StartAt.UTC().Format(time.RFC3339))
+		}
+		return nil
+	})
+}

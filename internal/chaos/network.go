@@ -1,0 +1,98 @@
+package chaos
+
+import (
+	"context"
+	"net"
+	"sync"
+)
+
+// link is one direction between two machines.
+type link struct{ from, to *machine }
+
+// network carries the traffic between machines through TCP relays. A blocked
+// link stalls its streams, as packet loss would, and delivers them late when it
+// heals, even if their sender has died in the meantime.
+type network struct {
+	ctx     context.Context
+	mutex   sync.Mutex
+	changed sync.Cond
+	// blockCounts has the number of partitions that block each link.
+	blockCounts map[link]int
+}
+
+// newNetwork returns a network whose relays close when ctx ends.
+func newNetwork(ctx context.Context) *network {
+	n := &network{ctx: ctx, blockCounts: make(map[link]int)}
+	n.changed.L = &n.mutex
+	context.AfterFunc(ctx, func() { n.changeBlockCounts(nil, 0) })
+	return n
+}
+
+func (n *network) changeBlockCounts(links []link, change int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, l := range links {
+		n.blockCounts[l] += change
+	}
+	n.changed.Broadcast()
+}
+
+// allowsRoundTrip reports whether both directions between a and b are open.
+func (n *network) allowsRoundTrip(a, b *machine) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.blockCounts[link{a, b}] == 0 && n.blockCounts[link{b, a}] == 0
+}
+
+func (n *network) waitUntilOpen(l link) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for n.blockCounts[l] > 0 && n.ctx.Err() == nil {
+		n.changed.Wait()
+	}
+}
+
+// openRelay returns an endpoint whose connections count as coming from source,
+// and go to the machine and endpoint that chooseTarget returns for each.
+func (n *network) openRelay(source *machine, chooseTarget func() (*machine, string)) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(n.ctx, func() { listener.Close() })
+	go func() {
+		for {
+			inbound, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			target, endpoint := chooseTarget()
+			go n.relayConnection(inbound, link{source, target}, endpoint)
+		}
+	}()
+	return listener.Addr().String(), nil
+}
+
+func (n *network) relayConnection(inbound net.Conn, l link, endpoint string) {
+	n.waitUntilOpen(l)
+	outbound, err := new(net.Dialer).DialContext(n.ctx, "tcp", endpoint)
+	if err != nil {
+		inbound.Close()
+		return
+	}
+	go n.copyStream(inbound, outbound, link{l.to, l.from})
+	n.copyStream(outbound, inbound, l)
+}
+
+// copyStream closes destination when it ends, which ends the opposite stream.
+func (n *network) copyStream(destination, source net.Conn, l link) {
+	defer destination.Close()
+	buffer := make([]byte, 16<<10)
+	for {
+		count, readErr := source.Read(buffer)
+		n.waitUntilOpen(l)
+		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/authority"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/server"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/topology"
+)
+
+// NodeCommand is the subcommand that must call RunNode with its only argument.
+const NodeCommand = "chaos-node"
+
+// The files of a machine's directory. A disk fault lasts while its marker exists.
+const (
+	settingsFile      = "settings.json"
+	dataSubdirectory  = "data"
+	slowDiskMarker    = "slow-disk"
+	fullDiskMarker    = "full-disk"
+	failingSyncMarker = "failing-sync"
+)
+
+const maxDiskDelay = 150 * time.Millisecond
+
+// machineSettings replaces parts of a node's configuration.
+type machineSettings struct {
+	MeshDirectory string
+	ID            topology.NodeID
+	Listen        topology.Address
+	// AddressBook lists this machine's own relays.
+	AddressBook authority.Signed
+}
+
+// RunNode runs the production server on the machine in directory: behind relays,
+// and on a file system that obeys the fault markers.
+func RunNode(ctx context.Context, directory string, logger *slog.Logger) error {
+	content, err := os.ReadFile(filepath.Join(directory, settingsFile))
+	if err != nil {
+		return err
+	}
+	var settings machineSettings
+	if err := json.Unmarshal(content, &settings); err != nil {
+		return err
+	}
+	config, err := deployment.LoadNodeConfig(settings.MeshDirectory, settings.ID)
+	if err != nil {
+		return err
+	}
+	config.Listen, config.SignedAddressBook = settings.Listen, settings.AddressBook
+	config.DataDirectory = filepath.Join(directory, dataSubdirectory)
+	if err := config.Genesis.Anchor.Open(settings.AddressBook, &config.AddressBook); err != nil {
+		return err
+	}
+	return server.RunWithFileSystem(ctx, config, logger, faultyFS{markerDirectory: directory})
+}
+
+type faultyFS struct {
+	storage.OSFS
+	markerDirectory string
+}
+
+func (f faultyFS) Create(path string) (storage.File, error) { return f.wrapFile(f.OSFS.Create(path)) }
+func (f faultyFS) Open(path string) (storage.File, error)   { return f.wrapFile(f.OSFS.Open(path)) }
+
+func (f faultyFS) wrapFile(file storage.File, err error) (storage.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return faultyFile{file, f}, nil
+}
+
+func (f faultyFS) hasMarker(name string) bool {
+	_, err := os.Stat(filepath.Join(f.markerDirectory, name))
+	return err == nil
+}
+
+type faultyFile struct {
+	storage.File
+	fileSystem faultyFS
+}
+
+// WriteAt waits before it writes, so a kill on a slow disk loses the write, as a
+// power loss would. A slow Sync would leave it in the page cache.
+func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.fileSystem.hasMarker(slowDiskMarker) {
+		time.Sleep(rand.N(maxDiskDelay))
+	}
+	if f.fileSystem.hasMarker(fullDiskMarker) {
+		count, _ := f.File.WriteAt(data[:len(data)/2], offset)
+		return count, syscall.ENOSPC
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (f faultyFile) Sync() error {
+	if f.fileSystem.hasMarker(failingSyncMarker) {
+		return syscall.EIO
+	}
+	return f.File.Sync()
+}

@@ -1,0 +1,73 @@
+package loadgen
+
+import (
+	"context"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const auditInterval = 100 * time.Microsecond
+
+// RecordListing adds node's answer to ListEvidence to the history. It may run
+// concurrently with itself and with the load.
+func (r *Run) RecordListing(ctx context.Context, node topology.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	signers := r.History.IndexSigners()
+	listing := history.Listing{Start: time.Since(r.History.Origin)}
+	for request := new(qcmeshv1.ListEvidenceRequest); ; {
+		page, err := r.control.Service(r.endpoints[node]).ListEvidence(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, listed := range page.Evidence {
+			proof, err := apiconvert.EvidenceFromProto(listed)
+			if err != nil {
+				return err
+			}
+			if _, found := signers[proof.PublicKey]; found {
+				stored := listed.State == qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED
+				listing.Evidence = append(listing.Evidence, history.ListedEvidence{Evidence: *proof, Stored: stored})
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			break
+		}
+	}
+	listing.End = time.Since(r.History.Origin)
+	r.listingsMutex.Lock()
+	defer r.listingsMutex.Unlock()
+	r.History.Listings = append(r.History.Listings, listing)
+	return nil
+}
+
+// SendAudit asks twice more about every digest of the timed part. A plain
+// re-check would be accepted even by owners that had lost the key, so the first
+// pass sends a single signature: its refusal must list the accepted digest.
+func (r *Run) SendAudit(ctx context.Context) error {
+	var singles, rechecks []request
+	seen := make([]bool, len(r.subjects))
+	for _, schedule := range [][]request{r.timed, r.followUps} {
+		for _, sent := range schedule {
+			if seen[sent.subject] || sent.valid == 0 {
+				continue
+			}
+			seen[sent.subject] = true
+			recheck := request{kind: history.KindUntimed, offset: time.Duration(len(rechecks)) * auditInterval, subject: sent.subject, valid: sent.valid}
+			single := recheck
+			single.valid &= -single.valid
+			singles, rechecks = append(singles, single), append(rechecks, recheck)
+		}
+	}
+	for _, requests := range [][]request{singles, rechecks} {
+		pass := dispatcher{workload: r.Workload, submit: r.Submit, requests: requests, timeout: r.config.Timeout}
+		if err := pass.sendAll(ctx, time.Now()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
