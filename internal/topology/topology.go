@@ -52,9 +52,13 @@ func (l Layout) Owner(group GroupID, slot int) NodeID { return NodeID(int(group)
 // Majority returns W, the number of owners in a write quorum.
 func (l Layout) Majority() int { return l.Replicas/2 + 1 }
 
-// RecoveryQuorum returns R, the number of peers that intersects every write
-// quorum in an owner other than the recovering one.
-func (l Layout) RecoveryQuorum() int { return l.Replicas - l.Majority() + 1 }
+// BlockingCount returns the number of failed owners that leaves no majority.
+func (l Layout) BlockingCount() int { return l.Replicas - l.Majority() + 1 }
+
+// RecoveryQuorum returns R, the number of active peers that a recovery needs.
+// They must intersect every write quorum, and also the peers of every other
+// recovery, which hold its fence. In an even group BlockingCount does only the first.
+func (l Layout) RecoveryQuorum() int { return l.Majority() }
 
 // Stripes lists the groups that serve one committee epoch. It never changes.
 type Stripes []GroupID
