@@ -17,6 +17,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/authority"
 	"github.com/wilhaven/qcmesh/internal/codec"
 	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/registry"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/topology"
 	"github.com/wilhaven/qcmesh/internal/wire"
@@ -134,12 +135,26 @@ func (l *Log) Flush() {
 	l.driveProposer()
 }
 
+// pruneStore applies a prune only after its barrier. The store never forgets a
+// pruned range, but corruption can erase the entry, and then recovery must find
+// it at a peer. Otherwise the node would endorse anything in that range.
 func (l *Log) pruneStore() {
-	if pruned := l.host.Registry.GetPrunedRanges(); !maps.Equal(pruned, l.pruned) {
+	pruned := l.host.Registry.GetPrunedRanges()
+	maps.DeleteFunc(pruned, func(epochID uint32, round uint64) bool {
+		applied, isApplied := l.pruned[epochID]
+		return (!isApplied || applied != round) && !l.isPruneStored(l.host.Registry.Epochs()[epochID], round)
+	})
+	if !maps.Equal(pruned, l.pruned) {
 		l.pruned = pruned
 		// A crash must not leave records deleted and the entry that seals them lost.
 		l.host.RunWhenDurable(func() { l.host.Store.Prune(pruned) })
 	}
+}
+
+func (l *Log) isPruneStored(epoch *registry.Epoch, throughRound uint64) bool {
+	prune := registry.Range{Committee: epoch.Name, Epoch: epoch.Number, ThroughRound: throughRound}
+	status, err := l.host.Registry.CheckUpdate(&registry.Update{Prunes: []registry.Range{prune}})
+	return err == nil && status == registry.UpdateStored
 }
 
 // Tick handles timeouts and periodic work.
