@@ -80,10 +80,11 @@ func (n *node) crash() {
 }
 
 // isStale reports whether the node counts toward its group's bound: it has lost
-// its current disk, or another of its disks has yet to recover.
+// its current disk, or another of its disks has yet to recover. A superseded copy
+// that still runs counts only in a group of two, where one peer holds its fence.
 func (n *node) isStale() bool {
 	return n.current == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
-		return d != n.current && (d.process == nil || !d.process.hasRecovered)
+		return d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
 	})
 }
 

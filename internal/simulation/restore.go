@@ -35,6 +35,9 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	m.runFor(witnessDelay)
 	m.runUntil(func() error {
 		for _, owner := range owners {
+			if owner.findVoter() != nil {
+				reportViolation("P5", "%s recovered although its whole group is stale", owner.id)
+			}
 			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore") {
 				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", owner.id, status.WaitingFor)
 			}

@@ -167,16 +167,16 @@ func (s *store) Prune(throughRound map[uint32]uint64) {
 		pruned[space] = max(pruned[space], round)
 	}
 	s.pruned, p.disk.pruned = pruned, pruned
-	p.schedule(p.mesh.drawDuration(50*p.mesh.maxSyncDelay), s.compact)
+	p.schedule(p.mesh.drawDuration(50*p.mesh.maxSyncDelay), func() {
+		if !s.isSyncBlocked {
+			s.removePrefix(p.mesh.random.IntN(len(p.disk.records) + 1))
+		}
+	})
 }
 
-// compact removes a prefix of the log, after moving its live records to the end
-// and syncing them.
-func (s *store) compact() {
-	if s.isSyncBlocked {
-		return
-	}
-	removedCount := s.process.mesh.random.IntN(len(s.process.disk.records) + 1)
+// removePrefix frees the first records of the log, after moving the live ones
+// to its end and syncing them.
+func (s *store) removePrefix(removedCount int) {
 	for _, removed := range s.records[:removedCount] {
 		if latest := s.findRecord(removed.Key); latest != nil && latest.Position == removed.Position {
 			s.Put(removed.Key, removed.Fingerprint, removed.value)

@@ -67,8 +67,11 @@ func runVariants() error {
 }
 
 func buildCommand(binary string, arguments ...string) *exec.Cmd {
-	return exec.Command(binary, append(arguments,
+	command := exec.Command(binary, append(arguments,
 		"-seed", strconv.FormatUint(*firstSeed, 10), "-schedules", strconv.FormatUint(*scheduleCount, 10))...)
+	// The live heap is a few megabytes, so the default would collect constantly.
+	command.Env = append(os.Environ(), "GOGC=1000")
+	return command
 }
 
 func runMutant(directory string, m mutant) error {

@@ -11,7 +11,7 @@ var mutants = []mutant{
 		{"replica/replica.go", "r.driveRecovery()", "r.activate()"},
 	}},
 	{"recovery from a majority that includes the node itself", []edit{
-		{"topology/topology.go", "l.Replicas - l.Majority() + 1", "l.Majority() - 1"},
+		{"topology/topology.go", "RecoveryQuorum() int { return", "RecoveryQuorum() int { return -1 +"},
 	}},
 	{"barrier and Paxos answered during recovery", []edit{
 		{"registrylog/log.go", "return l.host.Active && ", "return "},
@@ -64,6 +64,12 @@ func (l *Log) handleProposal(`},
 	}},
 	{"a copy that ignores relocated records", []edit{
 		{"replica/copier.go", "max(s.target.Position, header.RelocationEnd)", "s.target.Position + 0"},
+	}},
+	{"recovery from half of an even group", []edit{
+		{"topology/topology.go", "RecoveryQuorum() int { return l.Majority()", "RecoveryQuorum() int { return l.BlockingCount()"},
+	}},
+	{"pruning before the barrier", []edit{
+		{"registrylog/log.go", "status == registry.UpdateStored", "status != registry.UpdateNew"},
 	}},
 	{"no witnesses", []edit{
 		{"replica/witness.go", ", count > 1", ", false"},
