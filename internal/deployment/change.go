@@ -131,7 +131,7 @@ func (m *Mesh) changeAddressBook(change func() error) error {
 }
 
 // ListPlacementWarnings names each group that would lose its majority with one
-// host or site, in a mesh that has at least three of them.
+// host or site, in a mesh that has more than one.
 func (m *Mesh) ListPlacementWarnings() []string {
 	addresses, layout := m.AddressBook.Nodes, topology.Layout{Replicas: m.Genesis.Replicas}
 	if layout.Replicas < minFailureDomainCount {
@@ -146,7 +146,7 @@ func (m *Mesh) ListPlacementWarnings() []string {
 				clear(memberCounts)
 			}
 			memberCounts[domain]++
-			if domainCount >= minFailureDomainCount && memberCounts[domain] == layout.RecoveryQuorum() {
+			if domainCount > 1 && memberCounts[domain] == layout.RecoveryQuorum() {
 				warnings = append(warnings, fmt.Sprintf("group %d loses its majority if %s %q fails", layout.Group(id), kind, domain))
 			}
 		}

@@ -177,5 +177,8 @@ func readLastLine(path string) string {
 	_, _ = file.Seek(-maxDiagnosticBytes, io.SeekEnd) // A shorter file is read from its start.
 	tail, _ := io.ReadAll(file)
 	tail = bytes.TrimSpace(tail)
-	return string(tail[bytes.LastIndexByte(tail, '\n')+1:])
+	if lastLine := tail[bytes.LastIndexByte(tail, '\n')+1:]; !bytes.HasPrefix(lastLine, []byte("\t")) {
+		return string(lastLine)
+	}
+	return "a stack trace"
 }

@@ -1,0 +1,65 @@
+package operations
+
+import (
+	"crypto/tls"
+	"errors"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/routing"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+func TestIdentityRevokeRejectsOpenConnectionsOnEveryNode(t *testing.T) {
+	t.Parallel()
+	mesh, directory := meshtest.StartMesh(t, 10), t.TempDir()
+	signed := signFirst(mesh.RegisterCommittee("eur"), 1)
+	verify := []string{"verify", "--timeout", "60s", writeCertificate(t, signed)}
+	mesh.RunCommand(exitSuccess, "identity", "issue", "bank-7/payments", "--output", directory)
+	mesh.RunCommand(exitError, "identity", "issue", "bank-8/payments", "--output", directory).RequireText("file exists")
+	mesh.RunCommand(exitError, "identity", "issue", "node-3", "--output", t.TempDir()).RequireText("reserved for a node")
+	mesh.RunCommand(exitSuccess, append(verify, "--client-directory", directory)...)
+
+	verifier, endpoints := meshtest.OpenClient(t, directory)
+	requireRejection := func(expected bool) {
+		for _, endpoint := range endpoints {
+			_, err := verifier.VerifyAt(t.Context(), endpoint, signed)
+			requireEqual(t, "rejection of Verify", errors.Is(err, routing.ErrRejected), expected)
+			_, err = verifier.Service(endpoint).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
+			requireEqual(t, "rejection of GetStatus", connect.CodeOf(err) == connect.CodePermissionDenied, expected)
+		}
+	}
+	requireRejection(false)
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7/payment").RequireText("never issued")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7/payments")
+	requireRejection(true)
+	mesh.RunCommand(exitError, append(verify, "--client-directory", directory)...).RequireText("revoked")
+	mesh.RunCommand(exitSuccess, verify...)
+
+	mesh.RunCommand(exitError, "identity", "issue", "bank-7/payments", "--output", t.TempDir()).RequireText("revoked")
+	mesh.RunCommand(exitError, "identity", "revoke", "administrator").RequireText("the one in use")
+	mesh.RunCommand(exitError, "identity", "revoke", "node-3").RequireText("--force")
+}
+
+func TestIdentityRenewTakesEffectWithoutARestart(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	var result struct{ Identities []admin.IssuedIdentity }
+	mesh.RunCommand(exitSuccess, "identity", "renew", "--validity", "20000h", "--json").DecodeJSON(&result)
+	requireEqual(t, "renewed identity count", len(result.Identities), 7)
+
+	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	meshtest.RequireNoError(t, err)
+	for index, node := range result.Identities[2:] {
+		connection, err := tls.Dial("tcp", config.Endpoints[index], config.TLS)
+		meshtest.RequireNoError(t, err)
+		requireEqual(t, "expiry of "+node.Name, connection.ConnectionState().PeerCertificates[0].NotAfter.Unix(), node.NotAfter.Unix())
+		meshtest.RequireNoError(t, connection.Close())
+	}
+	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
+}

@@ -1,0 +1,108 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/demo"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/topology"
+)
+
+// backupAge is several report intervals: witnesses cannot detect a shorter rollback.
+const backupAge = 1500 * time.Millisecond
+
+// requireSealedUntilNextEpoch checks that round is never decided again, and that
+// group accepts a certificate of the committee's next epoch.
+func requireSealedUntilNextEpoch(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, round uint64, group topology.GroupID) {
+	t.Helper()
+	result := mesh.RequireReason(signConflict(committee, round), certificate.ReasonSealed)
+	requireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
+	committee.Epoch++
+	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate())))
+	mesh.RequireReason(committee.SignRelease(findRound(t, mesh, committee, group), "next", 0, demo.MemberCount), certificate.ReasonQuorumMet)
+}
+
+func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
+	t.Parallel()
+	for name, group := range map[string]topology.GroupID{"registry group": 0, "other group": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, owners := meshtest.StartMesh(t, 10), meshtest.ListOwners(group)
+			committees := []*demo.Committee{mesh.RegisterCommittee("before-backup")}
+			rollBack := mesh.BackUpDisks(owners...)
+			committees = append(committees, mesh.RegisterCommittee("after-backup"))
+			var rounds []uint64
+			for index, committee := range committees {
+				rounds = append(rounds, findRound(t, mesh, committee, group))
+				mesh.RequireReason(signFirst(committee, rounds[index]), certificate.ReasonQuorumMet)
+			}
+			time.Sleep(backupAge)
+			rollBack()
+
+			waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
+			mesh.RunCommand(exitSuccess, "restore", "--dry-run").RequireText(fmt.Sprintf("groups [%d]", group))
+			mesh.RunCommand(exitNegative, "status").RequireText("unavailable 0/5", "stale")
+			mesh.RunCommand(exitHold, "verify", "--timeout", "500ms", writeCertificate(t, signConflict(committees[0], rounds[0])))
+
+			var result admin.RestoreResult
+			mesh.RunCommand(exitSuccess, "restore", "--json").DecodeJSON(&result)
+			requireEqual(t, "restored groups", result.Groups, []topology.GroupID{group})
+			requireEqual(t, "sealed epoch count", len(result.SealedEpochs), 2)
+			mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
+			for index, committee := range committees {
+				requireSealedUntilNextEpoch(t, mesh, committee, rounds[index], group)
+			}
+		})
+	}
+}
+
+func TestRestoreOfTheWholeMeshReplaysTheJournalAndImportsEvidence(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	equivocating := mesh.RegisterCommittee("before-backup")
+	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0, 1)...)
+	lost := mesh.RegisterCommittee("after-backup")
+	mesh.RequireReason(signFirst(lost, 1), certificate.ReasonQuorumMet)
+	quarantineSharedMembers(t, mesh, equivocating, 1)
+	evidencePath := meshtest.WriteFile(t, "evidence.json", mesh.RunCommand(exitSuccess, "evidence", "export").Stdout)
+
+	// The second pass replays a journal that itself contains a restore.
+	for range 2 {
+		rollBack()
+		meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
+		mesh.RunCommand(exitError, "restore").RequireText("--all")
+		mesh.RunCommand(exitSuccess, "restore", "--all", "--evidence", evidencePath).RequireText("Restored groups [0 1]", "2 committees need a new epoch")
+
+		// Registering the lost epoch again must not reopen it.
+		mesh.ApplyUpdate(lost.BuildUpdate())
+		requireSealedUntilNextEpoch(t, mesh, lost, 1, 1)
+		equivocating.Epoch++
+		mesh.ApplyUpdate(equivocating.BuildUpdate())
+		requireEqual(t, "weight", mesh.RequireReason(signFirst(equivocating, 1), certificate.ReasonBelowThreshold).Weight, 4)
+	}
+}
+
+func TestRestoreOfTheRegistryGroupRequiresEveryNode(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 10), meshtest.ListOwners(0)
+	committee := mesh.RegisterCommittee("eur")
+	round := findRound(t, mesh, committee, 0)
+	mesh.RequireReason(signFirst(committee, round), certificate.ReasonQuorumMet)
+	mesh.KillNodes(append(owners, 9)...)
+	for _, id := range owners {
+		meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, id)))
+	}
+	mesh.RunCommand(exitError, "restore", "--group", "0").RequireText("every owner of group 0 must run")
+	meshtest.RequireNoError(t, mesh.Start(owners...))
+	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
+
+	mesh.RunCommand(exitError, "restore").RequireText("--replaced node-9")
+	mesh.RunCommand(exitSuccess, "restore", "--replaced", "node-9")
+	requireSealedUntilNextEpoch(t, mesh, committee, round, 0)
+}

@@ -1,0 +1,82 @@
+package operations
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/demo"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// waitForRecoveryState waits until each node reports that it waits for fragment.
+func waitForRecoveryState(t *testing.T, mesh *meshtest.Mesh, fragment string, ids ...topology.NodeID) {
+	t.Helper()
+	verifier, endpoints := mesh.OpenClient()
+	for _, id := range ids {
+		meshtest.WaitUntil(t, func() error {
+			status, err := verifier.Service(endpoints[id]).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
+			requireEqual(t, "readiness of "+id.String(), status.GetReady(), false)
+			if err == nil && !strings.Contains(status.WaitingFor, fragment) {
+				return fmt.Errorf("%s waits for %q, expected %q", id, status.WaitingFor, fragment)
+			}
+			return err
+		})
+	}
+}
+
+func TestStatusFollowsNodeFailures(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	var status admin.Status
+	mesh.RunCommand(exitSuccess, "status", "--json").DecodeJSON(&status)
+	if group := status.Groups[0]; status.Registry != admin.Consistent || group.Health != admin.Healthy || *group.MinFreeDiskBytes == 0 {
+		t.Fatalf("status is %+v, expected a consistent, healthy mesh with free disk space", status)
+	}
+	mesh.RunCommand(exitError, "status", "--safe-to-stop", "node-5").RequireText("node-5 does not exist")
+	mesh.RunCommand(exitError, "status", "--safe-to-stop", "")
+
+	mesh.KillNodes(4)
+	mesh.RunCommand(exitSuccess, "status").RequireText("degraded 4/5", "Registry: incomplete", "node-4 at")
+	mesh.RunCommand(exitSuccess, "status", "--safe-to-stop", "node-3")
+	mesh.KillNodes(3)
+	mesh.RunCommand(exitSuccess, "status", "--safe-to-stop", "node-3")
+	mesh.RunCommand(exitNegative, "status", "--safe-to-stop", "node-2").RequireText("not ready: node-3, node-4")
+
+	mesh.KillNodes(2)
+	meshtest.RequireNoError(t, mesh.Start(2))
+	waitForRecoveryState(t, mesh, "3 active owners", 2)
+	mesh.RunCommand(exitNegative, "status").RequireText("unavailable 2/5", "waits for 3 active owners")
+}
+
+func TestRollingRestartGuardedBySafeToStop(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	committee := mesh.RegisterCommittee("eur")
+	for _, id := range meshtest.ListOwners(0) {
+		mesh.RunCommand(exitSuccess, "status", "--safe-to-stop", id.String())
+		mesh.GetProcess(id).Stop()
+		requireEqual(t, "exit status after SIGTERM", mesh.GetProcess(id).Wait().ExitCode(), exitSuccess)
+		mesh.RequireReason(signFirst(committee, uint64(id)), certificate.ReasonQuorumMet)
+		mesh.StartNodes(id)
+	}
+}
+
+func TestRegistryApplyFailsOverFromKilledAndPausedOwners(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	mesh.GetProcess(0).Signal(syscall.SIGSTOP)
+	mesh.KillNodes(1)
+	committee := demo.NewCommittee(deployment.DefaultMesh, "eur")
+	path := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
+	mesh.RunCommand(exitSuccess, "registry", "apply", path)
+	mesh.RequireReason(signFirst(committee, 1), certificate.ReasonQuorumMet)
+	mesh.KillNodes(2)
+	mesh.RunCommand(exitError, "registry", "apply", "--timeout", "300ms", path).RequireText("timeout after 300ms")
+}
