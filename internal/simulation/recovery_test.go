@@ -109,8 +109,10 @@ func TestFenceSurvivesRecoveriesInEvenGroup(t *testing.T) {
 		s.dropPackets(hasType[*wire.Superseded])
 		recoverWithout := func(recovering, slow *node, restart func()) {
 			partition := s.dropPackets(matchSender(recovering), matchReceiver(slow))
+			a.routes = 0
 			restart()
 			s.runFor(shortWait)
+			a.routes = ^uint64(0)
 			s.network.removeFilter(partition)
 			s.waitForRecovery(recovering)
 		}
@@ -119,7 +121,6 @@ func TestFenceSurvivesRecoveriesInEvenGroup(t *testing.T) {
 		s.expectVerdict(a.findVoter().submit(certificateX), certificate.VerdictAccept)
 		recoverWithout(b, c, func() { b.restartFrom(emptyImage) })
 		recoverWithout(c, b, func() { c.restartFrom(emptyImage) })
-		a.routes = ^uint64(0)
 		s.expectRefusalOfY(b.getProcess())
 	})
 }
