@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -61,6 +62,23 @@ func TestTextVariantsParseAlike(t *testing.T) {
 		"written":          formatUpdate(t, &exampleUpdate),
 	} {
 		t.Run(name, func(t *testing.T) { checkParse(t, text, &exampleUpdate) })
+	}
+}
+
+func TestDocumentedExampleApplies(t *testing.T) {
+	page, err := os.ReadFile("../../docs/registry.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, example, _ := strings.Cut(string(page), "```json")
+	example, _, _ = strings.Cut(example, "```")
+	file, err := Parse("registry.md", strings.NewReader(example))
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := registrytest.NewLog(t, 1)
+	if warnings := applyPlan(t, log, &file.Update); len(warnings) > 0 || len(log.Epochs()) == 0 {
+		t.Errorf("the example registers %d epochs with warnings %q, expected an epoch and no warning", len(log.Epochs()), warnings)
 	}
 }
 
