@@ -10,10 +10,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/loadgen"
 )
 
-// The best values of --concurrency; see journal/references.md.
+// The defaults are the best settings found; see journal/references.md.
 const (
-	packedConcurrency = 2
-	plainConcurrency  = 256
+	packedConcurrency = 4
+	plainConcurrency  = 2048
 )
 
 func main() { harness.ExecuteCommand(newRootCommand()) }
@@ -38,8 +38,8 @@ func newRootCommand() *cobra.Command {
 	flags := root.Flags()
 	options.Servers.AddFlags(flags)
 	harness.AddLoadFlags(flags, &options.Load)
-	flags.IntVar(&options.VerifierCount, "verifiers", 5, "number of verifier processes")
-	flags.IntVar(&options.Packing.Size, "pack", 128, "maximum certificates per transaction; 1 is the plain variant")
+	flags.IntVar(&options.VerifierCount, "verifiers", 1, "number of verifier processes")
+	flags.IntVar(&options.Packing.Size, "pack", 512, "maximum certificates per transaction; 1 is the plain variant")
 	flags.IntVar(&options.Packing.Concurrency, "concurrency", packedConcurrency, "open transactions per verifier; --pack 1 raises the default")
 
 	root.AddCommand(&cobra.Command{

@@ -26,6 +26,8 @@ var etcdTuning = []string{
 	"ETCD_QUOTA_BACKEND_BYTES=68719476736",
 	"ETCD_MAX_TXN_OPS=4096",
 	"ETCD_LOG_LEVEL=error",
+	"ETCD_BACKEND_BATCH_INTERVAL=20ms", // a backend commit blocks the apply loop
+	"GOGC=400",
 }
 
 // startEtcd starts the members on two ports each from basePort, and returns
