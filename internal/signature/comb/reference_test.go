@@ -3,6 +3,7 @@ package comb
 import (
 	"flag"
 	"fmt"
+	"regexp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -12,8 +13,9 @@ import (
 )
 
 var (
-	caseCount = flag.Int64("cases", 20_000, "minimum number of signatures in TestMatchesReferences")
-	firstSeed = flag.Uint64("seed", 0, "first seed of TestMatchesReferences")
+	caseCount       = flag.Int64("cases", 20_000, "minimum number of signatures in TestMatchesReferences")
+	verifierPattern = flag.String("verifiers", "", "regular expression that selects verifiers, such as ifma/capacity=0")
+	firstSeed       = flag.Uint64("seed", 0, "first seed of TestMatchesReferences")
 )
 
 const casesPerSeed = 2500
@@ -23,7 +25,9 @@ func newTestVerifiers() map[string]*Verifier {
 	verifiers := map[string]*Verifier{}
 	for _, kind := range listEngines(verifyWithVoi) {
 		for _, capacity := range []int{0, 40, 4000} {
-			verifiers[fmt.Sprintf("%s/capacity=%d", kind.name, capacity)] = newVerifier(capacity*bytesPerKey, kind.newEngine)
+			if name := fmt.Sprintf("%s/capacity=%d", kind.name, capacity); must(regexp.MatchString(*verifierPattern, name)) {
+				verifiers[name] = newVerifier(capacity*bytesPerKey, kind.newEngine)
+			}
 		}
 	}
 	return verifiers
