@@ -174,7 +174,7 @@ func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) Stop
 			unready = append(unready, peer.node.String())
 		}
 	}
-	readyCount, requiredCount := len(peers)-len(unready), max(o.layout.Majority(), o.layout.RecoveryQuorum())
+	readyCount, requiredCount := len(peers)-len(unready), o.layout.RecoveryQuorum()
 	reason := fmt.Sprintf("%d other owners of group %d are ready, and %d are required", readyCount, group, requiredCount)
 	if len(unready) > 0 {
 		reason += " (not ready: " + strings.Join(unready, ", ") + ")"

@@ -146,7 +146,7 @@ func (m *Mesh) ListPlacementWarnings() []string {
 				clear(memberCounts)
 			}
 			memberCounts[domain]++
-			if domainCount > 1 && memberCounts[domain] == layout.RecoveryQuorum() {
+			if domainCount > 1 && memberCounts[domain] == layout.BlockingCount() {
 				warnings = append(warnings, fmt.Sprintf("group %d loses its majority if %s %q fails", layout.Group(id), kind, domain))
 			}
 		}

@@ -32,7 +32,7 @@ func validateNodeCount(nodeCount, replicas int) error {
 // PlaceNodes returns existing followed by the addresses of nodeCount new nodes
 // on hosts, which must not be empty. Its goals, most important first:
 //
-//  1. With three or more sites, no site holds a majority of a group.
+//  1. With three or more sites, every group keeps a majority if one fails.
 //  2. A group's members are on different hosts.
 //  3. Hosts run equally many nodes.
 func PlaceNodes(existing []topology.Address, hosts []Host, nodeCount, replicas, basePort int) ([]topology.Address, error) {
@@ -42,7 +42,7 @@ func PlaceNodes(existing []topology.Address, hosts []Host, nodeCount, replicas, 
 	layout := topology.Layout{Replicas: replicas}
 	siteLimit := replicas
 	if countSites(hosts) >= minFailureDomainCount {
-		siteLimit = max(1, layout.Majority()-1)
+		siteLimit = max(1, layout.BlockingCount()-1)
 	}
 	hostNodeCounts := map[string]int{}
 	for _, address := range existing {
