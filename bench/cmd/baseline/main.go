@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,9 +64,15 @@ func newRootCommand() *cobra.Command {
 	serve.MarkFlagsRequiredTogether("hosts", "host")
 	harness.AddLoadFlags(root.Flags(), &o.load)
 	harness.AddLoadFlags(load.Flags(), &o.load)
-	load.Flags().IntVar(&o.load.ShardIndex, "shard-index", 0, "this generator's index, from 0")
-	load.Flags().IntVar(&o.load.ShardCount, "shard-count", 1, "number of generators that share --rate")
-	load.Flags().TimeVar(&o.load.StartAt, "start-at", time.Time{}, []string{time.RFC3339Nano}, "RFC 3339 start of the timed part, the same for all shards")
+	load.Flags().Func("shard", "send part `i/n` of the load, with i from 0", func(text string) error {
+		_, err := fmt.Sscanf(text+"\n", "%d/%d\n", &o.load.ShardIndex, &o.load.ShardCount)
+		return err
+	})
+	load.Flags().Func("start-at", "start the timed part at this `time`, in Unix seconds", func(text string) error {
+		seconds, err := strconv.ParseInt(text, 10, 64)
+		o.load.StartAt = time.Unix(seconds, 0)
+		return err
+	})
 	load.Flags().StringVar(&o.historyPath, "history", "", "write every record's latency to this file, for merge")
 	return root
 }

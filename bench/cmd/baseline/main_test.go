@@ -50,14 +50,14 @@ func TestShardsOverTwoHostsMerge(t *testing.T) {
 		})
 	}
 
-	startAt := time.Now().Add(6 * time.Second).Format(time.RFC3339Nano)
+	startAt := strconv.FormatInt(time.Now().Unix()+8, 10)
 	paths := []string{filepath.Join(directory, "0.history"), filepath.Join(directory, "1.history")}
 	var shards sync.WaitGroup
 	for index, path := range paths {
 		shards.Go(func() {
 			harnesstest.RunLoad(t, 250, slices.Concat([]string{
 				"load", "--rate", "1000", "--duration", "500ms", "--start-at", startAt,
-				"--shard-index", strconv.Itoa(index), "--shard-count", "2", "--history", path,
+				"--shard", strconv.Itoa(index) + "/2", "--history", path,
 			}, layout)...)
 		})
 	}

@@ -10,6 +10,7 @@ package baseline
 
 import (
 	"fmt"
+	"net"
 	"path/filepath"
 	"strconv"
 
@@ -66,6 +67,7 @@ func (l Layout) ListAddresses(hostName string) ([]string, error) {
 // the subcommands of cmd/baseline.
 func StartReplicas(group *harness.Group, addresses []string, prewriteMiB int) error {
 	for index, address := range addresses {
+		address = getListenAddress(address)
 		logPath := filepath.Join(group.Directory, fmt.Sprintf("replica-%d.log", index))
 		err := group.StartServer(harness.Server{
 			Arguments: []string{"replica", "--prewrite-mib", strconv.Itoa(prewriteMiB), address, logPath},
@@ -78,4 +80,13 @@ func StartReplicas(group *harness.Group, addresses []string, prewriteMiB int) er
 		}
 	}
 	return nil
+}
+
+// getListenAddress binds a named host to all interfaces, because on that host the
+// name may resolve to a loopback address.
+func getListenAddress(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && host != "localhost" && net.ParseIP(host) == nil {
+		return ":" + port
+	}
+	return address
 }

@@ -116,7 +116,14 @@ func (r *runner) runMesh(ctx context.Context, t trial) (*harness.Result, error) 
 	if err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(directory)
+	result, err := r.runMeshInDirectory(ctx, t, directory)
+	if err != nil && ctx.Err() == nil {
+		return nil, fmt.Errorf("%w\nthe mesh and its logs remain in %s", err, directory)
+	}
+	return result, errors.Join(err, os.RemoveAll(directory))
+}
+
+func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory string) (*harness.Result, error) {
 	ports, err := deployment.ReservePorts(nodeCount)
 	if err != nil {
 		return nil, err
