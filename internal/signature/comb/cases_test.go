@@ -176,8 +176,10 @@ func (g *caseGenerator) generateIrregularCase() Check {
 	case 6: // The equation holds, but s is at or above L.
 		s := new(big.Int).Mul(bigOrder, big.NewInt(1+g.Int64N(14)))
 		fieldtest.EncodeInteger(check.getS()[:], s.Add(s, fieldtest.DecodeInteger(check.getS()[:])))
-	case 7:
-		check.getR()[31] ^= 0x80
+	case 7: // The signer hashes an R or a key with the wrong sign, so only the sign of a point is wrong.
+		pairs := [2]keyPair{*g.pickKey(false), *g.generatePair(0)}
+		pairs[g.IntN(2)].public[31] ^= 0x80
+		return signMessage(&pairs[0], &pairs[1], check.Message)
 	default:
 		if field := [][]byte{check.Signature[:], check.PublicKey[:], check.Message}[g.IntN(3)]; len(field) > 0 {
 			field[g.IntN(len(field))] ^= 1 << g.IntN(8)

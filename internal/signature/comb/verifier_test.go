@@ -34,6 +34,23 @@ func TestOneDifferentResultAtEachIndex(t *testing.T) {
 	}
 }
 
+// Changing R after signing also changes the hash. Here the signer hashes the changed R, so the computed encoding
+// differs from R in exactly one bit, and only the comparison can reject it.
+func TestComparesEveryBitOfR(t *testing.T) {
+	verifiers, generator := newTestVerifiers(), newCaseGenerator(2)
+	regular, _ := generateRegularCases(8)
+	for i := range 2 * 256 {
+		bit, originalValue := i/2, byte(i%2)
+		nonce, lane := generator.generatePair(0), generator.IntN(8)
+		for nonce.public[bit/8]>>(bit%8)&1 != originalValue {
+			nonce = generator.generatePair(0)
+		}
+		nonce.public[bit/8] ^= 1 << (bit % 8)
+		checks := append(slices.Clone(regular[:lane]), signMessage(generator.pickKey(false), nonce, nil))
+		assertResults(t, verifiers, checks, append(slices.Repeat([]bool{true}, lane), false))
+	}
+}
+
 // The 196 test vectors of ZIP-215 are every pair of small-order encodings as A and R, with s = 0.
 func TestAcceptsZIP215Vectors(t *testing.T) {
 	var checks []Check

@@ -7,7 +7,7 @@ import (
 )
 
 // IsSupported reports whether the CPU and the operating system support every instruction that this package uses.
-// GODEBUG=cpu.avx512ifma=off makes it return false.
+// GODEBUG=cpu.avx512f=off makes it return false.
 func IsSupported() bool {
 	features := &cpu.X86
 	return features.HasAVX512 && features.HasAVX512F && features.HasAVX512DQ && features.HasAVX512BW &&
