@@ -29,7 +29,7 @@ func (f *indexFlusher) flushIndex() error {
 	}
 	sorter.entries = resizeBuffer(sorter.entries, int(limit-first))
 	for i := range sorter.entries {
-		sorter.entries[i] = current.getEntry(first + uint64(i)).entry
+		sorter.entries[i] = *current.getEntry(first + uint64(i))
 	}
 	err := s.installRun(sorter.drainEntries, func(next *manifest, created []*run) {
 		next.setRuns(slices.Concat(next.runs, created))

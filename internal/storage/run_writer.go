@@ -28,7 +28,7 @@ func (d *storeDirectory) writeRun(produce func(*runWriter) error) ([]*run, error
 	if created.file, err = d.createFile(created.getName()); err != nil {
 		return nil, err
 	}
-	writer := &runWriter{directory: d, run: created, entries: make([]entry, 0, partitionEntryCount)}
+	writer := &runWriter{directory: d, run: created}
 	if err = produce(writer); err == nil {
 		err = writer.finishRun()
 	}

@@ -224,5 +224,5 @@ func TestRecentIndexGrowsAndShrinks(t *testing.T) {
 	addEntries(5 * chunkEntryCount)
 	requireEqual(t, "chunk count", len(index.window.Load().chunks), 1)
 	requireEqual(t, "table count", len(index.tables), 1)
-	requireEqual(t, "bucket count", len(index.tables[0].heads), minBucketCount)
+	requireEqual(t, "slot count", len(index.tables[0].slots), minSlotCount)
 }
