@@ -76,3 +76,14 @@ func TestRepeatedKeyReservesOneSlot(t *testing.T) {
 		t.Errorf("reserved %d slots for 2 distinct keys", len(reserved))
 	}
 }
+
+func TestReassignedSlotDoesNotServeThePreviousTable(t *testing.T) {
+	cache := newTableCache(bytesPerKey)
+	useKey(cache, 1)
+	if reserved := cache.reserveSlots(nil, makeJobs(2)); len(reserved) != 1 {
+		t.Fatalf("reserved %d slots, expected 1", len(reserved))
+	}
+	if useKey(cache, 2) || useKey(cache, 1) {
+		t.Error("a lookup hit a slot whose table is being replaced")
+	}
+}
