@@ -21,6 +21,7 @@ const (
 )
 
 type gossipState struct {
+	isAnnounced    bool
 	pushedSize     uint64
 	nextHeartbeat  time.Time
 	heartbeatCount int
@@ -61,7 +62,13 @@ func (l *Log) buildGossip() *wire.Gossip {
 	return &wire.Gossip{Checkpoint: l.host.Registry.Checkpoint(), AddressBookVersion: l.addressBook.book.Version}
 }
 
-func (l *Log) announce() { l.sendToNeighbours(l.buildGossip()) }
+// announceOnce compares logs with every neighbour after a start.
+func (l *Log) announceOnce() {
+	if !l.gossip.isAnnounced {
+		l.gossip.isAnnounced = true
+		l.sendToNeighbours(l.buildGossip())
+	}
+}
 
 // tickGossip repairs lost pushes, with one neighbour per heartbeat.
 func (l *Log) tickGossip() {

@@ -59,7 +59,6 @@ func New(h *host.Host, initialBook authority.Signed) *Log {
 	l.loadAddressBook(initialBook)
 	l.loadProofs()
 	l.gossip.pushedSize = h.Registry.Size()
-	l.announce()
 	return l
 }
 
@@ -121,6 +120,7 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 
 // Flush acts on everything that changed in a batch of events.
 func (l *Log) Flush() {
+	l.announceOnce()
 	if size := l.host.Registry.Size(); size != l.flushedSize {
 		l.flushedSize = size
 		l.pushEntries()
