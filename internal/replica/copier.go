@@ -99,7 +99,7 @@ func (r *Replica) findDifferingRecords(s *source) []storage.Position {
 	var positions []storage.Position
 	for ; len(s.unchecked) > 0 && len(positions) < maxFetchCount; s.unchecked = s.unchecked[1:] {
 		summary := &s.unchecked[0]
-		if epoch := r.host.FindEpoch(summary.Key); epoch == nil || epoch.IsPruned(summary.Key.Round) {
+		if epoch := r.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
 			continue
 		}
 		fingerprint, found, err := r.host.Store.GetFingerprint(summary.Key)

@@ -98,8 +98,14 @@ func (r *Replica) handleRead(from host.Peer, m *wire.Read) {
 
 // joinCopiedRecord joins a record from a peer's log.
 func (r *Replica) joinCopiedRecord(key storage.Key, copied *record.Record) {
-	if epoch := r.host.FindEpoch(key); epoch != nil && !epoch.IsPruned(key.Round) {
-		stored := r.loadRecord(key)
+	switch epoch, stored := r.host.FindEpoch(key), r.loadRecord(key); {
+	case epoch == nil:
+		// Corruption took the epoch from the peer's registry log. The cursor will
+		// pass this record, so no later copy would bring it.
+		if stored.Join(copied) {
+			r.host.Put(key, stored.ComputeFingerprint(&r.fingerprintKey), stored)
+		}
+	case !epoch.IsPruned(key.Round):
 		r.saveRecord(epoch, key, stored, stored.Join(copied))
 	}
 }
