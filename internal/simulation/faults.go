@@ -227,6 +227,7 @@ func (g *faultGenerator) filterLinks(*process) {
 		buildKindMask(new(wire.Merge), new(wire.MergeReply), new(wire.Report)),
 		buildKindMask(new(wire.Proposal), new(wire.Vote)),
 		buildKindMask(new(wire.Reserve), new(wire.Fence)),
+		buildKindMask(new(wire.LogEntries)),
 	)
 	// Anti-entropy and gossip would repair most damage before a check could see it.
 	repairKinds := drawElement(g.random, 0, buildKindMask(new(wire.Report)), buildKindMask(new(wire.Report), new(wire.LogEntries)))

@@ -79,6 +79,11 @@ func (n *node) crash() {
 	}
 }
 
+func (n *node) restartProcess() {
+	n.crash()
+	n.start()
+}
+
 // isStale reports whether the node counts toward its group's bound: it has lost
 // its current disk, or another of its disks has yet to recover. A superseded copy
 // that still runs counts only in a group of two, where one peer holds its fence.

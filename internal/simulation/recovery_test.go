@@ -213,6 +213,34 @@ func TestPruneThatOneOwnerKnowsSurvivesCorruption(t *testing.T) {
 	})
 }
 
+// A corrupt disk can hold records of an epoch that its registry log has lost. A
+// peer whose cursor passed them without copying them would never see them again.
+func TestCopyIncludesRecordsOfUnknownEpoch(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		owners, x := s.getOwners(1), certificateX
+		a, b, c := owners[0], owners[1], owners[2]
+		s.confineRecords(c)
+		lag := s.dropPackets(hasType[*wire.LogEntries], matchReceiver(b, c))
+		x.key.Epoch++
+		s.applyUpdate(buildScenarioEpoch(x.key.Epoch))
+		x = s.moveToGroup(x, 1)
+		s.expectVerdict(a.getProcess().submit(x), certificate.VerdictHold)
+
+		partition := s.dropPackets(hasType[*wire.LogEntries], matchSender(s.getOwners(0)...))
+		a.restartFrom(a.salvageImage(host.SpaceRegistryLog))
+		b.restartProcess()
+		s.waitForRecovery(a, b)
+		s.network.removeFilter(lag)
+		s.network.removeFilter(partition)
+
+		// A already has the mark, so it acknowledges without a write.
+		backup := b.current.image
+		s.expectVerdict(a.getProcess().submit(x), certificate.VerdictAccept)
+		b.restartFrom(backup)
+		s.waitForRecovery(b)
+	})
+}
+
 func TestGroupRestoredFromBackupHoldsUntilRestore(t *testing.T) {
 	runScenario(t, 5, 3, func(s *scenario) { s.runRestore(1) })
 }

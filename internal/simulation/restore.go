@@ -17,11 +17,11 @@ const (
 	witnessDelay = time.Second
 )
 
-// runRestore takes a settled mesh beyond the bound on stale disks: all owners of
-// group restart from backups that lack an acceptance. The group must hold until
+// runRestore takes a settled mesh beyond the bound on stale disks: W or more owners
+// of group restart from backups that lack an acceptance. The group must hold until
 // the authority restores it, and then serve new epochs only.
 func (m *mesh) runRestore(group topology.GroupID) {
-	owners := m.getOwners(group)
+	owners := m.getOwners(group)[:drawElement(m.random, m.layout.Majority(), m.layout.Replicas, m.layout.Replicas)]
 	backups := make([]image, len(owners))
 	for slot, owner := range owners {
 		backups[slot] = owner.drawBackup()
@@ -36,7 +36,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	m.runUntil(func() error {
 		for _, owner := range owners {
 			if owner.findVoter() != nil {
-				reportViolation("P5", "%s recovered although its whole group is stale", owner.id)
+				reportViolation("P5", "%s recovered although %d disks of its group are stale", owner.id, len(owners))
 			}
 			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore") {
 				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", owner.id, status.WaitingFor)
@@ -47,6 +47,13 @@ func (m *mesh) runRestore(group topology.GroupID) {
 
 	restore := registry.Restore{ID: 1, Group: group}
 	m.orderRestore(restore)
+	if m.drawBool(0.5) {
+		// The order must outlive the processes that received it.
+		for _, owner := range owners {
+			owner.restartProcess()
+		}
+		m.waitForRecovery(owners...)
+	}
 	conflicting := lost
 	conflicting.digest = buildDigest(1)
 	if early := m.drawProcess(group).submit(conflicting); m.waitForResult(early).Verdict != certificate.VerdictHold {

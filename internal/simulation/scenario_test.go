@@ -75,11 +75,6 @@ func (s *scenario) getKeyOwners() []*node { return s.getOwners(s.checker.locateK
 // getProcess returns the older process of a duplicated node.
 func (n *node) getProcess() *process { return n.findProcess(0) }
 
-func (n *node) restartProcess() {
-	n.crash()
-	n.start()
-}
-
 func (n *node) restartFrom(content image) {
 	n.replaceDisk(content)
 	n.start()

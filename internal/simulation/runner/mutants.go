@@ -65,6 +65,9 @@ func (l *Log) handleProposal(`},
 	{"a copy that ignores relocated records", []edit{
 		{"replica/copier.go", "max(s.target.Position, header.RelocationEnd)", "s.target.Position + 0"},
 	}},
+	{"a copy that skips records of unknown epochs", []edit{
+		{"replica/copier.go", "epoch != nil && epoch.IsPruned(", "epoch == nil || epoch.IsPruned("},
+	}},
 	{"recovery from half of an even group", []edit{
 		{"topology/topology.go", "RecoveryQuorum() int { return l.Majority()", "RecoveryQuorum() int { return l.BlockingCount()"},
 	}},
