@@ -55,7 +55,7 @@ func (c *Config) getLoadConfig() loadgen.Config {
 	load := loadgen.DefaultConfig()
 	load.Rate, load.Duration, load.Seed = c.Rate, c.Duration, c.Seed
 	load.WarmUp, load.Timeout = 0, c.Duration+progressTimeout
-	load.ClientCount, load.CommitteeCount, load.SignerCount, load.StripeCount = 10, 100, 1000, 2
+	load.ClientCount, load.CommitteeCount, load.SignerCount, load.StripeCount = 10, 100, 100, 2
 	load.ConflictRate, load.MaxConflictGap, load.EquivocatorCommitteeCount = 8, 3*time.Second, 2
 	load.RecheckShare, load.DirectShare = 0.1, 0.5
 	return load
@@ -135,7 +135,7 @@ func (i *injector) runFaultsUnderLoad(ctx context.Context) error {
 	for time.Since(i.start) < i.config.Duration && loadgen.SleepUntil(ctx, time.Now().Add(listingInterval)) == nil {
 		tasks.Go(func() error {
 			// A listing may fail under faults. One that succeeds must be complete.
-			_ = i.load.RecordListing(ctx, topology.NodeID(rand.IntN(len(i.nodes))))
+			_ = i.load.RecordListing(ctx, i.nodes[rand.IntN(len(i.nodes))].chooseMachine().listen.API)
 			return nil
 		})
 	}
@@ -170,7 +170,7 @@ func (i *injector) auditMesh(ctx context.Context) error {
 }
 
 func (i *injector) checkEvidenceIsStored(ctx context.Context, id topology.NodeID) error {
-	if err := i.load.RecordListing(ctx, id); err != nil {
+	if err := i.load.RecordListing(ctx, i.nodes[id].getMachine().listen.API); err != nil {
 		return err
 	}
 	recorded := i.load.History

@@ -11,9 +11,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/topology"
 )
 
-// With these bounds, two faults are active on average.
 const (
-	maxFaultGap                        = 800 * time.Millisecond
+	// The seed chooses the mean gap between faults. A dense run overlaps more of
+	// them, and a sparse one accepts more certificates in between.
+	minMeanFaultGap, maxMeanFaultGap   = 250 * time.Millisecond, 750 * time.Millisecond
 	minFaultDuration, maxFaultDuration = 50 * time.Millisecond, 1600 * time.Millisecond
 	// longFaultDuration exceeds a verifier's request timeout, so that holds occur.
 	longFaultDuration = 2500 * time.Millisecond
@@ -48,6 +49,7 @@ type injector struct {
 
 // injectFaults runs from i.start for the configured duration, and heals everything.
 func (i *injector) injectFaults(ctx context.Context) error {
+	meanGap := i.chooseDuration(minMeanFaultGap, maxMeanFaultGap)
 	for nextFault := time.Duration(0); time.Since(i.start) < i.config.Duration; {
 		if err := loadgen.SleepUntil(ctx, time.Now().Add(tickInterval)); err != nil {
 			return err
@@ -57,7 +59,7 @@ func (i *injector) injectFaults(ctx context.Context) error {
 			return err
 		}
 		if elapsed >= nextFault {
-			nextFault = elapsed + i.chooseDuration(0, maxFaultGap)
+			nextFault = elapsed + i.chooseDuration(0, 2*meanGap)
 			if err := i.injectNextFault(); err != nil {
 				return err
 			}
@@ -87,7 +89,7 @@ func (i *injector) injectNextFault() error {
 	}
 	i.upcoming = i.upcoming[1:]
 	elapsed, duration := time.Since(i.start), i.chooseDuration(minFaultDuration, maxFaultDuration)
-	if kind.scope == scopeNetwork && i.random.IntN(2) == 0 {
+	if kind.scope == scopeNetwork && i.random.IntN(3) == 0 {
 		duration = longFaultDuration
 	}
 	fault := &Fault{Kind: kind.name, StartMs: elapsed.Milliseconds(), EndMs: (elapsed + duration).Milliseconds(), kind: kind, targets: targets}

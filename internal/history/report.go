@@ -159,8 +159,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "\nRate: %.0f new certificates a second; the busiest group has %.2f times the mean\n", r.AchievedRate, r.BusiestGroupOverMean)
 	fmt.Fprintf(&text, "Conflict to stored: p50 %.2f ms, p99 %.2f ms over %d signers (%d unconfirmed)\n",
 		r.ConflictToStored.P50Ms, r.ConflictToStored.P99Ms, r.ConflictToStored.Count, r.UnconfirmedEquivocatorCount)
-	fmt.Fprintf(&text, "Generator: send lag p50 %.2f ms, p99 %.2f ms; %.1f µs of CPU per request\n",
-		r.SendLag.P50Ms, r.SendLag.P99Ms, r.GeneratorCPUMicrosecondsPerRequest)
+	fmt.Fprintf(&text, "Generator: send lag p50 %.2f ms, p99 %.2f ms\n", r.SendLag.P50Ms, r.SendLag.P99Ms)
+	if r.GeneratorCPUMicrosecondsPerRequest > 0 {
+		fmt.Fprintf(&text, "Per request: %.1f µs of generator CPU\n", r.GeneratorCPUMicrosecondsPerRequest)
+	}
 	if u := r.Usage; u != nil {
 		fmt.Fprintf(&text, "Per new certificate: %.1f µs of verifier CPU, %.2f peer messages, %.3f fsyncs\n",
 			u.CPUMicrosecondsPerCertificate, u.PeerMessagesPerCertificate, u.SyncsPerCertificate)

@@ -6,21 +6,20 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/history"
-	"github.com/wilhaven/qcmesh/internal/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 const auditInterval = 100 * time.Microsecond
 
-// RecordListing adds node's answer to ListEvidence to the history. It may run
-// concurrently with itself and with the load.
-func (r *Run) RecordListing(ctx context.Context, node topology.NodeID) error {
+// RecordListing adds a verifier's answer to ListEvidence to the history. It may
+// run concurrently with itself and with the load.
+func (r *Run) RecordListing(ctx context.Context, endpoint string) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	signers := r.History.IndexSigners()
 	listing := history.Listing{Start: time.Since(r.History.Origin)}
 	for request := new(qcmeshv1.ListEvidenceRequest); ; {
-		page, err := r.control.Service(r.endpoints[node]).ListEvidence(ctx, request)
+		page, err := r.control.Service(endpoint).ListEvidence(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -73,7 +73,7 @@ func (r *Run) registerPopulation(ctx context.Context, administrator *admin.Admin
 		}
 	}
 	for {
-		err := r.tryNodes(func(node topology.NodeID) error { return r.fetchTopology(ctx, node) })
+		err := r.tryEndpoints(ctx, r.fetchTopology)
 		if err == nil {
 			r.waitForRegistryGossip(ctx)
 			return nil
@@ -84,11 +84,11 @@ func (r *Run) registerPopulation(ctx context.Context, administrator *admin.Admin
 	}
 }
 
-// fetchTopology fails unless node knows the placement of every committee.
-func (r *Run) fetchTopology(ctx context.Context, node topology.NodeID) error {
+// fetchTopology fails unless the verifier knows the placement of every committee.
+func (r *Run) fetchTopology(ctx context.Context, endpoint string) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	response, err := r.control.Service(r.endpoints[node]).GetTopology(ctx, &qcmeshv1.GetTopologyRequest{})
+	response, err := r.control.Service(endpoint).GetTopology(ctx, &qcmeshv1.GetTopologyRequest{})
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (r *Run) fetchTopology(ctx context.Context, node topology.NodeID) error {
 	r.stripes = make([]topology.Stripes, len(r.History.Committees))
 	for index, committee := range r.History.Committees {
 		if r.stripes[index] = placements[committee.Name]; r.stripes[index] == nil {
-			return fmt.Errorf("%s does not know committee %q", node, committee.Name)
+			return fmt.Errorf("%s does not know committee %q", endpoint, committee.Name)
 		}
 	}
 	r.History.Replicas, r.History.GroupCount = int(response.Replicas), len(response.Nodes)/int(response.Replicas)

@@ -71,7 +71,7 @@ func (r *Run) Execute(ctx context.Context) error {
 	r.History.Usage = subtractUsage(r.fetchStatuses(ctx, controlTimeout), before)
 
 	// The registry group may be down on purpose, and the other answers still count.
-	if err := r.tryNodes(func(node topology.NodeID) error { return r.RecordListing(ctx, node) }); err != nil {
+	if err := r.tryEndpoints(ctx, r.RecordListing); err != nil {
 		fmt.Fprintf(r.progress, "Warning: the evidence list is not checked, because ListEvidence failed: %v\n", err)
 	}
 	return ctx.Err()
@@ -86,11 +86,11 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 	return ctx.Err()
 }
 
-// tryNodes calls attempt with a few random nodes, until it succeeds.
-func (r *Run) tryNodes(attempt func(topology.NodeID) error) (err error) {
+// tryEndpoints calls attempt with a few random endpoints, until it succeeds.
+func (r *Run) tryEndpoints(ctx context.Context, attempt func(ctx context.Context, endpoint string) error) (err error) {
 	const attemptCount = 3
 	for _, node := range rand.Perm(len(r.endpoints))[:min(attemptCount, len(r.endpoints))] {
-		if err = attempt(topology.NodeID(node)); err == nil {
+		if err = attempt(ctx, r.endpoints[node]); err == nil {
 			break
 		}
 	}
