@@ -1,47 +1,17 @@
 package signature
 
-import (
-	"slices"
-
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
-)
-
-const (
-	// expandedKeyBytes is the approximate heap size of one cached key.
-	expandedKeyBytes = 2048
-	// maxEquationSize bounds the signatures in one batch equation, and so the work that one forgery repeats.
-	maxEquationSize = 32
-)
+import "github.com/wilhaven/qcmesh/internal/signature/comb"
 
 // Check is one signature to verify, and its result.
-type Check struct {
-	PublicKey *[32]byte
-	Message   []byte
-	Signature *[64]byte
-	Valid     bool // set by VerifyBatch
-}
+type Check = comb.Check
 
-// Verifier verifies batches of signatures, with a cache of per-key tables. It is safe for concurrent use.
-type Verifier struct {
-	keys *cache.Verifier
-}
+// Verifier verifies batches of signatures on the fastest engine that the CPU supports. Its VerifyBatch method sets
+// the Valid field of each check to the result that Verify returns for it. It is safe for concurrent use.
+//
+// GODEBUG=cpu.avx512f=off disables the AVX-512 engine, and GODEBUG=cpu.avx512f=off,cpu.adx=off disables all
+// of this project's assembly.
+type Verifier = comb.Verifier
 
-// NewVerifier returns a Verifier whose per-key tables take at most cacheBytes, allocated as keys are seen.
-func NewVerifier(cacheBytes int) *Verifier {
-	return &Verifier{keys: cache.NewVerifier(cache.NewLRUCache(max(1, cacheBytes/expandedKeyBytes)))}
-}
-
-// VerifyBatch sets the Valid field of each check to the result that Verify returns for it.
-func (v *Verifier) VerifyBatch(checks []Check) {
-	for chunk := range slices.Chunk(checks, maxEquationSize) {
-		batch := ed25519.NewBatchVerifierWithCapacity(len(chunk))
-		for _, check := range chunk {
-			v.keys.AddWithOptions(batch, check.PublicKey[:], check.Message, check.Signature[:], zip215Options)
-		}
-		_, results := batch.Verify(nil)
-		for i, valid := range results {
-			chunk[i].Valid = valid
-		}
-	}
-}
+// NewVerifier returns a Verifier whose per-key tables take at most cacheBytes: 4.7 KiB for each key, allocated when
+// the key is first seen.
+func NewVerifier(cacheBytes int) *Verifier { return comb.NewVerifier(cacheBytes, Verify) }
