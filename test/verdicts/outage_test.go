@@ -1,0 +1,102 @@
+package verdicts
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/demo"
+	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 10)
+	committee, contested := mesh.RegisterCommittee("eur"), mesh.RegisterCommittee("usd")
+	accepted := signFirst(committee, mesh.findRound(committee, 0))
+	round := mesh.findRound(contested, 0)
+
+	mesh.KillNodes(0)
+	mesh.GetProcess(1).Signal(syscall.SIGSTOP)
+	for _, node := range mesh.nodes[2:] {
+		mesh.requireDecision(node, accepted, certificate.ReasonQuorumMet, 7)
+		mesh.RequireReason(signFirst(committee, 100+uint64(node)), certificate.ReasonQuorumMet)
+	}
+	mesh.requireDecision(2, signFirst(contested, round), certificate.ReasonQuorumMet, 7)
+	mesh.requireConflictRefused(9, contested, round)
+	meshtest.WaitUntil(t, func() error {
+		result := mesh.requireConflictRefused(4, contested, round)
+		if ids := listSignerIDs(result, certificate.SignerStatusQuarantined); len(ids) != 3 {
+			return fmt.Errorf("quarantined signers are %v, expected 3", ids)
+		}
+		return nil
+	})
+
+	mesh.KillNodes(2)
+	for _, node := range []topology.NodeID{3, 9} { // an owner, and a verifier that forwards
+		mesh.requireTimelyHold(node, accepted)
+	}
+	_, err := mesh.getService(3).GetRecord(t.Context(), &qcmeshv1.GetRecordRequest{Committee: "eur", Epoch: 1, Round: accepted.Round})
+	requireCode(t, err, connect.CodeUnavailable, "")
+	_, err = mesh.getService(9).ListEvidence(t.Context(), &qcmeshv1.ListEvidenceRequest{})
+	requireCode(t, err, connect.CodeUnavailable, "")
+
+	// node-1 was paused during every write, so only majority reads are complete.
+	mesh.GetProcess(1).Signal(syscall.SIGCONT)
+	requireEqual(t, "proof count", len(mesh.listEvidence(1, "").Evidence), 3)
+	requireEqual(t, "possiblyAcceptedDigests", mesh.getRecord(1, accepted.Key).PossiblyAcceptedDigests, [][]byte{accepted.HeadDigest[:]})
+	mesh.requireDecision(3, accepted, certificate.ReasonQuorumMet, 7)
+}
+
+func TestOtherGroupsDecideAndExcludeEquivocatorsWithoutTheRegistryGroup(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 15)
+	committee := mesh.RegisterCommittee("eur")
+	other := mesh.registerSameMembers(committee, "usd")
+	round, otherRound := mesh.findRound(committee, 1), mesh.findRound(other, 2)
+	for _, node := range mesh.nodes {
+		mesh.listEvidence(node, "") // brings the node's registry up to date
+	}
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+
+	mesh.requireDecision(5, signFirst(committee, round), certificate.ReasonQuorumMet, 7)
+	refusal := mesh.requireConflictRefused(14, committee, round)
+	requireEqual(t, "pending signers", listSignerIDs(refusal, certificate.SignerStatusEvidencePending), listSharedIDs(committee))
+	unanimous := other.SignRelease(otherRound, "first", 0, demo.MemberCount)
+	for _, node := range meshtest.ListOwners(2) {
+		meshtest.WaitUntil(t, func() error {
+			if result := retryHolds(t, connectGoClient(t, mesh, node), unanimous); result.Weight != 8 {
+				return fmt.Errorf("weight at %s is %d, expected 8", node, result.Weight)
+			}
+			return nil
+		})
+	}
+	mesh.RequireReason(unanimous, certificate.ReasonQuorumMet)
+	mesh.requireHold(10, signFirst(other, otherRound), certificate.ReasonEvidencePending)
+
+	mesh.StartNodes(meshtest.ListOwners(0)...)
+	mesh.waitForQuarantine(listSharedIDs(committee))
+	mesh.requireDecision(10, signFirst(other, otherRound), certificate.ReasonQuorumLost, 4)
+}
+
+func TestRecordsAndEvidenceSurviveKillingEveryNode(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 10)
+	committee, contested := mesh.RegisterCommittee("eur"), mesh.RegisterCommittee("usd")
+	mesh.requireDecision(1, signFirst(contested, 1), certificate.ReasonQuorumMet, 7)
+	mesh.requireConflictRefused(8, contested, 1)
+	mesh.waitForQuarantine(listSharedIDs(contested))
+	mesh.requireDecision(2, signFirst(committee, 1), certificate.ReasonQuorumMet, 7)
+
+	mesh.KillNodes(mesh.nodes...)
+	mesh.StartNodes(mesh.nodes...)
+	for _, node := range mesh.nodes {
+		mesh.requireDecision(node, signFirst(contested, 100+uint64(node)), certificate.ReasonBelowThreshold, 4)
+		mesh.requireConflictRefused(node, committee, 1)
+	}
+}
