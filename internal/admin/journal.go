@@ -9,8 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/authority"
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/registry"
@@ -42,10 +41,10 @@ func (a *Admin) appendJournal(logSize uint64, partIndex int, signed authority.Si
 		return err
 	}
 	name := fmt.Sprintf("%012d-%06d-%.8x%s", logSize, partIndex, sha256.Sum256(signed), journalSuffix)
-	if err := renameio.WriteFile(filepath.Join(directory, name), signed, 0o600); err != nil {
+	if err := atomicfile.Write(filepath.Join(directory, name), signed, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(deployment.SyncDirectory(directory), deployment.SyncDirectory(filepath.Dir(directory)))
+	return errors.Join(atomicfile.SyncDirectory(directory), atomicfile.SyncDirectory(filepath.Dir(directory)))
 }
 
 // readJournal fails on a damaged entry, which may have registered an epoch.

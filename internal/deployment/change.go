@@ -11,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/topology"
 )
 
@@ -114,7 +115,7 @@ func (m *Mesh) changeAddressBook(change func() error) error {
 		m.AddressBook = previous
 		return err
 	}
-	if err := errors.Join(SyncDirectory(getNodesDirectory(m.Directory)), m.writeAddressBook(adminDirectory)); err != nil {
+	if err := errors.Join(atomicfile.SyncDirectory(getNodesDirectory(m.Directory)), m.writeAddressBook(adminDirectory)); err != nil {
 		return err
 	}
 	if directory := GetClientDirectory(m.Directory); isPresent(directory) {

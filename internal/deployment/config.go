@@ -20,9 +20,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/authority"
 	"github.com/wilhaven/qcmesh/internal/identity"
 	"github.com/wilhaven/qcmesh/internal/registry"
@@ -239,5 +238,5 @@ func writeSettings(directory string, settings any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, configFile), append(content, '\n'), 0o600)
+	return atomicfile.Write(filepath.Join(directory, configFile), append(content, '\n'), 0o600)
 }

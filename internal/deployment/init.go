@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/authority"
 	"github.com/wilhaven/qcmesh/internal/identity"
 	"github.com/wilhaven/qcmesh/internal/topology"
@@ -70,11 +71,11 @@ func Init(options Options) error {
 		return err
 	}
 	for _, staged := range listSubdirectories(mesh.Directory) {
-		if err := errors.Join(SyncDirectory(staged), os.Rename(staged, filepath.Join(options.Directory, filepath.Base(staged)))); err != nil {
+		if err := errors.Join(atomicfile.SyncDirectory(staged), os.Rename(staged, filepath.Join(options.Directory, filepath.Base(staged)))); err != nil {
 			return err
 		}
 	}
-	return SyncDirectory(options.Directory)
+	return atomicfile.SyncDirectory(options.Directory)
 }
 
 func generateMesh(options Options) (*Mesh, error) {
@@ -129,13 +130,4 @@ func (m *Mesh) writeInitialFiles() error {
 		m.IssueClient(GetClientDirectory(m.Directory), identity.RoleClient.String()),
 		m.createNodes(0),
 	)
-}
-
-// SyncDirectory makes the creation and renaming of directory's entries durable.
-func SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

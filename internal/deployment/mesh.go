@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/authority"
 	"github.com/wilhaven/qcmesh/internal/identity"
 	"github.com/wilhaven/qcmesh/internal/registry"
@@ -76,10 +76,10 @@ func (m *Mesh) writeEndpoints(clientDirectory string) error {
 }
 
 func (m *Mesh) writeAddressBook(directory string) error {
-	if err := renameio.WriteFile(filepath.Join(directory, addressBookFile), m.Authority.Sign(&m.AddressBook), 0o600); err != nil {
+	if err := atomicfile.Write(filepath.Join(directory, addressBookFile), m.Authority.Sign(&m.AddressBook), 0o600); err != nil {
 		return err
 	}
-	return SyncDirectory(directory)
+	return atomicfile.SyncDirectory(directory)
 }
 
 // createNodes writes the directories of the nodes from first on, with formatted

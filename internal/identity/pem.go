@@ -8,8 +8,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/textfile"
 )
 
@@ -52,7 +51,7 @@ func readCertificate(path string) (*x509.Certificate, error) {
 }
 
 func writeCertificate(path string, certificate *x509.Certificate) error {
-	return renameio.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw}), 0o644)
+	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw}), 0o644)
 }
 
 func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {

@@ -109,6 +109,31 @@ func (m *Mesh) RegisterCommittee(name string) *demo.Committee {
 	return committee
 }
 
+// SignFirst returns a quorum certificate signed by members 0 to 6.
+func SignFirst(committee *demo.Committee, round uint64) *certificate.Certificate {
+	return committee.SignRelease(round, "first", 0, demo.Threshold)
+}
+
+// SignConflict returns one for another digest, signed by members 4 to 10.
+func SignConflict(committee *demo.Committee, round uint64) *certificate.Certificate {
+	return committee.SignRelease(round, "conflict", demo.MemberCount-demo.Threshold, demo.MemberCount)
+}
+
+// FindRound returns the lowest round of committee that group owns.
+func (m *Mesh) FindRound(committee *demo.Committee, group topology.GroupID) uint64 {
+	m.t.Helper()
+	state, err := m.OpenAdmin().FetchRegistry(m.t.Context())
+	RequireNoError(m.t, err)
+	stripes := state.FindEpoch(committee.Name, committee.Epoch).Stripes
+	for round := range uint64(1000) {
+		if stripes.Locate(certificate.Key{Committee: committee.Name, Epoch: committee.Epoch, Round: round}) == group {
+			return round
+		}
+	}
+	m.t.Fatalf("committee %q is on groups %v, expected one to be %d", committee.Name, stripes, group)
+	return 0
+}
+
 // RequireReason verifies signed, retrying holds, and checks the result's reason.
 func (m *Mesh) RequireReason(signed *certificate.Certificate, expected certificate.Reason) *certificate.Result {
 	m.t.Helper()

@@ -15,12 +15,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/registry"
 )
 
-// quarantineSharedMembers gets signFirst accepted for round, then waits until
+// quarantineSharedMembers gets meshtest.SignFirst accepted for round, then waits until
 // the evidence against members 4 to 6 is stored.
 func quarantineSharedMembers(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, round uint64) {
 	t.Helper()
-	mesh.RequireReason(signFirst(committee, round), certificate.ReasonQuorumMet)
-	mesh.RequireReason(signConflict(committee, round), certificate.ReasonBelowThreshold)
+	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
+	mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonBelowThreshold)
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
 		if count := observer.FetchStatus(t.Context()).StoredEvidenceCount; count != 3 {
@@ -44,7 +44,7 @@ func TestEvidenceAndRecordWithOnlyAClientDirectory(t *testing.T) {
 	runAsClient(exitSuccess, "status").RequireText("Evidence: 3 stored")
 	runAsClient(exitSuccess, "evidence", "list").RequireText("eur/signer-04 stored eur 1 7", "eur/signer-05 stored", "eur/signer-06 stored")
 	runAsClient(exitSuccess, "record", "--committee", "eur", "--epoch", "1", "--round", "7").
-		RequireText("Owners: node-0,", "Statements: 14", "digest "+signFirst(committee, 7).HeadDigest.String()+" 7 signers", `client "client"`)
+		RequireText("Owners: node-0,", "Statements: 14", "digest "+meshtest.SignFirst(committee, 7).HeadDigest.String()+" 7 signers", `client "client"`)
 	runAsClient(exitError, "record", "--committee", "usd", "--epoch", "1", "--round", "7").RequireText("not_found")
 	runAsClient(exitError, "evidence", "export", "--signer", "eur/signer-00").RequireText("no evidence")
 	single := runAsClient(exitSuccess, "evidence", "export", "--signer", "eur/signer-05").Stdout
@@ -52,7 +52,7 @@ func TestEvidenceAndRecordWithOnlyAClientDirectory(t *testing.T) {
 	runAsClient(exitSuccess, "evidence", "export", "--output", exportPath)
 
 	mesh.StopAll()
-	requireEqual(t, "valid proof count", strings.Count(meshtest.RunCommand(t, exitSuccess, "evidence", "verify", exportPath).Stdout, "valid:"), 3)
+	meshtest.RequireEqual(t, "valid proof count", strings.Count(meshtest.RunCommand(t, exitSuccess, "evidence", "verify", exportPath).Stdout, "valid:"), 3)
 	meshtest.RunCommand(t, exitNegative, "evidence", "verify", "--mesh", "production", exportPath).RequireText(`mesh is "local"`)
 	altered := meshtest.WriteFile(t, "altered.json", strings.Replace(single, `"round": "7"`, `"round": "8"`, 1))
 	meshtest.RunCommand(t, exitNegative, "evidence", "verify", altered).RequireText("INVALID")
@@ -63,7 +63,7 @@ func TestEvidenceExposure(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 10)
 	committee := mesh.RegisterCommittee("eur")
-	rounds := []uint64{findRound(t, mesh, committee, 0), findRound(t, mesh, committee, 1)}
+	rounds := []uint64{mesh.FindRound(committee, 0), mesh.FindRound(committee, 1)}
 	mesh.RequireReason(committee.SignRelease(rounds[0], "all members", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 	mesh.RequireReason(committee.SignRelease(1000, "without member 0", 1, demo.MemberCount), certificate.ReasonQuorumMet)
 	mesh.RequireReason(committee.SignRelease(1001, "refused", 0, 3), certificate.ReasonBelowThreshold)
@@ -77,7 +77,7 @@ func TestEvidenceExposure(t *testing.T) {
 	for _, release := range exposure.Releases {
 		weights[release.Round] += release.RemainingWeight
 	}
-	requireEqual(t, "remaining weight by round", weights, map[uint64]int{rounds[0]: 7, rounds[1]: 3})
+	meshtest.RequireEqual(t, "remaining weight by round", weights, map[uint64]int{rounds[0]: 7, rounds[1]: 3})
 	mesh.RunCommand(exitSuccess, "evidence", "exposure", "--signer", exposure.PublicKey).RequireText("2 possibly accepted releases")
 	mesh.RunCommand(exitError, "evidence", "exposure", "--signer", "unknown").RequireText(`signer "unknown"`)
 

@@ -18,7 +18,7 @@ import (
 func TestIdentityRevokeRejectsOpenConnectionsOnEveryNode(t *testing.T) {
 	t.Parallel()
 	mesh, directory := meshtest.StartMesh(t, 10), t.TempDir()
-	signed := signFirst(mesh.RegisterCommittee("eur"), 1)
+	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
 	verify := []string{"verify", "--timeout", "60s", writeCertificate(t, signed)}
 	mesh.RunCommand(exitSuccess, "identity", "issue", "bank-7/payments", "--output", directory)
 	mesh.RunCommand(exitError, "identity", "issue", "bank-8/payments", "--output", directory).RequireText("file exists")
@@ -29,9 +29,9 @@ func TestIdentityRevokeRejectsOpenConnectionsOnEveryNode(t *testing.T) {
 	requireRejection := func(expected bool) {
 		for _, endpoint := range endpoints {
 			_, err := verifier.VerifyAt(t.Context(), endpoint, signed)
-			requireEqual(t, "rejection of Verify", errors.Is(err, routing.ErrRejected), expected)
+			meshtest.RequireEqual(t, "rejection of Verify", errors.Is(err, routing.ErrRejected), expected)
 			_, err = verifier.Service(endpoint).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
-			requireEqual(t, "rejection of GetStatus", connect.CodeOf(err) == connect.CodePermissionDenied, expected)
+			meshtest.RequireEqual(t, "rejection of GetStatus", connect.CodeOf(err) == connect.CodePermissionDenied, expected)
 		}
 	}
 	requireRejection(false)
@@ -51,14 +51,14 @@ func TestIdentityRenewTakesEffectWithoutARestart(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 5)
 	var result struct{ Identities []admin.IssuedIdentity }
 	mesh.RunCommand(exitSuccess, "identity", "renew", "--validity", "20000h", "--json").DecodeJSON(&result)
-	requireEqual(t, "renewed identity count", len(result.Identities), 7)
+	meshtest.RequireEqual(t, "renewed identity count", len(result.Identities), 7)
 
 	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	for index, node := range result.Identities[2:] {
 		connection, err := tls.Dial("tcp", config.Endpoints[index], config.TLS)
 		meshtest.RequireNoError(t, err)
-		requireEqual(t, "expiry of "+node.Name, connection.ConnectionState().PeerCertificates[0].NotAfter.Unix(), node.NotAfter.Unix())
+		meshtest.RequireEqual(t, "expiry of "+node.Name, connection.ConnectionState().PeerCertificates[0].NotAfter.Unix(), node.NotAfter.Unix())
 		meshtest.RequireNoError(t, connection.Close())
 	}
 	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")

@@ -2,7 +2,6 @@
 package operations
 
 import (
-	"reflect"
 	"strings"
 	"testing"
 
@@ -10,11 +9,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/demo"
 	"github.com/wilhaven/qcmesh/internal/meshtest"
 	"github.com/wilhaven/qcmesh/internal/registry"
 	"github.com/wilhaven/qcmesh/internal/registryfile"
-	"github.com/wilhaven/qcmesh/internal/topology"
 )
 
 const (
@@ -23,16 +20,10 @@ const (
 	exitError
 	exitHold
 	exitReconcile
+	exitSuperseded = 78
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
-
-func requireEqual[T any](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
-}
 
 func writeCertificate(t *testing.T, signed *certificate.Certificate) string {
 	t.Helper()
@@ -44,28 +35,4 @@ func formatRegistryFile(t *testing.T, update *registry.Update) string {
 	var content strings.Builder
 	meshtest.RequireNoError(t, registryfile.Write(&content, update))
 	return content.String()
-}
-
-// signFirst and signConflict return quorum certificates that share members 4 to 6.
-func signFirst(committee *demo.Committee, round uint64) *certificate.Certificate {
-	return committee.SignRelease(round, "first", 0, demo.Threshold)
-}
-
-func signConflict(committee *demo.Committee, round uint64) *certificate.Certificate {
-	return committee.SignRelease(round, "conflict", demo.MemberCount-demo.Threshold, demo.MemberCount)
-}
-
-// findRound returns the lowest round of committee that group owns.
-func findRound(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, group topology.GroupID) uint64 {
-	t.Helper()
-	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
-	meshtest.RequireNoError(t, err)
-	stripes := state.FindEpoch(committee.Name, committee.Epoch).Stripes
-	for round := range uint64(1000) {
-		if stripes.Locate(certificate.Key{Committee: committee.Name, Epoch: committee.Epoch, Round: round}) == group {
-			return round
-		}
-	}
-	t.Fatalf("committee %q is on groups %v, expected one to be %d", committee.Name, stripes, group)
-	return 0
 }

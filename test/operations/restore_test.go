@@ -21,11 +21,11 @@ const backupAge = 1500 * time.Millisecond
 // group accepts a certificate of the committee's next epoch.
 func requireSealedUntilNextEpoch(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, round uint64, group topology.GroupID) {
 	t.Helper()
-	result := mesh.RequireReason(signConflict(committee, round), certificate.ReasonSealed)
-	requireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
+	result := mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonSealed)
+	meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
 	committee.Epoch++
 	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate())))
-	mesh.RequireReason(committee.SignRelease(findRound(t, mesh, committee, group), "next", 0, demo.MemberCount), certificate.ReasonQuorumMet)
+	mesh.RequireReason(committee.SignRelease(mesh.FindRound(committee, group), "next", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 }
 
 func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
@@ -39,8 +39,8 @@ func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
 			committees = append(committees, mesh.RegisterCommittee("after-backup"))
 			var rounds []uint64
 			for index, committee := range committees {
-				rounds = append(rounds, findRound(t, mesh, committee, group))
-				mesh.RequireReason(signFirst(committee, rounds[index]), certificate.ReasonQuorumMet)
+				rounds = append(rounds, mesh.FindRound(committee, group))
+				mesh.RequireReason(meshtest.SignFirst(committee, rounds[index]), certificate.ReasonQuorumMet)
 			}
 			time.Sleep(backupAge)
 			rollBack()
@@ -48,12 +48,12 @@ func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
 			waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
 			mesh.RunCommand(exitSuccess, "restore", "--dry-run").RequireText(fmt.Sprintf("groups [%d]", group))
 			mesh.RunCommand(exitNegative, "status").RequireText("unavailable 0/5", "stale")
-			mesh.RunCommand(exitHold, "verify", "--timeout", "500ms", writeCertificate(t, signConflict(committees[0], rounds[0])))
+			mesh.RunCommand(exitHold, "verify", "--timeout", "500ms", writeCertificate(t, meshtest.SignConflict(committees[0], rounds[0])))
 
 			var result admin.RestoreResult
 			mesh.RunCommand(exitSuccess, "restore", "--json").DecodeJSON(&result)
-			requireEqual(t, "restored groups", result.Groups, []topology.GroupID{group})
-			requireEqual(t, "sealed epoch count", len(result.SealedEpochs), 2)
+			meshtest.RequireEqual(t, "restored groups", result.Groups, []topology.GroupID{group})
+			meshtest.RequireEqual(t, "sealed epoch count", len(result.SealedEpochs), 2)
 			mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
 			for index, committee := range committees {
 				requireSealedUntilNextEpoch(t, mesh, committee, rounds[index], group)
@@ -68,7 +68,7 @@ func TestRestoreOfTheWholeMeshReplaysTheJournalAndImportsEvidence(t *testing.T) 
 	equivocating := mesh.RegisterCommittee("before-backup")
 	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0, 1)...)
 	lost := mesh.RegisterCommittee("after-backup")
-	mesh.RequireReason(signFirst(lost, 1), certificate.ReasonQuorumMet)
+	mesh.RequireReason(meshtest.SignFirst(lost, 1), certificate.ReasonQuorumMet)
 	quarantineSharedMembers(t, mesh, equivocating, 1)
 	evidencePath := meshtest.WriteFile(t, "evidence.json", mesh.RunCommand(exitSuccess, "evidence", "export").Stdout)
 
@@ -84,7 +84,7 @@ func TestRestoreOfTheWholeMeshReplaysTheJournalAndImportsEvidence(t *testing.T) 
 		requireSealedUntilNextEpoch(t, mesh, lost, 1, 1)
 		equivocating.Epoch++
 		mesh.ApplyUpdate(equivocating.BuildUpdate())
-		requireEqual(t, "weight", mesh.RequireReason(signFirst(equivocating, 1), certificate.ReasonBelowThreshold).Weight, 4)
+		meshtest.RequireEqual(t, "weight", mesh.RequireReason(meshtest.SignFirst(equivocating, 1), certificate.ReasonBelowThreshold).Weight, 4)
 	}
 }
 
@@ -92,8 +92,8 @@ func TestRestoreOfTheRegistryGroupRequiresEveryNode(t *testing.T) {
 	t.Parallel()
 	mesh, owners := meshtest.StartMesh(t, 10), meshtest.ListOwners(0)
 	committee := mesh.RegisterCommittee("eur")
-	round := findRound(t, mesh, committee, 0)
-	mesh.RequireReason(signFirst(committee, round), certificate.ReasonQuorumMet)
+	round := mesh.FindRound(committee, 0)
+	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
 	mesh.KillNodes(append(owners, 9)...)
 	for _, id := range owners {
 		meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, id)))

@@ -22,7 +22,7 @@ func waitForRecoveryState(t *testing.T, mesh *meshtest.Mesh, fragment string, id
 	for _, id := range ids {
 		meshtest.WaitUntil(t, func() error {
 			status, err := verifier.Service(endpoints[id]).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
-			requireEqual(t, "readiness of "+id.String(), status.GetReady(), false)
+			meshtest.RequireEqual(t, "readiness of "+id.String(), status.GetReady(), false)
 			if err == nil && !strings.Contains(status.WaitingFor, fragment) {
 				return fmt.Errorf("%s waits for %q, expected %q", id, status.WaitingFor, fragment)
 			}
@@ -62,8 +62,8 @@ func TestRollingRestartGuardedBySafeToStop(t *testing.T) {
 	for _, id := range meshtest.ListOwners(0) {
 		mesh.RunCommand(exitSuccess, "status", "--safe-to-stop", id.String())
 		mesh.GetProcess(id).Stop()
-		requireEqual(t, "exit status after SIGTERM", mesh.GetProcess(id).Wait().ExitCode(), exitSuccess)
-		mesh.RequireReason(signFirst(committee, uint64(id)), certificate.ReasonQuorumMet)
+		meshtest.RequireEqual(t, "exit status after SIGTERM", mesh.GetProcess(id).Wait().ExitCode(), exitSuccess)
+		mesh.RequireReason(meshtest.SignFirst(committee, uint64(id)), certificate.ReasonQuorumMet)
 		mesh.StartNodes(id)
 	}
 }
@@ -76,7 +76,7 @@ func TestRegistryApplyFailsOverFromKilledAndPausedOwners(t *testing.T) {
 	committee := demo.NewCommittee(deployment.DefaultMesh, "eur")
 	path := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
 	mesh.RunCommand(exitSuccess, "registry", "apply", path)
-	mesh.RequireReason(signFirst(committee, 1), certificate.ReasonQuorumMet)
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 	mesh.KillNodes(2)
 	mesh.RunCommand(exitError, "registry", "apply", "--timeout", "300ms", path).RequireText("timeout after 300ms")
 }

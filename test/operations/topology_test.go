@@ -17,42 +17,42 @@ func TestTopologyAddActivateAndDrain(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5").RequireText("node-5", "node-9")
 	mesh.RunCommand(exitError, "topology", "activate", "--timeout", "500ms")
 	first := mesh.RegisterCommittee("before-activation")
-	mesh.RequireReason(signFirst(first, 1), certificate.ReasonQuorumMet)
+	mesh.RequireReason(meshtest.SignFirst(first, 1), certificate.ReasonQuorumMet)
 	mesh.RunCommand(exitSuccess, "topology").RequireText("Group 0: active, 1 committee epochs", "Group 1: added, 0 committee epochs")
 
 	mesh.StartNodes(meshtest.ListOwners(1)...)
 	mesh.RunCommand(exitSuccess, "topology", "activate").RequireText("Activated groups [1]")
 	second := mesh.RegisterCommittee("after-activation")
-	mesh.RequireReason(signFirst(second, findRound(t, mesh, second, 1)), certificate.ReasonQuorumMet)
+	mesh.RequireReason(meshtest.SignFirst(second, mesh.FindRound(second, 1)), certificate.ReasonQuorumMet)
 
 	mesh.RunCommand(exitError, "topology", "drain", "2")
 	mesh.RunCommand(exitSuccess, "topology", "drain", "0")
-	mesh.RequireReason(signFirst(mesh.RegisterCommittee("after-drain"), 1), certificate.ReasonQuorumMet)
+	mesh.RequireReason(meshtest.SignFirst(mesh.RegisterCommittee("after-drain"), 1), certificate.ReasonQuorumMet)
 	mesh.RunCommand(exitSuccess, "committee", "after-drain").RequireText("on groups [1]")
 	mesh.RunCommand(exitSuccess, "topology").RequireText("Group 0: drained, 2 committee epochs", "Group 1: active, 2 committee epochs")
 
 	mesh.StopAll()
 	mesh.StartNodes(meshtest.ListOwners(0, 1)...)
-	mesh.RequireReason(signConflict(first, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireReason(meshtest.SignConflict(first, 1), certificate.ReasonBelowThreshold)
 }
 
 func TestTopologyReplaceWhileTheRegistryGroupIsDown(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 10)
 	committee := mesh.RegisterCommittee("eur")
-	round := findRound(t, mesh, committee, 0)
-	mesh.RequireReason(signFirst(committee, round), certificate.ReasonQuorumMet)
+	round := mesh.FindRound(committee, 0)
+	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
 	mesh.RunCommand(exitError, "topology", "replace", "node-0").RequireText("node-0 is running")
 
 	mesh.KillNodes(0, 1, 2)
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-0", "--host", "127.0.0.2").RequireText("node-0 127.0.0.2:")
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1")
 	_, err := os.Stat(deployment.GetDataDirectory(mesh.Directory, 0))
-	requireEqual(t, "absence of the data directory", os.IsNotExist(err), true)
+	meshtest.RequireEqual(t, "absence of the data directory", os.IsNotExist(err), true)
 	mesh.StartNodes(0, 1, 2)
 	mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
 
 	mesh.KillNodes(3, 4)
-	result := mesh.RequireReason(signConflict(committee, round), certificate.ReasonBelowThreshold)
-	requireEqual(t, "possiblyAcceptedDigests", result.PossiblyAcceptedDigests, []certificate.Digest{signFirst(committee, round).HeadDigest})
+	result := mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonBelowThreshold)
+	meshtest.RequireEqual(t, "possiblyAcceptedDigests", result.PossiblyAcceptedDigests, []certificate.Digest{meshtest.SignFirst(committee, round).HeadDigest})
 }

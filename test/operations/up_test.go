@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -88,7 +89,7 @@ func TestUpPrintsExampleCommandsThatWorkAcrossRestarts(t *testing.T) {
 				script = append(script, line)
 			}
 		}
-		requireEqual(t, "command count", len(script), 3)
+		meshtest.RequireEqual(t, "command count", len(script), 3)
 		shell := exec.Command("sh", "-e", "-c", strings.Join(script, "\n"))
 		shell.Dir = t.TempDir()
 		if output, err := shell.CombinedOutput(); err != nil || strings.Count(string(output), "accept (quorum_met)") != 2 {
@@ -97,7 +98,7 @@ func TestUpPrintsExampleCommandsThatWorkAcrossRestarts(t *testing.T) {
 		meshtest.RunCommand(t, exitError, "up", "--directory", directory).RequireText("address already in use")
 		meshtest.RequireNoError(t, up.Process.Signal(signal))
 		meshtest.RequireNoError(t, up.Wait())
-		requireEqual(t, "ready node count after "+signal.String(), countReadyNodes(t, directory), 0)
+		meshtest.RequireEqual(t, "ready node count after "+signal.String(), countReadyNodes(t, directory), 0)
 	}
 	meshtest.RunCommand(t, exitError, "up", "--directory", directory, "--nodes", "10").RequireText("--nodes is 10", "has 5")
 }
@@ -110,11 +111,11 @@ func TestUpSurvivesANodeAndItsNodesDieWithIt(t *testing.T) {
 	directory := t.TempDir()
 	up := startUp(t, directory, "--base-port", reserveBasePort(t), "--json", "--example")
 	pid := up.readPIDs(t)["node-0"]
-	requireEqual(t, "node-0 has a PID", pid > 0, true)
+	meshtest.RequireEqual(t, "node-0 has a PID", pid > 0, true)
 	meshtest.RequireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	readLinesUntil(t, up.stderr, "node-0 exited (signal: killed)")
 	meshtest.RunCommand(t, exitSuccess, "verify", "--directory", directory, filepath.Join(directory, "example", "certificate.json"))
-	requireEqual(t, "ready node count", countReadyNodes(t, directory), 4)
+	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, directory), 4)
 
 	meshtest.RequireNoError(t, up.Process.Kill())
 	meshtest.WaitUntil(t, func() error {
@@ -141,9 +142,30 @@ func TestUpRunsEachHostFromNodeDirectoriesAlone(t *testing.T) {
 		hosts = append(hosts, startUp(t, hostDirectory, "--host", name, "--json"))
 	}
 	for index, expected := range []int{2, 2, 1} {
-		requireEqual(t, "node count of a host", len(hosts[index].readPIDs(t)), expected)
+		meshtest.RequireEqual(t, "node count of a host", len(hosts[index].readPIDs(t)), expected)
 	}
-	requireEqual(t, "ready node count", countReadyNodes(t, directory), 5)
+	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, directory), 5)
+}
+
+func TestSupersededNodeExitsWithStatus78OnEveryStart(t *testing.T) {
+	t.Parallel()
+	mesh, copyDirectory := meshtest.StartMesh(t, 5), t.TempDir()
+	original, nodeDirectory := mesh.GetProcess(4), deployment.GetNodeDirectory(copyDirectory, 4)
+	original.Signal(syscall.SIGSTOP)
+	meshtest.RequireNoError(t, deployment.ReplaceDirectory(nodeDirectory, deployment.GetNodeDirectory(mesh.Directory, 4)))
+	configPath := filepath.Join(nodeDirectory, "config.json")
+	config, err := os.ReadFile(configPath)
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireNoError(t, os.WriteFile(configPath, []byte(strings.ReplaceAll(string(config), "127.0.0.1", "127.0.0.2")), 0o600))
+	duplicate, err := deployment.StartProcess(mesh.Executable, copyDirectory, 4)
+	meshtest.RequireNoError(t, err)
+	defer duplicate.Kill()
+	meshtest.RequireNoError(t, duplicate.WaitUntilReady(meshtest.NewContext(t)))
+
+	original.Signal(syscall.SIGCONT)
+	defer context.AfterFunc(meshtest.NewContext(t), original.Kill)()
+	meshtest.RequireEqual(t, "exit status", original.Wait().ExitCode(), exitSuperseded)
+	mesh.RunCommand(exitSuperseded, "node", "--id", "node-4").RequireText("superseded")
 }
 
 func TestInitRejectsInvalidOptionsAndNeverOverwrites(t *testing.T) {
@@ -175,5 +197,5 @@ func TestDemoShowsEachScenarioAndRemovesItsMesh(t *testing.T) {
 	}
 	remaining, err := os.ReadDir(command.Dir)
 	meshtest.RequireNoError(t, err)
-	requireEqual(t, "remaining file count", len(remaining), 0)
+	meshtest.RequireEqual(t, "remaining file count", len(remaining), 0)
 }

@@ -33,7 +33,7 @@ func TestKeygenRegistryApplySignAndVerify(t *testing.T) {
 	partial := mesh.RunCommand(exitSuccess, append(sign, "--message", "pay")...)
 	partial.RequireText(`"round": "10"`)
 	for flag, value := range map[string]string{"--digest": base64.StdEncoding.EncodeToString(digest[:]), "--payload": meshtest.WriteFile(t, "payload", "pay")} {
-		requireEqual(t, "certificate from "+flag, mesh.RunCommand(exitSuccess, append(sign, flag, value)...).Stdout, partial.Stdout)
+		meshtest.RequireEqual(t, "certificate from "+flag, mesh.RunCommand(exitSuccess, append(sign, flag, value)...).Stdout, partial.Stdout)
 	}
 	mesh.RunCommand(exitError, append(sign, "--digest", hex.EncodeToString(digest[:]))...).RequireText("--digest", "hex instead of base64")
 	mesh.RunCommand(exitError, sign...)
@@ -48,11 +48,11 @@ func TestVerifyExitStatuses(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
-	first := writeCertificate(t, signFirst(committee, 1))
+	first := writeCertificate(t, meshtest.SignFirst(committee, 1))
 	mesh.RunCommand(exitSuccess, "verify", "--timeout", "60s", first)
-	mesh.RunCommand(exitReconcile, "verify", "--timeout", "60s", writeCertificate(t, signConflict(committee, 1))).
-		RequireText("Possibly accepted earlier: " + signFirst(committee, 1).HeadDigest.String())
-	mesh.RunCommand(exitHold, "verify", "--timeout", "300ms", writeCertificate(t, signFirst(demo.NewCommittee(deployment.DefaultMesh, "unknown"), 1)))
+	mesh.RunCommand(exitReconcile, "verify", "--timeout", "60s", writeCertificate(t, meshtest.SignConflict(committee, 1))).
+		RequireText("Possibly accepted earlier: " + meshtest.SignFirst(committee, 1).HeadDigest.String())
+	mesh.RunCommand(exitHold, "verify", "--timeout", "300ms", writeCertificate(t, meshtest.SignFirst(demo.NewCommittee(deployment.DefaultMesh, "unknown"), 1)))
 	mesh.RunCommand(exitError, "verify", meshtest.WriteFile(t, "typo.json", "{\n\"rounds\": 1}")).RequireText("typo.json:2", `"rounds"`)
 	for _, arguments := range [][]string{{"verify"}, {"verify", "--no-such-flag", first}, {"verfiy", first}, {"registry", "aply", first}, {"evidence"}} {
 		mesh.RunCommand(exitError, arguments...)
