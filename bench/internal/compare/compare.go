@@ -31,7 +31,7 @@ var latencyParts = map[string]struct {
 // initialRates and initialStep start the searches of the first round. They affect
 // only the number of runs. The baseline has no entry: its limit is the disk's
 // bandwidth.
-var initialRates = map[string]int{systemQcmesh: 150_000, systemPortable: 60_000, systemPeerPacked: 30_000, systemPeerPlain: 15_000}
+var initialRates = map[string]int{systemQcmesh: 100_000, systemPortable: 40_000, systemPeerPacked: 30_000, systemPeerPlain: 15_000}
 
 const initialStep = 1.2
 

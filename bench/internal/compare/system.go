@@ -137,7 +137,7 @@ func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory stri
 	ctx, stopMesh := context.WithCancelCause(ctx)
 	up := r.newCommand(ctx, r.Servers.CPUs, "qcmesh", "up", "--directory", directory)
 	if t.System == systemPortable {
-		up.Env = append(os.Environ(), "GODEBUG=cpu.avx512ifma=off")
+		up.Env = append(os.Environ(), "GODEBUG=cpu.avx512f=off")
 	}
 	stopped := make(chan struct{})
 	go func() {
