@@ -182,6 +182,10 @@ func (a *attempt) getSupporters(facts *verdict.Facts, decision verdict.Decision)
 	if decision.Verdict == certificate.VerdictAccept {
 		return a.endorsed
 	}
+	if decision.Reason == certificate.ReasonSealed {
+		// The seal alone makes it final, and a pruned key stores no conflict.
+		return member.Every
+	}
 	var supporters quorum.Slots
 	used := facts.Conflicting & facts.Valid &^ facts.Epoch.Accused
 	for slot, conflicting := range a.conflicting {
