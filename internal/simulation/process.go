@@ -19,7 +19,8 @@ import (
 const (
 	maxClockOffset = 48 * time.Hour
 	// maxExitDelay is how long a failed verifier may still receive events.
-	maxExitDelay = 50 * time.Millisecond
+	maxExitDelay     = 50 * time.Millisecond
+	maxStepsPerEvent = 100_000
 )
 
 // process is one start of a verifier. It drives the event loop and implements
@@ -36,8 +37,10 @@ type process struct {
 	// tickTime is the time of the scheduled tick, or 0.
 	tickTime time.Duration
 
-	isPaused bool
-	backlog  []func()
+	// stepCount counts the calls of store.GetEnd in the current event.
+	stepCount int
+	isPaused  bool
+	backlog   []func()
 
 	// activationEnd is the end of the log when the verifier became active, or 0.
 	activationEnd storage.Position
@@ -95,6 +98,7 @@ func (p *process) runEvent(handle func()) {
 		return
 	}
 	m, v := p.mesh, p.verifier
+	p.stepCount = 0
 	v.SetTime(p.getTime())
 	handle()
 	v.Flush()

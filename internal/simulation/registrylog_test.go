@@ -143,6 +143,19 @@ func TestRefusalFirstSpreadsItsConflicts(t *testing.T) {
 	})
 }
 
+// Owners store no conflict for a pruned key, so its refusal must not wait for them to.
+func TestKeyPrunedDuringRefusalIsAnswered(t *testing.T) {
+	runScenario(t, 1, 2, func(s *scenario) {
+		x, y := s.moveToGroup(certificateX, 1), s.moveToGroup(certificateY, 1)
+		s.dropPackets(hasType[*wire.Proofs])
+		s.expectVerdict(s.drawProcess(1).submit(x), certificate.VerdictAccept)
+		waitingForEvidence := s.drawProcess(1).submit(y)
+		s.runFor(shortWait)
+		s.applyUpdate(buildPruneUpdate(y.key.Round))
+		s.expectVerdict(waitingForEvidence, certificate.VerdictRefuse)
+	})
+}
+
 // sendToAllNodes delivers message as if a faulty node had sent it.
 func (s *scenario) sendToAllNodes(message wire.Message) {
 	for _, n := range s.nodes {

@@ -60,8 +60,17 @@ func openStore(p *process) *store {
 }
 
 func (s *store) GetOrigin() storage.Origin          { return s.origin }
-func (s *store) GetEnd() storage.Position           { return s.end }
 func (s *store) GetRelocationEnd() storage.Position { return s.relocationEnd }
+
+// GetEnd also detects a verifier that exchanges messages with itself forever:
+// every reply calls it, and such a loop has no other effect to observe.
+func (s *store) GetEnd() storage.Position {
+	p := s.process
+	if p.stepCount++; p.stepCount > maxStepsPerEvent {
+		reportViolation("progress", "%s does not finish one event", p)
+	}
+	return s.end
+}
 
 func (s *store) ClearOrigin() {
 	s.origin = storage.OriginFormatted

@@ -70,7 +70,7 @@ func buildCommand(binary string, arguments ...string) *exec.Cmd {
 	command := exec.Command(binary, append(arguments,
 		"-seed", strconv.FormatUint(*firstSeed, 10), "-schedules", strconv.FormatUint(*scheduleCount, 10))...)
 	// The live heap is a few megabytes, so the default would collect constantly.
-	command.Env = append(os.Environ(), "GOGC=1000")
+	command.Env = append(os.Environ(), "GOGC=1000", "GOMEMLIMIT=1GiB")
 	return command
 }
 
