@@ -114,7 +114,7 @@ func runInDirectory(ctx context.Context, config *Config, directory string, baseP
 	i := &injector{
 		cluster: mesh, config: config, load: load, report: newReport(config.Seed), start: time.Now(),
 		random:  rand.New(rand.NewPCG(config.Seed, ^uint64(0))),
-		outages: outageLog{openSince: make(map[outageScope]time.Duration)},
+		outages: outageLog{open: make(map[outageScope]openOutage)},
 	}
 	if err := i.runFaultsUnderLoad(ctx); err != nil {
 		return nil, err

@@ -16,7 +16,8 @@ const (
 	// them, and a sparse one accepts more certificates in between.
 	minMeanFaultGap, maxMeanFaultGap   = 250 * time.Millisecond, 750 * time.Millisecond
 	minFaultDuration, maxFaultDuration = 50 * time.Millisecond, 1600 * time.Millisecond
-	// longFaultDuration exceeds a verifier's request timeout, so that holds occur.
+	// longFaultDuration exceeds a verifier's request timeout, so that holds occur,
+	// and gives a duplicate time to supersede the older copy.
 	longFaultDuration = 2500 * time.Millisecond
 	tickInterval      = 10 * time.Millisecond
 )
@@ -89,7 +90,7 @@ func (i *injector) injectNextFault() error {
 	}
 	i.upcoming = i.upcoming[1:]
 	elapsed, duration := time.Since(i.start), i.chooseDuration(minFaultDuration, maxFaultDuration)
-	if kind.scope == scopeNetwork && i.random.IntN(3) == 0 {
+	if kind.scope == scopeRecoveredOwner || kind.scope == scopeNetwork && i.random.IntN(3) == 0 {
 		duration = longFaultDuration
 	}
 	fault := &Fault{Kind: kind.name, StartMs: elapsed.Milliseconds(), EndMs: (elapsed + duration).Milliseconds(), kind: kind, targets: targets}
@@ -126,7 +127,7 @@ func (i *injector) healFaults(isSelected func(*Fault) bool) error {
 func (i *injector) applyAction(action faultAction, targets []*node) error {
 	start := time.Since(i.load.History.Origin)
 	err := action(i, targets)
-	i.outages.recordChange(start, time.Since(i.load.History.Origin), i.findOutages())
+	i.outages.recordChange(i.cluster, start, time.Since(i.load.History.Origin))
 	return err
 }
 

@@ -37,11 +37,16 @@ func (n *network) changeBlockCounts(links []link, change int) {
 	n.changed.Broadcast()
 }
 
-// allowsRoundTrip reports whether both directions between a and b are open.
-func (n *network) allowsRoundTrip(a, b *machine) bool {
+func (n *network) findBlockedLinks() failureSet {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.blockCounts[link{a, b}] == 0 && n.blockCounts[link{b, a}] == 0
+	blocked := make(failureSet)
+	for l, count := range n.blockCounts {
+		if count > 0 {
+			blocked[l] = true
+		}
+	}
+	return blocked
 }
 
 func (n *network) waitUntilOpen(l link) {

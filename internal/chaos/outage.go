@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,60 +15,89 @@ type outageScope struct {
 	verifier history.Verifier
 }
 
-// outageLog turns the cluster's states into the intervals against which the
-// checker tests P2.
-type outageLog struct {
-	openSince map[outageScope]time.Duration
-	closed    []history.Outage
+// failureSet holds blocked links. A machine's link to itself is in the set if
+// its process is paused or does not run.
+type failureSet map[link]bool
+
+func (f failureSet) reachesAny(source *machine, targets []*machine) bool {
+	return !f[link{source, source}] && slices.ContainsFunc(targets, func(target *machine) bool {
+		return !f[link{source, target}] && !f[link{target, target}] && !f[link{target, source}]
+	})
 }
 
-// recordChange notes a change of state that took effect at an unknown time from
-// start to end. That interval belongs to no outage which the change affects.
-func (l *outageLog) recordChange(start, end time.Duration, current []outageScope) {
-	for scope, since := range l.openSince {
-		if !slices.Contains(current, scope) {
-			l.closed = append(l.closed, history.Outage{Group: scope.group, Verifier: scope.verifier, Start: since, End: start})
-			delete(l.openSince, scope)
-		}
+func (c *cluster) findFailures() failureSet {
+	failures := c.network.findBlockedLinks()
+	for _, m := range listMachines(c.nodes) {
+		failures[link{m, m}] = !m.isResponsive()
 	}
-	for _, scope := range current {
-		if _, isOpen := l.openSince[scope]; !isOpen {
-			l.openSince[scope] = end
-		}
-	}
+	return failures
 }
 
-// findOutages returns where no acceptance is possible, even if every process
-// that runs has recovered.
-func (c *cluster) findOutages() (scopes []outageScope) {
+// isOutage reports whether failures rule out an acceptance in scope, even if
+// every process that runs has recovered.
+func (c *cluster) isOutage(scope outageScope, failures failureSet) bool {
+	owners := c.getOwners(scope.group)
+	coordinators := slices.DeleteFunc(listMachines(owners), func(m *machine) bool {
+		reachedCount := 0
+		for _, owner := range owners {
+			if failures.reachesAny(m, owner.machines[:]) {
+				reachedCount++
+			}
+		}
+		return reachedCount < c.layout.Majority()
+	})
+	if scope.verifier == history.AnyVerifier {
+		return len(coordinators) == 0
+	}
+	// A request is forwarded at most once.
+	return !failures.reachesAny(c.nodes[scope.verifier.NodeID()].machines[0], coordinators)
+}
+
+// findOutages omits verifiers that are down, or whose outage the group's implies.
+func (c *cluster) findOutages(failures failureSet) (scopes []outageScope) {
 	for group := range topology.GroupID(c.getGroupCount()) {
-		coordinators := slices.DeleteFunc(listMachines(c.getOwners(group)), func(m *machine) bool { return !c.reachesMajority(m) })
-		if len(coordinators) == 0 {
-			scopes = append(scopes, outageScope{group, history.AnyVerifier})
+		if scope := (outageScope{group, history.AnyVerifier}); c.isOutage(scope, failures) {
+			scopes = append(scopes, scope)
 			continue
 		}
 		for _, n := range c.nodes {
-			// A request is forwarded at most once.
-			if entry := n.machines[0]; entry.isResponsive() && !c.reachesAny(entry, coordinators) {
-				scopes = append(scopes, outageScope{group, history.SelectVerifier(entry.id)})
+			if scope := (outageScope{group, history.SelectVerifier(n.machines[0].id)}); n.machines[0].isResponsive() && c.isOutage(scope, failures) {
+				scopes = append(scopes, scope)
 			}
 		}
 	}
 	return scopes
 }
 
-func (c *cluster) reachesMajority(source *machine) bool {
-	count := 0
-	for _, owner := range c.getOwners(c.layout.Group(source.id)) {
-		if c.reachesAny(source, owner.machines[:]) {
-			count++
-		}
-	}
-	return source.isResponsive() && count >= c.layout.Majority()
+// outageLog turns the cluster's states into the intervals against which the
+// checker tests P2.
+type outageLog struct {
+	open   map[outageScope]openOutage
+	closed []history.Outage
 }
 
-func (c *cluster) reachesAny(source *machine, targets []*machine) bool {
-	return slices.ContainsFunc(targets, func(target *machine) bool {
-		return target.isResponsive() && c.network.allowsRoundTrip(source, target)
-	})
+type openOutage struct {
+	start time.Duration
+	// causes are the failures that have lasted since start. Later ones do not
+	// count: a request may cross a link before it fails, and the reply cross the
+	// opposite link after that one heals.
+	causes failureSet
+}
+
+// recordChange notes a change of c that took effect at an unknown time from
+// start to end. That interval belongs to no outage which the change affects.
+func (l *outageLog) recordChange(c *cluster, start, end time.Duration) {
+	failures := c.findFailures()
+	for scope, outage := range l.open {
+		maps.DeleteFunc(outage.causes, func(cause link, _ bool) bool { return !failures[cause] })
+		if !c.isOutage(scope, outage.causes) {
+			l.closed = append(l.closed, history.Outage{Group: scope.group, Verifier: scope.verifier, Start: outage.start, End: start})
+			delete(l.open, scope)
+		}
+	}
+	for _, scope := range c.findOutages(failures) {
+		if _, isOpen := l.open[scope]; !isOpen {
+			l.open[scope] = openOutage{end, maps.Clone(failures)}
+		}
+	}
 }
