@@ -132,6 +132,14 @@ func TestMistakeNamesFileLineAndField(t *testing.T) {
 	}
 }
 
+func TestEmptyFileIsAnError(t *testing.T) {
+	for _, text := range []string{"", byteOrderMark + "\r\n"} {
+		if _, err := Parse("registry.jsonl", strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), "file is empty") {
+			t.Errorf("Parse(%q) returned error %v, expected one for an empty file", text, err)
+		}
+	}
+}
+
 func TestReadErrorIsNotReportedAsASyntaxError(t *testing.T) {
 	reader := io.MultiReader(strings.NewReader(exampleText[:100]), iotest.ErrReader(io.ErrClosedPipe))
 	if _, err := Parse("registry.jsonl", reader); !errors.Is(err, io.ErrClosedPipe) {
