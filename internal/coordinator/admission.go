@@ -14,6 +14,15 @@ const (
 	maxPerKeyAndClient = 32
 )
 
+// limit names the bound that a request exceeded.
+type limit uint8
+
+const (
+	limitNone limit = iota
+	limitKey
+	limitClient
+)
+
 // admission bounds the open requests and orders their signature checks.
 //
 // Each client has a queue, and the queues take turns. A request for a key that
@@ -54,7 +63,7 @@ func newAdmission() admission {
 	return admission{clients: make(map[string]*client), keys: make(map[storage.Key]int), repeats: make(map[keyAndClient]int)}
 }
 
-func (a *admission) acquire(key storage.Key, identity string) (p permit, ok bool) {
+func (a *admission) acquire(key storage.Key, identity string) (p permit, exceeded limit) {
 	// Entries are never removed: there is one per identity that the CA issued.
 	sender := a.clients[identity]
 	if sender == nil {
@@ -63,21 +72,24 @@ func (a *admission) acquire(key storage.Key, identity string) (p permit, ok bool
 	}
 	// A client may hold no more than remains free, so n greedy clients settle
 	// at 1/(n+1) of the capacity each and always leave room for another.
+	if sender.openCount >= maxOpenRequests-a.openCount {
+		return p, limitClient
+	}
 	keyCount := a.keys[key]
-	if sender.openCount >= maxOpenRequests-a.openCount || keyCount >= maxPerKey {
-		return p, false
+	if keyCount >= maxPerKey {
+		return p, limitKey
 	}
 	p = permit{keyAndClient{key, sender}, keyCount > 0}
 	if p.isRepeat {
 		if a.repeats[p.keyAndClient] >= maxPerKeyAndClient {
-			return p, false
+			return p, limitKey
 		}
 		a.repeats[p.keyAndClient]++
 	}
 	a.keys[key] = keyCount + 1
 	a.openCount++
 	sender.openCount++
-	return p, true
+	return p, limitNone
 }
 
 func (a *admission) release(p permit) {

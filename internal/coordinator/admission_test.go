@@ -12,8 +12,8 @@ import (
 
 // admitRequest returns the queued operation, or nil if the request is held.
 func admitRequest(a *admission, round int, client string) *operation {
-	permit, ok := a.acquire(storage.Key{Round: uint64(round)}, client)
-	if !ok {
+	permit, exceeded := a.acquire(storage.Key{Round: uint64(round)}, client)
+	if exceeded != limitNone {
 		return nil
 	}
 	o := &operation{permit: permit}

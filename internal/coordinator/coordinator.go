@@ -28,6 +28,9 @@ type Request struct {
 	// Client is the identity of the payment service.
 	Client    string
 	Responder Responder
+	// IsOverClientLimit is set before a hold that any request of this client
+	// would get, so its connection can be slowed at no cost to other keys.
+	IsOverClientLimit bool
 }
 
 // Responder receives exactly one call per request, on the event loop. It must
@@ -133,8 +136,9 @@ func (c *Coordinator) admit(request *Request, epoch *registry.Epoch, arrival tim
 		return
 	}
 	key := storage.Key{Space: epoch.ID, Round: request.Certificate.Round}
-	permit, ok := c.admission.acquire(key, request.Client)
-	if !ok {
+	permit, exceeded := c.admission.acquire(key, request.Client)
+	if exceeded != limitNone {
+		request.IsOverClientLimit = exceeded == limitClient
 		request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
 		return
 	}

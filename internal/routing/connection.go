@@ -128,7 +128,8 @@ func (c *connection) checkProgress() {
 	}
 	if c.isSilent || now.After(c.nextSweep) {
 		c.nextSweep = now.Add(deadlineResolution)
-		wait = min(wait, c.sweepCalls(now))
+		wait = min(wait, max(c.sweepCalls(now), delay/4))
+		r.drainBacklogs(now)
 	}
 	c.timer.Reset(wait)
 }
@@ -174,6 +175,7 @@ func (c *connection) HandleIdle() {
 	for index := range c.responses {
 		c.handleResponse(&c.responses[index], c.activeAt)
 	}
+	r.drainBacklogs(c.activeAt)
 	clear(c.responses)
 	if c.responses = c.responses[:0]; len(c.open) == 0 {
 		c.timer.Stop()
@@ -224,4 +226,5 @@ func (c *connection) HandleClose(err error) {
 		}
 	}
 	clear(c.open)
+	r.drainBacklogs(now)
 }

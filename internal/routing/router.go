@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -26,7 +27,9 @@ const (
 	maxOpenPerConnection = 2048
 	// avoidanceInterval is how long a failed verifier is the last choice.
 	avoidanceInterval = time.Second
-	retryDelay        = 100 * time.Millisecond
+	// The delay before a retry doubles each time, up to maxRetryDelay.
+	retryDelay    = 100 * time.Millisecond
+	maxRetryDelay = time.Second
 )
 
 // ErrRejected is wrapped by the error of a call that no verifier will serve.
@@ -53,6 +56,7 @@ type Call struct {
 
 	tried       member.Set // indexes into Endpoints
 	openCount   int
+	retryCount  int
 	nextHedge   time.Time
 	isScheduled bool
 	isFinished  bool
@@ -91,6 +95,7 @@ type Router struct {
 	mutex        sync.Mutex
 	connections  map[string]*connection
 	avoidedUntil map[string]time.Time
+	backlogs     backlogs
 	latency      latencyEstimate
 	request      Request
 	coder        codec.Coder
@@ -105,6 +110,7 @@ func NewRouter(config Config) *Router {
 		config: config, ctx: ctx, cancel: cancel,
 		rotation:     firstRotation + int(lastRotation.Add(1)%(1<<16)),
 		connections:  make(map[string]*connection),
+		backlogs:     make(backlogs),
 		avoidedUntil: make(map[string]time.Time),
 	}
 }
@@ -187,6 +193,8 @@ func (r *Router) scheduleRetry(call *Call, delay time.Duration, now time.Time) {
 		return
 	}
 	call.isScheduled = true
+	delay = min(delay<<min(call.retryCount, 8), maxRetryDelay)
+	call.retryCount++
 	time.AfterFunc(min(delay/2+rand.N(delay+1), call.Deadline.Sub(now)), func() {
 		r.mutex.Lock()
 		defer r.unlock()
@@ -197,37 +205,35 @@ func (r *Router) scheduleRetry(call *Call, delay time.Duration, now time.Time) {
 	})
 }
 
-// sendAttempt sends call to the best endpoint that it has not tried, if any.
+// sendAttempt sends call to the best endpoint that it has not tried, as soon as
+// there is room. It returns false if the policy allows no further endpoint.
 func (r *Router) sendAttempt(call *Call, now time.Time) bool {
-	if call.Policy == PolicySingle && call.tried != 0 {
+	if call.tried.Count() == len(call.Endpoints) || call.Policy == PolicySingle && call.tried != 0 {
 		return false
 	}
-	best, bestCost := -1, 0
-	for offset := range call.Endpoints {
-		index := (r.rotation + offset) % len(call.Endpoints)
-		if call.tried.Has(index) {
-			continue
-		}
-		if cost := r.estimateCost(call.Endpoints[index], now); best < 0 || cost < bestCost {
-			if best, bestCost = index, cost; cost == 0 {
-				break
+	switch index := r.chooseEndpoint(call, now); {
+	case !r.isFull(call.Endpoints[index]):
+		// Each hedge waits four times longer, so a slow group is not sent five copies.
+		call.nextHedge = now.Add(min(r.latency.getHedgeDelay()<<(2*min(call.tried.Count(), 4)), maxHedgeDelay))
+		call.tried |= member.Only(index)
+		r.getConnection(call.Endpoints[index]).send(call, now)
+	default:
+		r.deferCall(call)
+	}
+	return true
+}
+
+// chooseEndpoint returns the index of the best endpoint that call has not tried.
+func (r *Router) chooseEndpoint(call *Call, now time.Time) int {
+	best, bestCost := -1, math.MaxInt
+	for offset := 0; offset < len(call.Endpoints) && bestCost > 0; offset++ {
+		if index := (r.rotation + offset) % len(call.Endpoints); !call.tried.Has(index) {
+			if cost := r.estimateCost(call.Endpoints[index], now); cost < bestCost {
+				best, bestCost = index, cost
 			}
 		}
 	}
-	if best < 0 {
-		return false
-	}
-	target := r.getConnection(call.Endpoints[best])
-	if len(target.open) >= maxOpenPerConnection {
-		// The verifier would shed this request; save it the work.
-		call.result = &certificate.Result{Verdict: certificate.VerdictHold, Reason: certificate.ReasonOverloaded, RetryAfter: retryDelay}
-		return false
-	}
-	// Each hedge waits four times longer, so a slow group is not sent five copies.
-	call.nextHedge = now.Add(min(r.latency.getHedgeDelay()<<(2*min(call.tried.Count(), 4)), time.Second))
-	call.tried |= member.Only(best)
-	target.send(call, now)
-	return true
+	return best
 }
 
 func (r *Router) estimateCost(endpoint string, now time.Time) int {

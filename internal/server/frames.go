@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -15,11 +16,19 @@ import (
 	"github.com/wilhaven/qcmesh/internal/transport"
 )
 
+// A connection is not read for a moment after its client exceeds its share.
+// Otherwise a client that retries at once would turn all CPU into holds.
+const (
+	pausePerShedRequest = 200 * time.Microsecond
+	maxPause            = 25 * time.Millisecond
+)
+
 // frameSession serves the protocol of package routing on one connection.
 type frameSession struct {
-	server *server
-	caller identity.Identity
-	conn   *transport.Conn
+	server    *server
+	caller    identity.Identity
+	conn      *transport.Conn
+	shedCount atomic.Int64
 
 	// Owned by the reader goroutine.
 	decoder    codec.Coder
@@ -76,6 +85,7 @@ func (f *frameSession) HandleIdle() {
 		clear(f.received)
 		f.received, f.request = f.received[:0], routing.Request{}
 	}
+	time.Sleep(min(time.Duration(f.shedCount.Swap(0))*pausePerShedRequest, maxPause))
 }
 
 func (*frameSession) HandleClose(error) {}
@@ -87,8 +97,11 @@ func (f *frameSession) send(response routing.Response) (needsFlush bool) {
 	})
 }
 
-func (f *frameSession) deliverOnLoop(id uint64, result *certificate.Result) {
-	if f.send(routing.Response{ID: id, Result: result}) {
+func (f *frameSession) deliverOnLoop(v *verification, result *certificate.Result) {
+	if v.IsOverClientLimit {
+		f.shedCount.Add(1)
+	}
+	if f.send(routing.Response{ID: v.id, Result: result}) {
 		f.server.loop.FlushLater(f.conn)
 	}
 }

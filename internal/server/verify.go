@@ -29,7 +29,7 @@ const (
 // sink is where one protocol sends results. No method blocks.
 type sink interface {
 	// deliverOnLoop gets a result that is valid only during the call.
-	deliverOnLoop(id uint64, result *certificate.Result)
+	deliverOnLoop(v *verification, result *certificate.Result)
 	deliver(id uint64, result *certificate.Result)
 }
 
@@ -51,7 +51,7 @@ func (s *server) newVerification(client string, sink sink, receivedAt time.Time)
 
 func (v *verification) Respond(result *certificate.Result) {
 	v.server.verdicts.observe(result, time.Since(v.receivedAt))
-	v.sink.deliverOnLoop(v.id, result)
+	v.sink.deliverOnLoop(v, result)
 }
 
 // Redirect forwards the request to the other owners of group, at most once.
@@ -95,10 +95,10 @@ func (c channelSink) deliver(id uint64, result *certificate.Result) {
 	c <- delivery{id: id, result: result}
 }
 
-func (c channelSink) deliverOnLoop(id uint64, result *certificate.Result) {
+func (c channelSink) deliverOnLoop(v *verification, result *certificate.Result) {
 	copied := *result
 	copied.Signers = slices.Clone(result.Signers)
-	c.deliver(id, &copied)
+	c.deliver(v.id, &copied)
 }
 
 // submit delivers exactly one outcome for message to results.
