@@ -18,7 +18,9 @@ const (
 	retryInterval    = 100 * time.Millisecond
 	progressInterval = 3 * time.Second
 	// surveyTimeout is how long a request to all nodes waits for a silent one.
-	surveyTimeout = 5 * time.Second
+	// It grows with the node count, because the handshakes share this host's CPUs.
+	surveyTimeout        = 5 * time.Second
+	surveyTimeoutPerNode = 10 * time.Millisecond
 )
 
 // method is a method expression of nodeClient.
@@ -82,7 +84,7 @@ func isPermanent(err error) bool {
 
 // callEach sends request once to each node, and returns the replies in order.
 func callEach[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) []reply[Response] {
-	ctx, cancel := context.WithTimeout(ctx, min(o.Timeout, surveyTimeout))
+	ctx, cancel := context.WithTimeout(ctx, min(o.Timeout, surveyTimeout+time.Duration(len(nodes))*surveyTimeoutPerNode))
 	defer cancel()
 	replies := make([]reply[Response], len(nodes))
 	var calls sync.WaitGroup
