@@ -68,10 +68,10 @@ func TestDamagedDiskDoesNotVoteUntilItIsRepaired(t *testing.T) {
 			meshtest.RequireNoError(t, deployment.ReplaceDirectory(backupDirectory, dataDirectory))
 			mesh.StartNodes(2)
 			mesh.KillNodes(3, 4)
-			accepted := signFirst(committee, 1)
+			accepted := meshtest.SignFirst(committee, 1)
 			mesh.requireDecision(2, accepted, certificate.ReasonQuorumMet, 7)
 			// A later record distinguishes corruption from a torn last write.
-			mesh.requireDecision(2, signFirst(committee, 2), certificate.ReasonQuorumMet, 7)
+			mesh.requireDecision(2, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7)
 
 			mesh.signalNodes(syscall.SIGSTOP, 0, 1)
 			mesh.KillNodes(2)
@@ -86,7 +86,7 @@ func TestDamagedDiskDoesNotVoteUntilItIsRepaired(t *testing.T) {
 			meshtest.RequireNoError(t, mesh.Start(2, 3, 4))
 			mesh.waitForStatus(2, false, "node-0")
 			for _, node := range mesh.nodes[2:] {
-				mesh.requireHold(node, signConflict(committee, 1), certificate.ReasonNoMajority)
+				mesh.requireHold(node, meshtest.SignConflict(committee, 1), certificate.ReasonNoMajority)
 			}
 
 			mesh.signalNodes(syscall.SIGCONT, 0, 1)
@@ -167,20 +167,20 @@ func TestFailingDiskAcknowledgesNothingAndRecoversWithoutARestart(t *testing.T) 
 			mesh.restartInProcess(2, fileSystem)
 			// Every majority now includes node-2.
 			mesh.signalNodes(syscall.SIGSTOP, 3, 4)
-			mesh.requireDecision(0, signFirst(committee, 1), certificate.ReasonQuorumMet, 7)
+			mesh.requireDecision(0, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 
 			fileSystem.isFailing.Store(true)
 			for _, node := range []topology.NodeID{0, 2} { // the duplicate finds the record in memory
-				mesh.requireHold(node, signFirst(committee, 2), certificate.ReasonNoMajority)
+				mesh.requireHold(node, meshtest.SignFirst(committee, 2), certificate.ReasonNoMajority)
 			}
 			mesh.waitForStatus(2, false, errno.Error())
 			mesh.signalNodes(syscall.SIGCONT, 3, 4)
-			mesh.requireDecision(2, signFirst(committee, 2), certificate.ReasonQuorumMet, 7) // by forwarding
+			mesh.requireDecision(2, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7) // by forwarding
 
 			fileSystem.isFailing.Store(false)
 			mesh.waitForStatus(2, true, "")
 			mesh.KillNodes(0, 1)
-			mesh.requireDecision(2, signFirst(committee, 3), certificate.ReasonQuorumMet, 7)
+			mesh.requireDecision(2, meshtest.SignFirst(committee, 3), certificate.ReasonQuorumMet, 7)
 			mesh.requireConflictRefused(2, committee, 1)
 		})
 	}

@@ -48,7 +48,7 @@ func TestSupersededCopyOfANodeExitsAndStaysDown(t *testing.T) {
 	mesh.StartNodes(2)
 	// A second start on the same ports fails before it can supersede the first.
 	mesh.RunCommand(exitError, "node", "--id", "node-2").RequireText("address already in use")
-	mesh.requireDecision(2, signFirst(committee, 1), certificate.ReasonQuorumMet, 7)
+	mesh.requireDecision(2, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 
 	duplicate, err := deployment.StartProcess(mesh.Executable, copyDirectory, 2)
 	meshtest.RequireNoError(t, err)
@@ -63,7 +63,7 @@ func TestSupersededCopyOfANodeExitsAndStaysDown(t *testing.T) {
 		}
 		return nil
 	})
-	requireEqual(t, "exit status", mesh.GetProcess(2).Wait().ExitCode(), exitSuperseded)
+	meshtest.RequireEqual(t, "exit status", mesh.GetProcess(2).Wait().ExitCode(), exitSuperseded)
 	mesh.RunCommand(exitSuperseded, "node", "--id", "node-2").RequireText("superseded")
 
 	mesh.KillNodes(0, 1)

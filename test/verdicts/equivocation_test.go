@@ -43,19 +43,19 @@ func TestConflictQuarantinesTheSharedSignersInEveryCommittee(t *testing.T) {
 	mesh := startMesh(t, 15)
 	committee := mesh.RegisterCommittee("eur")
 	other := mesh.registerSameMembers(committee, "usd")
-	first := signFirst(committee, 1)
+	first := meshtest.SignFirst(committee, 1)
 	mesh.requireDecision(3, first, certificate.ReasonQuorumMet, 7)
 	refusal := mesh.requireConflictRefused(12, committee, 1)
 	accused := listSignerIDs(refusal, certificate.SignerStatusQuarantined, certificate.SignerStatusEvidencePending)
-	requireEqual(t, "signers with evidence", accused, listSharedIDs(committee))
+	meshtest.RequireEqual(t, "signers with evidence", accused, listSharedIDs(committee))
 	if listSignerIDs(refusal, certificate.SignerStatusEvidencePending) != nil {
 		mesh.waitForQuarantine(accused) // the barrier took longer than the refusal waits
 	}
 
 	for _, node := range mesh.nodes {
-		mesh.requireDecision(node, signFirst(other, uint64(node)), certificate.ReasonBelowThreshold, 4)
+		mesh.requireDecision(node, meshtest.SignFirst(other, uint64(node)), certificate.ReasonBelowThreshold, 4)
 		result := mesh.requireDecision(node, other.SignRelease(100+uint64(node), "release", 0, demo.MemberCount), certificate.ReasonQuorumMet, 8)
-		requireEqual(t, "quarantined signers", listSignerIDs(result, certificate.SignerStatusQuarantined), accused)
+		meshtest.RequireEqual(t, "quarantined signers", listSignerIDs(result, certificate.SignerStatusQuarantined), accused)
 	}
 	evidence := mesh.waitForQuarantine(accused)
 	for _, node := range mesh.nodes {
@@ -63,9 +63,9 @@ func TestConflictQuarantinesTheSharedSignersInEveryCommittee(t *testing.T) {
 			t.Fatalf("evidence at %s is %v, expected %v", node, page, evidence)
 		}
 		result := mesh.requireDecision(node, first, certificate.ReasonQuorumLost, 4)
-		requireEqual(t, "NeedsReconciliation", result.NeedsReconciliation(), true)
+		meshtest.RequireEqual(t, "NeedsReconciliation", result.NeedsReconciliation(), true)
 		record := mesh.getRecord(node, first.Key)
-		requireEqual(t, "statement count", len(record.Statements), 14)
+		meshtest.RequireEqual(t, "statement count", len(record.Statements), 14)
 		if !slices.ContainsFunc(record.Marks, func(mark *qcmeshv1.Mark) bool {
 			return certificate.Digest(mark.HeadDigest) == first.HeadDigest && mark.Client == "client"
 		}) {
@@ -81,12 +81,12 @@ func TestConcurrentConflictsAreNeverBothAccepted(t *testing.T) {
 	for index := range 30 {
 		committee := mesh.RegisterCommittee(fmt.Sprint("committee-", index))
 		sharedIDs = append(sharedIDs, listSharedIDs(committee)...)
-		signed := [2]*certificate.Certificate{signFirst(committee, 1), signConflict(committee, 1)}
+		signed := [2]*certificate.Certificate{meshtest.SignFirst(committee, 1), meshtest.SignConflict(committee, 1)}
 		var verifiers [2]verifyFunc
 		for side := range verifiers {
 			verifiers[side] = connectGoClient(t, mesh, mesh.nodes[(index+side*(1+index/4))%len(mesh.nodes)])
 			// Otherwise a registry sync would delay one side.
-			retryHolds(t, verifiers[side], signFirst(committee, 0))
+			retryHolds(t, verifiers[side], meshtest.SignFirst(committee, 0))
 		}
 		var results [2]*certificate.Result
 		var race errgroup.Group

@@ -67,7 +67,7 @@ func TestMalformedRequestsNameTheFieldAndStoreNothing(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
-	conflict := signConflict(committee, 1)
+	conflict := meshtest.SignConflict(committee, 1)
 	valid := formatRequest(t, buildRequest(conflict))
 	modify := func(change func(*qcmeshv1.Certificate)) string {
 		request := buildRequest(conflict)
@@ -102,15 +102,15 @@ func TestMalformedRequestsNameTheFieldAndStoreNothing(t *testing.T) {
 	}
 	requireRejection(fmt.Sprintf("%*s", maxRequestBytes+1, valid), "resource_exhausted", fmt.Sprint(maxRequestBytes))
 
-	requireEqual(t, "record", mesh.postJSON(4, "GetRecord", `{"committee": "eur", "epoch": 1, "round": 1}`), jsonObject{
+	meshtest.RequireEqual(t, "record", mesh.postJSON(4, "GetRecord", `{"committee": "eur", "epoch": 1, "round": 1}`), jsonObject{
 		"owners":     []any{"node-0", "node-1", "node-2", "node-3", "node-4"},
 		"statements": []any{}, "possiblyAcceptedDigests": []any{}, "marks": []any{}, "historyIncomplete": false,
 	})
 	// A stored statement would conflict with this request, which is at both limits.
-	request := buildRequest(signFirst(committee, 1))
+	request := buildRequest(meshtest.SignFirst(committee, 1))
 	request.Certificate.Signatures = slices.Repeat(request.Certificate.Signatures, 10)[:64]
 	response := mesh.verifyJSON(fmt.Sprintf("%*s", maxRequestBytes, formatRequest(t, request)))
-	requireEqual(t, "verdict", response["verdict"], "VERDICT_ACCEPT")
+	meshtest.RequireEqual(t, "verdict", response["verdict"], "VERDICT_ACCEPT")
 }
 
 func TestJSONResponsesHaveTheDocumentedFields(t *testing.T) {
@@ -134,9 +134,9 @@ func TestJSONResponsesHaveTheDocumentedFields(t *testing.T) {
 		},
 	}
 	body := formatRequest(t, buildRequest(signed))
-	requireEqual(t, "response", mesh.verifyJSON(body), expected)
+	meshtest.RequireEqual(t, "response", mesh.verifyJSON(body), expected)
 	numericBody := strings.Replace(body, `"18446744073709551615"`, "18446744073709551615", 1)
-	requireEqual(t, "response to a numeric round", mesh.verifyJSON(numericBody), expected)
+	meshtest.RequireEqual(t, "response to a numeric round", mesh.verifyJSON(numericBody), expected)
 
 	// Signatures that count zero do not invalidate the others.
 	signed.Signatures = append(signed.Signatures, committee.SignRelease(math.MaxUint64, "release", 1, 7).Signatures...)
@@ -147,7 +147,7 @@ func TestJSONResponsesHaveTheDocumentedFields(t *testing.T) {
 		t.Errorf("status is %v, expected node-3, ready, with a checkpoint", status)
 	}
 	response := mesh.postJSON(0, "GetTopology", "{}")
-	requireEqual[any](t, "placements", response["placements"], []any{jsonObject{"committee": "eur", "epoch": "1", "groups": []any{0.0}}})
+	meshtest.RequireEqual[any](t, "placements", response["placements"], []any{jsonObject{"committee": "eur", "epoch": "1", "groups": []any{0.0}}})
 }
 
 func TestUnknownCommitteeHoldsAndStoresNothing(t *testing.T) {
@@ -155,13 +155,13 @@ func TestUnknownCommitteeHoldsAndStoresNothing(t *testing.T) {
 	mesh := startMesh(t, 10)
 	committee := demo.NewCommittee("local", "eur")
 	for _, node := range []topology.NodeID{0, 9} {
-		mesh.requireHold(node, signConflict(committee, 1), certificate.ReasonUnknownCommittee)
+		mesh.requireHold(node, meshtest.SignConflict(committee, 1), certificate.ReasonUnknownCommittee)
 	}
-	requireEqual(t, "code", mesh.postJSON(9, "GetRecord", `{"committee": "eur", "epoch": 1}`)["code"], "not_found")
+	meshtest.RequireEqual(t, "code", mesh.postJSON(9, "GetRecord", `{"committee": "eur", "epoch": 1}`)["code"], "not_found")
 	mesh.ApplyUpdate(committee.BuildUpdate())
-	mesh.requireDecision(9, signFirst(committee, 1), certificate.ReasonQuorumMet, 7)
+	mesh.requireDecision(9, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 	committee.Epoch++
-	mesh.requireHold(9, signFirst(committee, 1), certificate.ReasonUnknownCommittee)
+	mesh.requireHold(9, meshtest.SignFirst(committee, 1), certificate.ReasonUnknownCommittee)
 }
 
 // requireTimelyHold checks the API's bound on a request without a deadline.

@@ -36,10 +36,10 @@ func TestTwelveRelayChainsFromOneRootWeighOne(t *testing.T) {
 	mesh.ApplyUpdate(update)
 	for _, node := range mesh.nodes {
 		result := mesh.requireDecision(node, signed, certificate.ReasonBelowThreshold, 1)
-		requireEqual(t, "counted signers", listSignerIDs(result, certificate.SignerStatusCounted), []string{"signer-0"})
+		meshtest.RequireEqual(t, "counted signers", listSignerIDs(result, certificate.SignerStatusCounted), []string{"signer-0"})
 		for _, signer := range result.Signers[1:12] {
-			requireEqual(t, "status", signer.Status, certificate.SignerStatusSharedLineage)
-			requireEqual(t, "sharedAncestor", signer.SharedAncestor, "root")
+			meshtest.RequireEqual(t, "status", signer.Status, certificate.SignerStatusSharedLineage)
+			meshtest.RequireEqual(t, "sharedAncestor", signer.SharedAncestor, "root")
 		}
 	}
 }
@@ -49,16 +49,16 @@ func TestLateParentLowersTheWeightAtEveryVerifierOnceApplied(t *testing.T) {
 	mesh := startMesh(t, 15)
 	committee := mesh.RegisterCommittee("eur")
 	for _, node := range mesh.nodes {
-		mesh.requireDecision(node, signFirst(committee, uint64(node)), certificate.ReasonQuorumMet, 7)
+		mesh.requireDecision(node, meshtest.SignFirst(committee, uint64(node)), certificate.ReasonQuorumMet, 7)
 	}
 	mesh.RunCommand(0, "registry", "apply", meshtest.WriteFile(t, "parents.jsonl", `
 		{"lineage": {"id": "snapshot"}}
 		{"lineage": {"id": "eur/signer-02", "parents": ["snapshot"]}}
 		{"lineage": {"id": "eur/signer-03", "parents": ["snapshot"]}}`))
 	for _, node := range slices.Backward(mesh.nodes) {
-		result := mesh.requireDecision(node, signFirst(committee, 100+uint64(node)), certificate.ReasonBelowThreshold, 6)
-		requireEqual(t, "sharedAncestor", result.Signers[3].SharedAncestor, "snapshot")
-		mesh.requireDecision(node, signFirst(committee, uint64(node)), certificate.ReasonQuorumLost, 6)
+		result := mesh.requireDecision(node, meshtest.SignFirst(committee, 100+uint64(node)), certificate.ReasonBelowThreshold, 6)
+		meshtest.RequireEqual(t, "sharedAncestor", result.Signers[3].SharedAncestor, "snapshot")
+		mesh.requireDecision(node, meshtest.SignFirst(committee, uint64(node)), certificate.ReasonQuorumLost, 6)
 	}
 }
 

@@ -93,11 +93,11 @@ func (m *testMesh) requireHold(node topology.NodeID, signed *certificate.Certifi
 	}
 }
 
-// requireConflictRefused checks that node knows of the accepted signFirst certificate.
+// requireConflictRefused checks that node knows of the accepted SignFirst certificate.
 func (m *testMesh) requireConflictRefused(node topology.NodeID, committee *demo.Committee, round uint64) *certificate.Result {
 	m.t.Helper()
-	result := m.requireDecision(node, signConflict(committee, round), certificate.ReasonBelowThreshold, 4)
-	if accepted := signFirst(committee, round).HeadDigest; !slices.Contains(result.PossiblyAcceptedDigests, accepted) {
+	result := m.requireDecision(node, meshtest.SignConflict(committee, round), certificate.ReasonBelowThreshold, 4)
+	if accepted := meshtest.SignFirst(committee, round).HeadDigest; !slices.Contains(result.PossiblyAcceptedDigests, accepted) {
 		m.t.Fatalf("possiblyAcceptedDigests of %s is %v, expected it to contain %s", node, result.PossiblyAcceptedDigests, accepted)
 	}
 	return result

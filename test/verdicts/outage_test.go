@@ -18,16 +18,16 @@ func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 10)
 	committee, contested := mesh.RegisterCommittee("eur"), mesh.RegisterCommittee("usd")
-	accepted := signFirst(committee, mesh.findRound(committee, 0))
-	round := mesh.findRound(contested, 0)
+	accepted := meshtest.SignFirst(committee, mesh.FindRound(committee, 0))
+	round := mesh.FindRound(contested, 0)
 
 	mesh.KillNodes(0)
 	mesh.GetProcess(1).Signal(syscall.SIGSTOP)
 	for _, node := range mesh.nodes[2:] {
 		mesh.requireDecision(node, accepted, certificate.ReasonQuorumMet, 7)
-		mesh.RequireReason(signFirst(committee, 100+uint64(node)), certificate.ReasonQuorumMet)
+		mesh.RequireReason(meshtest.SignFirst(committee, 100+uint64(node)), certificate.ReasonQuorumMet)
 	}
-	mesh.requireDecision(2, signFirst(contested, round), certificate.ReasonQuorumMet, 7)
+	mesh.requireDecision(2, meshtest.SignFirst(contested, round), certificate.ReasonQuorumMet, 7)
 	mesh.requireConflictRefused(9, contested, round)
 	meshtest.WaitUntil(t, func() error {
 		result := mesh.requireConflictRefused(4, contested, round)
@@ -48,8 +48,8 @@ func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
 
 	// node-1 was paused during every write, so only majority reads are complete.
 	mesh.GetProcess(1).Signal(syscall.SIGCONT)
-	requireEqual(t, "proof count", len(mesh.listEvidence(1, "").Evidence), 3)
-	requireEqual(t, "possiblyAcceptedDigests", mesh.getRecord(1, accepted.Key).PossiblyAcceptedDigests, [][]byte{accepted.HeadDigest[:]})
+	meshtest.RequireEqual(t, "proof count", len(mesh.listEvidence(1, "").Evidence), 3)
+	meshtest.RequireEqual(t, "possiblyAcceptedDigests", mesh.getRecord(1, accepted.Key).PossiblyAcceptedDigests, [][]byte{accepted.HeadDigest[:]})
 	mesh.requireDecision(3, accepted, certificate.ReasonQuorumMet, 7)
 }
 
@@ -58,15 +58,15 @@ func TestOtherGroupsDecideAndExcludeEquivocatorsWithoutTheRegistryGroup(t *testi
 	mesh := startMesh(t, 15)
 	committee := mesh.RegisterCommittee("eur")
 	other := mesh.registerSameMembers(committee, "usd")
-	round, otherRound := mesh.findRound(committee, 1), mesh.findRound(other, 2)
+	round, otherRound := mesh.FindRound(committee, 1), mesh.FindRound(other, 2)
 	for _, node := range mesh.nodes {
 		mesh.listEvidence(node, "") // brings the node's registry up to date
 	}
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 
-	mesh.requireDecision(5, signFirst(committee, round), certificate.ReasonQuorumMet, 7)
+	mesh.requireDecision(5, meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet, 7)
 	refusal := mesh.requireConflictRefused(14, committee, round)
-	requireEqual(t, "pending signers", listSignerIDs(refusal, certificate.SignerStatusEvidencePending), listSharedIDs(committee))
+	meshtest.RequireEqual(t, "pending signers", listSignerIDs(refusal, certificate.SignerStatusEvidencePending), listSharedIDs(committee))
 	unanimous := other.SignRelease(otherRound, "first", 0, demo.MemberCount)
 	for _, node := range meshtest.ListOwners(2) {
 		meshtest.WaitUntil(t, func() error {
@@ -77,26 +77,26 @@ func TestOtherGroupsDecideAndExcludeEquivocatorsWithoutTheRegistryGroup(t *testi
 		})
 	}
 	mesh.RequireReason(unanimous, certificate.ReasonQuorumMet)
-	mesh.requireHold(10, signFirst(other, otherRound), certificate.ReasonEvidencePending)
+	mesh.requireHold(10, meshtest.SignFirst(other, otherRound), certificate.ReasonEvidencePending)
 
 	mesh.StartNodes(meshtest.ListOwners(0)...)
 	mesh.waitForQuarantine(listSharedIDs(committee))
-	mesh.requireDecision(10, signFirst(other, otherRound), certificate.ReasonQuorumLost, 4)
+	mesh.requireDecision(10, meshtest.SignFirst(other, otherRound), certificate.ReasonQuorumLost, 4)
 }
 
 func TestRecordsAndEvidenceSurviveKillingEveryNode(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 10)
 	committee, contested := mesh.RegisterCommittee("eur"), mesh.RegisterCommittee("usd")
-	mesh.requireDecision(1, signFirst(contested, 1), certificate.ReasonQuorumMet, 7)
+	mesh.requireDecision(1, meshtest.SignFirst(contested, 1), certificate.ReasonQuorumMet, 7)
 	mesh.requireConflictRefused(8, contested, 1)
 	mesh.waitForQuarantine(listSharedIDs(contested))
-	mesh.requireDecision(2, signFirst(committee, 1), certificate.ReasonQuorumMet, 7)
+	mesh.requireDecision(2, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 
 	mesh.KillNodes(mesh.nodes...)
 	mesh.StartNodes(mesh.nodes...)
 	for _, node := range mesh.nodes {
-		mesh.requireDecision(node, signFirst(contested, 100+uint64(node)), certificate.ReasonBelowThreshold, 4)
+		mesh.requireDecision(node, meshtest.SignFirst(contested, 100+uint64(node)), certificate.ReasonBelowThreshold, 4)
 		mesh.requireConflictRefused(node, committee, 1)
 	}
 }

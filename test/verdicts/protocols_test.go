@@ -98,7 +98,7 @@ func newCurlConnector(httpVersion string) connectFunc {
 				t.Fatalf("curl: %v: %s", err, output)
 			}
 			body, version, _ := strings.Cut(string(output), "\n")
-			requireEqual(t, "HTTP version", version, httpVersion)
+			meshtest.RequireEqual(t, "HTTP version", version, httpVersion)
 			var response qcmeshv1.VerifyResponse
 			meshtest.RequireNoError(t, protojson.Unmarshal([]byte(body), &response))
 			return apiconvert.ResultFromProto(&response)
@@ -122,8 +122,8 @@ func TestEveryVerifierAcceptsSevenSignersAndRefusesSixOverEveryProtocol(t *testi
 				verify := connect(t, mesh, node)
 				refusal := retryHolds(t, verify, committee.SignRelease(round, "release", 0, 6))
 				requireResult(t, refusal, certificate.ReasonBelowThreshold, 6)
-				requireEqual(t, "NeedsReconciliation", refusal.NeedsReconciliation(), false)
-				requireEqual(t, "counted signer count", len(listSignerIDs(refusal, certificate.SignerStatusCounted)), 6)
+				meshtest.RequireEqual(t, "NeedsReconciliation", refusal.NeedsReconciliation(), false)
+				meshtest.RequireEqual(t, "counted signer count", len(listSignerIDs(refusal, certificate.SignerStatusCounted)), 6)
 				requireResult(t, retryHolds(t, verify, committee.SignRelease(round, "release", 0, 7)), certificate.ReasonQuorumMet, 7)
 				// Round 0 has five owners, so the other ten verifiers forward this re-check.
 				requireResult(t, retryHolds(t, verify, committee.SignRelease(0, "release", 3, 11)), certificate.ReasonQuorumMet, 8)
@@ -161,21 +161,21 @@ func TestGRPCStreamPipelinesRequestsAndIsolatesMalformedOnes(t *testing.T) {
 			actual[response.RequestId] = verdict.String()
 		}
 	}
-	requireEqual(t, "outcomes", actual, expected)
+	meshtest.RequireEqual(t, "outcomes", actual, expected)
 
 	send(2)
 	meshtest.RequireNoError(t, stream.CloseSend())
 	meshtest.RequireNoError(t, stream.RecvMsg(&response))
-	requireEqual(t, "request ID after CloseSend", response.RequestId, 2)
+	meshtest.RequireEqual(t, "request ID after CloseSend", response.RequestId, 2)
 	if err := stream.RecvMsg(&response); !errors.Is(err, io.EOF) {
 		t.Fatalf("error after the last response is %v, expected io.EOF", err)
 	}
 
 	verify := connectGRPCUnary(t, mesh, 7)
 	for signatureCount, code := range map[int]codes.Code{65: codes.InvalidArgument, 1000: codes.ResourceExhausted} {
-		signed := signFirst(committee, 1)
+		signed := meshtest.SignFirst(committee, 1)
 		signed.Signatures = make([]certificate.Signature, signatureCount)
 		_, err := verify(signed)
-		requireEqual(t, fmt.Sprintf("code for %d signatures", signatureCount), status.Code(err), code)
+		meshtest.RequireEqual(t, fmt.Sprintf("code for %d signatures", signatureCount), status.Code(err), code)
 	}
 }

@@ -48,13 +48,13 @@ func TestListEvidenceContinuesAtAnotherVerifier(t *testing.T) {
 
 	first := mesh.listEvidence(3, "")
 	second := mesh.listEvidence(4, first.NextPageToken)
-	requireEqual(t, "length of the first page", len(first.Evidence), 500)
-	requireEqual(t, "last nextPageToken", second.NextPageToken, "")
+	meshtest.RequireEqual(t, "length of the first page", len(first.Evidence), 500)
+	meshtest.RequireEqual(t, "last nextPageToken", second.NextPageToken, "")
 	for _, proof := range slices.Concat(first.Evidence, second.Evidence) {
 		actual[proof.Id]++
-		requireEqual(t, "state", proof.State, qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED)
+		meshtest.RequireEqual(t, "state", proof.State, qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED)
 	}
-	requireEqual(t, "proof counts", actual, expected)
+	meshtest.RequireEqual(t, "proof counts", actual, expected)
 	_, err := mesh.getService(0).ListEvidence(t.Context(), &qcmeshv1.ListEvidenceRequest{PageToken: "-1"})
 	requireCode(t, err, connect.CodeInvalidArgument, "pageToken")
 }
@@ -68,15 +68,15 @@ func TestTopologyLocatesTheOwnersOfAKey(t *testing.T) {
 		response, err := mesh.getService(14).GetTopology(t.Context(), &qcmeshv1.GetTopologyRequest{})
 		meshtest.RequireNoError(t, err)
 		groups := response.Placements[0].Groups
-		requireEqual(t, "stripe count", len(groups), 3)
+		meshtest.RequireEqual(t, "stripe count", len(groups), 3)
 		hash := xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte("eur"), 1), round))
 		var owners []string
 		for index, node := range response.Nodes {
-			requireEqual(t, "endpoint", node.Endpoint, mesh.endpoints[index])
+			meshtest.RequireEqual(t, "endpoint", node.Endpoint, mesh.endpoints[index])
 			if node.Group == groups[hash%uint64(len(groups))] {
 				owners = append(owners, node.Id)
 			}
 		}
-		requireEqual(t, "owners", record.Owners, owners)
+		meshtest.RequireEqual(t, "owners", record.Owners, owners)
 	}
 }

@@ -76,14 +76,14 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 				response, err := newHTTPClient(t, directory).Post("https://"+node.Listen.API+path, "application/json", strings.NewReader("{}"))
 				meshtest.RequireNoError(t, err)
 				response.Body.Close()
-				requireEqual(t, "HTTP status of "+path, response.StatusCode, http.StatusForbidden)
+				meshtest.RequireEqual(t, "HTTP status of "+path, response.StatusCode, http.StatusForbidden)
 			}
 		}
 	})
 	t.Run("forwarding", func(t *testing.T) {
 		router := routing.NewRouter(routing.Config{TLS: clientConfig, MaxConnections: 1})
 		defer router.Close()
-		signed, done := signFirst(committee, 1), make(chan error, 1)
+		signed, done := meshtest.SignFirst(committee, 1), make(chan error, 1)
 		router.Start(&routing.Call{
 			Certificate: signed, Client: "other-client", Endpoints: mesh.endpoints[:1], Deadline: time.Now().Add(meshtest.Timeout),
 			Done: func(_ *certificate.Result, err error) { done <- err },
@@ -91,7 +91,7 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		if err := <-done; !strings.Contains(fmt.Sprint(err), "cannot forward") {
 			t.Fatalf("error is %v, expected a rejection of the forwarded request", err)
 		}
-		requireEqual(t, "statement count", len(mesh.getRecord(0, signed.Key).Statements), 0)
+		meshtest.RequireEqual(t, "statement count", len(mesh.getRecord(0, signed.Key).Statements), 0)
 	})
 }
 
@@ -130,9 +130,9 @@ func TestEveryNodeRejectsUnsignedUpdatesAndInvalidEvidence(t *testing.T) {
 			_, err := service.ImportEvidence(t.Context(), &qcmeshv1.ImportEvidenceRequest{Evidence: []*qcmeshv1.Evidence{proof}})
 			requireCode(t, err, connect.CodeInvalidArgument, fragment)
 		}
-		mesh.requireDecision(node, signFirst(committee, 2), certificate.ReasonQuorumMet, 7)
+		mesh.requireDecision(node, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7)
 	}
 	after, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	requireEqual(t, "registry checkpoint", after.Checkpoint(), before.Checkpoint())
+	meshtest.RequireEqual(t, "registry checkpoint", after.Checkpoint(), before.Checkpoint())
 }

@@ -1,0 +1,66 @@
+# Example alert rules for the targets of prometheus.yml.
+# Test them with: promtool test rules alerts_test.yml
+groups:
+  - name: qcmesh
+    rules:
+      - alert: QcmeshNewEvidence
+        # Every node counts all proofs. The maximum ignores nodes that are catching up.
+        expr: max by (job) (qcmesh_evidence_stored) > min_over_time(max by (job) (max_over_time(qcmesh_evidence_stored[5m]))[1h:1m])
+        labels: {severity: critical}
+        annotations:
+          summary: A signer was quarantined in the last hour. Follow docs/equivocation.md.
+
+      - alert: QcmeshEvidenceStuckPending
+        expr: max by (job) (qcmesh_evidence_pending) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Evidence cannot be stored. Run qcmesh status to find the group without a majority.
+
+      - alert: QcmeshNoMajority
+        # A node that is down has no qcmesh_ready sample, so it counts as 0.
+        expr: 2 * sum by (job, group) (qcmesh_ready or 0 * up{job="qcmesh"}) <= count by (job, group) (up{job="qcmesh"})
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Group {{ $labels.group }} has no ready majority, so its keys are on hold.
+
+      - alert: QcmeshRequestsOnHold
+        # Nodes stay ready during a partition, which QcmeshNoMajority therefore misses.
+        expr: sum by (job, group, reason) (rate(qcmesh_verdicts_total{reason=~"no_majority|overloaded"}[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Group {{ $labels.group }} keeps answering hold for reason {{ $labels.reason }}.
+
+      - alert: QcmeshNodeNotReady
+        expr: up{job="qcmesh"} unless qcmesh_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is down or recovering."
+
+      - alert: QcmeshStaleDisk
+        expr: qcmesh_disk_known_stale == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has an old, empty or corrupt disk. Stop no other node of its group."
+
+      - alert: QcmeshSplitView
+        expr: max by (job) (qcmesh_split_view) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Nodes have different registry logs and hold all traffic.
+
+      - alert: QcmeshDiskSpace
+        expr: qcmesh_disk_free_bytes < 5 * 2^30 or predict_linear(qcmesh_disk_free_bytes[6h], 3 * 86400) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has under 5 GiB free, or will fill its disk within 3 days."
+
+      - alert: QcmeshCertificateExpiry
+        expr: qcmesh_tls_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The TLS certificate of {{ $labels.node }} expires within 30 days. Run qcmesh identity renew.

@@ -1,0 +1,70 @@
+rule_files: [alerts.yml]
+tests:
+  - name: a new proof alerts for an hour, and a node that copies old proofs does not
+    interval: 1m
+    input_series:
+      - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-0"}', values: 3x9 4x80}
+      - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-1"}', values: 3 0 0 3x6 4x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="QcmeshNewEvidence"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80m
+        exp_samples: []
+
+  - name: a group of three loses one node, then a second
+    interval: 1m
+    input_series:
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: '0x10'}
+      - {series: 'up{job="qcmesh", group="0", node="node-1"}', values: 1x10}
+      - {series: 'up{job="qcmesh", group="0", node="node-2"}', values: 1x10}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-1"}', values: 1x6 0x3}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-2"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="QcmeshNodeNotReady"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="QcmeshNodeNotReady"}', value: 1}
+          - {labels: '{alertname="QcmeshNoMajority"}', value: 1}
+
+  - name: a whole group is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: '0x2'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="QcmeshNoMajority"}', value: 1}
+
+  - name: a healthy node develops every other fault
+    interval: 1m
+    input_series:
+      - {series: 'qcmesh_evidence_pending{job="qcmesh", group="0", node="node-0"}', values: 0 0 0 0 0 3x20}
+      - {series: 'qcmesh_verdicts_total{job="qcmesh", group="0", node="node-0", reason="no_majority"}', values: 0x5 1+1x20}
+      - {series: 'qcmesh_disk_known_stale{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_split_view{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_disk_free_bytes{job="qcmesh", group="0", node="node-0"}', values: 1e11x5 1e11-1e9x20}
+      - {series: 'qcmesh_tls_certificate_expiry_timestamp_seconds{job="qcmesh", group="0", node="node-0"}', values: 2592600x25}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="QcmeshEvidenceStuckPending"}', value: 1}
+          - {labels: '{alertname="QcmeshRequestsOnHold"}', value: 1}
+          - {labels: '{alertname="QcmeshStaleDisk"}', value: 1}
+          - {labels: '{alertname="QcmeshSplitView"}', value: 1}
+          - {labels: '{alertname="QcmeshDiskSpace"}', value: 1}
+          - {labels: '{alertname="QcmeshCertificateExpiry"}', value: 1}
