@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -19,7 +18,7 @@ const (
 // startFraming; from then on Write only queues, and flush transmits.
 type socket struct {
 	net.Conn
-	raw        syscall.RawConn
+	raw        rawSocket
 	beforeRead func()
 
 	mutex sync.Mutex
@@ -29,20 +28,22 @@ type socket struct {
 }
 
 func newSocket(conn *net.TCPConn) *socket {
-	raw, _ := conn.SyscallConn() // fails only for a nil connection
-	return &socket{Conn: conn, raw: raw}
+	s := &socket{Conn: conn}
+	s.raw.initialize(conn)
+	return s
 }
 
 func (s *socket) startFraming(beforeRead func()) {
 	s.beforeRead = beforeRead
-	setAcknowledgementTimeout(s.raw)
+	s.raw.setAcknowledgementTimeout()
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.beforeRead != nil {
-		s.beforeRead()
+	if s.beforeRead == nil {
+		return s.Conn.Read(buffer)
 	}
-	return s.Conn.Read(buffer)
+	s.beforeRead()
+	return s.raw.read(buffer)
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -60,7 +61,7 @@ func (s *socket) flush() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.drainingBytes == 0 {
-		if rest := s.queue[writeWithoutBlocking(s.raw, s.queue):]; len(rest) == 0 {
+		if rest := s.queue[s.raw.writeWithoutBlocking(s.queue):]; len(rest) == 0 {
 			s.queue = resetBuffer(s.queue)
 		} else {
 			s.queue, s.drainingBytes = nil, len(rest)

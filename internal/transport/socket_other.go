@@ -2,11 +2,16 @@
 
 package transport
 
-import "syscall"
+import "net"
 
-// Verifiers run on Linux. The client also builds elsewhere, where the drain
-// goroutine does every write.
+// rawSocket lets the client build on other systems than Linux, where verifiers
+// run. The drain goroutine does every write.
+type rawSocket struct{ conn *net.TCPConn }
 
-func setAcknowledgementTimeout(syscall.RawConn) {}
+func (r *rawSocket) initialize(conn *net.TCPConn) { r.conn = conn }
 
-func writeWithoutBlocking(syscall.RawConn, []byte) int { return 0 }
+func (*rawSocket) setAcknowledgementTimeout() {}
+
+func (r *rawSocket) read(buffer []byte) (int, error) { return r.conn.Read(buffer) }
+
+func (*rawSocket) writeWithoutBlocking([]byte) int { return 0 }
