@@ -3,85 +3,101 @@ package storage
 import (
 	"slices"
 	"sort"
+	"time"
 )
 
 const (
-	extentSize         = 256 << 10
-	maxFreeExtentCount = 16
+	pageSize = 256 << 10
+	// Beyond maxRetainedPageCount, durable pages are reused before their retention time ends.
+	maxRetainedPageCount = 64
 )
 
-// extent is a contiguous piece of the log in memory. It holds whole records.
+// extent is a contiguous piece of the log in memory. It splits no record.
 type extent struct {
 	start Position
 	data  []byte
 }
 
-// logBuffer holds the records that are not durable yet. It grows by extents, so an append never
-// moves earlier records.
+func (e extent) getEnd() Position { return e.start + Position(len(e.data)) }
+
+// page is an extent that owns its memory, with room to grow.
+type page struct {
+	extent
+	created time.Time
+}
+
+// logBuffer holds a suffix of the log: the records that are not durable yet and, to spare Get a
+// system call, the newest durable ones. It grows by pages, so an append never moves earlier records.
 type logBuffer struct {
-	end      Position // End of the last record.
-	extents  []extent
-	cutCount int // The first cutCount extents are the batch that is being written.
-	free     [][]byte
+	end       Position // End of the last record.
+	cut       Position // end at the last cutBatch.
+	pages     []page
+	retention time.Duration
 }
 
-func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte) entry {
-	// The spare sector lets the writer pad a batch in place.
-	capacity := headerSize + len(value) + sectorSize
+func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, durable Position) entry {
 	position := b.end
-	if len(b.extents) == b.cutCount {
+	if position == b.cut {
 		position = alignToSector(position)
-		b.addExtent(position, capacity)
-	} else if data := b.extents[len(b.extents)-1].data; cap(data)-len(data) < capacity {
-		b.addExtent(position, capacity)
 	}
-	last := &b.extents[len(b.extents)-1]
+	// The spare sector is room for padding.
+	capacity := headerSize + len(value) + sectorSize
+	if last := len(b.pages) - 1; last < 0 || cap(b.pages[last].data)-len(b.pages[last].data) < capacity {
+		b.addPage(position, capacity, durable)
+	}
+	last := &b.pages[len(b.pages)-1]
 	last.data = appendRecord(last.data, key, fingerprint, value)
-	added := newEntry(key, fingerprint, position, uint32(len(value)))
-	b.end = added.getEnd()
-	return added
+	b.end = last.getEnd()
+	return newEntry(key, fingerprint, position, uint32(len(value)))
 }
 
-func (b *logBuffer) addExtent(start Position, capacity int) {
+// addPage evicts the expired pages, and reuses the memory of one if it can.
+func (b *logBuffer) addPage(start Position, capacity int, durable Position) {
 	var data []byte
-	if last := len(b.free) - 1; last >= 0 && capacity <= extentSize {
-		data = b.free[last]
-		b.free = slices.Delete(b.free, last, last+1)
-	} else {
-		data = make([]byte, 0, max(capacity, extentSize))
+	now := time.Now()
+	for len(b.pages) > 1 && b.pages[0].getEnd() <= durable &&
+		(len(b.pages) >= maxRetainedPageCount || cap(b.pages[0].data) > pageSize || now.Sub(b.pages[1].created) >= b.retention) {
+		data = b.pages[0].data[:0]
+		b.pages = slices.Delete(b.pages, 0, 1)
 	}
-	b.extents = append(b.extents, extent{start: start, data: data})
+	if capacity = max(capacity, pageSize); cap(data) != capacity {
+		data = make([]byte, 0, capacity)
+	}
+	b.pages = append(b.pages, page{extent{start, data}, now})
 }
 
-// getValue returns the value of a buffered record.
-func (b *logBuffer) getValue(target entry) []byte {
-	index := sort.Search(len(b.extents), func(i int) bool { return b.extents[i].start > target.position }) - 1
-	source := b.extents[index]
-	return source.data[target.position-source.start:][headerSize:target.getSize()]
+// findPages returns the pages that end after position.
+func (b *logBuffer) findPages(position Position) []page {
+	return b.pages[sort.Search(len(b.pages), func(i int) bool { return b.pages[i].getEnd() > position }):]
 }
 
-// cutBatch ends the current batch and appends its extents to batch.
+func (b *logBuffer) findValue(target entry) (value []byte, found bool) {
+	if len(b.pages) == 0 || target.position < b.pages[0].start {
+		return nil, false
+	}
+	source := b.findPages(target.position)[0]
+	return source.data[target.position-source.start:][headerSize:target.getSize()], true
+}
+
+// cutBatch pads the records since the last cut, if there are any, and appends them to batch.
 func (b *logBuffer) cutBatch(batch []extent) []extent {
-	b.cutCount = len(b.extents)
-	return append(batch, b.extents...)
-}
-
-// releaseBatch recycles the extents of the last cutBatch.
-func (b *logBuffer) releaseBatch() {
-	for _, released := range b.extents[:b.cutCount] {
-		if cap(released.data) == extentSize && len(b.free) < maxFreeExtentCount {
-			b.free = append(b.free, released.data[:0])
-		}
+	if b.cut == b.end {
+		return batch
 	}
-	b.extents = slices.Delete(b.extents, 0, b.cutCount)
-	b.cutCount = 0
+	last := &b.pages[len(b.pages)-1]
+	last.data = appendPadding(last.data, b.end)
+	for _, source := range b.findPages(alignToSector(b.cut)) {
+		start := max(source.start, alignToSector(b.cut))
+		batch = append(batch, extent{start, source.data[start-source.start:]})
+	}
+	b.cut = b.end
+	return batch
 }
 
-// seal completes the extent's records as part of the batch [batchStart, batchEnd), and returns the
-// bytes to write.
-func (e extent) seal(salt uint64, batchStart, batchEnd Position) []byte {
+// seal completes the extent's records as part of the batch [batchStart, batchEnd).
+func (e extent) seal(salt uint64, batchStart, batchEnd Position) {
 	position := e.start
-	for rest := e.data; len(rest) > 0; {
+	for rest := e.data; len(rest) > 0 && position < batchEnd; {
 		size := headerSize + Position(decodeValueLength(rest))
 		var flags byte
 		if position == batchStart {
@@ -93,8 +109,4 @@ func (e extent) seal(salt uint64, batchStart, batchEnd Position) []byte {
 		sealRecord(rest[:size], flags, salt, position)
 		rest, position = rest[size:], position+size
 	}
-	if position == batchEnd {
-		return appendPadding(e.data, batchEnd)
-	}
-	return e.data
 }

@@ -237,3 +237,24 @@ func TestPruneDeletesOnlyRangesThatAreDurable(t *testing.T) {
 		verifyCrashImage(t, image, OriginFormatted)
 	}
 }
+
+// Two consecutive crashes tear two different batches at the same position, in opposite halves.
+func TestTornBatchesDoNotCombine(t *testing.T) {
+	fileSystem := formatMemoryFS(t, 1)
+	name := fileSystem.findNames(".log")[0]
+	for _, keptSector := range []int{1, 0} {
+		store := openMemoryStore(t, fileSystem)
+		crashed := fileSystem.simulateCrash(0)
+		for round := range uint64(2) {
+			store.Put(Key{Space: uint32(keptSector), Round: round}, 1, make([]byte, sectorSize-headerSize))
+		}
+		store.closeStore()
+		data := setLength(crashed.getFile(name), 2*sectorSize)
+		copy(data[keptSector*sectorSize:], fileSystem.getFile(name)[keptSector*sectorSize:][:sectorSize])
+		crashed.setFile(name, data)
+		fileSystem = crashed
+	}
+	store := openMemoryStore(t, fileSystem)
+	defer store.closeStore()
+	requireEqual(t, "end", store.GetEnd(), 0)
+}

@@ -49,9 +49,9 @@ func (s *Store) findEntry(key Key, pruned roundLimits, block *blockBuffer) (late
 func (s *Store) readValue(target entry) ([]byte, error) {
 	s.mutex.Lock()
 	durable := s.getDurable()
-	if target.position >= durable {
-		// The writer recycles the extent as soon as it is durable, so the value is copied.
-		s.value = append(s.value[:0], s.buffer.getValue(target)...)
+	if value, found := s.buffer.findValue(target); found {
+		// Relocation may reuse the page at any time, so the value is copied.
+		s.value = append(s.value[:0], value...)
 		s.mutex.Unlock()
 		return s.value, nil
 	}

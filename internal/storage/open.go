@@ -35,8 +35,8 @@ type limits struct {
 	minFlushEntryCount, maxFlushEntryCount uint64
 	maxReplaySize                          Position
 	flushInterval                          time.Duration
-	// retention is how long an entry stays in memory even though it is flushed.
-	retention time.Duration
+	// How long flushed entries and durable values stay in memory.
+	entryRetention, valueRetention time.Duration
 }
 
 var defaultLimits = limits{
@@ -47,7 +47,8 @@ var defaultLimits = limits{
 	maxFlushEntryCount:   128 << 10,
 	maxReplaySize:        64 << 20,
 	flushInterval:        2 * time.Second,
-	retention:            3 * time.Second,
+	valueRetention:       500 * time.Millisecond,
+	entryRetention:       3 * time.Second,
 }
 
 // Format creates an empty store with OriginFormatted, and directory if it is missing.

@@ -1,6 +1,9 @@
 package storage
 
-import "hash/crc32"
+import (
+	"bytes"
+	"hash/crc32"
+)
 
 // MaxValueSize is the length limit of a value.
 const MaxValueSize = 1<<24 - 1
@@ -15,6 +18,8 @@ const (
 	batchEndFlag   = 2
 	paddingByte    = 0xA7 // Not zero, so that a zeroed sector is not mistaken for padding.
 )
+
+var padding = bytes.Repeat([]byte{paddingByte}, sectorSize)
 
 // entry is the index's view of a record. The key is flattened to fit 32 bytes.
 type entry struct {
@@ -50,10 +55,7 @@ func alignToSector(position Position) Position {
 
 // appendPadding appends the padding of a batch whose last record ends at end.
 func appendPadding(buffer []byte, end Position) []byte {
-	for range alignToSector(end) - end {
-		buffer = append(buffer, paddingByte)
-	}
-	return buffer
+	return append(buffer, padding[:alignToSector(end)-end]...)
 }
 
 // appendRecord appends a record without batch flags and checksums; sealRecord adds them.

@@ -8,7 +8,7 @@ import (
 // replayLog indexes the records after the checkpoint.
 func (r *recovery) replayLog() error {
 	r.end = r.manifest.checkpoint
-	r.recent = newRecentIndex(r.end, r.limits.retention)
+	r.recent = newRecentIndex(r.end, r.limits.entryRetention)
 	for _, sealed := range r.manifest.getSealedSegments() {
 		err := newSegmentReader(sealed, r.end).visitRecords(func(next record) error {
 			r.replayEntry(next.entry)

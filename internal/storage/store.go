@@ -67,7 +67,7 @@ func startStore(state *recovery, options Options) *Store {
 	s := &Store{
 		directory:       state.directory,
 		options:         options,
-		buffer:          logBuffer{end: state.end},
+		buffer:          logBuffer{end: state.end, cut: state.end, retention: options.limits.valueRetention},
 		recent:          state.recent,
 		origin:          state.manifest.origin,
 		pruned:          roundLimits{},
@@ -79,7 +79,7 @@ func startStore(state *recovery, options Options) *Store {
 		value:           []byte{},
 	}
 	if s.recent == nil {
-		s.recent = newRecentIndex(state.end, options.limits.retention)
+		s.recent = newRecentIndex(state.end, options.limits.entryRetention)
 	}
 	s.progress.L = &s.mutex
 	maps.Copy(s.pruned, state.manifest.pruned)
@@ -202,7 +202,7 @@ func (s *Store) Put(key Key, fingerprint uint64, value []byte) Position {
 }
 
 func (s *Store) putLocked(key Key, fingerprint uint64, value []byte) Position {
-	s.recent.addEntry(s.buffer.addRecord(key, fingerprint, value))
+	s.recent.addEntry(s.buffer.addRecord(key, fingerprint, value, s.getDurable()))
 	return s.buffer.end
 }
 

@@ -24,7 +24,7 @@ func TestRoundTripWithDefaults(t *testing.T) {
 	requireEqual(t, "second Open fails", err != nil, true)
 
 	var end Position
-	for round, length := range []int{0, 1, sectorSize - headerSize, extentSize - sectorSize - headerSize, extentSize, 2 << 20, 0} {
+	for round, length := range []int{0, 1, sectorSize - headerSize, pageSize - sectorSize - headerSize, pageSize, 2 << 20, 0} {
 		next := load.putValue(store, Key{Round: uint64(round)}, length)
 		requireEqual(t, "the end rises", next > end && next == store.GetEnd(), true)
 		end = next
@@ -199,6 +199,18 @@ func TestPruneFreesLogAndIndexSpace(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, "found", found, expected)
 	}
+}
+
+func TestRelocationEndCoversSupersedingRecord(t *testing.T) {
+	store := openMemoryStore(t, newMemoryFS(1))
+	defer store.closeStore()
+	store.Put(Key{Space: 1}, 1, make([]byte, smallLimits.segmentSize))
+	requireNoError(t, store.commitAndWait())
+	secondEnd := store.Put(Key{Space: 1}, 2, nil)
+	store.Prune(roundLimits{0: 1})
+	store.waitForPrune(roundLimits{0: 1})
+	requireNoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("the superseded record was not removed") }))
+	requireEqual(t, "relocation end", store.GetRelocationEnd(), secondEnd)
 }
 
 func TestRecentIndexGrowsAndShrinks(t *testing.T) {

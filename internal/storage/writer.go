@@ -81,7 +81,8 @@ func (w *logWriter) commitBatch() error {
 func (w *logWriter) writeBatch(end Position) error {
 	s, start := w.store, w.batch[0].start
 	for _, next := range w.batch {
-		if err := s.directory.writeAt(w.active.file, next.seal(w.active.salt, start, end), int64(next.start-w.active.base)); err != nil {
+		next.seal(w.active.salt, start, end)
+		if err := s.directory.writeAt(w.active.file, next.data, int64(next.start-w.active.base)); err != nil {
 			return err
 		}
 	}
@@ -108,7 +109,6 @@ func (w *logWriter) publishBatch(end Position, sequence uint64) error {
 	if failure == nil {
 		s.durableSequence.Store(sequence)
 		s.durable.Store(uint64(end))
-		s.buffer.releaseBatch()
 	}
 	s.mutex.Unlock()
 	return failure
