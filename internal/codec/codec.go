@@ -165,10 +165,10 @@ func (c *Coder) Bytes(value *[]byte) {
 // String codes a string with its length.
 func (c *Coder) String(value *string) {
 	length := len(*value)
-	if Uint(c, &length); c.decoding {
-		*value = string(c.consume(length))
-	} else {
+	if Uint(c, &length); !c.decoding {
 		c.buffer = append(c.buffer, *value...)
+	} else if field := c.consume(length); *value != string(field) { // an equal string needs no allocation
+		*value = string(field)
 	}
 }
 

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/host"
@@ -53,8 +54,7 @@ func (c *Coordinator) newBatch() *batch {
 func (c *Coordinator) startChecks() {
 	for len(c.batches) > 0 && c.admission.queuedCount > 0 {
 		size := min(max(c.admission.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.admission.queuedCount)
-		b := c.batches[len(c.batches)-1]
-		c.batches = c.batches[:len(c.batches)-1]
+		b := popLast(&c.batches)
 		for range size {
 			o := c.admission.dequeue()
 			o.accused = o.epoch.Accused
@@ -111,7 +111,7 @@ func (o *operation) collectStatements(checks []signature.Check) []signature.Chec
 			checks = checks[1:]
 		}
 	}
-	signatures := make([]byte, 0, valid.Count()*ed25519.SignatureSize)
+	signatures := slices.Grow(o.statements.Signatures[:0], valid.Count()*ed25519.SignatureSize)
 	for memberIndex := range valid.All() {
 		signatures = append(signatures, o.Certificate.Signatures[o.chosen[memberIndex]].Signature[:]...)
 	}

@@ -66,13 +66,16 @@ type Coordinator struct {
 	admission admission
 	quota     quota
 	batches   []*batch // idle ones, one per free worker
-	// merging has the operations that have started a merge, oldest first. Finished
-	// ones stay until the next tick.
+	// merging has the operations that have started a merge.
 	merging     []*operation
 	byRequestID map[wire.RequestID]*operation
 	reads       []*read
 	flushedSize uint64
-	result      certificate.Result
+
+	// These are reused, so that a request allocates nothing.
+	idle   []*operation
+	merge  wire.Merge
+	result certificate.Result
 }
 
 // New returns a coordinator for the keys of owner's group.
@@ -142,14 +145,32 @@ func (c *Coordinator) admit(request *Request, epoch *registry.Epoch, arrival tim
 		request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
 		return
 	}
-	c.admission.enqueue(&operation{Request: request, epoch: epoch, permit: permit, deadline: arrival.Add(RequestTimeout)})
+	if len(c.idle) == 0 {
+		c.idle = append(c.idle, new(operation))
+	}
+	o := popLast(&c.idle)
+	o.Request, o.epoch, o.permit, o.deadline = request, epoch, permit, arrival.Add(RequestTimeout)
+	c.admission.enqueue(o)
+}
+
+func popLast[T any](values *[]T) T {
+	last := (*values)[len(*values)-1]
+	*values = (*values)[:len(*values)-1]
+	return last
 }
 
 func (c *Coordinator) finish(o *operation, result *certificate.Result) {
-	delete(c.byRequestID, o.attempt.id)
+	if o.attempt.id != 0 {
+		delete(c.byRequestID, o.attempt.id)
+		if last := popLast(&c.merging); last != o {
+			last.index, c.merging[o.index] = o.index, last
+		}
+	}
 	c.admission.release(o.permit)
 	o.Responder.Respond(result)
-	o.Request = nil
+	signatures := o.statements.Signatures
+	*o = operation{}
+	o.statements.Signatures, c.idle = signatures, append(c.idle, o)
 }
 
 // Handle processes a reply to a merge or a read and ignores any other message.
@@ -178,12 +199,10 @@ func (c *Coordinator) Tick() {
 }
 
 func (c *Coordinator) revisitMerges() {
-	for _, o := range c.merging {
-		if !o.isFinished() {
-			c.revisitMerge(o)
-		}
+	// Backwards, because finishing an operation moves the last one to its index.
+	for _, o := range slices.Backward(c.merging) {
+		c.revisitMerge(o)
 	}
-	c.merging = slices.DeleteFunc(c.merging, (*operation).isFinished)
 }
 
 // IsBusy reports whether a short timeout is running.

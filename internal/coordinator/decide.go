@@ -29,6 +29,8 @@ const (
 // operation is an admitted request.
 type operation struct {
 	*Request // nil once finished
+	// index is the position in Coordinator.merging, once attempt.id is set.
+	index    int
 	epoch    *registry.Epoch
 	permit   permit
 	deadline time.Time
@@ -46,8 +48,10 @@ type operation struct {
 
 // attempt is one merge at the key's owners.
 type attempt struct {
-	id       wire.RequestID
-	request  *wire.Merge
+	id wire.RequestID
+	// version is the epoch's version when the attempt started.
+	version  uint64
+	unlogged member.Set
 	nextSend time.Time
 	tally    quorum.Tally
 	endorsed quorum.Slots
@@ -73,7 +77,7 @@ func (c *Coordinator) beginMerging(o *operation) {
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
 		return
 	}
-	c.merging = append(c.merging, o)
+	o.index, c.merging = len(c.merging), append(c.merging, o)
 	c.startAttempt(o)
 }
 
@@ -92,27 +96,27 @@ func (c *Coordinator) isOverQuota(o *operation) bool {
 }
 
 func (c *Coordinator) startAttempt(o *operation) {
-	h := c.host
-	if o.attempt.request != nil {
+	if o.attempt.id != 0 {
 		delete(c.byRequestID, o.attempt.id)
 	}
-	id := h.NewRequestID()
-	c.byRequestID[id] = o
-	o.attempt = attempt{id: id, request: &wire.Merge{
-		Dependency: h.DependOn(o.epoch.Version),
-		ID:         id,
-		Key:        o.permit.key,
-		Statements: o.statements,
-		Unlogged:   c.log.GetUnlogged(o.epoch),
-		Conflicts:  slices.Clone(o.conflicts.Sets),
-		Client:     o.Client,
-	}}
-	c.sendAttempt(&o.attempt)
+	o.attempt = attempt{id: c.host.NewRequestID(), version: o.epoch.Version, unlogged: c.log.GetUnlogged(o.epoch)}
+	c.byRequestID[o.attempt.id] = o
+	c.sendAttempt(o)
 }
 
-func (c *Coordinator) sendAttempt(a *attempt) {
-	a.nextSend = c.host.Now.Add(resendInterval)
-	c.host.Broadcast(c.host.Group, a.tally.GetValid(), a.request)
+func (c *Coordinator) sendAttempt(o *operation) {
+	h, a := c.host, &o.attempt
+	a.nextSend = h.Now.Add(resendInterval)
+	c.merge = wire.Merge{
+		Dependency: h.DependOn(a.version),
+		ID:         a.id,
+		Key:        o.permit.key,
+		Statements: o.statements,
+		Unlogged:   a.unlogged,
+		Conflicts:  o.conflicts.Sets,
+		Client:     o.Client,
+	}
+	h.Broadcast(h.Group, a.tally.GetValid(), &c.merge)
 }
 
 func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
@@ -121,7 +125,7 @@ func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
 		return
 	}
 	reported := record.Record{Sets: m.Conflicts}
-	if o.conflicts.Join(&reported) {
+	if len(m.Conflicts) > 0 && o.conflicts.Join(&record.Record{Sets: reported.CopyStatements(member.Every)}) {
 		c.log.SubmitConflicts(o.epoch, o.Certificate.Round, &o.conflicts)
 	}
 	o.marks, o.isMarked = append(o.marks, m.Marks...), o.isMarked || m.Endorsed
@@ -143,7 +147,7 @@ func (c *Coordinator) revisitMerge(o *operation) {
 	case c.host.IsDue(o.deadline):
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 	case c.host.IsDue(o.attempt.nextSend):
-		c.sendAttempt(&o.attempt)
+		c.sendAttempt(o)
 	}
 }
 
@@ -152,7 +156,7 @@ func (c *Coordinator) decide(o *operation) {
 	a, majority := &o.attempt, c.host.Layout.Majority()
 	// A reply is delivered only once this node has the owner's entries about the
 	// epoch, so this also catches an owner that was ahead.
-	if a.request.Checkpoint.Size != o.epoch.Version {
+	if a.version != o.epoch.Version {
 		c.startAttempt(o)
 		return
 	}
@@ -169,7 +173,7 @@ func (c *Coordinator) decide(o *operation) {
 	if c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
 		return
 	}
-	if merged := a.request.Statements.Members; decision.Counted&^merged != 0 {
+	if merged := o.statements.Members; decision.Counted&^merged != 0 {
 		panic(fmt.Sprintf("%s: counted members %b, but merged only %b", o.Certificate.Key, decision.Counted, merged))
 	}
 	c.finish(o, c.buildResult(o, &facts, decision))

@@ -9,14 +9,14 @@ import (
 )
 
 // maxInboxEvents is the backlog at which connections stop being read.
-const maxInboxEvents = 8192
+const maxInboxEvents = 2048
 
-// event is a peer's message, a client's request, or a function to run.
+// event is a peer's messages, a client's request, or a function to run.
 type event struct {
-	from    host.Peer
-	message wire.Message
-	request *coordinator.Request
-	run     func()
+	from     host.Peer
+	messages *wire.Queue
+	request  *coordinator.Request
+	run      func()
 }
 
 // inbox is the loop's queue. Unlike a channel it moves events in batches.

@@ -135,8 +135,12 @@ func (l *Loop) process(events []event) {
 	v.SetTime(time.Now())
 	for index := range events {
 		switch e := &events[index]; {
-		case e.message != nil:
-			v.HandleMessage(e.from, e.message)
+		case e.messages != nil:
+			for index := range e.messages.Len() {
+				v.HandleMessage(e.from, e.messages.At(index))
+			}
+			e.messages.Drop(e.messages.Len())
+			idleQueues.Put(e.messages)
 		case e.request != nil:
 			v.Coordinator.Verify(e.request)
 		default:

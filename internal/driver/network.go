@@ -1,17 +1,16 @@
 package driver
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/codec"
 	"github.com/wilhaven/qcmesh/internal/host"
 	"github.com/wilhaven/qcmesh/internal/identity"
 	"github.com/wilhaven/qcmesh/internal/topology"
@@ -27,10 +26,12 @@ const (
 
 var peerProtocol = &transport.Protocol{Name: wire.Protocol, MaxFrameBytes: 16 << 20, MaxQueuedBytes: 16 << 20}
 
+var idleQueues = sync.Pool{New: func() any { return new(wire.Queue) }}
+
 // environment implements host.Environment.
 type environment struct{ loop *Loop }
 
-func (e environment) Send(to host.Peer, message wire.Message) { e.loop.network.send(to, message) }
+func (e environment) Send(to host.Peer, message wire.Encoded) { e.loop.network.send(to, message) }
 
 func (e environment) Offload(kind host.WorkKind, work, done func()) {
 	if kind == host.WorkCPU {
@@ -52,7 +53,6 @@ type network struct {
 	// Owned by the loop.
 	links    map[host.Peer]*link
 	redialAt map[topology.NodeID]time.Time
-	coder    codec.Coder
 }
 
 // link is one connection, and its transport.Handler.
@@ -62,10 +62,8 @@ type link struct {
 	name    string
 	address string // of a dialed link
 	conn    *transport.Conn
-
-	// Owned by the reader goroutine.
-	coder    codec.Coder
-	received []wire.Message
+	// received is owned by the reader goroutine.
+	received *wire.Queue
 }
 
 func (n *network) initialize(ctx context.Context, loop *Loop) {
@@ -78,7 +76,7 @@ func (n *network) newLink(peer host.Peer) *link {
 	return &link{network: n, peer: peer, name: peer.Node.String(), conn: transport.NewConn(peerProtocol)}
 }
 
-func (n *network) send(to host.Peer, message wire.Message) {
+func (n *network) send(to host.Peer, message wire.Encoded) {
 	target := n.links[to]
 	if target == nil {
 		if target = n.dial(to); target == nil {
@@ -86,7 +84,7 @@ func (n *network) send(to host.Peer, message wire.Message) {
 		}
 	}
 	n.sentCount.Add(1)
-	if target.conn.Send(func(frame []byte) []byte { return wire.Append(&n.coder, frame, message) }) {
+	if target.conn.Send(func(frame []byte) []byte { return append(frame, message...) }) {
 		n.loop.FlushLater(target.conn)
 	}
 }
@@ -179,30 +177,29 @@ func (n *network) serve(conn *tls.Conn) error {
 }
 
 func (k *link) HandleFrame(payload []byte) error {
-	message, err := wire.Decode(&k.coder, bytes.Clone(payload))
-	if err == nil {
-		k.received = append(k.received, message)
+	if k.received == nil {
+		k.received = idleQueues.Get().(*wire.Queue)
 	}
-	return err
+	k.received.Push(payload)
+	return nil
 }
 
 func (k *link) HandleIdle() {
-	if len(k.received) == 0 {
+	if k.received == nil {
 		return
 	}
 	if loop := k.network.loop; loop.CheckRevocation(k.name) == nil {
-		loop.inbox.addBounded(len(k.received), func(index int) event { return event{from: k.peer, message: k.received[index]} })
+		loop.inbox.addBounded(1, func(int) event { return event{from: k.peer, messages: k.received} })
 	} else {
 		k.conn.Close()
 	}
-	clear(k.received)
-	k.received = k.received[:0]
+	k.received = nil
 }
 
 func (k *link) HandleClose(err error) {
 	n := k.network
 	n.linkCount.Add(-1)
-	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError || errors.Is(err, codec.ErrMalformed) {
+	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError {
 		n.loop.Logger.Warn("closed a peer connection", "peer", k.name, "error", err)
 	}
 	n.loop.post(func() {

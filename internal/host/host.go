@@ -34,8 +34,8 @@ type Peer struct {
 
 // Environment performs the effects other than storage. No method blocks.
 type Environment interface {
-	// Send transmits message, or drops it. It does not retain message.
-	Send(to Peer, message wire.Message)
+	// Send transmits message, or drops it.
+	Send(to Peer, message wire.Encoded)
 	// Offload runs work outside the event loop, and then done as an event.
 	Offload(kind WorkKind, work, done func())
 }
@@ -74,15 +74,16 @@ type Host struct {
 	// Vector points to the incarnations that this node has fenced.
 	Vector *quorum.Vector
 
-	err           error
-	lastRequestID wire.RequestID
-	coder         codec.Coder
-	encoded       []byte
-	durableEnd    storage.Position
-	progressEnd   storage.Position
-	outbox        []envelope
-	continuations []continuation
-	loopback      []wire.Message
+	err            error
+	lastRequestID  wire.RequestID
+	coder          codec.Coder
+	encoded        []byte
+	durableEnd     storage.Position
+	progressEnd    storage.Position
+	outbox         []envelope
+	outboxMessages wire.Queue
+	continuations  []continuation
+	loopback       wire.Queue
 }
 
 // New returns an inactive host with an empty registry.

@@ -15,11 +15,10 @@ const (
 	maxOutboxMessages = 32 << 10
 )
 
-// envelope is a message that waits until the log is durable up to position.
+// envelope addresses a message that waits until the log is durable up to position.
 type envelope struct {
 	position storage.Position
 	to       Peer
-	message  wire.Message
 }
 
 // continuation is a function that waits until the log is durable up to position.
@@ -28,13 +27,20 @@ type continuation struct {
 	run      func()
 }
 
-// Send transmits a message that promises nothing about this node's disk. The
-// caller must not modify message afterwards.
-func (h *Host) Send(to Peer, message wire.Message) {
+// Send transmits a message that promises nothing about this node's disk. No
+// method of Host retains a message.
+func (h *Host) Send(to Peer, message wire.Message) { h.transmit(to, h.encode(message)) }
+
+func (h *Host) encode(message wire.Message) wire.Encoded {
+	h.encoded = wire.Append(&h.coder, h.encoded[:0], message)
+	return h.encoded
+}
+
+func (h *Host) transmit(to Peer, message wire.Encoded) {
 	switch {
 	case h.err != nil:
 	case to == Peer{Node: h.ID}:
-		h.loopback = append(h.loopback, message)
+		h.loopback.Push(message)
 	default:
 		h.Environment.Send(to, message)
 	}
@@ -42,9 +48,10 @@ func (h *Host) Send(to Peer, message wire.Message) {
 
 // Broadcast sends message to the owners of group, except those in answered.
 func (h *Host) Broadcast(group topology.GroupID, answered quorum.Slots, message wire.Message) {
+	encoded := h.encode(message)
 	for slot := range h.Layout.Replicas {
 		if !answered.Has(slot) {
-			h.Send(h.GetOwner(group, slot), message)
+			h.transmit(h.GetOwner(group, slot), encoded)
 		}
 	}
 }
@@ -55,7 +62,8 @@ func (h *Host) SendWhenDurable(to Peer, message wire.Message) {
 	if end := h.Store.GetEnd(); end <= h.durableEnd {
 		h.Send(to, message)
 	} else if len(h.outbox) < maxOutboxMessages {
-		h.outbox = append(h.outbox, envelope{end, to, message})
+		h.outbox = append(h.outbox, envelope{end, to})
+		h.outboxMessages.Push(h.encode(message))
 	}
 }
 
@@ -73,9 +81,10 @@ func (h *Host) HandleDurable(end storage.Position) {
 	h.durableEnd = max(h.durableEnd, end)
 	count := 0
 	for ; count < len(h.outbox) && h.outbox[count].position <= end; count++ {
-		h.Send(h.outbox[count].to, h.outbox[count].message)
+		h.transmit(h.outbox[count].to, h.outboxMessages.At(count))
 	}
 	h.outbox = slices.Delete(h.outbox, 0, count)
+	h.outboxMessages.Drop(count)
 	for len(h.continuations) > 0 && h.continuations[0].position <= end {
 		run := h.continuations[0].run
 		h.continuations = h.continuations[1:]
@@ -91,11 +100,11 @@ func (h *Host) IsBacklogged() bool { return h.Store.GetEnd()-h.durableEnd > maxU
 
 // DeliverLoopback passes the messages that this node sent to itself to handle,
 // and reports whether there were any.
-func (h *Host) DeliverLoopback(handle func(Peer, wire.Message)) bool {
+func (h *Host) DeliverLoopback(handle func(Peer, wire.Encoded)) bool {
 	count := 0
-	for ; count < len(h.loopback); count++ {
-		handle(Peer{Node: h.ID}, h.loopback[count])
+	for ; count < h.loopback.Len(); count++ {
+		handle(Peer{Node: h.ID}, h.loopback.At(count))
 	}
-	h.loopback = slices.Delete(h.loopback, 0, count)
+	h.loopback.Drop(count)
 	return count > 0
 }

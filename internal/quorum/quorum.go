@@ -46,6 +46,9 @@ func (v *Vector) Code(c *codec.Coder) {
 	for slot := range count {
 		codec.Uint64(c, &v[slot])
 	}
+	if c.IsDecoding() {
+		clear(v[count:])
+	}
 }
 
 // Tally tracks the replies to one request. The zero value has none.

@@ -43,7 +43,8 @@ func (r *Replica) handleMerge(from host.Peer, m *wire.Merge) {
 	if epoch == nil || !r.IsServing() || h.IsBacklogged() {
 		return
 	}
-	reply := &wire.MergeReply{Dependency: h.DependOn(epoch.Version), ID: m.ID, Vector: *h.Vector}
+	reply := &r.mergeReply
+	*reply = wire.MergeReply{Dependency: h.DependOn(epoch.Version), ID: m.ID, Vector: *h.Vector}
 	if !epoch.IsPruned(m.Key.Round) {
 		r.merge(epoch, m, reply)
 	}

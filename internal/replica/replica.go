@@ -69,8 +69,9 @@ type Replica struct {
 	state          state
 	// hasUnsavedState covers observations and cursors, which are saved lazily.
 	hasUnsavedState bool
-	// scratch is reused for each record that is read.
-	scratch record.Record
+	// scratch and mergeReply are reused, so that a merge allocates nothing.
+	scratch    record.Record
+	mergeReply wire.MergeReply
 
 	recovery recovery
 	sources  [topology.MaxReplicas]source

@@ -137,7 +137,7 @@ func (m *markScan) readPage(start storage.Position) (*qcmeshv1.ScanMarksResponse
 	}
 	var positions []storage.Position
 	for _, summary := range summaries {
-		if m.epochs[summary.Key.Space].FindMember(&m.signer) >= 0 {
+		if int(summary.Key.Space) < len(m.epochs) && m.epochs[summary.Key.Space].FindMember(&m.signer) >= 0 {
 			positions = append(positions, summary.Position)
 		}
 	}

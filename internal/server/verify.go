@@ -43,15 +43,20 @@ type verification struct {
 	receivedAt  time.Time
 }
 
+var idleVerifications = sync.Pool{New: func() any { return new(verification) }}
+
 func (s *server) newVerification(client string, sink sink, receivedAt time.Time) *verification {
-	v := &verification{server: s, sink: sink, receivedAt: receivedAt}
-	v.Client, v.Responder = client, v
+	v := idleVerifications.Get().(*verification)
+	signatures := v.Certificate.Signatures
+	*v = verification{server: s, sink: sink, receivedAt: receivedAt}
+	v.Client, v.Responder, v.Certificate.Signatures = client, v, signatures
 	return v
 }
 
 func (v *verification) Respond(result *certificate.Result) {
 	v.server.verdicts.observe(result, time.Since(v.receivedAt))
 	v.sink.deliverOnLoop(v, result)
+	idleVerifications.Put(v)
 }
 
 // Redirect forwards the request to the other owners of group, at most once.

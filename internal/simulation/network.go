@@ -68,15 +68,18 @@ func (n *network) removeFilters() {
 	}
 }
 
-func (n *network) send(from *process, to host.Peer, message wire.Message) {
-	n.buffer = wire.Append(&n.coder, n.buffer[:0], message)
+func (n *network) send(from *process, to host.Peer, message wire.Encoded) {
 	for isSending := !n.mesh.drawBool(n.mesh.lossRate); isSending; isSending = n.mesh.drawBool(n.mesh.duplicationRate) {
-		decoded, err := wire.Decode(&n.coder, bytes.Clone(n.buffer))
-		if err != nil {
-			reportViolation("the wire format", "%s sent %T: %v", from, message, err)
-		}
-		n.route(&packet{from, to, decoded})
+		n.route(&packet{from, to, n.decodeMessage(from, message)})
 	}
+}
+
+func (n *network) decodeMessage(from *process, message wire.Encoded) wire.Message {
+	decoded, err := wire.Decode(&n.coder, bytes.Clone(message))
+	if err != nil {
+		reportViolation("the wire format", "%s sent %x: %v", from, message, err)
+	}
+	return decoded
 }
 
 func (n *network) route(p *packet) {
@@ -118,7 +121,11 @@ func (n *network) deliver(p *packet) {
 		m.logf("%s > %s %T %s", p.from, receiver, p.message, byteArrayPattern.ReplaceAllString(fmt.Sprintf("%+v", p.message), "…"))
 	}
 	n.observeDelivery(p, receiver)
-	receiver.runEvent(func() { receiver.verifier.HandleMessage(host.Peer{Node: p.from.node.id, Link: p.from.link}, p.message) })
+	receiver.runEvent(func() {
+		n.buffer = wire.Append(&n.coder, n.buffer[:0], p.message)
+		receiver.verifier.HandleMessage(host.Peer{Node: p.from.node.id, Link: p.from.link}, n.buffer)
+		clear(n.buffer) // exposes a handler that retains the bytes
+	})
 }
 
 func (n *network) observeDelivery(p *packet, receiver *process) {

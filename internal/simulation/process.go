@@ -208,9 +208,11 @@ func (p *process) crash() {
 }
 
 // Send implements host.Environment.
-func (p *process) Send(to host.Peer, message wire.Message) {
-	if findAcknowledgementVector(message) != nil && p.activationEnd == 0 {
-		reportViolation("P5", "%s sent %T before it recovered", p, message)
+func (p *process) Send(to host.Peer, message wire.Encoded) {
+	if p.activationEnd == 0 {
+		if decoded := p.mesh.network.decodeMessage(p, message); findAcknowledgementVector(decoded) != nil {
+			reportViolation("P5", "%s sent %T before it recovered", p, decoded)
+		}
 	}
 	p.mesh.network.send(p, to, message)
 }

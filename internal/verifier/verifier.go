@@ -13,6 +13,7 @@
 package verifier
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ type Verifier struct {
 	Replica     *replica.Replica
 	Coordinator *coordinator.Coordinator
 
+	decoder  wire.Decoder
 	lastTick time.Time
 	// deferred has the messages whose dependency is still being pulled.
 	deferred     []deferredMessage
@@ -56,7 +58,7 @@ type Verifier struct {
 
 type deferredMessage struct {
 	from     host.Peer
-	message  wire.Message
+	message  wire.Encoded
 	deadline time.Time
 }
 
@@ -74,15 +76,19 @@ func New(config Config, now time.Time) *Verifier {
 // SetTime sets the time of the following events.
 func (v *Verifier) SetTime(now time.Time) { v.Now = now }
 
-// HandleMessage processes a message from an authenticated node. The verifier
-// may retain it.
-func (v *Verifier) HandleMessage(from host.Peer, message wire.Message) {
+// HandleMessage processes a message from an authenticated node.
+func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
 	if v.Err() != nil {
+		return
+	}
+	message, err := v.decoder.Decode(encoded)
+	if err != nil {
+		v.Logger.Warn("dropped a message", "peer", from.Node, "error", err)
 		return
 	}
 	if dependent, ok := message.(wire.Dependent); ok && !v.Log.Observe(from, dependent.GetDependency()) {
 		if len(v.deferred) < maxDeferredMessages {
-			v.deferred = append(v.deferred, deferredMessage{from, message, v.Now.Add(deferralTimeout)})
+			v.deferred = append(v.deferred, deferredMessage{from, bytes.Clone(encoded), v.Now.Add(deferralTimeout)})
 		}
 		return
 	}

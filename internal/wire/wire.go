@@ -6,6 +6,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/wilhaven/qcmesh/internal/codec"
@@ -92,6 +93,9 @@ func construct[T any, P interface {
 	return P(new(T))
 }
 
+// Encoded is a message as bytes. A function that receives one does not retain it.
+type Encoded = []byte
+
 // Append appends the encoding of message to buffer.
 func Append(c *codec.Coder, buffer []byte, message Message) []byte {
 	return c.Append(append(buffer, byte(message.Kind())), message)
@@ -107,6 +111,28 @@ func Decode(c *codec.Coder, data []byte) (Message, error) {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
 	}
 	return message, nil
+}
+
+// Decoder parses messages without allocating for the two kinds that every
+// certificate needs.
+type Decoder struct {
+	coder      codec.Coder
+	merge      Merge
+	mergeReply MergeReply
+}
+
+// Decode parses one message. A Merge or MergeReply aliases data and is valid
+// until the next call; any other message is the caller's to keep.
+func (d *Decoder) Decode(data Encoded) (Message, error) {
+	if len(data) > 0 {
+		switch Kind(data[0]) {
+		case kindMerge:
+			return &d.merge, d.coder.Decode(data[1:], &d.merge)
+		case kindMergeReply:
+			return &d.mergeReply, d.coder.Decode(data[1:], &d.mergeReply)
+		}
+	}
+	return Decode(&d.coder, bytes.Clone(data))
 }
 
 // Dependent is a message that refers to a prefix of the registry log. The
