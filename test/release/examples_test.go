@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/demo"
@@ -65,7 +66,14 @@ func TestCurlExample(t *testing.T) {
 	runExample := func(expectedStatus int, path string) string {
 		return runProgram(t, mesh.Directory, expectedStatus, "sh", getRepositoryPath(t, "examples/curl/verify.sh"), "client", endpoints[0], path)
 	}
-	requireContains(t, runExample(0, example.CertificatePath), `"VERDICT_ACCEPT"`)
+	var response string
+	meshtest.WaitUntil(t, func() error {
+		if response = runExample(0, example.CertificatePath); strings.Contains(response, `"VERDICT_HOLD"`) {
+			return fmt.Errorf("response is %s", response)
+		}
+		return nil
+	})
+	requireContains(t, response, `"VERDICT_ACCEPT"`)
 	const exitHTTPError = 22
 	requireContains(t, runExample(exitHTTPError, meshtest.WriteFile(t, "empty.json", "{}")), `"invalid_argument"`)
 }

@@ -3,6 +3,7 @@ package verdicts
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,7 @@ type testMesh struct {
 	*meshtest.Mesh
 	t         *testing.T
 	client    *client.Client
+	http      *http.Client
 	endpoints []string
 	nodes     []topology.NodeID
 }
@@ -34,6 +36,7 @@ func startMesh(t *testing.T, nodeCount int) *testMesh {
 	t.Helper()
 	mesh := &testMesh{Mesh: meshtest.StartMesh(t, nodeCount), t: t}
 	mesh.client, mesh.endpoints = mesh.OpenClient()
+	mesh.http = newHTTPClient(t, mesh.getClientDirectory())
 	for node := range topology.NodeID(nodeCount) {
 		mesh.nodes = append(mesh.nodes, node)
 	}
