@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 )
 
 // scope says which nodes a fault may target.
@@ -20,8 +21,15 @@ const (
 	scopeRecoveredOwner
 	// scopeNetwork is some of a group's owners, and perhaps other nodes.
 	scopeNetwork
+	// scopeMinority is the largest minority of a group's owners.
+	scopeMinority
+	// scopeGroup is all of a group's owners that have no other fault.
+	scopeGroup
 	scopeMesh
 )
+
+func (s scope) isPartition() bool { return s == scopeNetwork || s == scopeMinority }
+func (s scope) isDiskLoss() bool  { return s == scopeStaleDisks || s == scopeRecoveredOwner }
 
 // faultAction changes the state of the targets.
 type faultAction func(i *injector, targets []*node) error
@@ -32,19 +40,27 @@ type faultKind struct {
 	inject, heal faultAction
 }
 
+var (
+	partition = newPartition("partition", func(inside, outside *machine) []link { return []link{{inside, outside}, {outside, inside}} })
+	slowDisk  = newMarkerFault("slow disk", slowDiskMarker)
+	oldDisk   = newDiskLoss("old disk", func(_ *injector, n *node, data string) error { return replaceDirectory(data, n.backupDirectory) })
+)
+
 var faultKinds = []faultKind{
 	{"kill", scopeOwners, applyToEach(killAndBackUp), applyToEach(restartNode)},
 	{"pause", scopeOwners, applyToEach(pauseNode), applyToEach(resumeNode)},
-	newPartition("partition", func(inside, outside *machine) []link { return []link{{inside, outside}, {outside, inside}} }),
+	partition,
 	newPartition("outbound partition", func(inside, outside *machine) []link { return []link{{inside, outside}} }),
 	newPartition("inbound partition", func(inside, outside *machine) []link { return []link{{outside, inside}} }),
-	newMarkerFault("slow disk", slowDiskMarker),
+	slowDisk,
 	newMarkerFault("full disk", fullDiskMarker),
 	newMarkerFault("failing fsync", failingSyncMarker),
-	newDiskLoss("old disk", func(_ *injector, n *node, data string) error { return replaceDirectory(data, n.backupDirectory) }),
+	oldDisk,
 	newDiskLoss("empty disk", func(_ *injector, _ *node, data string) error { return os.RemoveAll(data) }),
 	newDiskLoss("corrupt disk", func(i *injector, _ *node, data string) error { return corruptDirectory(data, i.random) }),
 	{"duplicated node", scopeRecoveredOwner, applyToEach(startDuplicate), applyToEach(retirePredecessor)},
+	{"majority swap", scopeMinority, partition.inject, partition.heal}, // see injector.swapMajority
+	{"power loss", scopeGroup, slowDisk.inject, cutPower},
 	{"whole-mesh restart", scopeMesh, applyToEach(killAndBackUp), applyToEach(restartNode)},
 }
 
@@ -85,6 +101,9 @@ func newPartition(name string, selectLinks func(inside, outside *machine) []link
 					links = append(links, selectLinks(inside, outside)...)
 				}
 			}
+			if change < 0 && i.random.IntN(2) == 0 {
+				i.network.dropStalledStreams()
+			}
 			i.network.changeBlockCounts(links, change)
 			return nil
 		}
@@ -98,6 +117,15 @@ func newMarkerFault(name, marker string) faultKind {
 		applyToEach(func(_ *injector, n *node) error { return os.WriteFile(getPath(n), nil, 0o600) }),
 		applyToEach(func(_ *injector, n *node) error { return os.Remove(getPath(n)) }),
 	}
+}
+
+// cutPower ends a slow disk by killing all targets at once, which loses the
+// writes that they had not finished, and restarts them.
+func cutPower(i *injector, targets []*node) error {
+	for _, n := range targets {
+		n.getMachine().process.Signal(syscall.SIGKILL)
+	}
+	return errors.Join(applyToEach(killAndBackUp)(i, targets), slowDisk.heal(i, targets), applyToEach(restartNode)(i, targets))
 }
 
 func newDiskLoss(name string, damageDisk func(i *injector, n *node, dataDirectory string) error) faultKind {

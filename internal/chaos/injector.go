@@ -56,7 +56,15 @@ func (i *injector) injectFaults(ctx context.Context) error {
 			return err
 		}
 		elapsed := time.Since(i.start)
-		if err := i.healFaults(func(f *Fault) bool { return f.EndMs <= elapsed.Milliseconds() }); err != nil {
+		isDue := func(f *Fault) bool { return f.EndMs <= elapsed.Milliseconds() }
+		for _, fault := range i.active {
+			if fault.kind.scope == scopeMinority && isDue(fault) {
+				if err := i.swapMajority(fault.targets); err != nil {
+					return err
+				}
+			}
+		}
+		if err := i.healFaults(isDue); err != nil {
 			return err
 		}
 		if elapsed >= nextFault {
@@ -79,7 +87,7 @@ func (i *injector) injectNextFault() error {
 	}
 	kind := &faultKinds[i.upcoming[0]]
 	if kind.scope == scopeMesh {
-		if err := i.healFaults(func(f *Fault) bool { return f.kind.scope != scopeNetwork }); err != nil {
+		if err := i.healFaults(func(f *Fault) bool { return !f.kind.scope.isPartition() }); err != nil {
 			return err
 		}
 	}
@@ -89,14 +97,33 @@ func (i *injector) injectNextFault() error {
 		return nil
 	}
 	i.upcoming = i.upcoming[1:]
-	elapsed, duration := time.Since(i.start), i.chooseDuration(minFaultDuration, maxFaultDuration)
+	duration := i.chooseDuration(minFaultDuration, maxFaultDuration)
 	if kind.scope == scopeRecoveredOwner || kind.scope == scopeNetwork && i.random.IntN(3) == 0 {
 		duration = longFaultDuration
 	}
+	return i.startFault(kind, targets, duration)
+}
+
+// swapMajority runs just before an isolated minority returns. It isolates the
+// other owners but one, and rolls that one back. The next majority then has none
+// of the writes that the last one acknowledged, unless it recovers them.
+func (i *injector) swapMajority(minority []*node) error {
+	others := slices.DeleteFunc(i.shuffleOwners(i.layout.Group(minority[0].getMachine().id)),
+		func(n *node) bool { return slices.Contains(minority, n) })
+	i.network.dropStalledStreams()
+	err := i.startFault(&partition, others[1:], maxFaultDuration)
+	if err != nil || others[0].isFaulty || i.countSpareDisks(slices.Concat(minority, others)) == 0 {
+		return err
+	}
+	return i.startFault(&oldDisk, others[:1], 0)
+}
+
+func (i *injector) startFault(kind *faultKind, targets []*node, duration time.Duration) error {
+	elapsed := time.Since(i.start)
 	fault := &Fault{Kind: kind.name, StartMs: elapsed.Milliseconds(), EndMs: (elapsed + duration).Milliseconds(), kind: kind, targets: targets}
 	for _, n := range targets {
 		fault.Nodes = append(fault.Nodes, n.getMachine().id)
-		n.isFaulty = n.isFaulty || kind.scope != scopeNetwork
+		n.isFaulty = n.isFaulty || !kind.scope.isPartition()
 	}
 	slices.Sort(fault.Nodes)
 	i.active, i.report.Faults = append(i.active, fault), append(i.report.Faults, fault)
@@ -113,7 +140,7 @@ func (i *injector) healFaults(isSelected func(*Fault) bool) error {
 			continue
 		}
 		for _, n := range fault.targets {
-			n.isFaulty = n.isFaulty && fault.kind.scope == scopeNetwork
+			n.isFaulty = n.isFaulty && fault.kind.scope.isPartition()
 		}
 		fault.EndMs = min(fault.EndMs, time.Since(i.start).Milliseconds())
 		if err := i.applyAction(fault.kind.heal, fault.targets); err != nil {
@@ -156,48 +183,4 @@ func (i *injector) inspectProcesses() error {
 		}
 	}
 	return nil
-}
-
-// chooseTargets aims at the owners of the next contested key, and sometimes at
-// the registry group. It returns none if no node is eligible.
-func (i *injector) chooseTargets(scope scope) []*node {
-	if scope == scopeMesh {
-		return i.nodes
-	}
-	group, found := i.load.FindContestedGroup(time.Since(i.start))
-	if !found || i.random.IntN(8) == 0 {
-		group = topology.RegistryGroup
-	}
-	owners := slices.Clone(i.getOwners(group))
-	i.random.Shuffle(len(owners), func(a, b int) { owners[a], owners[b] = owners[b], owners[a] })
-	if scope == scopeNetwork {
-		return i.chooseSide(owners)
-	}
-	count := 1 + i.random.IntN(i.layout.Majority())
-	if scope != scopeOwners {
-		stale := slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return !n.isStale })
-		count = min(count, i.layout.Majority()-1-len(stale))
-	}
-	if scope == scopeRecoveredOwner {
-		count = min(count, 1)
-	}
-	owners = slices.DeleteFunc(owners, func(n *node) bool {
-		// After a disk fault a node recovers again within its process, so ask it.
-		return n.isFaulty || scope == scopeRecoveredOwner && n.getMachine().process.CheckReady(i.network.ctx) != nil
-	})
-	return owners[:min(count, len(owners))]
-}
-
-// chooseSide returns one side of a partition: some or all of owners, and in half
-// of the cases about half of the other nodes.
-func (i *injector) chooseSide(owners []*node) []*node {
-	side := slices.Clone(owners[:1+i.random.IntN(len(owners))])
-	if i.random.IntN(2) == 0 {
-		for _, n := range i.nodes {
-			if !slices.Contains(owners, n) && i.random.IntN(2) == 0 {
-				side = append(side, n)
-			}
-		}
-	}
-	return side[:min(len(side), len(i.nodes)-1)]
 }

@@ -10,14 +10,15 @@ import (
 type link struct{ from, to *machine }
 
 // network carries the traffic between machines through TCP relays. A blocked
-// link stalls its streams, as packet loss would, and delivers them late when it
-// heals, even if their sender has died in the meantime.
+// link stalls its streams, as packet loss would. When it heals they are either
+// dropped, or delivered late, even if their sender has died in the meantime.
 type network struct {
 	ctx     context.Context
 	mutex   sync.Mutex
 	changed sync.Cond
 	// blockCounts has the number of partitions that block each link.
 	blockCounts map[link]int
+	dropCount   int
 }
 
 // newNetwork returns a network whose relays close when ctx ends.
@@ -49,12 +50,21 @@ func (n *network) findBlockedLinks() failureSet {
 	return blocked
 }
 
-func (n *network) waitUntilOpen(l link) {
+// dropStalledStreams makes every stream that is stalled now end when its link heals.
+func (n *network) dropStalledStreams() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.dropCount++
+}
+
+func (n *network) waitUntilOpen(l link) (isDropped bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	dropCount := n.dropCount
 	for n.blockCounts[l] > 0 && n.ctx.Err() == nil {
 		n.changed.Wait()
 	}
+	return n.dropCount != dropCount
 }
 
 // openRelay returns an endpoint whose connections count as coming from source,
@@ -95,7 +105,10 @@ func (n *network) copyStream(destination, source net.Conn, l link) {
 	buffer := make([]byte, 16<<10)
 	for {
 		count, readErr := source.Read(buffer)
-		n.waitUntilOpen(l)
+		if isDropped := n.waitUntilOpen(l); isDropped {
+			source.Close()
+			return
+		}
 		if _, err := destination.Write(buffer[:count]); err != nil || readErr != nil {
 			return
 		}

@@ -104,8 +104,7 @@ func (r *Report) countSituations(h *history.History) {
 		answeredMs, conflictMs := (pair[0].End - h.TimedStart).Milliseconds(), (pair[1].Start - h.TimedStart).Milliseconds()
 		r.countSituation(situationRace, pair[1].Start < pair[0].End)
 		r.countSituation(situationRollback, slices.ContainsFunc(r.Faults, func(f *Fault) bool {
-			return (f.kind.scope == scopeStaleDisks || f.kind.scope == scopeRecoveredOwner) &&
-				answeredMs < f.StartMs && f.StartMs < conflictMs && f.affectsGroup(layout, pair[0].Group)
+			return f.kind.scope.isDiskLoss() && answeredMs < f.StartMs && f.StartMs < conflictMs && f.affectsGroup(layout, pair[0].Group)
 		}))
 	}
 }

@@ -44,9 +44,8 @@ func (r *Run) RecordListing(ctx context.Context, endpoint string) error {
 	return nil
 }
 
-// SendAudit asks twice more about every digest of the timed part. A plain
-// re-check would be accepted even by owners that had lost the key, so the first
-// pass sends a single signature: its refusal must list the accepted digest.
+// SendAudit asks twice more about every digest of the timed part: with one
+// signature, and then with all of them.
 func (r *Run) SendAudit(ctx context.Context) error {
 	var singles, rechecks []request
 	seen := make([]bool, len(r.subjects))
@@ -57,9 +56,7 @@ func (r *Run) SendAudit(ctx context.Context) error {
 			}
 			seen[sent.subject] = true
 			recheck := request{kind: history.KindUntimed, offset: time.Duration(len(rechecks)) * auditInterval, subject: sent.subject, valid: sent.valid}
-			single := recheck
-			single.valid &= -single.valid
-			singles, rechecks = append(singles, single), append(rechecks, recheck)
+			singles, rechecks = append(singles, recheck.keepOneSignature()), append(rechecks, recheck)
 		}
 	}
 	for _, requests := range [][]request{singles, rechecks} {

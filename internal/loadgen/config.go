@@ -58,6 +58,7 @@ type Config struct {
 	EquivocatorCommitteeCount int
 	// RecheckShare and DirectShare are the numbers of re-checks per new
 	// certificate that the client routes, and that go once to a random verifier.
+	// Half of the latter have only one signature.
 	RecheckShare, DirectShare float64
 
 	Spray      SprayKind

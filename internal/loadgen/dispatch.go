@@ -48,7 +48,8 @@ func (w *Workload) SendTimed(ctx context.Context, start time.Time, submit Submit
 	now := time.Now()
 	start = now.Add(start.Sub(now)) // on the monotonic clock
 	w.History.TimedStart = start.Sub(w.History.Origin)
-	return (&dispatcher{workload: w, submit: submit, requests: w.timed, followUps: w.followUps, timeout: w.config.Timeout}).sendAll(ctx, start)
+	timed := dispatcher{workload: w, submit: submit, requests: w.timed, followUps: w.followUps, sprayCount: w.sprayCount, timeout: w.config.Timeout}
+	return timed.sendAll(ctx, start)
 }
 
 // dispatcher sends one schedule, and appends its operations to the history.
@@ -56,7 +57,10 @@ type dispatcher struct {
 	workload            *Workload
 	submit              SubmitFunc
 	requests, followUps []request
-	timeout             time.Duration
+	// The last sprayCount requests have pacers of their own, so that a spray that
+	// falls behind its schedule does not delay the other requests.
+	sprayCount int
+	timeout    time.Duration
 
 	operations []history.Operation // those of requests, then those of followUps
 	idleCalls  sync.Pool
@@ -81,16 +85,9 @@ func (d *dispatcher) sendAll(ctx context.Context, start time.Time) error {
 	}
 
 	var pacers errgroup.Group
-	startOffset, pacerCount := start.Sub(recorded.Origin), d.countPacers()
-	for pacer := range pacerCount {
-		pacers.Go(func() error {
-			getOffset := func(step int) time.Duration { return d.requests[step*pacerCount+pacer].offset }
-			return Pace(ctx, start, (len(d.requests)+pacerCount-1-pacer)/pacerCount, getOffset, func(step int) {
-				index := step*pacerCount + pacer
-				d.startCall(&d.requests[index], &d.operations[index], startOffset+d.requests[index].offset)
-			})
-		})
-	}
+	sprayIndex := len(d.requests) - d.sprayCount
+	d.startPacers(ctx, &pacers, start, d.requests[:sprayIndex], d.operations)
+	d.startPacers(ctx, &pacers, start, d.requests[sprayIndex:], d.operations[sprayIndex:])
 	if err := pacers.Wait(); err != nil {
 		return err
 	}
@@ -102,13 +99,22 @@ func (d *dispatcher) sendAll(ctx context.Context, start time.Time) error {
 	}
 }
 
-func (d *dispatcher) countPacers() int {
-	config := &d.workload.config
-	peakRate := config.Rate
-	if config.Spray != SprayNone {
-		peakRate += float64(config.SprayCount) / sprayDuration.Seconds()
+func (d *dispatcher) startPacers(ctx context.Context, pacers *errgroup.Group, start time.Time, requests []request, operations []history.Operation) {
+	if len(requests) == 0 {
+		return
 	}
-	return min(1+config.computeShare(int(peakRate))/ratePerPacer, runtime.GOMAXPROCS(0))
+	rate := float64(len(requests)) / max(requests[len(requests)-1].offset-requests[0].offset, time.Second).Seconds()
+	pacerCount := min(1+int(rate/ratePerPacer), runtime.GOMAXPROCS(0))
+	startOffset := start.Sub(d.workload.History.Origin)
+	for pacer := range pacerCount {
+		pacers.Go(func() error {
+			getOffset := func(step int) time.Duration { return requests[step*pacerCount+pacer].offset }
+			return Pace(ctx, start, (len(requests)+pacerCount-1-pacer)/pacerCount, getOffset, func(step int) {
+				index := step*pacerCount + pacer
+				d.startCall(&requests[index], &operations[index], startOffset+requests[index].offset)
+			})
+		})
+	}
 }
 
 func (d *dispatcher) startCall(r *request, operation *history.Operation, scheduled time.Duration) {

@@ -43,6 +43,13 @@ type request struct {
 	direct bool
 }
 
+// keepOneSignature turns a re-check into a test of durability. Owners that had
+// lost the key would accept a quorum again, but a refusal must list the digest.
+func (r request) keepOneSignature() request {
+	r.valid &= -r.valid
+	return r
+}
+
 // planner generates one shard's schedules.
 type planner struct {
 	config        *Config
@@ -126,7 +133,9 @@ func (p *planner) planSchedule(duration time.Duration, extras []request) []reque
 		if draw := p.random.Float64(); draw < recheckShare {
 			earlier := subject - uint32(p.random.IntN(min(index, recheckWindow)+1))
 			recheck := p.newQuorumRequest(history.KindRecheck, offset, earlier)
-			recheck.direct = draw < p.config.DirectShare
+			if recheck.direct = draw < p.config.DirectShare; draw < p.config.DirectShare/2 {
+				recheck = recheck.keepOneSignature()
+			}
 			requests = append(requests, recheck)
 		}
 	}

@@ -22,6 +22,7 @@ type Workload struct {
 
 	config                   Config
 	warmUp, timed, followUps []request
+	sprayCount               int // at the end of timed
 	subjects                 []subject
 	keys                     []disposableKey // by index in History.Lineage
 	signatures               []certificate.SignatureBytes
@@ -69,14 +70,15 @@ func (w *Workload) planRequests() {
 	for index := config.ShardIndex; index < len(conflicts); index += config.ShardCount {
 		poison = append(poison, planner.planConflict(conflicts[index])...)
 	}
-	if config.Spray != SprayNone {
-		poison = append(poison, planner.planSpray(sprayedCommittee)...)
-	}
 	w.warmUp = planner.planSchedule(config.WarmUp, nil)
 	for index := range w.warmUp {
 		w.warmUp[index].kind = history.KindUntimed
 	}
 	w.timed = planner.planSchedule(config.Duration, poison)
+	if config.Spray != SprayNone {
+		spray := planner.planSpray(sprayedCommittee)
+		w.timed, w.sprayCount = append(w.timed, spray...), len(spray)
+	}
 	w.subjects, w.followUps, w.History.Population = planner.subjects, planner.followUps, population.Population
 
 	// Writing to the array now keeps its page faults out of the timed part.
