@@ -16,7 +16,7 @@ import (
 
 const (
 	// ratePerPacer is the request rate that one goroutine sends with time to spare.
-	ratePerPacer  = 100_000
+	ratePerPacer  = 30_000
 	warmUpTimeout = time.Second
 )
 

@@ -161,14 +161,6 @@ func (c *Conn) Flush() {
 	}
 }
 
-// ScheduleFlush flushes on another goroutine, so that frames which the caller
-// sends in the meantime share the system call.
-func (c *Conn) ScheduleFlush() {
-	if !c.isFlushScheduled.Swap(true) {
-		go c.Flush()
-	}
-}
-
 // Close drops the queued frames and closes the connection.
 func (c *Conn) Close() { _ = c.fail(net.ErrClosed) }
 
