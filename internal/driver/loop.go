@@ -16,7 +16,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/coordinator"
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/host"
-	"github.com/wilhaven/qcmesh/internal/replica"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/transport"
 	"github.com/wilhaven/qcmesh/internal/verifier"
@@ -51,26 +50,16 @@ type Loop struct {
 type offload struct{ work, done func() }
 
 // New opens the node's store and loads its verifier. ctx ends the loop and its
-// connections. The caller must call Run.
+// connections. Nothing is sent before Run.
 func New(ctx context.Context, config Config) (*Loop, error) {
 	l := &Loop{Config: config}
 	l.inbox.initialize()
 	l.network.initialize(ctx, l)
-	for {
-		err := l.open()
-		if !isDiskFault(err) {
-			return l, err
-		}
-		l.Logger.Error("cannot open the data directory; retrying", "error", err)
-		select {
-		case <-ctx.Done():
-			return nil, err
-		case <-time.After(reopenDelay):
-		}
-	}
+	return l, l.open()
 }
 
-func isDiskFault(err error) bool {
+// IsDiskFault reports whether an error of New may pass when the disk is repaired.
+func IsDiskFault(err error) bool {
 	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, syscall.ENOSPC) ||
 		errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
 }
@@ -107,8 +96,6 @@ func (l *Loop) open() error {
 
 // Run processes events until ctx ends or the node is superseded.
 func (l *Loop) Run(ctx context.Context) error {
-	defer l.inbox.close()
-	defer l.closeStore()
 	defer context.AfterFunc(ctx, l.inbox.wake)()
 	timer := time.AfterFunc(0, l.inbox.wake)
 	defer timer.Stop()
@@ -117,7 +104,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		events = l.inbox.take(events)
 		l.process(events)
-		if err := l.verifier.Err(); errors.Is(err, replica.ErrSuperseded) {
+		if err := l.verifier.Err(); errors.Is(err, host.ErrSuperseded) {
 			return err
 		} else if err != nil {
 			l.recoverFromFailure(err)
@@ -128,6 +115,12 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Close releases the store. Run must not be running.
+func (l *Loop) Close() {
+	l.closeStore()
+	l.inbox.close()
 }
 
 func (l *Loop) process(events []event) {

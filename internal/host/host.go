@@ -23,6 +23,11 @@ import (
 // at another node.
 var ErrUnavailable = errors.New("unavailable")
 
+// ErrSuperseded stops a node when another copy of it has started. It is
+// permanent for the disk: restarted copies would supersede each other forever.
+var ErrSuperseded = errors.New("another copy of this node has superseded this data directory; " +
+	"to run the node here again, stop the other copy and delete the data directory")
+
 // Peer is the source or destination of a message.
 type Peer struct {
 	Node topology.NodeID

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/member"
 	"github.com/wilhaven/qcmesh/internal/registry"
 	"github.com/wilhaven/qcmesh/internal/topology"
 	"github.com/wilhaven/qcmesh/internal/wire"
@@ -60,6 +61,12 @@ func (l *Log) sendToNeighbours(message wire.Message) {
 
 func (l *Log) buildGossip() *wire.Gossip {
 	return &wire.Gossip{Checkpoint: l.host.Registry.Checkpoint(), AddressBookVersion: l.addressBook.book.Version}
+}
+
+// AnnounceToGroup makes the other owners send what this node lacks, ahead of
+// their answers to its next messages.
+func (l *Log) AnnounceToGroup() {
+	l.host.Broadcast(l.host.Group, member.Only(l.host.Slot), l.buildGossip())
 }
 
 // announceOnce compares logs with every neighbour after a start.

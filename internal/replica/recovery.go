@@ -169,6 +169,8 @@ func (r *Replica) sendRecoveryRequests() {
 		h.Broadcast(h.Group, ^a.peers|a.fenced, &wire.Fence{Reserve: request})
 		return
 	}
+	// A replaced node must see the new address book before it reaches step 3.
+	r.log.AnnounceToGroup()
 	// Ask every owner each time: one that was recovering may be active by now.
 	h.Broadcast(h.Group, member.Only(h.Slot), &request)
 	if group, ok := r.getWitnessGroup(); ok {

@@ -5,7 +5,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -20,11 +19,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/topology"
 	"github.com/wilhaven/qcmesh/internal/wire"
 )
-
-// ErrSuperseded stops a node when another copy of it has started. It is
-// permanent for the disk: restarted copies would supersede each other forever.
-var ErrSuperseded = errors.New("another copy of this node has superseded this data directory; " +
-	"to run the node here again, stop the other copy and delete the data directory")
 
 // maxBootCount bounds the history of starts. A peer whose cursor names an older
 // start compares the whole log again.
@@ -86,7 +80,7 @@ func New(h *host.Host, log *registrylog.Log, fingerprintKey record.FingerprintKe
 	h.Load(stateKey, s)
 	h.Vector = &s.Fenced
 	if s.Superseded {
-		h.Fail(ErrSuperseded)
+		h.Fail(host.ErrSuperseded)
 		return r
 	}
 	start := h.GetDurableEnd()
@@ -170,7 +164,7 @@ func (r *Replica) handleSuperseded(m *wire.Superseded) {
 	if h := r.host; h.Active && m.Vector[h.Slot] > h.Vector[h.Slot] {
 		h.Active, r.state.Superseded = false, true
 		r.saveState()
-		h.RunWhenDurable(func() { h.Fail(ErrSuperseded) })
+		h.RunWhenDurable(func() { h.Fail(host.ErrSuperseded) })
 	}
 }
 

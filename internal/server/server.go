@@ -19,8 +19,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/coordinator"
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/driver"
+	"github.com/wilhaven/qcmesh/internal/host"
 	"github.com/wilhaven/qcmesh/internal/identity"
-	"github.com/wilhaven/qcmesh/internal/replica"
 	"github.com/wilhaven/qcmesh/internal/routing"
 	"github.com/wilhaven/qcmesh/internal/signature"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -34,13 +34,14 @@ const (
 	signatureCacheBytes     = 128 << 20
 	maxForwardedConnections = 256
 	maxAdminRequestBytes    = 4 << 20
+	openRetryDelay          = time.Second
 	headerTimeout           = 10 * time.Second
 	idleTimeout             = 5 * time.Minute
 )
 
 // ErrSuperseded is the error of a node that must not be restarted, because
 // another copy of it has taken over.
-var ErrSuperseded = replica.ErrSuperseded
+var ErrSuperseded = host.ErrSuperseded
 
 type server struct {
 	config    *deployment.NodeConfig
@@ -59,9 +60,25 @@ func Run(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger
 
 // RunWithFileSystem is Run with the data directory on fileSystem.
 func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
+	for {
+		err := serve(ctx, config, logger, fileSystem)
+		if !driver.IsDiskFault(err) {
+			return err
+		}
+		// The ports are closed meanwhile, so clients fail over at once.
+		logger.Error("cannot open the data directory; retrying", "error", err)
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(openRetryDelay):
+		}
+	}
+}
+
+func serve(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
 	group, ctx := errgroup.WithContext(ctx)
-	// Listen first: a second copy on the same ports must fail before it can
-	// supersede the one that runs.
+	// Listen before the loop runs: a second copy on the same ports must fail
+	// before it can supersede the first.
 	var apiListener, peerListener, metricsListener net.Listener
 	for listener, address := range map[*net.Listener]string{
 		&apiListener: config.Listen.API, &peerListener: config.Listen.Peer, &metricsListener: config.Listen.Metrics,
@@ -80,6 +97,8 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 	if err != nil {
 		return err
 	}
+	defer loop.Close()
+
 	s := &server{
 		config:    config,
 		layout:    topology.Layout{Replicas: config.Genesis.Replicas},

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/coordinator"
 	"github.com/wilhaven/qcmesh/internal/host"
-	"github.com/wilhaven/qcmesh/internal/replica"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/topology"
 	"github.com/wilhaven/qcmesh/internal/verifier"
@@ -176,7 +175,7 @@ func (p *process) detectRecovery() {
 func (p *process) beginExit(err error) {
 	m := p.mesh
 	m.logf("%s fails: %v", p, err)
-	isSuperseded := errors.Is(err, replica.ErrSuperseded)
+	isSuperseded := errors.Is(err, host.ErrSuperseded)
 	switch {
 	case isSuperseded && p.activationEnd != 0 && !p.hadDuplicate:
 		reportViolation("fencing", "%s was superseded, although it was the only copy", p)
@@ -202,7 +201,7 @@ func (p *process) crash() {
 	m.markIf(crashDuringRecovery, !p.hasRecovered)
 	p.store.crash()
 	p.disk.process = nil
-	if errors.Is(p.verifier.Err(), replica.ErrSuperseded) || p.hasRecovered && p.disk != n.current {
+	if errors.Is(p.verifier.Err(), host.ErrSuperseded) || p.hasRecovered && p.disk != n.current {
 		n.removeDisk(p.disk)
 	}
 }

@@ -56,3 +56,16 @@ func TestTopologyReplaceWhileTheRegistryGroupIsDown(t *testing.T) {
 	result := mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonBelowThreshold)
 	meshtest.RequireEqual(t, "possiblyAcceptedDigests", result.PossiblyAcceptedDigests, []certificate.Digest{meshtest.SignFirst(committee, round).HeadDigest})
 }
+
+func TestReplacedMachineThatBootsAgainLeavesItsReplacementRunning(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	mesh.KillNodes(1)
+	oldMachine := t.TempDir()
+	meshtest.RequireNoError(t, os.CopyFS(deployment.GetNodeDirectory(oldMachine, 1), os.DirFS(deployment.GetNodeDirectory(mesh.Directory, 1))))
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1", "--host", "127.0.0.2")
+	mesh.StartNodes(1)
+
+	meshtest.RunCommand(t, 78, "node", "--directory", oldMachine, "--id", "node-1").RequireText("node-1 has moved to 127.0.0.2:")
+	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
+}
