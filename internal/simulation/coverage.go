@@ -59,7 +59,7 @@ var situationNames = [situationCount]string{
 	sharedLineage:           "shared lineage lowered a weight",
 	sealedKey:               "a sealed key was refused",
 	evidenceAfterFaults:     "evidence was logged after the faults, without a request",
-	restoredGroup:           "a whole group was restored from a backup",
+	restoredGroup:           "a group was restored from a backup",
 	restoredRegistryGroup:   "the registry group was restored from a backup",
 }
 
