@@ -19,6 +19,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 		config      = loadgen.DefaultConfig()
 		options     history.Options
 		historyPath string
+		isAudited   bool
 	)
 	command := &cobra.Command{
 		Use:   "load",
@@ -38,7 +39,10 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := errors.Join(run.Execute(command.Context()), run.Close()); err != nil {
+			if err = run.Execute(command.Context()); err == nil && isAudited {
+				err = run.SendAudit(command.Context())
+			}
+			if err := errors.Join(err, run.Close()); err != nil {
 				return err
 			}
 			if historyPath != "" {
@@ -52,6 +56,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 	addLoadFlags(command, &config)
 	addAffectedNodesFlag(command, &options)
 	command.Flags().StringVar(&historyPath, "history", "", "write the history to this `file`")
+	command.Flags().BoolVar(&isAudited, "audit", false, "afterwards ask about every certificate again, to find acceptances that a fault erased")
 	return command
 }
 
