@@ -81,7 +81,7 @@ func (a *admission) acquire(key storage.Key, identity string) (p permit, exceede
 	}
 	p = permit{keyAndClient{key, sender}, keyCount > 0}
 	if p.isRepeat {
-		if a.repeats[p.keyAndClient] >= maxPerKeyAndClient {
+		if a.repeats[p.keyAndClient] >= min(maxPerKeyAndClient, maxPerKey-keyCount) {
 			return p, limitKey
 		}
 		a.repeats[p.keyAndClient]++

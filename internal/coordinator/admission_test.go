@@ -33,8 +33,8 @@ func TestSprayedKeyDelaysOtherKeysByOneTurn(t *testing.T) {
 	for index := range 5000 {
 		admitRequest(&a, 0, fmt.Sprint("client-", index%100))
 	}
-	if a.openCount != maxPerKey {
-		t.Errorf("the sprayed key has %d open requests, expected %d", a.openCount, maxPerKey)
+	if a.openCount != maxPerKey-1 {
+		t.Errorf("the sprayed key has %d open requests, expected %d, which leaves room for another client", a.openCount, maxPerKey-1)
 	}
 	honest := admitRequest(&a, 1, "client-7")
 	if index := slices.Index(dequeueAll(&a), honest); index < 0 || index > 2 {
