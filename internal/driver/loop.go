@@ -172,9 +172,15 @@ func (l *Loop) runOffload(item offload) {
 // FlushLater flushes conn after the current batch. Call it only on the loop.
 func (l *Loop) FlushLater(conn *transport.Conn) { l.unflushed = append(l.unflushed, conn) }
 
+// flushConnections writes the batch's frames, or leaves that to another
+// goroutine if more events already wait.
 func (l *Loop) flushConnections() {
+	flush := (*transport.Conn).Flush
+	if !l.inbox.isEmpty() {
+		flush = (*transport.Conn).ScheduleFlush
+	}
 	for _, conn := range l.unflushed {
-		conn.Flush()
+		flush(conn)
 	}
 	clear(l.unflushed)
 	l.unflushed = l.unflushed[:0]
