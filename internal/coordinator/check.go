@@ -18,6 +18,8 @@ const (
 	maxBatchSize      = 32
 )
 
+const pipelineDepth = 2
+
 // checked is the outcome of a certificate's signature checks.
 type checked struct {
 	// members has, for each signature, the signer's member index or -1.
@@ -51,13 +53,21 @@ func (c *Coordinator) newBatch() *batch {
 	return b
 }
 
+// startChecks hands the queued requests to free workers. While much is in flight
+// it lets the queue reach 1/pipelineDepth of that first. By Little's law this
+// delays a request by at most that fraction of the latency, and it bounds the
+// packets and wake-ups per round trip. Without load nothing waits.
 func (c *Coordinator) startChecks() {
+	if c.admission.queuedCount < min(c.inFlightCount/pipelineDepth, maxBatchSize) {
+		return
+	}
 	for len(c.batches) > 0 && c.admission.queuedCount > 0 {
 		size := min(max(c.admission.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.admission.queuedCount)
 		b := popLast(&c.batches)
 		for range size {
 			o := c.admission.dequeue()
-			o.accused = o.epoch.Accused
+			o.accused, o.isInFlight = o.epoch.Accused, true
+			c.inFlightCount++
 			b.operations = append(b.operations, o)
 		}
 		c.host.Environment.Offload(host.WorkCPU, b.work, b.done)

@@ -63,9 +63,10 @@ type Coordinator struct {
 	log     *registrylog.Log
 	replica *replica.Replica
 
-	admission admission
-	quota     quota
-	batches   []*batch // idle ones, one per free worker
+	admission     admission
+	quota         quota
+	inFlightCount int
+	batches       []*batch // idle ones, one per free worker
 	// merging has the operations that have started a merge.
 	merging     []*operation
 	byRequestID map[wire.RequestID]*operation
@@ -159,7 +160,15 @@ func popLast[T any](values *[]T) T {
 	return last
 }
 
+func (c *Coordinator) clearInFlight(o *operation) {
+	if o.isInFlight {
+		o.isInFlight = false
+		c.inFlightCount--
+	}
+}
+
 func (c *Coordinator) finish(o *operation, result *certificate.Result) {
+	c.clearInFlight(o)
 	if o.attempt.id != 0 {
 		delete(c.byRequestID, o.attempt.id)
 		if last := popLast(&c.merging); last != o {

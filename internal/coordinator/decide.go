@@ -37,6 +37,8 @@ type operation struct {
 	next     *operation
 	// accused is epoch.Accused at the start of the signature check.
 	accused member.Set
+	// isInFlight lasts from then until a majority has replied.
+	isInFlight bool
 	checked
 
 	attempt attempt
@@ -164,6 +166,7 @@ func (c *Coordinator) decide(o *operation) {
 	if valid.Count() < majority || c.log.GetSplitView() != nil {
 		return
 	}
+	c.clearInFlight(o)
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)
 	if (valid & a.getSupporters(&facts, decision)).Count() < majority {
