@@ -59,6 +59,18 @@ func (l *Log) sendToNeighbours(message wire.Message) {
 	}
 }
 
+// flood spreads a fact to every node. Its origin tells all neighbours. Any other
+// node tells one owner of its own group, since each also hears from other groups.
+func (l *Log) flood(message wire.Message, isOrigin bool) {
+	h := l.host
+	next := h.GetOwner(h.Group, (h.Slot+1)%h.Layout.Replicas)
+	for _, neighbour := range l.getNeighbours() {
+		if isOrigin || neighbour == next || h.Layout.Group(neighbour.Node) != h.Group {
+			h.Send(neighbour, message)
+		}
+	}
+}
+
 func (l *Log) buildGossip() *wire.Gossip {
 	return &wire.Gossip{Checkpoint: l.host.Registry.Checkpoint(), AddressBookVersion: l.addressBook.book.Version}
 }
@@ -164,7 +176,7 @@ func (l *Log) buildEntries(start uint64, maxBytes int) *wire.LogEntries {
 // entry is already durable at a majority of the acceptors.
 func (l *Log) pushEntries() {
 	if size := l.host.Registry.Size(); l.gossip.pushedSize < size {
-		l.sendToNeighbours(l.buildEntries(l.gossip.pushedSize, maxPushBytes))
+		l.flood(l.buildEntries(l.gossip.pushedSize, maxPushBytes), l.host.Group == topology.RegistryGroup)
 		l.gossip.pushedSize = size
 	}
 }

@@ -179,8 +179,9 @@ func (l *Log) pushProofs() {
 	}
 	l.proofs.hasUnpushed = false
 	l.resendProofs()
+	isOrigin := slices.ContainsFunc(l.proofs.pending, func(proof *pendingProof) bool { return proof.isSaved && !proof.isPushed })
 	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return !proof.isPushed }) {
-		l.sendToNeighbours(message)
+		l.flood(message, isOrigin)
 	}
 	for _, proof := range l.proofs.pending {
 		proof.isPushed = true

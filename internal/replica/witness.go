@@ -23,7 +23,7 @@ const (
 type reporter struct {
 	reportedEnd            storage.Position
 	nextReport, nextRepeat time.Time
-	repeatCount            int
+	turn                   int
 }
 
 func (r *Replica) getWitnessGroup() (group topology.GroupID, exists bool) {
@@ -46,19 +46,25 @@ func (r *Replica) sendReports() {
 		return
 	}
 	reporter.reportedEnd, reporter.nextRepeat = h.GetProgressEnd(), h.Now.Add(repeatInterval)
-	reporter.repeatCount++
+	reporter.turn++
 	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.boot, Position: reporter.reportedEnd}}
 	witnessGroup, hasWitnesses := r.getWitnessGroup()
-	for slot := range h.Layout.Replicas {
-		if !hasChanged && slot != reporter.repeatCount%h.Layout.Replicas {
-			continue
-		}
-		if slot != h.Slot {
-			h.SendWhenDurable(h.GetOwner(h.Group, slot), report)
-		}
-		if hasWitnesses {
-			h.SendWhenDurable(h.GetOwner(witnessGroup, slot), report)
-		}
+	// Recipients take turns. A cold start hears from a majority of the witnesses,
+	// so a majority must get each change; without witnesses every peer does.
+	replicas, peerCount, witnessCount := h.Layout.Replicas, 1, 1
+	switch {
+	case !hasWitnesses && hasChanged:
+		peerCount, witnessCount = replicas, 0
+	case !hasWitnesses:
+		witnessCount = 0
+	case hasChanged:
+		witnessCount = h.Layout.Majority()
+	}
+	for offset := range min(peerCount, replicas-1) {
+		h.SendWhenDurable(h.GetOwner(h.Group, (h.Slot+1+(reporter.turn+offset)%(replicas-1))%replicas), report)
+	}
+	for offset := range witnessCount {
+		h.SendWhenDurable(h.GetOwner(witnessGroup, (reporter.turn+replicas-offset)%replicas), report)
 	}
 }
 

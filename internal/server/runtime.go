@@ -9,7 +9,7 @@ import (
 // verifiers, unless the environment sets one, and returns its thread count.
 func tuneRuntime(hostNodeCount int) int {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/max(hostNodeCount, 1)))
+		runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/max(hostNodeCount, 1)))
 	}
 	return runtime.GOMAXPROCS(0)
 }
