@@ -18,8 +18,8 @@ type Distribution struct {
 	MaxMs  float64 `json:"maxMs"`
 }
 
-// computeDistribution sorts samples in place.
-func computeDistribution(samples []time.Duration) Distribution {
+// ComputeDistribution sorts samples in place.
+func ComputeDistribution(samples []time.Duration) Distribution {
 	if len(samples) == 0 {
 		return Distribution{}
 	}
@@ -87,9 +87,9 @@ func computeFigures(histories []*History, isSelected func(*Operation) bool) Figu
 		}
 	}
 	runInParallel(len(samples), func(second int) {
-		figures.Timeline[second].Distribution = computeDistribution(samples[second])
+		figures.Timeline[second].Distribution = ComputeDistribution(samples[second])
 	})
-	figures.Distribution = computeDistribution(slices.Concat(samples...))
+	figures.Distribution = ComputeDistribution(slices.Concat(samples...))
 	figures.AchievedRate = computeRatio(float64(figures.AcceptedCount), elapsed.Seconds())
 	return figures
 }

@@ -59,7 +59,7 @@ func Check(histories []*History, options Options) (*Report, error) {
 	checker := newChecker(histories, options.ClockSkew)
 	report.Findings = checker.checkRules()
 	delays, unconfirmedCount := checker.measureEvidence()
-	report.ConflictToStored, report.UnconfirmedEquivocatorCount = computeDistribution(delays), unconfirmedCount
+	report.ConflictToStored, report.UnconfirmedEquivocatorCount = ComputeDistribution(delays), unconfirmedCount
 	return report, nil
 }
 
@@ -115,7 +115,7 @@ func (r *Report) addGeneratorFigures(histories []*History) {
 			}
 		}
 	}
-	r.SendLag = computeDistribution(lags)
+	r.SendLag = ComputeDistribution(lags)
 	r.GeneratorCPUMicrosecondsPerRequest = computeRatio(float64(cpuTime.Microseconds()), float64(len(lags)))
 }
 

@@ -1,7 +1,6 @@
 package compare
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
@@ -31,8 +29,7 @@ const (
 var Systems = []string{systemQcmesh, systemPeerPacked, systemPortable, systemPeerPlain, systemBaseline}
 
 const (
-	productModule = "github.com/wilhaven/qcmesh"
-	nodeCount     = 5
+	nodeCount = 5
 	// answerTimeout ends an overloaded run soon after its schedule.
 	answerTimeout     = 2 * time.Second
 	readinessTimeout  = time.Minute
@@ -45,33 +42,11 @@ type runner struct {
 	binaryDirectory string
 }
 
-// buildBinaries builds qcmesh in its own module, so that it gets the dependency
-// versions of a release.
 func (r *runner) buildBinaries(ctx context.Context) error {
-	output, err := captureOutput(exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", productModule))
-	if err != nil {
+	if err := harness.BuildCommands(ctx, r.binaryDirectory, ".", "./cmd/qcmesh"); err != nil {
 		return err
 	}
-	root := strings.TrimSpace(string(output))
-	for directory, packages := range map[string][]string{root: {"./cmd/qcmesh"}, filepath.Join(root, "bench"): {"./cmd/peer", "./cmd/baseline"}} {
-		build := exec.CommandContext(ctx, "go", append([]string{"build", "-o", r.binaryDirectory}, packages...)...)
-		build.Dir, build.Env = directory, append(os.Environ(), "CGO_ENABLED=0")
-		if _, err := captureOutput(build); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// captureOutput returns the standard output, also together with an error.
-func captureOutput(command *exec.Cmd) ([]byte, error) {
-	var log bytes.Buffer
-	command.Stderr = &log
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("%s: %w\n%s", command, err, &log)
-	}
-	return output, err
+	return harness.BuildCommands(ctx, r.binaryDirectory, "bench", "./cmd/peer", "./cmd/baseline")
 }
 
 func (r *runner) newCommand(ctx context.Context, cpus, binary string, arguments ...string) *exec.Cmd {
@@ -95,7 +70,7 @@ func (r *runner) runSystem(ctx context.Context, t trial) (*harness.Result, error
 // runLoad runs a load generator. Unanswered requests are a result, whatever the
 // exit status; a wrong answer is an error.
 func (r *runner) runLoad(ctx context.Context, t trial, binary string, arguments ...string) (*harness.Result, error) {
-	output, err := captureOutput(r.newCommand(ctx, r.LoadCPUs, binary, append(arguments,
+	output, err := harness.CaptureOutput(r.newCommand(ctx, r.LoadCPUs, binary, append(arguments,
 		"--rate", strconv.Itoa(t.Rate), "--seed", strconv.Itoa(t.Round), "--duration", r.Duration.String(),
 		"--warm-up", r.WarmUp.String(), "--timeout", answerTimeout.String())...))
 	var result harness.Result
@@ -129,7 +104,7 @@ func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory stri
 		return nil, err
 	}
 	defer ports.Release()
-	if _, err := captureOutput(r.newCommand(ctx, r.LoadCPUs, "qcmesh", "init", "--directory", directory,
+	if _, err := harness.CaptureOutput(r.newCommand(ctx, r.LoadCPUs, "qcmesh", "init", "--directory", directory,
 		"--nodes", strconv.Itoa(nodeCount), "--base-port", strconv.Itoa(ports.BasePort))); err != nil {
 		return nil, err
 	}
@@ -142,7 +117,7 @@ func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory stri
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		_, err := captureOutput(up)
+		_, err := harness.CaptureOutput(up)
 		stopMesh(err)
 	}()
 	defer func() { stopMesh(nil); <-stopped }()

@@ -1,0 +1,115 @@
+package interfaces
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/history"
+)
+
+// highConcurrency is the number of outstanding requests that stands for "many".
+const highConcurrency = 128
+
+// load is a series of requests. send sends one of them and checks the answer.
+type load struct {
+	requestCount int
+	send         func(workerIndex, requestIndex int) error
+}
+
+// runWorkers keeps concurrency requests outstanding until none is left or, if
+// duration is not 0, it has passed. It returns the latency of each request.
+func (l load) runWorkers(concurrency int, duration time.Duration) ([]time.Duration, error) {
+	latencies := make([][]time.Duration, concurrency)
+	var startedCount atomic.Int64
+	var workers errgroup.Group
+	start := time.Now()
+	for workerIndex := range concurrency {
+		workers.Go(func() error {
+			for {
+				requestIndex, sentAt := int(startedCount.Add(1))-1, time.Now()
+				if requestIndex >= l.requestCount {
+					return nil
+				}
+				if err := l.send(workerIndex, requestIndex); err != nil {
+					return err
+				}
+				latencies[workerIndex] = append(latencies[workerIndex], time.Since(sentAt))
+				if duration != 0 && time.Since(start) >= duration {
+					return nil
+				}
+			}
+		})
+	}
+	err := workers.Wait()
+	return slices.Concat(latencies...), err
+}
+
+type measurement struct {
+	history.Distribution
+	seconds, cpuSeconds float64
+}
+
+func (m measurement) getRate() float64 { return float64(m.Count) / m.seconds }
+
+func (m measurement) getCPUMicroseconds() float64 { return m.cpuSeconds * 1e6 / float64(m.Count) }
+
+func (b *benchmark) measureLoad(requests load, concurrency int, duration time.Duration) (measurement, error) {
+	cpuBefore, err := b.readCPUTime()
+	if err != nil {
+		return measurement{}, err
+	}
+	start := time.Now()
+	latencies, err := requests.runWorkers(concurrency, duration)
+	if err != nil {
+		return measurement{}, err
+	}
+	elapsed := time.Since(start)
+	cpuAfter, err := b.readCPUTime()
+	return measurement{history.ComputeDistribution(latencies), elapsed.Seconds(), (cpuAfter - cpuBefore).Seconds()}, err
+}
+
+// readCPUTime sums the CPU clocks of all verifiers. The 10 ms ticks of /proc are
+// too coarse for these short measurements.
+func (b *benchmark) readCPUTime() (total time.Duration, err error) {
+	for _, process := range b.mesh.ListProcesses() {
+		clockID := int32(^process.PID()<<3 | 2) // what clock_getcpuclockid(3) returns on Linux
+		var used unix.Timespec
+		if err := unix.ClockGettime(clockID, &used); err != nil {
+			return 0, fmt.Errorf("read the CPU clock of %s: %w", process.ID, err)
+		}
+		total += time.Duration(used.Nano())
+	}
+	return total, nil
+}
+
+var concurrencyColumns = []string{"1: p50 ms", "1: p99 ms", "1: CPU µs", "128: per second", "128: p99 ms", "128: CPU µs"}
+
+// prepareFunc does the untimed work for requestCount requests.
+type prepareFunc func(ctx context.Context, requestCount int) (load, error)
+
+// measureConcurrencies prints a row of concurrencyColumns. relativeCost, the cost
+// of preparing one request in 7-signature certificates, scales --requests down.
+func (b *benchmark) measureConcurrencies(ctx context.Context, name string, relativeCost int, prepare prepareFunc) error {
+	const sequentialDivisor = 20
+	return b.measureRow(ctx, name, func(ctx context.Context) ([]float64, error) {
+		measure := func(concurrency, requestCount int) (measurement, error) {
+			requests, err := prepare(ctx, max(requestCount/relativeCost, 1))
+			if err != nil {
+				return measurement{}, err
+			}
+			return b.measureLoad(requests, concurrency, b.Duration)
+		}
+		one, err := measure(1, b.RequestCount/sequentialDivisor)
+		if err != nil {
+			return nil, err
+		}
+		many, err := measure(highConcurrency, b.RequestCount)
+		return []float64{one.P50Ms, one.P99Ms, one.getCPUMicroseconds(), many.getRate(), many.P99Ms, many.getCPUMicroseconds()}, err
+	})
+}
