@@ -1,0 +1,100 @@
+// Records a run of a real mesh under faults and checks the record. See README.md.
+import { execFileSync } from 'node:child_process';
+import { appendFileSync } from 'node:fs';
+import fs from 'node:fs/promises';
+import os from 'node:os';
+import { parseArgs } from 'node:util';
+import { Faults } from './faults.mjs';
+import { GROUP_SIZE, MAX_NODE_COUNT, Mesh } from './mesh.mjs';
+import { Model } from './model.mjs';
+import { runMutations } from './mutations.mjs';
+import { findViolations } from './promises.mjs';
+import { Random } from './random.mjs';
+import { summarizeRun } from './summary.mjs';
+import { Workload } from './workload.mjs';
+
+const INTEGER_DEFAULTS = { seed: 1, duration: 60, nodes: 15, rate: 200, spray: 5000 };
+const MAX_PRINTED_VIOLATIONS = 20;
+
+function parseOptions() {
+  const names = [...Object.keys(INTEGER_DEFAULTS), 'binary', 'check', 'output'];
+  const { values } = parseArgs({ options: Object.fromEntries(names.map((name) => [name, { type: 'string' }])) });
+  for (const [name, defaultValue] of Object.entries(INTEGER_DEFAULTS)) {
+    if (!/^[1-9]\d*$/.test(values[name] ?? defaultValue)) throw new Error(`--${name} is "${values[name]}", expected a positive integer`);
+    values[name] = Number(values[name] ?? defaultValue);
+  }
+  if (values.nodes % GROUP_SIZE !== 0 || values.nodes > MAX_NODE_COUNT) {
+    throw new Error(`--nodes is ${values.nodes}, expected a multiple of ${GROUP_SIZE} up to ${MAX_NODE_COUNT}`);
+  }
+  return values;
+}
+
+function buildBinary(path) {
+  execFileSync('go', ['build', '-o', path, './cmd/qcmesh'], { cwd: new URL('../..', import.meta.url), stdio: 'inherit' });
+  return path;
+}
+
+async function recordRun(options, directory) {
+  const mesh = new Mesh(options.binary ?? buildBinary(`${directory}/qcmesh`), `${directory}/mesh`, options.nodes);
+  const workload = new Workload(mesh, new Random(`workload ${options.seed}`));
+  const faults = new Faults(mesh, new Random(`faults ${options.seed}`));
+  const faultPhase = new AbortController();
+  try {
+    await mesh.startMesh();
+    await workload.runHealthyPhase();
+    await workload.runScriptedPhase();
+    await workload.runSprayPhase(options.spray);
+    await Promise.all([
+      workload.runFaultPhase(options.rate, faultPhase.signal),
+      faults.injectFaults(performance.now() + options.duration * 1000).finally(() => faultPhase.abort()),
+    ]);
+    await workload.runFinalPhase();
+  } catch (error) {
+    mesh.recordEvent('failure', { message: error.stack });
+  }
+  await mesh.stopNodes(mesh.nodes);
+  const file = await fs.open(`${directory}/record.jsonl`, 'w');
+  for (const event of mesh.events) appendFileSync(file.fd, `${JSON.stringify(event)}\n`);
+  await file.close();
+  return mesh.events;
+}
+
+async function readRecord(path) {
+  const events = [];
+  for await (const line of (await fs.open(path)).readLines()) events.push(JSON.parse(line));
+  return events;
+}
+
+// Returns whether the record keeps every promise and the checker catches every mutation of it.
+function checkRecord(events) {
+  const model = new Model(events);
+  for (const [name, values] of Object.entries(summarizeRun(model))) console.log(`${name}: ${JSON.stringify(values)}`);
+  const violations = findViolations(model);
+  for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`violation: ${JSON.stringify(violation)}`);
+  console.log(`${violations.length} violations in ${events.length} events`);
+  if (violations.length > 0) return false;
+  const results = runMutations(events);
+  const missed = results.filter((result) => !result.isCaught);
+  for (const { promise, description } of missed) console.log(`check ${promise} missed a doctored record: ${description}`);
+  console.log(`${results.length - missed.length} of ${results.length} doctored records caught`);
+  return missed.length === 0;
+}
+
+async function runAudit(options) {
+  if (options.check) return checkRecord(await readRecord(options.check));
+  if (options.output) await fs.mkdir(options.output);
+  const directory = await fs.realpath(options.output ?? await fs.mkdtemp(`${os.tmpdir()}/qcmesh-audit-`));
+  console.log(`seed ${options.seed}, ${options.nodes} nodes, ${options.duration} s of faults, output directory ${directory}`);
+  const hasPassed = checkRecord(await recordRun(options, directory));
+  if (hasPassed && !options.output) await fs.rm(directory, { recursive: true });
+  return hasPassed;
+}
+
+// process.exit runs the handler that kills the nodes; a signal's default action would not.
+for (const signal of ['SIGINT', 'SIGTERM', 'SIGHUP']) process.on(signal, () => process.exit(2));
+try {
+  process.exit((await runAudit(parseOptions())) ? 0 : 1);
+} catch (error) {
+  console.error(error);
+  process.exit(2);
+}

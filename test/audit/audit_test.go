@@ -1,0 +1,34 @@
+// Package audit runs a short black-box audit. README.md describes the full one.
+package audit
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/meshtest"
+)
+
+func TestMain(m *testing.M) { meshtest.Main(m) }
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip(err)
+	}
+	if runtime.GOOS != "linux" {
+		t.Skip("the audit reads /proc to confirm that a node is paused")
+	}
+	// The test cache tracks only what this process opens, not what node reads.
+	_, err := os.ReadDir(".")
+	meshtest.RequireNoError(t, err)
+
+	command := exec.CommandContext(t.Context(), "node", "audit.mjs",
+		"--binary", meshtest.GetExecutable(t), "--output", filepath.Join(t.TempDir(), "audit"),
+		"--seed", "1", "--duration", "6", "--nodes", "10", "--rate", "100", "--spray", "300")
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	output, err := command.CombinedOutput()
+	t.Logf("%s\n%s", command, output)
+	meshtest.RequireNoError(t, err)
+}

@@ -1,0 +1,158 @@
+// Runs a mesh of qcmesh processes and records every call, registry update and outage.
+import { execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import fs from 'node:fs';
+import https from 'node:https';
+import net from 'node:net';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
+import { createArray } from './random.mjs';
+import { MESH_NAME } from './statement.mjs';
+
+export const GROUP_SIZE = 5;
+export const MAX_NODE_COUNT = 60;
+const FIRST_PORT = 10000;
+const PORT_BLOCK_SIZE = 190;
+const PORT_BLOCK_COUNT = 10;
+const REQUEST_TIMEOUT_MS = 4000;
+const PROGRESS_TIMEOUT_MS = 60000;
+
+export async function waitUntil(description, isDone) {
+  const deadline = performance.now() + PROGRESS_TIMEOUT_MS;
+  while (!(await isDone())) {
+    if (performance.now() > deadline) throw new Error(`timeout after ${PROGRESS_TIMEOUT_MS} ms waiting for ${description}`);
+    await sleep(25);
+  }
+}
+
+const openListener = (port) => new Promise((resolve) => {
+  const server = net.createServer().on('error', () => resolve(null));
+  server.listen(port, '127.0.0.1', () => resolve(server.unref()));
+});
+
+// A listener on a block's first port reserves the block against concurrent audits.
+async function reservePorts(portCount) {
+  for (const lockPort of createArray(PORT_BLOCK_COUNT, (index) => FIRST_PORT + index * PORT_BLOCK_SIZE)) {
+    if (!(await openListener(lockPort))) continue;
+    const probes = await Promise.all(createArray(portCount, (index) => openListener(lockPort + 1 + index)));
+    await Promise.all(probes.map((probe) => probe && once(probe.close(), 'close')));
+    if (probes.every(Boolean)) return lockPort + 1;
+  }
+  throw new Error(`no ${portCount} consecutive free ports in ${PORT_BLOCK_COUNT} blocks from port ${FIRST_PORT}`);
+}
+
+const isProcessStopped = (pid) => fs.readdirSync(`/proc/${pid}/task`)
+  .every((thread) => fs.readFileSync(`/proc/${pid}/task/${thread}/stat`, 'utf8').includes(') T '));
+
+export class Mesh {
+  events = [];
+  phase = 'setup';
+
+  constructor(binary, directory, nodeCount) {
+    Object.assign(this, { binary, directory });
+    this.nodes = createArray(nodeCount, (index) => ({ id: `node-${index}`, dataDirectory: `${directory}/nodes/node-${index}/data` }));
+    this.groups = createArray(nodeCount / GROUP_SIZE, (index) => this.nodes.slice(index * GROUP_SIZE, (index + 1) * GROUP_SIZE));
+  }
+
+  async startMesh() {
+    const basePort = await reservePorts(3 * this.nodes.length);
+    await this.runCommand(['init', '--nodes', this.nodes.length, '--mesh', MESH_NAME, '--base-port', basePort]);
+    const [ca, cert, key, config] = ['ca.pem', 'cert.pem', 'key.pem', 'config.json'].map((name) => fs.readFileSync(`${this.directory}/client/${name}`));
+    this.agent = new https.Agent({ ca, cert, key, keepAlive: true });
+    JSON.parse(config).endpoints.forEach((endpoint, index) => { this.nodes[index].endpoint = endpoint; });
+    process.on('exit', () => this.nodes.forEach((node) => node.child?.kill('SIGKILL')));
+    this.startNodes(this.nodes);
+    await this.waitUntilReady(this.nodes);
+  }
+
+  // Times are milliseconds on this process's monotonic clock.
+  recordEvent(type, fields) {
+    const event = { type, phase: this.phase, start: performance.now(), ...fields };
+    this.events.push(event);
+    return event;
+  }
+
+  runCommand(commandArguments, input = '') {
+    const result = promisify(execFile)(this.binary, [...commandArguments, '--directory', this.directory]);
+    result.child.stdin.on('error', () => {}).end(input); // After EPIPE, the exit status reports the failure.
+    return result;
+  }
+
+  // The event spans all attempts: an attempt that timed out may still take effect.
+  async applyRegistry(lines) {
+    const event = this.recordEvent('apply', { lines, errors: [] });
+    const input = lines.map((line) => JSON.stringify(line)).join('\n');
+    await waitUntil('registry apply', () => this.runCommand(['registry', 'apply', '--timeout', '3s', '-'], input)
+      .then(() => true, (error) => { event.errors.push(error.stderr); }));
+    event.end = performance.now();
+  }
+
+  // Returns the recorded event, which has either response or error.
+  async callMethod(node, method, request, labels = {}) {
+    const event = this.recordEvent(method, { node: node.id, request, ...labels });
+    try {
+      if (!node.child) throw new Error(`${node.id} is not running`);
+      const response = await new Promise((resolve, reject) => {
+        const options = { method: 'POST', agent: this.agent, headers: { 'content-type': 'application/json' }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+        https.request(`https://${node.endpoint}/qcmesh.v1.VerifierService/${method}`, options, resolve).on('error', reject).end(JSON.stringify(request));
+      });
+      event[response.statusCode === 200 ? 'response' : 'error'] = JSON.parse(Buffer.concat(await response.toArray()));
+    } catch (error) {
+      event.error = { code: 'transport', message: error.message };
+    }
+    event.end = performance.now();
+    return event;
+  }
+
+  waitUntilReady(nodes) {
+    return Promise.all(nodes.map((node) => waitUntil(`${node.id} to be ready`, async () => (await this.callMethod(node, 'GetStatus', {})).response?.ready)));
+  }
+
+  // An outage event covers only time in which the node certainly executed nothing.
+  #startOutage(node) {
+    node.outage ??= this.recordEvent('outage', { node: node.id });
+  }
+
+  #endOutage(node) {
+    if (node.outage) node.outage.end = performance.now();
+    node.outage = null;
+  }
+
+  startNodes(nodes) {
+    for (const node of nodes) {
+      this.#endOutage(node);
+      const log = fs.openSync(`${this.directory}/${node.id}.log`, 'a');
+      node.child = spawn(this.binary, ['node', '--directory', this.directory, '--id', node.id], { stdio: ['ignore', log, log] });
+      fs.closeSync(log);
+      node.isExitExpected = false;
+      node.child.on('exit', (status, signal) => {
+        node.child = null;
+        if (!node.isExitExpected) this.recordEvent('failure', { message: `${node.id} exited with ${signal ?? status}` });
+        this.#startOutage(node);
+      });
+    }
+  }
+
+  stopNodes(nodes, signal = 'SIGKILL') {
+    return Promise.all(nodes.filter((node) => node.child).map((node) => {
+      node.isExitExpected = true;
+      node.child.kill(signal);
+      return once(node.child, 'exit');
+    }));
+  }
+
+  pauseNodes(nodes) {
+    return Promise.all(nodes.map(async (node) => {
+      node.child.kill('SIGSTOP');
+      await waitUntil(`${node.id} to pause`, () => isProcessStopped(node.child.pid));
+      this.#startOutage(node);
+    }));
+  }
+
+  resumeNodes(nodes) {
+    for (const node of nodes) {
+      this.#endOutage(node);
+      node.child.kill('SIGCONT');
+    }
+  }
+}

@@ -1,0 +1,139 @@
+// Derives from a record what was true when. A fact may be in effect from the
+// start of the call that introduces it, and must be from the end of a call that confirms it.
+import { verifyStatement } from './statement.mjs';
+
+export const formatKey = ({ committee, epoch, round }) => `${committee} ${epoch} ${round}`;
+export const isAccepted = (call) => call.response?.verdict === 'VERDICT_ACCEPT';
+export const isRefused = (call) => call.response?.verdict === 'VERDICT_REFUSE';
+export const listSigners = (call, ...statuses) => (call.response?.signers ?? [])
+  .filter(({ status }) => statuses.includes(status.replace('SIGNER_STATUS_', ''))).map(({ publicKey }) => publicKey);
+
+// A view selects the registry updates that a call must, or may, have observed.
+export const getCertainView = (call) => (update) => update.end < call.start;
+export const getPossibleView = (call) => (update) => update.start < call.end;
+
+export class MultiMap extends Map {
+  get(key) {
+    return super.get(key) ?? [];
+  }
+
+  add(key, value) {
+    if (!this.has(key)) this.set(key, []);
+    this.get(key).push(value);
+  }
+}
+
+class EarliestTimes extends Map {
+  get(key) {
+    return super.get(key) ?? Infinity;
+  }
+
+  add(key, time) {
+    this.set(key, Math.min(time, this.get(key)));
+  }
+}
+
+export class Model {
+  eventsByType = new MultiMap();
+  callsByKey = new MultiMap();
+  acceptancesByKey = new MultiMap();
+  ownersByKey = new Map();
+  signerIds = new Map();
+  // By public key: when a second digest was first sent, and when a response first showed stored evidence.
+  equivocationTimes = new EarliestTimes();
+  quarantineTimes = new EarliestTimes();
+  #committees = new Map();
+  #parentEdges = new MultiMap();
+  #ranges = new MultiMap();
+  #outages = new MultiMap();
+
+  // events must be in the order in which they were recorded.
+  constructor(events) {
+    for (const event of events) this.eventsByType.add(event.type, event);
+    for (const update of this.eventsByType.get('apply')) update.lines.forEach((line) => this.#addRegistryLine(line, update));
+    for (const outage of this.eventsByType.get('outage')) this.#outages.add(outage.node, outage);
+    this.calls = this.eventsByType.get('Verify').filter((event) => !event.isMalformed).map((event) => this.#annotateCall(event));
+    this.acceptances = this.calls.filter(isAccepted);
+    this.refusals = this.calls.filter(isRefused);
+    this.decisions = [...this.acceptances, ...this.refusals].filter((call) => call.committee);
+    this.reads = this.eventsByType.get('GetRecord').filter((read) => read.response).map((read) => ({ ...read, key: formatKey(read.request) }));
+    this.evidenceLists = this.eventsByType.get('evidenceList');
+    for (const call of this.calls) this.callsByKey.add(call.key, call);
+    for (const call of this.acceptances) this.acceptancesByKey.add(call.key, call);
+    for (const read of this.reads) this.ownersByKey.set(read.key, read.response.owners);
+    this.#indexEvidence();
+  }
+
+  #addRegistryLine(line, update) {
+    const [[kind, value]] = Object.entries(line);
+    if (kind === 'lineage') {
+      if (value.publicKey) this.signerIds.set(value.publicKey, value.id);
+      for (const parent of value.parents ?? []) this.#parentEdges.add(value.id, { parent, update });
+    } else if (kind === 'committee') {
+      this.#committees.set(`${value.name} ${value.epoch}`, { ...value, update });
+    } else {
+      this.#ranges.add(`${kind} ${value.committee} ${value.epoch}`, { ...value, update });
+    }
+  }
+
+  #annotateCall(event) {
+    const { certificate } = event.request;
+    const committee = this.#committees.get(`${certificate.committee} ${certificate.epoch}`);
+    const validSigners = new Set(certificate.signatures
+      .filter((signature) => this.isMember(committee, signature.publicKey) && verifyStatement(certificate, signature)).map(({ publicKey }) => publicKey));
+    return { ...event, certificate, committee, key: formatKey(certificate), digest: certificate.headDigest, validSigners: [...validSigners] };
+  }
+
+  #indexEvidence() {
+    const firstDigests = new Map();
+    for (const call of this.calls) {
+      for (const signer of call.validSigners) {
+        const slot = `${call.key} ${signer}`;
+        if (!firstDigests.has(slot)) firstDigests.set(slot, call.digest);
+        if (firstDigests.get(slot) !== call.digest) this.equivocationTimes.add(signer, call.start);
+      }
+      for (const signer of listSigners(call, 'QUARANTINED')) this.quarantineTimes.add(signer, call.end);
+    }
+    for (const { evidence, end } of this.evidenceLists) {
+      for (const proof of evidence) if (proof.state === 'EVIDENCE_STATE_STORED') this.quarantineTimes.add(proof.publicKey, end);
+    }
+  }
+
+  isMember(committee, publicKey) {
+    return Boolean(committee?.members.includes(this.signerIds.get(publicKey)));
+  }
+
+  // kind is 'seal' or 'prune'.
+  isInRange(kind, { committee, epoch, round }, view) {
+    return this.#ranges.get(`${kind} ${committee} ${epoch}`).some((range) => view(range.update) && round <= range.throughRound);
+  }
+
+  findAncestors(publicKey, view) {
+    const ancestors = new Set([this.signerIds.get(publicKey)]);
+    for (const id of ancestors) {
+      for (const edge of this.#parentEdges.get(id)) if (view(edge.update)) ancestors.add(edge.parent);
+    }
+    return [...ancestors];
+  }
+
+  // The size of the largest subset of publicKeys with pairwise disjoint ancestors, by exhaustive search.
+  computeWeight(publicKeys, view) {
+    const searchSubsets = ([first, ...rest]) => {
+      if (!first) return 0;
+      const unrelated = rest.filter((ancestors) => !ancestors.some((id) => first.includes(id)));
+      return Math.max(1 + searchSubsets(unrelated), unrelated.length < rest.length ? searchSubsets(rest) : 0);
+    };
+    return searchSubsets(publicKeys.map((publicKey) => this.findAncestors(publicKey, view)));
+  }
+
+  findEarlierAcceptances({ key, start }) {
+    return this.acceptancesByKey.get(key).filter((call) => call.end < start);
+  }
+
+  // Whether a majority of the key's owners was down from start to end.
+  lacksMajority({ key, start, end }) {
+    const owners = this.ownersByKey.get(key) ?? [];
+    const isDown = (node) => this.#outages.get(node).some((outage) => outage.start < start && end < (outage.end ?? Infinity));
+    return owners.filter(isDown).length > owners.length / 2;
+  }
+}

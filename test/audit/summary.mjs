@@ -1,0 +1,46 @@
+// Counts how often a run reached each situation, and reports latencies, which no check limits.
+import { getCertainView, isAccepted, listSigners } from './model.mjs';
+import { measureMessages } from './promises.mjs';
+
+function countValues(values) {
+  const counts = {};
+  for (const value of values.sort()) counts[value] = (counts[value] ?? 0) + 1;
+  return counts;
+}
+
+function getLatencyMs(calls, quantile) {
+  const latencies = calls.map((call) => call.end - call.start).sort((left, right) => left - right);
+  return Math.round(latencies[Math.ceil(quantile * latencies.length) - 1]);
+}
+
+export function summarizeRun(model) {
+  const { calls, decisions, eventsByType } = model;
+  const { messageCount, certificateCount } = measureMessages(model);
+  const isOverlapping = (left, right) => left.start < right.end && right.start < left.end;
+  const isNodeUp = (call) => !eventsByType.get('outage').some((outage) => outage.node === call.node && isOverlapping(outage, call));
+  const hasQuorum = (call) => call.committee && !call.isSprayed
+    && model.computeWeight(call.validSigners.filter((signer) => model.quarantineTimes.get(signer) > call.start), getCertainView(call)) >= call.committee.threshold;
+  const quorumCalls = new Set(calls.filter(hasQuorum));
+  const countConflictKeys = (isMatch) => new Set([...quorumCalls].filter((call) => model.callsByKey.get(call.key)
+    .some((other) => quorumCalls.has(other) && other.digest !== call.digest && isMatch(other, call))).map((call) => call.key)).size;
+  return {
+    outcomes: countValues(eventsByType.get('Verify').map((call) => call.response?.reason ?? call.error?.code)),
+    faults: countValues(eventsByType.get('fault').map((fault) => fault.name)),
+    coverage: {
+      keysWithRacingQuorums: countConflictKeys(isOverlapping),
+      keysWithQuorumAfterAcceptance: countConflictKeys((earlier, call) => isAccepted(earlier) && earlier.end < call.start),
+      responsesWithoutMajority: calls.filter((call) => call.response && model.lacksMajority(call)).length,
+      decisionsAfterQuarantine: decisions.filter((call) => call.validSigners.some((signer) => model.quarantineTimes.get(signer) < call.start)).length,
+      decisionsWithClones: decisions.filter((call) => listSigners(call, 'SHARED_LINEAGE').length > 0).length,
+      quarantinedSigners: model.quarantineTimes.size,
+      registryUpdates: eventsByType.get('apply').length,
+      recordReads: model.reads.length,
+    },
+    measurements: {
+      messagesPerCertificate: Number((messageCount / certificateCount).toFixed(1)),
+      healthyP99Ms: getLatencyMs(calls.filter((call) => call.phase === 'healthy'), 0.99),
+      otherKeysInSprayP99Ms: getLatencyMs(calls.filter((call) => call.phase === 'spray' && !call.isSprayed), 0.99),
+      slowestResponseMs: getLatencyMs(calls.filter((call) => call.end && isNodeUp(call)), 1),
+    },
+  };
+}

@@ -1,0 +1,294 @@
+// Generates requests. It has no expectations: the checker derives them from the record.
+import { setTimeout as sleep } from 'node:timers/promises';
+import { waitUntil } from './mesh.mjs';
+import { createArray } from './random.mjs';
+import { createSigner, signStatement } from './statement.mjs';
+
+const THRESHOLD = 7;
+const MEMBER_COUNT = 11;
+const MAX_CONCURRENT_UPDATES = 2;
+const expandWeights = (weights) => Object.entries(weights).flatMap(([name, weight]) => createArray(weight, () => name));
+const ACTIONS = expandWeights({
+  sendNewCertificate: 80, recheckAcceptance: 50, sendCloneQuorum: 8, sendForgery: 12, growQuorum: 8, readRecord: 20, readEvidence: 2,
+  sendMalformed: 2, sendUnknownEpoch: 2, raceConflicts: 2, contradictAcceptance: 1, sendMinorityConflict: 2, lowerWeight: 4,
+});
+const UPDATES = expandWeights({ addLateParent: 3, sealRounds: 2 });
+
+const getDecisionKey = ({ committee, epoch, round }) => ({ committee, epoch, round });
+
+async function runConcurrently(concurrency, elements, action) {
+  const iterator = elements.values();
+  await Promise.all(createArray(concurrency, async () => {
+    for (const element of iterator) await action(element);
+  }));
+}
+
+export class Workload {
+  committees = [];
+  accepted = [];
+  contested = [];
+  keys = [];
+  signers = [];
+  idCount = 0;
+  openUpdateCount = 0;
+
+  constructor(mesh, random) {
+    Object.assign(this, { mesh, random });
+  }
+
+  createSigner(lines, parents) {
+    const signer = createSigner(`signer-${this.idCount++}`, this.random.drawBytes());
+    lines.push({ lineage: { id: `${signer.id}/machine`, parents } });
+    lines.push({ lineage: { id: signer.id, parents: [`${signer.id}/machine`], publicKey: signer.publicKey } });
+    return signer;
+  }
+
+  createCommittee(lines, members, threshold = THRESHOLD) {
+    const definition = { name: `committee-${this.idCount++}`, epoch: this.random.drawInteger(0, 2), threshold };
+    const stripeCount = this.random.drawInteger(1, this.mesh.groups.length);
+    lines.push({ committee: { ...definition, stripeCount, members: members.map((member) => member.id) } });
+    return { ...definition, members, nextRound: 0 };
+  }
+
+  // Twelve relay chains of up to 30 levels from one root, and twelve independent members. A quorum needs all of those and one clone.
+  async registerCloneCommittee() {
+    const lines = [{ lineage: { id: 'root' } }];
+    const clones = createArray(12, (chain) => {
+      const ids = ['root', ...createArray(30 - 2 * chain, (level) => `relay-${chain}-${level}`)];
+      lines.push(...ids.slice(1).map((id, index) => ({ lineage: { id, parents: [ids[index]] } })));
+      return this.createSigner(lines, ids.slice(-1));
+    });
+    this.cloneCommittee = this.createCommittee(lines, [...clones, ...createArray(12, () => this.createSigner(lines, []))], 13);
+    await this.mesh.applyRegistry(this.random.drawSample(lines));
+  }
+
+  // Quarantine is permanent, so the run keeps adding committees. They share signers with each other and with older ones.
+  async registerCommittees() {
+    const images = createArray(5, () => `image-${this.idCount++}`);
+    const lines = images.map((id) => ({ lineage: { id } }));
+    this.signers.push(...createArray(36, (index) => this.createSigner(lines, this.random.drawSample(images, index < 8 ? 1 + (index % 2) : 0))));
+    const committees = createArray(8, () => this.createCommittee(lines, this.random.drawSample(this.signers.slice(-44), MEMBER_COUNT)));
+    await this.mesh.applyRegistry(this.random.drawSample(lines));
+    this.committees.push(...committees);
+    await this.probeCommittees(committees);
+  }
+
+  drawCommittee() {
+    return this.random.drawElement(this.committees.slice(-16));
+  }
+
+  // Includes paused nodes, which then answer from an outdated state when they resume.
+  drawNode() {
+    return this.random.drawElement(this.mesh.nodes.filter((node) => node.child)) ?? this.mesh.nodes[0];
+  }
+
+  drawAcceptance() {
+    return this.random.drawElement(this.accepted.slice(this.random.drawElement([0, -20, -300])));
+  }
+
+  // A release is a statement and the committee members that can sign it.
+  createRelease(committee = this.drawCommittee()) {
+    const key = { committee: committee.name, epoch: committee.epoch, round: committee.nextRound++ };
+    this.keys.push(key);
+    return this.changeDigest({ members: committee.members, statement: key });
+  }
+
+  changeDigest({ members, statement }) {
+    return { members, statement: { ...statement, headDigest: this.random.drawBytes().toString('base64') } };
+  }
+
+  signRelease({ members, statement }, signerCount = this.random.drawInteger(THRESHOLD, members.length)) {
+    return { ...statement, signatures: this.random.drawSample(members, signerCount).map((member) => signStatement(member, statement)) };
+  }
+
+  sendCertificate(certificate, node = this.drawNode()) {
+    return this.mesh.callMethod(node, 'Verify', { certificate });
+  }
+
+  callUntilDecided(method, request, node) {
+    return waitUntil(`an answer to ${method} ${JSON.stringify(request).slice(0, 100)}`, async () => {
+      const { response } = await this.mesh.callMethod(node ?? this.drawNode(), method, request);
+      return response && response.verdict !== 'VERDICT_HOLD';
+    });
+  }
+
+  probeCommittees(committees) {
+    return Promise.all(committees.map((committee) => this.sendNewCertificate(committee, MEMBER_COUNT)));
+  }
+
+  probeSigner(publicKey) {
+    return this.probeCommittees(this.committees.filter(({ members }) => members.some((member) => member.publicKey === publicKey)));
+  }
+
+  async sendNewCertificate(committee, signerCount) {
+    const release = this.createRelease(committee);
+    const { response } = await this.sendCertificate(this.signRelease(release, signerCount));
+    if (response?.verdict === 'VERDICT_ACCEPT') this.accepted.push(release);
+  }
+
+  // With too few signatures, the refusal shows whether the mesh still has the acceptance.
+  recheckAcceptance() {
+    return this.sendCertificate(this.signRelease(this.drawAcceptance(), this.random.drawInteger(1, MEMBER_COUNT)));
+  }
+
+  sendCloneQuorum() {
+    return this.sendNewCertificate(this.cloneCommittee);
+  }
+
+  async growQuorum() {
+    const certificate = this.signRelease(this.createRelease(), MEMBER_COUNT);
+    for (const count of [THRESHOLD - 1, MEMBER_COUNT, THRESHOLD - 1]) {
+      await this.sendCertificate({ ...certificate, signatures: certificate.signatures.slice(0, count) });
+    }
+  }
+
+  // Sends signatures of one digest under another, then a mix of valid, repeated, foreign and replayed ones.
+  async sendForgery() {
+    const release = this.random.drawElement([this.drawAcceptance(), this.createRelease()]);
+    const { members, statement } = release;
+    await this.sendCertificate({ ...this.signRelease(release), ...this.changeDigest(release).statement });
+    const changes = [{ mesh: 'local' }, { committee: 'other' }, { epoch: statement.epoch + 1 }, { round: statement.round + 2 ** 32 }];
+    const replayed = this.random.drawSample(members, THRESHOLD).map((member) => signStatement(member, { ...statement, ...this.random.drawElement(changes) }));
+    const foreign = signStatement(this.signers.findLast((signer) => !members.includes(signer)), statement);
+    const valid = this.signRelease(release, this.random.drawInteger(5, 9)).signatures;
+    await this.sendCertificate({ ...statement, signatures: this.random.drawSample([...valid, ...valid, ...replayed, foreign]) });
+  }
+
+  sendMalformed() {
+    const certificate = this.signRelease(this.changeDigest(this.drawAcceptance()));
+    const [first] = certificate.signatures;
+    const change = this.random.drawElement([
+      { headDigest: 'AAAA' }, { signatures: [] }, { signatures: createArray(65, () => first) }, { committee: 'a b' }, { unknownField: 1 },
+      { signatures: [...certificate.signatures, { ...first, signature: 'AAAA' }] }, { committee: 'a'.repeat(66000) },
+    ]);
+    return this.mesh.callMethod(this.drawNode(), 'Verify', { certificate: { ...certificate, ...change } }, { isMalformed: true });
+  }
+
+  sendUnknownEpoch() {
+    const { members, statement } = this.changeDigest(this.drawAcceptance());
+    return this.sendCertificate(this.signRelease({ members, statement: { ...statement, epoch: 99, round: 0 } }));
+  }
+
+  readRecord() {
+    return this.mesh.callMethod(this.drawNode(), 'GetRecord', getDecisionKey(this.drawAcceptance().statement));
+  }
+
+  // Records the concatenated pages as one event. Returns null if a page failed.
+  async readEvidence() {
+    const start = performance.now();
+    const evidence = [];
+    let pageToken = '';
+    do {
+      const { response } = await this.mesh.callMethod(this.drawNode(), 'ListEvidence', { pageToken });
+      if (!response) return null;
+      evidence.push(...response.evidence.splice(0));
+      pageToken = response.nextPageToken;
+    } while (pageToken);
+    return this.mesh.recordEvent('evidenceList', { start, end: performance.now(), evidence }).evidence;
+  }
+
+  // Uses a signer in all its committees as soon as a response shows it as quarantined.
+  async sendConflict(certificate, node) {
+    this.contested.push(certificate);
+    const { response } = await this.sendCertificate(certificate, node);
+    const quarantined = response?.signers.filter((signer) => signer.status === 'SIGNER_STATUS_QUARANTINED') ?? [];
+    await Promise.all(this.random.drawSample(quarantined, 2).map((signer) => this.probeSigner(signer.publicKey)));
+  }
+
+  raceConflicts() {
+    const release = this.createRelease();
+    const nodes = this.random.drawSample(this.mesh.nodes, this.random.drawElement([2, 2, 3]));
+    const certificates = nodes.map(() => this.signRelease(this.changeDigest(release), THRESHOLD + 1));
+    return Promise.all(certificates.map((certificate, index) => this.sendConflict(certificate, nodes[index])));
+  }
+
+  contradictAcceptance() {
+    return this.sendConflict(this.signRelease(this.changeDigest(this.drawAcceptance()), THRESHOLD + 1));
+  }
+
+  async sendMinorityConflict() {
+    const release = this.createRelease();
+    await this.sendConflict(this.signRelease(this.changeDigest(release), 1));
+    await this.sendConflict(this.signRelease(release));
+  }
+
+  async lowerWeight() {
+    if (this.openUpdateCount === MAX_CONCURRENT_UPDATES) return;
+    this.openUpdateCount++;
+    await this[this.random.drawElement(UPDATES)](this.drawCommittee());
+    this.openUpdateCount--;
+  }
+
+  async addLateParent(committee) {
+    const [child, parent] = this.random.drawSample(committee.members, 2);
+    await this.mesh.applyRegistry([{ lineage: { id: `${child.id}/machine`, parents: [`${parent.id}/machine`] } }]);
+    await this.probeSigner(child.publicKey);
+  }
+
+  async sealRounds(committee) {
+    const release = this.createRelease(committee);
+    const range = { committee: committee.name, epoch: committee.epoch, throughRound: release.statement.round };
+    const certificate = this.signRelease(release, MEMBER_COUNT);
+    await this.mesh.applyRegistry([{ seal: range }, { prune: range }].slice(0, this.random.drawElement([1, 1, 2])));
+    await Promise.all([this.sendCertificate(certificate), this.sendCertificate(certificate), this.sendNewCertificate(committee)]);
+  }
+
+  // Valid certificates without faults, between two readings of the message counters.
+  async runHealthyPhase() {
+    await this.registerCloneCommittee();
+    await this.registerCommittees();
+    this.mesh.phase = 'healthy';
+    await this.mesh.waitUntilReady(this.mesh.nodes);
+    await runConcurrently(8, createArray(400), () => this.sendNewCertificate(this.drawCommittee(), MEMBER_COUNT));
+    await this.mesh.waitUntilReady(this.mesh.nodes);
+  }
+
+  // Runs each action at least once, however short the fault phase is.
+  async runScriptedPhase() {
+    this.mesh.phase = 'scripted';
+    await this.sendNewCertificate(this.cloneCommittee, this.cloneCommittee.members.length);
+    for (const update of new Set(UPDATES)) await this[update](this.drawCommittee());
+    for (const action of new Set(ACTIONS)) await this[action]();
+  }
+
+  // Conflicting certificates on one key, while the same client submits other keys.
+  async runSprayPhase(sprayCount) {
+    const release = this.createRelease();
+    await this.registerCommittees();
+    const certificates = createArray(sprayCount, () => this.signRelease(this.changeDigest(release), THRESHOLD));
+    this.contested.push(...certificates.slice(0, 10));
+    this.mesh.phase = 'spray';
+    const sendSprayed = (certificate) => this.mesh.callMethod(this.drawNode(), 'Verify', { certificate }, { isSprayed: true });
+    await runConcurrently(32, [...certificates.entries()], ([index, certificate]) => Promise.all([sendSprayed(certificate), index % 20 === 0 && this.sendNewCertificate()]));
+  }
+
+  // Starts actionRate actions a second, open loop, until signal aborts.
+  async runFaultPhase(actionRate, signal) {
+    this.mesh.phase = 'faults';
+    const recordFailure = (error) => this.mesh.recordEvent('failure', { message: error.stack });
+    const registerRepeatedly = async () => {
+      while (!signal.aborted) await Promise.all([this.registerCommittees(), sleep(500)]);
+    };
+    const tasks = [registerRepeatedly().catch(recordFailure)];
+    while (!signal.aborted) {
+      tasks.push(this[this.random.drawElement(ACTIONS)]().catch(recordFailure));
+      await sleep(1000 / actionRate);
+    }
+    await Promise.all(tasks);
+  }
+
+  // Decides every conflict, reads every key back, and sends the same certificates to all verifiers.
+  async runFinalPhase() {
+    const waitForEvidence = () => waitUntil('all evidence to be stored', async () => (await this.readEvidence())?.every(({ state }) => state === 'EVIDENCE_STATE_STORED'));
+    this.mesh.phase = 'final';
+    await runConcurrently(8, this.keys, (key) => this.callUntilDecided('GetRecord', key));
+    const rechecks = this.random.drawSample(this.accepted, 15).map((release) => this.signRelease(release));
+    await runConcurrently(8, [...this.contested, ...rechecks], (certificate) => this.callUntilDecided('Verify', { certificate }));
+    await waitForEvidence();
+    this.mesh.phase = 'agreement';
+    for (const certificate of [...this.random.drawSample(this.contested, 15), ...rechecks]) {
+      await Promise.all(this.mesh.nodes.map((node) => this.callUntilDecided('Verify', { certificate }, node)));
+    }
+    await waitForEvidence();
+  }
+}
