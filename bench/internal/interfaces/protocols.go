@@ -2,7 +2,9 @@ package interfaces
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 )
@@ -71,14 +73,14 @@ func (b *benchmark) measureOverload(ctx context.Context) error {
 	b.printHeader("Overload, no backoff", "1,024: per second", "1,024: CPU µs", "6,144: per second", "6,144: CPU µs", "6,144: holds per verdict", "Goodput, %")
 	for _, p := range []protocol{{"Go client", newFrameConnector(ownerNode)}, forwardedProtocol, streamProtocol, unaryProtocol, jsonHTTP2Protocol} {
 		err := b.measureRow(ctx, p.name, func(ctx context.Context) ([]float64, error) {
-			admitted, _, err := b.measureGoodput(ctx, p, committees, admittedConcurrency)
+			admitted, err := b.measureGoodput(ctx, p, committees, admittedConcurrency)
 			if err != nil {
 				return nil, err
 			}
-			overloaded, holdCount, err := b.measureGoodput(ctx, p, committees, overloadConcurrency)
+			overloaded, err := b.measureGoodput(ctx, p, committees, overloadConcurrency)
 			return []float64{
-				admitted.getRate(), admitted.getCPUMicroseconds(), overloaded.getRate(), overloaded.getCPUMicroseconds(),
-				float64(holdCount) / float64(overloaded.Count), 100 * overloaded.getRate() / admitted.getRate(),
+				admitted.rate, admitted.cpuMicroseconds, overloaded.rate, overloaded.cpuMicroseconds,
+				overloaded.holdsPerVerdict, 100 * overloaded.rate / admitted.rate,
 			}, err
 		})
 		if err != nil {
@@ -88,24 +90,42 @@ func (b *benchmark) measureOverload(ctx context.Context) error {
 	return nil
 }
 
-func (b *benchmark) measureGoodput(ctx context.Context, p protocol, committees workload, concurrency int) (_ measurement, holdCount int64, _ error) {
-	const lengthFactor = 2 // so that each worker sends several requests
-	var holds atomic.Int64
+type goodput struct{ rate, cpuMicroseconds, holdsPerVerdict float64 }
+
+// measureGoodput computes the rate until the first worker stops, since the offered
+// load falls from then on.
+func (b *benchmark) measureGoodput(ctx context.Context, p protocol, committees workload, concurrency int) (goodput, error) {
+	const lengthFactor = 5 // so that each worker sends several requests
+	requestCount, duration := lengthFactor*b.RequestCount, lengthFactor*b.Duration
+	var holdCount, verdictCount atomic.Int64
 	connections := make([]verifyFunc, concurrency/highConcurrency)
 	for index := range connections {
 		verify, err := b.connectWarm(ctx, p, committees, 1)
 		if err != nil {
-			return measurement{}, 0, err
+			return goodput{}, err
 		}
-		connections[index] = func(signed *certificate.Certificate) (*certificate.Result, error) {
-			for ; ; holds.Add(1) {
-				if result, err := verify(signed); err != nil || result.Verdict != certificate.VerdictHold {
-					return result, err
-				}
+		connections[index] = retryHolds(verify, &holdCount)
+	}
+	requests := newVerifyLoad(b.signCertificates(committees, requestCount), checkAccepted, connections...)
+	var rate float64
+	var firstStop sync.Once
+	start := time.Now()
+	measured, err := b.measureLoad(load{requestCount, func(workerIndex, requestIndex int) error {
+		err := requests.send(workerIndex, requestIndex)
+		if count, elapsed := int(verdictCount.Add(1)), time.Since(start); count > requestCount-concurrency || elapsed >= duration {
+			firstStop.Do(func() { rate = float64(count) / elapsed.Seconds() })
+		}
+		return err
+	}}, concurrency, duration)
+	return goodput{rate, measured.getCPUMicroseconds(), float64(holdCount.Load()) / float64(measured.Count)}, err
+}
+
+func retryHolds(verify verifyFunc, holdCount *atomic.Int64) verifyFunc {
+	return func(signed *certificate.Certificate) (*certificate.Result, error) {
+		for ; ; holdCount.Add(1) {
+			if result, err := verify(signed); err != nil || result.Verdict != certificate.VerdictHold {
+				return result, err
 			}
 		}
 	}
-	requests := newVerifyLoad(b.signCertificates(committees, lengthFactor*b.RequestCount), checkAccepted, connections...)
-	measured, err := b.measureLoad(requests, concurrency, lengthFactor*b.Duration)
-	return measured, holds.Load(), err
 }
