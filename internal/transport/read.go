@@ -19,9 +19,9 @@ func readFrames(reader io.Reader, maxFrameBytes int, handle func([]byte) error) 
 	for {
 		count, readErr := reader.Read(buffer[len(buffer):cap(buffer)])
 		rest := buffer[:len(buffer)+count]
-		capacity := min(cap(buffer), busyReadBufferBytes)
-		if len(rest) == cap(buffer) {
-			capacity = min(2*cap(buffer), busyReadBufferBytes)
+		capacity := cap(buffer)
+		if capacity > maxRetainedBytes || len(rest) == capacity && capacity < busyReadBufferBytes {
+			capacity = min(2*capacity, busyReadBufferBytes)
 		}
 		for len(rest) >= headerSize {
 			length := int(binary.LittleEndian.Uint32(rest))
