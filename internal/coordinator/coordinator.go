@@ -4,6 +4,8 @@
 package coordinator
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +22,12 @@ import (
 
 // RequestTimeout is the time after which an undecided request is held.
 const RequestTimeout = 1500 * time.Millisecond
+
+// maxEpochLookups bounds the requests that wait for an unknown epoch. They pass
+// no admission, and must not fill the queue that registry updates also use.
+const maxEpochLookups = registrylog.MaxWaiters / 2
+
+var errTooManyLookups = fmt.Errorf("%w: %d requests already wait for an unknown committee epoch", host.ErrUnavailable, maxEpochLookups)
 
 // Request is one certificate to decide.
 type Request struct {
@@ -71,6 +79,7 @@ type Coordinator struct {
 	merging     []*operation
 	byRequestID map[wire.RequestID]*operation
 	reads       []*read
+	lookupCount int
 	flushedSize uint64
 
 	// These are reused, so that a request allocates nothing.
@@ -116,18 +125,32 @@ func (c *Coordinator) Verify(request *Request) {
 		c.admit(request, epoch, arrival)
 		return
 	}
-	c.syncEpoch(request.Certificate.Key, func(epoch *registry.Epoch, _ error) {
-		if epoch == nil {
+	c.syncEpoch(request.Certificate.Key, func(epoch *registry.Epoch, err error) {
+		switch {
+		case epoch != nil:
+			c.admit(request, epoch, arrival)
+		case errors.Is(err, errTooManyLookups):
+			request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
+		case err != nil:
+			// The epoch may be registered, so the client should try another verifier.
+			request.Responder.Respond(c.buildHold(certificate.ReasonNoMajority))
+		default:
 			request.Responder.Respond(c.buildHold(certificate.ReasonUnknownCommittee))
-			return
 		}
-		c.admit(request, epoch, arrival)
 	})
 }
 
 // syncEpoch looks up key's committee epoch after a majority read of the log.
 func (c *Coordinator) syncEpoch(key certificate.Key, done func(*registry.Epoch, error)) {
-	c.log.Sync(func(err error) { done(c.host.Registry.FindEpoch(key.Committee, key.Epoch), err) })
+	if c.lookupCount >= maxEpochLookups {
+		done(nil, errTooManyLookups)
+		return
+	}
+	c.lookupCount++
+	c.log.Sync(func(err error) {
+		c.lookupCount--
+		done(c.host.Registry.FindEpoch(key.Committee, key.Epoch), err)
+	})
 }
 
 func (c *Coordinator) admit(request *Request, epoch *registry.Epoch, arrival time.Time) {

@@ -42,6 +42,8 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 	h := c.host
 	start := func(epoch *registry.Epoch, err error) {
 		switch {
+		case h.Err() != nil:
+			done(nil, fmt.Errorf("%w: %w", host.ErrUnavailable, h.Err()))
 		case epoch == nil && err != nil:
 			done(nil, err)
 		case epoch == nil:

@@ -13,7 +13,8 @@ import (
 
 const (
 	storeTimeout = 10 * time.Second
-	maxWaiters   = 1024
+	// MaxWaiters bounds the open syncs, updates and imports together.
+	MaxWaiters = 1024
 	// maxSignedUpdateBytes allows for the signature around an update.
 	maxSignedUpdateBytes = registry.MaxUpdateBytes + 1024
 )
@@ -30,12 +31,15 @@ type waiter struct {
 
 func (l *Log) addWaiter(w *waiter) {
 	switch isDone, err := w.poll(); {
+	case l.host.Err() != nil:
+		// The driver may discard a failed verifier before the waiter's deadline.
+		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.host.Err()))
 	case l.splitView != nil:
 		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.splitView))
 	case isDone || err != nil:
 		w.done(err)
-	case len(l.waiters) >= maxWaiters:
-		w.done(fmt.Errorf("%w: %d requests already wait for the registry log", host.ErrUnavailable, maxWaiters))
+	case len(l.waiters) >= MaxWaiters:
+		w.done(fmt.Errorf("%w: %d requests already wait for the registry log", host.ErrUnavailable, MaxWaiters))
 	default:
 		l.waiters = append(l.waiters, w)
 	}
