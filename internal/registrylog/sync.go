@@ -11,9 +11,11 @@ import (
 
 const (
 	syncTimeout = time.Second
-	// minSyncInterval bounds the load that requests for unregistered committees
-	// can put on the registry group.
-	minSyncInterval = 50 * time.Millisecond
+	// Rounds start once per syncInterval on average, in bursts of maxSyncBurst.
+	// That bounds the load that requests for unregistered committees can put on
+	// the registry group, and does not delay the pages of one listing.
+	syncInterval = 50 * time.Millisecond
+	maxSyncBurst = 32
 )
 
 // syncState coalesces majority reads of the log's size into numbered rounds.
@@ -59,7 +61,8 @@ func (l *Log) driveSync() {
 	if s.request == nil && s.requestedRound > s.startedRound && h.IsDue(s.nextStart) {
 		s.startedRound++
 		s.request, s.tally, s.size = &wire.Sync{ID: h.NewRequestID()}, quorum.Tally{}, 0
-		s.nextStart, s.nextSend = h.Now.Add(minSyncInterval), h.Now
+		credit := min(h.Now.Sub(s.nextStart), (maxSyncBurst-1)*syncInterval)
+		s.nextStart, s.nextSend = h.Now.Add(syncInterval-credit), h.Now
 	}
 	if s.request != nil && h.IsDue(s.nextSend) {
 		// Ask every owner again: a new reply also brings an awaited entry.
