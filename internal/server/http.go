@@ -18,6 +18,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/host"
 	"github.com/wilhaven/qcmesh/internal/identity"
 	"github.com/wilhaven/qcmesh/internal/verifier"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 // callTimeout exceeds every timeout of the state machines. It ends a call whose
@@ -26,7 +27,8 @@ const callTimeout = 15 * time.Second
 
 type callerKey struct{}
 
-// authorize passes on the requests of unrevoked identities with one of roles.
+// authorize passes on the requests of unrevoked identities with one of roles,
+// up to each identity's limits.
 func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -41,11 +43,25 @@ func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handl
 			_ = errorWriter.Write(w, r, connect.NewError(connect.CodePermissionDenied, err))
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller.Name)))
+		limits := s.httpCallers.getCaller(caller.Name)
+		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, limits))
+		open, isStream := &limits.calls, r.URL.Path == qcmeshv1connect.VerifierServiceVerifyStreamProcedure
+		if isStream {
+			open = &limits.streams
+		}
+		if err := open.acquire(); err != nil {
+			_ = errorWriter.Write(w, r, connect.NewError(connect.CodeUnavailable, fmt.Errorf("identity %q: %w", caller.Name, err)))
+			return
+		}
+		defer open.release()
+		if isStream && r.ProtoMajor == 2 { // Connect rejects a stream over HTTP/1.1
+			w, r = prepareStream(w, r)
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 
-func getCaller(ctx context.Context) string { return ctx.Value(callerKey{}).(string) }
+func getCaller(ctx context.Context) *httpCaller { return ctx.Value(callerKey{}).(*httpCaller) }
 
 // strictJSON is protobuf JSON under the content subtype that it holds. Unlike
 // Connect's default it rejects unknown fields, since a misspelled "round" would

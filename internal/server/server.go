@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -34,9 +35,13 @@ const (
 	signatureCacheBytes     = 128 << 20
 	maxForwardedConnections = 256
 	maxAdminRequestBytes    = 4 << 20
+	maxHeaderBytes          = 16 << 10
 	openRetryDelay          = time.Second
-	headerTimeout           = 10 * time.Second
 	idleTimeout             = 5 * time.Minute
+	// readTimeout covers a request's header and body, and writeTimeout the whole
+	// call. Neither applies to VerifyStream.
+	readTimeout  = 10 * time.Second
+	writeTimeout = 2 * callTimeout
 )
 
 // ErrSuperseded is the error of a node that must not be restarted, because
@@ -50,6 +55,7 @@ type server struct {
 	forwarder *routing.Router
 	verdicts  verdictMetrics
 
+	httpCallers           httpCallers
 	clientConnectionCount atomic.Int64
 }
 
@@ -108,7 +114,7 @@ func serve(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logg
 	defer s.forwarder.Close()
 
 	errorLog := slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
-	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
+	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadTimeout: readTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
 	api := s.newAPIServer(ctx)
 	api.ErrorLog = errorLog
 	group.Go(func() error { return ignoreServerClosed(api.ServeTLS(apiListener, "", "")) })
@@ -134,7 +140,8 @@ func ignoreServerClosed(err error) error {
 func (s *server) newAPIServer(ctx context.Context) *http.Server {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithCompressMinBytes(routing.MaxRequestBytes))
+		// Large responses are mostly keys and signatures, which do not compress.
+		connect.WithCompressMinBytes(math.MaxInt))
 	mux := http.NewServeMux()
 	path, handler := qcmeshv1connect.NewVerifierServiceHandler(s, options, connect.WithReadMaxBytes(routing.MaxRequestBytes))
 	mux.Handle(path, s.authorize(handler, identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
@@ -150,12 +157,15 @@ func (s *server) newAPIServer(ctx context.Context) *http.Server {
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	return &http.Server{
-		Handler:           mux,
-		TLSConfig:         tlsConfig,
-		Protocols:         &protocols,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		Handler:        mux,
+		TLSConfig:      tlsConfig,
+		Protocols:      &protocols,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
+		MaxHeaderBytes: maxHeaderBytes,
+		IdleTimeout:    idleTimeout,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			routing.Protocol.Name: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { s.serveFrames(ctx, conn) },
 		},

@@ -2,13 +2,9 @@ package server
 
 import (
 	"context"
-	"errors"
-	"io"
 	"slices"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/apiconvert"
@@ -18,13 +14,8 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const (
-	// forwardTimeout leaves an owner its full time, within the promised 2 s.
-	forwardTimeout = coordinator.RequestTimeout + 200*time.Millisecond
-	// maxStreamRequests is how many requests of a stream may be unanswered
-	// before it stops being read.
-	maxStreamRequests = 1024
-)
+// forwardTimeout leaves an owner its full time, within the promised 2 s.
+const forwardTimeout = coordinator.RequestTimeout + 200*time.Millisecond
 
 // sink is where one protocol sends results. No method blocks.
 type sink interface {
@@ -87,8 +78,16 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	})
 }
 
-// channelSink has room for every result that it can receive.
-type channelSink chan delivery
+// channelSink is the sink of an HTTP request.
+type channelSink struct {
+	caller *httpCaller
+	// deliveries has room for every result that the sink can receive.
+	deliveries chan delivery
+}
+
+func newChannelSink(ctx context.Context, capacity int) *channelSink {
+	return &channelSink{caller: getCaller(ctx), deliveries: make(chan delivery, capacity)}
+}
 
 type delivery struct {
 	id     uint64
@@ -96,90 +95,42 @@ type delivery struct {
 	err    error
 }
 
-func (c channelSink) deliver(id uint64, result *certificate.Result) {
-	c <- delivery{id: id, result: result}
+func (c *channelSink) deliver(id uint64, result *certificate.Result) {
+	c.deliveries <- delivery{id: id, result: result}
 }
 
-func (c channelSink) deliverOnLoop(v *verification, result *certificate.Result) {
+func (c *channelSink) deliverOnLoop(v *verification, result *certificate.Result) {
 	copied := *result
 	copied.Signers = slices.Clone(result.Signers)
-	c.deliver(v.id, &copied)
+	if id := v.id; v.IsOverClientLimit {
+		time.AfterFunc(time.Until(c.caller.scheduleHold(v.receivedAt)), func() { c.deliver(id, &copied) })
+	} else {
+		c.deliver(id, &copied)
+	}
 }
 
 // submit delivers exactly one outcome for message to results.
-func (s *server) submit(ctx context.Context, id uint64, message *qcmeshv1.Certificate, results channelSink) {
+func (s *server) submit(id uint64, message *qcmeshv1.Certificate, results *channelSink) {
 	converted, err := apiconvert.CertificateFromProto(message)
 	if err != nil {
-		results <- delivery{id: id, err: err}
+		results.deliveries <- delivery{id: id, err: err}
 		return
 	}
-	v := s.newVerification(getCaller(ctx), results, time.Now())
+	v := s.newVerification(results.caller.name, results, time.Now())
 	v.id, v.Certificate = id, *converted
 	s.loop.Verify(&v.Request)
 }
 
 func (s *server) Verify(ctx context.Context, request *qcmeshv1.VerifyRequest) (*qcmeshv1.VerifyResponse, error) {
-	results := make(channelSink, 1)
-	s.submit(ctx, 0, request.Certificate, results)
+	results := newChannelSink(ctx, 1)
+	s.submit(0, request.Certificate, results)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case outcome := <-results:
+	case outcome := <-results.deliveries:
 		if outcome.err != nil {
 			return nil, newArgumentError(outcome.err)
 		}
 		return apiconvert.ResultToProto(outcome.result), nil
-	}
-}
-
-type verifyStream = connect.BidiStream[qcmeshv1.VerifyStreamRequest, qcmeshv1.VerifyStreamResponse]
-
-func (s *server) VerifyStream(ctx context.Context, stream *verifyStream) error {
-	// unanswered has one element per request, so results can never fill.
-	results, unanswered := make(channelSink, maxStreamRequests+1), make(chan struct{}, maxStreamRequests)
-	ctx, cancel := context.WithCancel(ctx)
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		defer cancel()
-		sendResults(ctx, stream, results, unanswered)
-	})
-	defer sender.Wait()
-	defer close(unanswered)
-	for {
-		request, err := stream.Receive()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := s.loop.CheckRevocation(getCaller(ctx)); err != nil {
-			return connect.NewError(connect.CodePermissionDenied, err)
-		}
-		select {
-		case unanswered <- struct{}{}:
-			s.submit(ctx, request.RequestId, request.Certificate, results)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-func sendResults(ctx context.Context, stream *verifyStream, results channelSink, unanswered <-chan struct{}) {
-	for range unanswered {
-		select {
-		case <-ctx.Done():
-			return
-		case outcome := <-results:
-			response := &qcmeshv1.VerifyStreamResponse{RequestId: outcome.id}
-			if outcome.err != nil {
-				failure := &qcmeshv1.RequestError{Code: connect.CodeInvalidArgument.String(), Message: outcome.err.Error()}
-				response.Outcome = &qcmeshv1.VerifyStreamResponse_Error{Error: failure}
-			} else {
-				response.Outcome = &qcmeshv1.VerifyStreamResponse_Response{Response: apiconvert.ResultToProto(outcome.result)}
-			}
-			if stream.Send(response) != nil {
-				return // the client has gone
-			}
-		}
 	}
 }

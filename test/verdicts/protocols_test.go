@@ -61,15 +61,15 @@ func connectGRPCUnary(t *testing.T, mesh *testMesh, node topology.NodeID) verify
 	}
 }
 
-func openGRPCStream(t *testing.T, mesh *testMesh, node topology.NodeID) grpc.ClientStream {
+func openVerifyStream(t *testing.T, conn *grpc.ClientConn) grpc.ClientStream {
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	stream, err := dialGRPC(t, mesh, node).NewStream(meshtest.NewContext(t), description, servicePath+"VerifyStream")
+	stream, err := conn.NewStream(meshtest.NewContext(t), description, servicePath+"VerifyStream")
 	meshtest.RequireNoError(t, err)
 	return stream
 }
 
 func connectGRPCStream(t *testing.T, mesh *testMesh, node topology.NodeID) verifyFunc {
-	stream := openGRPCStream(t, mesh, node)
+	stream := openVerifyStream(t, dialGRPC(t, mesh, node))
 	return func(signed *certificate.Certificate) (*certificate.Result, error) {
 		var response qcmeshv1.VerifyStreamResponse
 		meshtest.RequireNoError(t, stream.SendMsg(&qcmeshv1.VerifyStreamRequest{Certificate: apiconvert.CertificateToProto(signed)}))
@@ -138,7 +138,7 @@ func TestGRPCStreamPipelinesRequestsAndIsolatesMalformedOnes(t *testing.T) {
 	const requestCount = 90
 	mesh := startMesh(t, 10)
 	committee := mesh.RegisterCommittee("eur")
-	stream := openGRPCStream(t, mesh, 7)
+	stream := openVerifyStream(t, dialGRPC(t, mesh, 7))
 	// The request ID modulo 3 selects no signature, six or seven.
 	send := func(id uint64) {
 		signed := committee.SignRelease(id, "release", 0, []int{0, 6, 7}[id%3])
