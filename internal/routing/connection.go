@@ -14,6 +14,11 @@ const (
 	minHedgeDelay     = 2 * time.Millisecond
 	initialHedgeDelay = 50 * time.Millisecond
 	maxHedgeDelay     = time.Second
+	// A hedge may need a TLS handshake, so a slow mesh could drown in them. Each
+	// silence adds hedgeCost to a debt and each acceptance repays 1. Above
+	// maxHedgeDebt the router waits four times longer.
+	hedgeCost    = 25
+	maxHedgeDebt = 3 * hedgeCost
 	// deadlineResolution is how late a call's deadline may be noticed.
 	deadlineResolution = 50 * time.Millisecond
 	// silenceTimeout is far above the time in which a verifier answers any request.
@@ -123,8 +128,15 @@ func (c *connection) checkProgress() {
 		return
 	}
 	wait := deadlineResolution
-	if c.isSilent = c.isSilent || silence >= delay; !c.isSilent {
+	if r.hedgeDebt > maxHedgeDebt {
+		delay = min(4*delay, maxHedgeDelay)
+	}
+	switch {
+	case c.isSilent:
+	case silence < delay:
 		wait = min(wait, delay-silence)
+	default:
+		c.isSilent, r.hedgeDebt = true, min(r.hedgeDebt, maxHedgeDebt)+hedgeCost
 	}
 	if c.isSilent || now.After(c.nextSweep) {
 		c.nextSweep = now.Add(deadlineResolution)
@@ -201,6 +213,7 @@ func (c *connection) handleResponse(response *Response, now time.Time) {
 	default:
 		if response.Result.Verdict == certificate.VerdictAccept {
 			r.latency.addSample(now.Sub(answered.sentAt))
+			r.hedgeDebt = max(r.hedgeDebt-1, 0)
 		}
 		r.handleResult(call, response.Result, now)
 	}
