@@ -12,7 +12,8 @@ import (
 
 // Store is a key-value log; storage.Store documents the methods. A crash keeps
 // a prefix of the writes, so whatever is durable implies all earlier writes.
-// Only ScanSummaries, ReadRecords and GetRelocationEnd may run off the loop.
+// Only GetFingerprint, ScanSummaries, ReadRecords and GetRelocationEnd may run
+// off the loop.
 type Store interface {
 	GetOrigin() storage.Origin
 	ClearOrigin()

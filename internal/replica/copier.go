@@ -2,8 +2,10 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/host"
 	"github.com/wilhaven/qcmesh/internal/record"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/wire"
@@ -21,21 +23,36 @@ const (
 // anti-entropy use the same copy: scan the peer's summaries from the cursor,
 // compare fingerprints, and fetch the records that differ. Its cost follows
 // what is missing, and its fixed target lets it end under continuous writes.
+//
+// The copies from several peers fetch disjoint keys at the same time, so each
+// record crosses the network once. See journal/growing-history.md.
 type source struct {
 	isCopying bool
+	startTime time.Time
 	// scanned becomes the stored cursor only on reaching target. Before that it
 	// may have passed a record whose replacement lies ahead, which the peer
 	// could lose by a rollback.
 	scanned, target wire.Cursor
-	// unchecked are the summaries between scanned and next.
+	// unchecked are the summaries between scanned and next that have been
+	// neither matched nor requested, in log order.
 	unchecked []storage.Summary
 	next      wire.Cursor
+	// isBlocked means that other copies were fetching every key of unchecked.
+	isBlocked bool
+	// isComparing means that the last scan's reply is being compared off the loop.
+	isComparing bool
 
-	request   wire.Message
-	requestID wire.RequestID
-	sentAt    time.Time
-	// nextSend is the time of the next resend, or of the first request.
-	nextSend time.Time
+	// The next scan runs while the previous one's records are fetched.
+	scan, fetch copyRequest
+}
+
+// copyRequest is a request to a source. It is open while message is not nil.
+type copyRequest struct {
+	message          wire.Message
+	id               wire.RequestID
+	sentAt, resendAt time.Time
+	// keys are those of a fetch, which other copies do not request meanwhile.
+	keys map[storage.Key]struct{}
 }
 
 func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
@@ -50,109 +67,157 @@ func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
 	case r.hasCopied(slot, target):
 	case s.target.Boot == target.Boot:
 		// The peer has not restarted, so an interrupted copy can continue.
-		s.isCopying, s.nextSend, s.target.Position = true, startTime, max(s.target.Position, target.Position)
+		s.isCopying, s.startTime, s.target.Position = true, startTime, max(s.target.Position, target.Position)
 	default:
 		cursor := r.state.Cursors[slot]
-		*s = source{isCopying: true, scanned: cursor, next: cursor, target: target, nextSend: startTime}
+		*s = source{isCopying: true, scanned: cursor, next: cursor, target: target, startTime: startTime}
 	}
 }
 
 func (r *Replica) driveCopies() {
 	h := r.host
 	for slot := range h.Layout.Replicas {
-		if s := &r.sources[slot]; s.isCopying && s.request == nil && h.IsDue(s.nextSend) && !h.IsBacklogged() {
-			r.advanceCopy(slot, s)
+		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() {
+			r.advanceFetch(slot, s)
+			r.advanceScan(slot, s)
 		}
 	}
 }
 
-func (r *Replica) advanceCopy(slot int, s *source) {
-	if len(s.unchecked) > 0 && r.isFetching() {
-		return // that fetch probably brings the same records
-	}
-	s.requestID = r.host.NewRequestID()
-	if positions := r.findDifferingRecords(s); len(positions) > 0 {
-		r.sendCopyRequest(slot, &wire.Fetch{ID: s.requestID, Boot: s.target.Boot, Positions: positions})
+func (r *Replica) advanceFetch(slot int, s *source) {
+	if s.fetch.message != nil || s.isBlocked && r.isFetching(s.unchecked[0].Key) {
 		return
 	}
-	s.scanned, s.unchecked = s.next, nil
-	if s.scanned.Boot != s.target.Boot || s.scanned.Position < s.target.Position {
-		r.sendCopyRequest(slot, &wire.Scan{ID: s.requestID, From: s.scanned, To: s.target})
+	if s.scanned = s.next; len(s.unchecked) > 0 {
+		s.scanned.Position = s.unchecked[0].Position
+	}
+	differing := r.takeDifferingSummaries(s)
+	s.isBlocked = len(differing) == 0 && len(s.unchecked) > 0
+	if len(differing) == 0 {
 		return
 	}
-	s.isCopying = false
-	r.state.Cursors[slot], r.hasUnsavedState = s.scanned, true
+	fetch := &wire.Fetch{ID: r.host.NewRequestID(), Boot: s.target.Boot, Positions: make([]storage.Position, len(differing))}
+	s.fetch = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[storage.Key]struct{}, len(differing))}
+	for index, summary := range differing {
+		fetch.Positions[index], s.fetch.keys[summary.Key] = summary.Position, struct{}{}
+	}
+	r.sendCopyRequest(slot, &s.fetch)
 }
 
-func (r *Replica) isFetching() bool {
+// advanceScan requests more summaries, or ends the copy once all are joined.
+func (r *Replica) advanceScan(slot int, s *source) {
+	switch {
+	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= maxScanCount:
+	case s.next.Boot != s.target.Boot || s.next.Position < s.target.Position:
+		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target}
+		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: r.host.Now}
+		r.sendCopyRequest(slot, &s.scan)
+	case s.fetch.message == nil && len(s.unchecked) == 0:
+		s.isCopying, s.scanned, s.unchecked = false, s.next, nil
+		r.state.Cursors[slot], r.hasUnsavedState = s.scanned, true
+	}
+}
+
+func (r *Replica) isFetching(key storage.Key) bool {
 	for slot := range r.host.Layout.Replicas {
-		s := &r.sources[slot]
-		if _, ok := s.request.(*wire.Fetch); ok && !r.host.IsDue(s.sentAt.Add(copyResendInterval)) {
+		if _, found := r.sources[slot].fetch.keys[key]; found {
 			return true
 		}
 	}
 	return false
 }
 
-// findDifferingRecords consumes s.unchecked until it has a full fetch.
-func (r *Replica) findDifferingRecords(s *source) []storage.Position {
-	var positions []storage.Position
-	for ; len(s.unchecked) > 0 && len(positions) < maxFetchCount; s.unchecked = s.unchecked[1:] {
-		summary := &s.unchecked[0]
-		if epoch := r.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
-			continue
+// takeDifferingSummaries consumes s.unchecked until it has a full fetch. A key
+// that another copy is fetching stays there, to be compared after that fetch.
+func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
+	var differing []storage.Summary
+	s.unchecked = slices.DeleteFunc(s.unchecked, func(summary storage.Summary) bool {
+		if len(differing) == maxFetchCount || r.isFetching(summary.Key) {
+			return false
 		}
-		fingerprint, found, err := r.host.Store.GetFingerprint(summary.Key)
-		if err != nil {
-			r.host.Fail(fmt.Errorf("read fingerprint of key %+v: %w", summary.Key, err))
+		if r.needsRecord(summary) {
+			differing = append(differing, summary)
 		}
-		if !found || fingerprint != summary.Fingerprint {
-			positions = append(positions, summary.Position)
-		}
-	}
-	return positions
+		return true
+	})
+	return differing
 }
 
-func (r *Replica) sendCopyRequest(slot int, request wire.Message) {
-	h, s := r.host, &r.sources[slot]
-	if s.request == nil {
-		s.request, s.sentAt = request, h.Now
+func (r *Replica) needsRecord(summary storage.Summary) bool {
+	if epoch := r.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
+		return false
 	}
-	s.nextSend = h.Now.Add(copyResendInterval)
-	h.Send(h.GetOwner(h.Group, slot), request)
+	isStored, err := isRecordStored(r.host.Store, summary)
+	if err != nil {
+		r.host.Fail(fmt.Errorf("read fingerprint of key %+v: %w", summary.Key, err))
+	}
+	return !isStored
+}
+
+func isRecordStored(store host.Store, summary storage.Summary) (bool, error) {
+	fingerprint, found, err := store.GetFingerprint(summary.Key)
+	return found && fingerprint == summary.Fingerprint, err
+}
+
+func (r *Replica) sendCopyRequest(slot int, request *copyRequest) {
+	h := r.host
+	request.resendAt = h.Now.Add(copyResendInterval)
+	h.Send(h.GetOwner(h.Group, slot), request.message)
 }
 
 func (r *Replica) expireCopies() {
 	for slot := range r.host.Layout.Replicas {
-		switch s := &r.sources[slot]; {
-		case s.request == nil:
-		case r.host.IsDue(s.sentAt.Add(copyTimeout)):
-			*s = source{scanned: s.scanned, next: s.scanned, target: s.target}
-		case r.host.IsDue(s.nextSend):
-			r.sendCopyRequest(slot, s.request)
+		s := &r.sources[slot]
+		for _, request := range [...]*copyRequest{&s.scan, &s.fetch} {
+			switch {
+			case request.message == nil:
+			case r.host.IsDue(request.sentAt.Add(copyTimeout)):
+				*s = source{scanned: s.scanned, next: s.scanned, target: s.target}
+			case r.host.IsDue(request.resendAt):
+				request.keys = nil // a slow peer must not block the other copies
+				r.sendCopyRequest(slot, request)
+			}
 		}
 	}
 }
 
-// acceptCopyReply returns the source that waits for a reply with header, or nil.
-func (r *Replica) acceptCopyReply(slot int, header *wire.CopyHeader) *source {
-	s := &r.sources[slot]
-	if s.request == nil || header.ID != s.requestID {
-		return nil
+// acceptReply closes request and returns true if header answers it.
+func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader) bool {
+	if request.message == nil || header.ID != request.id {
+		return false
 	}
-	s.request, s.nextSend = nil, r.host.Now
+	request.message, request.keys = nil, nil
 	s.target.Position = max(s.target.Position, header.RelocationEnd)
-	return s
+	return true
 }
 
+// handleScanReply drops the summaries that match a stored record. It does so off
+// the event loop, because looking up an old key reads the disk. Records only
+// grow, so a match stays joined.
 func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
-	if s := r.acceptCopyReply(slot, &m.CopyHeader); s != nil {
-		s.unchecked, s.next = m.Summaries, wire.Cursor{Boot: s.target.Boot, Position: m.Next}
+	h, s := r.host, &r.sources[slot]
+	if !s.acceptReply(&s.scan, &m.CopyHeader) {
+		return
 	}
+	s.isComparing = true
+	reply := *m
+	h.Environment.Offload(host.WorkDisk, func() {
+		reply.Summaries = slices.DeleteFunc(reply.Summaries, func(summary storage.Summary) bool {
+			// After an error, needsRecord repeats the lookup and reports it.
+			isStored, err := isRecordStored(h.Store, summary)
+			return err == nil && isStored
+		})
+	}, func() {
+		if s.scan.id == reply.ID {
+			s.isComparing, s.isBlocked = false, false
+			s.unchecked = append(s.unchecked, reply.Summaries...)
+			s.next = wire.Cursor{Boot: s.target.Boot, Position: reply.Next}
+		}
+	})
 }
 
 func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
-	if r.acceptCopyReply(slot, &m.CopyHeader) == nil {
+	if s := &r.sources[slot]; !s.acceptReply(&s.fetch, &m.CopyHeader) {
 		return
 	}
 	var copied record.Record

@@ -69,8 +69,9 @@ type Replica struct {
 
 	recovery recovery
 	sources  [topology.MaxReplicas]source
-	serving  quorum.Slots // peers whose copy request is being read from disk
 	reporter reporter
+	// By slot, whether a peer's copy request is being read from disk.
+	isServingScan, isServingFetch [topology.MaxReplicas]bool
 }
 
 // New loads the replica's state and starts recovery. An error stops the host.

@@ -6,12 +6,11 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/host"
-	"github.com/wilhaven/qcmesh/internal/member"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/wire"
 )
 
-const maxScanCount = 4096
+const maxScanCount = 16384
 
 // resolveCursor returns the position up to which this log equals the log that a
 // peer read to obtain cursor.
@@ -34,7 +33,7 @@ func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
 	}
 	start := min(r.resolveCursor(m.From), m.To.Position)
 	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
-	r.serveCopy(from, slot, reply, &reply.CopyHeader, func() (err error) {
+	r.serveCopy(from, &r.isServingScan[slot], reply, &reply.CopyHeader, func() (err error) {
 		reply.Summaries, reply.Next, err = host.ScanRecords(r.host.Store, start, m.To.Position, maxScanCount)
 		return err
 	})
@@ -45,24 +44,24 @@ func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
 		return
 	}
 	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
-	r.serveCopy(from, slot, reply, &reply.CopyHeader, func() error {
+	r.serveCopy(from, &r.isServingFetch[slot], reply, &reply.CopyHeader, func() error {
 		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
 			reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
 		})
 	})
 }
 
-// serveCopy fills reply off the event loop and sends it. One read per peer at a
-// time caps the share of the disk that copies take.
-func (r *Replica) serveCopy(from host.Peer, slot int, reply wire.Message, header *wire.CopyHeader, read func() error) {
+// serveCopy fills reply off the event loop and sends it. One scan and one fetch
+// per peer at a time cap the share of the disk that copies take.
+func (r *Replica) serveCopy(from host.Peer, isServing *bool, reply wire.Message, header *wire.CopyHeader, read func() error) {
 	h := r.host
-	if r.serving.Has(slot) {
+	if *isServing {
 		return
 	}
-	r.serving |= member.Only(slot)
+	*isServing = true
 	var err error
 	h.Environment.Offload(host.WorkDisk, func() { err = read() }, func() {
-		r.serving &^= member.Only(slot)
+		*isServing = false
 		if err != nil {
 			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
 			return

@@ -194,6 +194,34 @@ func TestCopyFollowsRelocatedRecords(t *testing.T) {
 	})
 }
 
+// C has the key without X's acceptance. While B fetches that version, its copy
+// from A scans ahead, and must still compare the key afterwards.
+func TestCopyComparesKeyThatAnotherCopyWasFetching(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+		partial, later := certificateX, certificateX
+		partial.valid = selectSigners(1, 3)
+		s.expectVerdict(a.getProcess().submit(partial), certificate.VerdictRefuse)
+		s.runFor(shortWait)
+		s.confineRecords(c)
+		for ; later.key.Round < scenarioKey.Round+40; later.key.Round++ {
+			s.expectVerdict(a.getProcess().submit(later), certificate.VerdictAccept)
+		}
+		// The store splits a scan into pages at random.
+		for range 16 {
+			scans := s.holdPackets(hasType[*wire.ScanReply], matchSender(a))
+			fetches := s.holdPackets(hasType[*wire.FetchReply], matchSender(c))
+			b.restartFrom(emptyImage)
+			s.runFor(shortWait)
+			s.releasePackets(scans)
+			s.releasePackets(fetches)
+			s.waitForRecovery(b)
+		}
+		s.isolateNodes(a)
+		s.expectRefusalOfY(c.getProcess())
+	})
+}
+
 // The store's pruned ranges outlive the corruption of the entry that caused them.
 // If no peer had that entry, the node would serve keys that it cannot store.
 func TestPruneThatOneOwnerKnowsSurvivesCorruption(t *testing.T) {

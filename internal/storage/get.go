@@ -1,5 +1,9 @@
 package storage
 
+import "sync"
+
+var blockPool = sync.Pool{New: func() any { return new(blockBuffer) }}
+
 // Get returns the latest value of key, unsynced Puts included, or nil if key is absent.
 // The value is valid until the next Get or Put.
 func (s *Store) Get(key Key) ([]byte, error) {
@@ -19,7 +23,9 @@ func (s *Store) Get(key Key) ([]byte, error) {
 
 // GetFingerprint returns the fingerprint of the latest Put of key, without reading the log.
 func (s *Store) GetFingerprint(key Key) (fingerprint uint64, found bool, err error) {
-	latest, found, err := s.findEntry(key, s.pruned, &s.block)
+	block := blockPool.Get().(*blockBuffer)
+	defer blockPool.Put(block)
+	latest, found, err := s.findEntry(key, s.pruned, block)
 	return latest.fingerprint, found, err
 }
 

@@ -14,8 +14,8 @@ var errClosed = errors.New("storage: store is closed")
 
 // Store is an open key-value log.
 //
-// Get and GetFingerprint share buffers, so only one goroutine may call them at a time. All other
-// methods are safe for concurrent use.
+// Get reuses its buffers, so only one goroutine may call it at a time. All other methods
+// are safe for concurrent use.
 type Store struct {
 	directory *storeDirectory
 	options   Options
@@ -47,7 +47,7 @@ type Store struct {
 	relocationEnd  atomic.Uint64 // A Position.
 	activeFileSize atomic.Int64
 
-	// Buffers of Get and GetFingerprint.
+	// Buffers of Get.
 	block  blockBuffer
 	reader segmentReader
 	value  []byte

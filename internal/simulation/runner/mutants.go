@@ -68,6 +68,12 @@ func (l *Log) handleProposal(`},
 	{"a copy that skips records of unknown epochs", []edit{
 		{"replica/copier.go", "epoch != nil && epoch.IsPruned(", "epoch == nil || epoch.IsPruned("},
 	}},
+	{"a copy that skips keys that another copy fetches", []edit{
+		{"replica/copier.go", "append(s.unchecked, reply.Summaries...)", "reply.Summaries"},
+	}},
+	{"a copy that ends during its last fetch", []edit{
+		{"replica/copier.go", "case s.fetch.message == nil && ", "case "},
+	}},
 	{"recovery from half of an even group", []edit{
 		{"topology/topology.go", "RecoveryQuorum() int { return l.Majority()", "RecoveryQuorum() int { return l.BlockingCount()"},
 	}},
