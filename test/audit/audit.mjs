@@ -71,7 +71,7 @@ function checkRecord(events) {
   for (const [name, values] of Object.entries(summarizeRun(model))) console.log(`${name}: ${JSON.stringify(values)}`);
   const violations = findViolations(model);
   for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`violation: ${JSON.stringify(violation)}`);
-  console.log(`${violations.length} violations in ${events.length} events`);
+  console.log(`${violations.length} violations in ${events.length} events`, ...new Set(violations.map(({ promise }) => promise)));
   if (violations.length > 0) return false;
   const results = runMutations(events);
   const missed = results.filter((result) => !result.isCaught);

@@ -3,7 +3,10 @@
 import fs from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-const GROUP_SCENARIOS = ['killMinority', 'pauseMinority', 'killMajority', 'pauseMajority', 'interruptRecovery', 'replaceQuorumDisks', 'recoverWithPausedPeers'];
+const GROUP_SCENARIOS = [
+  'killMinority', 'pauseMinority', 'isolateMinority', 'killMajority', 'pauseMajority', 'splitGroup',
+  'interruptRecovery', 'replaceQuorumDisks', 'recoverWithPausedPeers',
+];
 const DISK_FAULTS = ['rollBackDisk', 'eraseDisk', 'corruptDisk'];
 
 async function replaceDirectory(source, destination) {
@@ -21,8 +24,12 @@ export class Faults {
     await this.snapshotDisks(mesh.nodes);
     const injectInGroups = () => Promise.all(random.drawSample(mesh.groups, random.drawInteger(1, mesh.groups.length))
       .map((group) => this.runScenario(random.drawElement(GROUP_SCENARIOS), group)));
-    const steps = [injectInGroups, injectInGroups, injectInGroups, injectInGroups,
-      () => this.runScenario('killRegistryGroup', mesh.groups[0]), () => this.runScenario('restartMesh', mesh.nodes)];
+    const steps = [
+      injectInGroups, injectInGroups, injectInGroups, injectInGroups,
+      () => this.runScenario('isolateGroup', random.drawElement(mesh.groups)),
+      () => this.runScenario('killRegistryGroup', mesh.groups[0]),
+      () => this.runScenario('restartMesh', mesh.nodes),
+    ];
     for (let queue = []; performance.now() < deadline;) {
       if (queue.length === 0) queue = random.drawSample(steps);
       await queue.pop()();
@@ -64,6 +71,19 @@ export class Faults {
 
   pauseMinority(group) {
     return this.runWhilePaused(group.slice(0, 2), () => this.sleepUpTo(3000));
+  }
+
+  isolateMinority(group) {
+    return this.mesh.runWhilePartitioned([group.slice(0, 2)], () => this.sleepUpTo(3500));
+  }
+
+  splitGroup(group) {
+    return this.mesh.runWhilePartitioned([group.slice(0, 2), group.slice(2, 4), group.slice(4)], () => this.sleepUpTo(3500));
+  }
+
+  // The group keeps deciding but receives no evidence or seal, so none may be reported as stored.
+  isolateGroup(group) {
+    return this.mesh.runWhilePartitioned([group], () => sleep(3000));
   }
 
   killMajority(group) {

@@ -5,15 +5,17 @@ import fs from 'node:fs';
 import https from 'node:https';
 import net from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { createSecureContext } from 'node:tls';
 import { promisify } from 'node:util';
+import { loadCredentials, Network } from './network.mjs';
 import { createArray } from './random.mjs';
 import { MESH_NAME } from './statement.mjs';
 
 export const GROUP_SIZE = 5;
 export const MAX_NODE_COUNT = 60;
 const FIRST_PORT = 10000;
-const PORT_BLOCK_SIZE = 190;
-const PORT_BLOCK_COUNT = 10;
+const PORT_BLOCK_SIZE = 250;
+const PORT_BLOCK_COUNT = 7;
 const REQUEST_TIMEOUT_MS = 4000;
 const PROGRESS_TIMEOUT_MS = 60000;
 
@@ -47,19 +49,24 @@ const isProcessStopped = (pid) => fs.readdirSync(`/proc/${pid}/task`)
 export class Mesh {
   events = [];
   phase = 'setup';
+  network = new Network();
 
   constructor(binary, directory, nodeCount) {
     Object.assign(this, { binary, directory });
-    this.nodes = createArray(nodeCount, (index) => ({ id: `node-${index}`, dataDirectory: `${directory}/nodes/node-${index}/data` }));
+    this.nodes = createArray(nodeCount, (index) => `node-${index}`)
+      .map((id) => ({ id, directory: `${directory}/nodes/${id}`, dataDirectory: `${directory}/nodes/${id}/data` }));
     this.groups = createArray(nodeCount / GROUP_SIZE, (index) => this.nodes.slice(index * GROUP_SIZE, (index + 1) * GROUP_SIZE));
   }
 
   async startMesh() {
-    const basePort = await reservePorts(3 * this.nodes.length);
+    const basePort = await reservePorts(4 * this.nodes.length);
     await this.runCommand(['init', '--nodes', this.nodes.length, '--mesh', MESH_NAME, '--base-port', basePort]);
-    const [ca, cert, key, config] = ['ca.pem', 'cert.pem', 'key.pem', 'config.json'].map((name) => fs.readFileSync(`${this.directory}/client/${name}`));
-    this.agent = new https.Agent({ ca, cert, key, keepAlive: true });
-    JSON.parse(config).endpoints.forEach((endpoint, index) => { this.nodes[index].endpoint = endpoint; });
+    this.agent = new https.Agent({ secureContext: createSecureContext(loadCredentials(`${this.directory}/client`)), keepAlive: true });
+    const { endpoints } = JSON.parse(fs.readFileSync(`${this.directory}/client/config.json`));
+    for (const [index, node] of this.nodes.entries()) {
+      node.endpoint = endpoints[index];
+      await this.network.startProxy(node, basePort + 3 * this.nodes.length + index);
+    }
     process.on('exit', () => this.nodes.forEach((node) => node.child?.kill('SIGKILL')));
     this.startNodes(this.nodes);
     await this.waitUntilReady(this.nodes);
@@ -108,7 +115,7 @@ export class Mesh {
     return Promise.all(nodes.map((node) => waitUntil(`${node.id} to be ready`, async () => (await this.callMethod(node, 'GetStatus', {})).response?.ready)));
   }
 
-  // An outage event covers only time in which the node certainly executed nothing.
+  // An outage event covers only time in which the node certainly cannot be part of a majority.
   #startOutage(node) {
     node.outage ??= this.recordEvent('outage', { node: node.id });
   }
@@ -147,6 +154,15 @@ export class Mesh {
       await waitUntil(`${node.id} to pause`, () => isProcessStopped(node.child.pid));
       this.#startOutage(node);
     }));
+  }
+
+  async runWhilePartitioned(sides, action) {
+    const minorityNodes = sides.filter((side) => side.length < GROUP_SIZE / 2).flat();
+    this.network.setPartition(sides);
+    for (const node of minorityNodes) this.#startOutage(node);
+    await action();
+    for (const node of minorityNodes) this.#endOutage(node);
+    this.network.setPartition([]);
   }
 
   resumeNodes(nodes) {

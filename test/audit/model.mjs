@@ -12,6 +12,17 @@ export const listSigners = (call, ...statuses) => (call.response?.signers ?? [])
 export const getCertainView = (call) => (update) => update.end < call.start;
 export const getPossibleView = (call) => (update) => update.start < call.end;
 
+// Mutations build many models of one record, and never change a certificate.
+const authenticSigners = new WeakMap();
+
+function listAuthenticSigners(certificate) {
+  if (!authenticSigners.has(certificate)) {
+    const valid = certificate.signatures.filter((signature) => verifyStatement(certificate, signature));
+    authenticSigners.set(certificate, [...new Set(valid.map(({ publicKey }) => publicKey))]);
+  }
+  return authenticSigners.get(certificate);
+}
+
 export class MultiMap extends Map {
   get(key) {
     return super.get(key) ?? [];
@@ -79,9 +90,8 @@ export class Model {
   #annotateCall(event) {
     const { certificate } = event.request;
     const committee = this.#committees.get(`${certificate.committee} ${certificate.epoch}`);
-    const validSigners = new Set(certificate.signatures
-      .filter((signature) => this.isMember(committee, signature.publicKey) && verifyStatement(certificate, signature)).map(({ publicKey }) => publicKey));
-    return { ...event, certificate, committee, key: formatKey(certificate), digest: certificate.headDigest, validSigners: [...validSigners] };
+    const validSigners = listAuthenticSigners(certificate).filter((publicKey) => this.isMember(committee, publicKey));
+    return { ...event, certificate, committee, key: formatKey(certificate), digest: certificate.headDigest, validSigners };
   }
 
   #indexEvidence() {

@@ -1,6 +1,6 @@
 // Tests the checker: each mutation doctors a correct record so that it breaks one promise.
 import { getCertainView, listSigners, Model } from './model.mjs';
-import { CHECKS, findViolations } from './promises.mjs';
+import { CHECKS } from './promises.mjs';
 
 const OTHER_DIGEST = Buffer.alloc(32).toString('base64');
 const ACCEPTANCE = { verdict: 'VERDICT_ACCEPT', reason: 'REASON_QUORUM_MET' };
@@ -62,6 +62,7 @@ const MUTATIONS = [
   ['seal', 'a sealed round is accepted', (model) => [[model.refusals.find((call) => model.isInRange('seal', call.certificate, getCertainView(call))).response, ACCEPTANCE]]],
   ['seal', 'an open round is reported as sealed', (model) => [[model.acceptances[0].response, { ...REFUSAL, reason: 'REASON_SEALED' }]]],
   ['input', 'an unregistered epoch is refused', (model) => [[model.calls.find((call) => !call.committee && call.response).response, REFUSAL]]],
+  ['input', 'a registered epoch is unknown', (model) => [[model.acceptances[0].response, { verdict: 'VERDICT_HOLD', reason: 'REASON_UNKNOWN_COMMITTEE' }]]],
   ['input', 'a malformed request is accepted', (_, events) => [[events.find((event) => event.isMalformed), { error: undefined, response: ACCEPTANCE }]]],
   ['progress', 'a node crashes', (_, events) => appendEvents(events, [{ type: 'failure', message: 'node-0 exited with 2' }])],
 ];
@@ -75,7 +76,7 @@ export function runMutations(events) {
     const edits = listEdits(model, events);
     const originals = edits.map(([object, fields]) => [object, Object.fromEntries(Object.keys(fields).map((name) => [name, object[name]]))]);
     for (const [object, fields] of edits) Object.assign(object, fields);
-    const isCaught = findViolations(new Model(events), [promise]).length > 0;
+    const isCaught = !CHECKS[promise](new Model(events)).next().done;
     for (const [object, fields] of originals) Object.assign(object, fields);
     return { promise, description, isCaught };
   });

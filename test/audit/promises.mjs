@@ -218,6 +218,7 @@ function* checkSeals(model) {
 function* checkInputHandling(model) {
   for (const call of model.calls) {
     if (!call.committee && (isAccepted(call) || isRefused(call))) yield [call, `${call.response.verdict} on an unregistered epoch`];
+    if (call.committee?.update.end < call.start && call.response?.reason === 'REASON_UNKNOWN_COMMITTEE') yield [call, 'reported a registered epoch as unknown'];
     if (call.error && !['transport', 'unavailable'].includes(call.error.code)) yield [call, `error ${JSON.stringify(call.error)} for a well-formed request`];
   }
   for (const event of model.eventsByType.get('Verify').filter(({ isMalformed, end }) => isMalformed && end)) {

@@ -22,15 +22,12 @@ export function signStatement({ privateKey, publicKey }, statement) {
   return { publicKey, signature: sign(null, encodeStatement(statement), privateKey).toString('base64') };
 }
 
-const validityCache = new Map();
+const publicKeyObjects = new Map();
 
 export function verifyStatement(statement, { publicKey, signature }) {
-  const message = encodeStatement(statement);
-  const cacheKey = publicKey + signature + message.toString('base64');
-  if (!validityCache.has(cacheKey)) {
+  if (!publicKeyObjects.has(publicKey)) {
     const x = Buffer.from(publicKey, 'base64').toString('base64url');
-    const key = createPublicKey({ key: { kty: 'OKP', crv: 'Ed25519', x }, format: 'jwk' });
-    validityCache.set(cacheKey, verify(null, message, key, Buffer.from(signature, 'base64')));
+    publicKeyObjects.set(publicKey, createPublicKey({ key: { kty: 'OKP', crv: 'Ed25519', x }, format: 'jwk' }));
   }
-  return validityCache.get(cacheKey);
+  return verify(null, encodeStatement(statement), publicKeyObjects.get(publicKey), Buffer.from(signature, 'base64'));
 }

@@ -1,0 +1,60 @@
+// Partitions the mesh through a proxy on each node's peer port. The proxy
+// terminates TLS with the test mesh's own keys to learn which node is dialing.
+import { X509Certificate } from 'node:crypto';
+import { once } from 'node:events';
+import fs from 'node:fs';
+import tls from 'node:tls';
+
+const HOST = '127.0.0.1';
+
+export function loadCredentials(directory) {
+  return Object.fromEntries(['ca', 'cert', 'key'].map((name) => [name, fs.readFileSync(`${directory}/${name}.pem`)]));
+}
+
+export class Network {
+  #nodesByFingerprint = new Map();
+  #connections = new Set();
+  #sides = [];
+
+  // Makes node listen on internalPort, and serves its published peer port instead.
+  async startProxy(node, internalPort) {
+    const configPath = `${node.directory}/config.json`;
+    const config = JSON.parse(fs.readFileSync(configPath));
+    const publishedPort = Number(config.listen.peer.split(':')[1]);
+    config.listen.peer = `${HOST}:${internalPort}`;
+    fs.writeFileSync(configPath, JSON.stringify(config));
+
+    const credentials = loadCredentials(node.directory);
+    this.#nodesByFingerprint.set(new X509Certificate(credentials.cert).fingerprint256, [node, tls.createSecureContext(credentials)]);
+    const server = tls.createServer({ ...credentials, requestCert: true, ALPNCallback: ({ protocols }) => protocols[0] }, (inbound) => {
+      const [source, secureContext] = this.#nodesByFingerprint.get(inbound.getPeerX509Certificate().fingerprint256);
+      const outbound = tls.connect({ host: HOST, port: internalPort, secureContext, ALPNProtocols: [inbound.alpnProtocol] });
+      this.#forwardStream(source, inbound, node, outbound);
+      this.#forwardStream(node, outbound, source, inbound);
+    });
+    server.on('connection', (socket) => node.child ?? socket.destroy());
+    await once(server.listen(publishedPort, HOST), 'listening');
+  }
+
+  #forwardStream(source, input, destination, output) {
+    const connection = { source, destination, input };
+    this.#connections.add(connection);
+    input.setNoDelay().on('data', (data) => output.write(data));
+    input.on('error', () => input.destroy()).on('close', () => {
+      this.#connections.delete(connection);
+      output.destroy();
+    });
+    this.#applyPartition(connection);
+  }
+
+  #applyPartition({ source, destination, input }) {
+    if (this.#sides.some((side) => side.includes(source) !== side.includes(destination))) input.pause();
+    else input.resume();
+  }
+
+  // Separates each side from all other nodes. Delayed messages arrive when the partition ends.
+  setPartition(sides) {
+    this.#sides = sides;
+    for (const connection of this.#connections) this.#applyPartition(connection);
+  }
+}
