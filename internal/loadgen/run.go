@@ -16,8 +16,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/topology"
 )
 
-// startMargin is how long before a fixed start time the usage counters are read.
-const startMargin = time.Second
+const (
+	// startMargin is how long before a fixed start time the usage counters are read.
+	startMargin = time.Second
+	// warmUpMargin lets a warm-up that overloads a cold mesh finish before that.
+	warmUpMargin = 12 * time.Second
+)
 
 // Run is a workload that is registered on a mesh, and its connected clients.
 type Run struct {
@@ -46,7 +50,7 @@ func (r *Run) Close() error {
 func (r *Run) Execute(ctx context.Context) error {
 	start := r.config.StartAt
 	runtime.GC() // so that the garbage of preparation does not cause a timed collection
-	if err := SleepUntil(ctx, start.Add(-r.config.WarmUp-warmUpTimeout-startMargin)); err != nil {
+	if err := SleepUntil(ctx, start.Add(-r.config.WarmUp-warmUpMargin)); err != nil {
 		return err
 	}
 	if err := r.SendWarmUp(ctx, r.Submit); err != nil {
