@@ -108,7 +108,7 @@ func (c *Client) Verify(ctx context.Context, quorumCertificate *certificate.Cert
 
 // VerifyAt makes one attempt at one verifier, which forwards it if it must.
 func (c *Client) VerifyAt(ctx context.Context, endpoint string, quorumCertificate *certificate.Certificate) (*certificate.Result, error) {
-	return c.awaitCall(ctx, &routing.Call{Certificate: quorumCertificate, Endpoints: []string{endpoint}})
+	return c.awaitCall(ctx, &routing.Call{Certificate: quorumCertificate, Route: routing.Route{Endpoints: []string{endpoint}}})
 }
 
 // Submit is Verify for callers with many requests in flight. It calls done once,
@@ -129,7 +129,7 @@ func (c *Client) startCall(call *routing.Call) bool {
 		return false
 	}
 	if call.Endpoints == nil {
-		call.Endpoints = c.locate(call.Certificate.Key)
+		call.Route = c.locate(call.Certificate.Key)
 	}
 	c.router.Start(call)
 	return true

@@ -60,13 +60,18 @@ func shuffle[T any](values []T) []T {
 }
 
 // locate returns the owners of key or, until it has learned them, any verifiers.
-func (c *Client) locate(key certificate.Key) []string {
+func (c *Client) locate(key certificate.Key) routing.Route {
 	cache := c.topology
 	view := cache.current.Load()
-	endpoints, isCurrent := cache.seeds[:min(len(cache.seeds), routing.MaxEndpoints)], false
+	route, isCurrent := routing.Route{Endpoints: cache.seeds[:min(len(cache.seeds), routing.MaxEndpoints)]}, false
 	if stripes := view.placements[committeeEpoch{key.Committee, key.Epoch}]; len(stripes) > 0 {
 		if group := int(stripes.Locate(key)); group < len(view.groups) {
-			endpoints, isCurrent = view.groups[group], time.Since(view.requestedAt) < maxTopologyAge
+			// All clients use the same relays, which therefore stay connected.
+			route = routing.Route{Endpoints: view.groups[group]}
+			if len(view.groups) > 1 {
+				route.Relays = view.groups[(group+1)%len(view.groups)]
+			}
+			isCurrent = time.Since(view.requestedAt) < maxTopologyAge
 		}
 	}
 	if !isCurrent && !cache.isRefreshing.Swap(true) {
@@ -77,7 +82,7 @@ func (c *Client) locate(key certificate.Key) []string {
 			time.AfterFunc(minRefreshInterval, func() { cache.isRefreshing.Store(false) })
 		}()
 	}
-	return endpoints
+	return route
 }
 
 func (c *Client) refreshTopology(ctx context.Context) (err error) {

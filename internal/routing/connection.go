@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -14,7 +15,7 @@ const (
 	minHedgeDelay     = 2 * time.Millisecond
 	initialHedgeDelay = 50 * time.Millisecond
 	maxHedgeDelay     = time.Second
-	// A hedge may need a TLS handshake, so a slow mesh could drown in them. Each
+	// Hedges must not multiply the load on a mesh that is slow everywhere. Each
 	// silence adds hedgeCost to a debt and each acceptance repays 1. Above
 	// maxHedgeDebt the router waits four times longer.
 	hedgeCost    = 25
@@ -49,9 +50,10 @@ func (e *latencyEstimate) getHedgeDelay() time.Duration {
 // paused or isolated verifier answers nothing, whereas an overloaded one keeps
 // answering, and hedging its requests would only add load.
 type connection struct {
-	router   *Router
-	endpoint string
-	conn     *transport.Conn
+	router        *Router
+	endpoint      string
+	conn          *transport.Conn
+	isEstablished atomic.Bool
 
 	// Guarded by the router's mutex.
 	open map[uint64]attempt
@@ -106,6 +108,9 @@ func (c *connection) send(call *Call, now time.Time) {
 	}
 	r.request = Request{ID: r.request.ID + 1, Client: call.Client, Certificate: call.Certificate}
 	c.open[r.request.ID] = attempt{call, now}
+	// Each hedge waits four times longer, so a slow group is not sent five copies.
+	call.nextHedge = now.Add(min(r.latency.getHedgeDelay()<<(2*min(call.attemptCount, 4)), maxHedgeDelay))
+	call.attemptCount++
 	call.openCount++
 	if c.conn.Send(func(frame []byte) []byte { return r.coder.Append(frame, &r.request) }) {
 		c.conn.ScheduleFlush()
@@ -178,6 +183,7 @@ func (c *connection) HandleFrame(payload []byte) error {
 // HandleIdle implements transport.Handler.
 func (c *connection) HandleIdle() {
 	if len(c.responses) == 0 {
+		c.isEstablished.Store(true)
 		return
 	}
 	r := c.router

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -41,27 +40,36 @@ var (
 	lastRotation  atomic.Uint32
 )
 
+// Route lists the verifiers that can serve a call.
+type Route struct {
+	// Endpoints are equivalent verifiers, at least one.
+	Endpoints []string
+	// Relays would forward the call to one of them. A relay with an open connection
+	// is faster than an endpoint without one.
+	Relays []string
+}
+
 // Call is one certificate on its way to a verdict.
 type Call struct {
 	Certificate *certificate.Certificate
 	// Client is the identity for which a verifier forwards.
 	Client string
-	// Endpoints are equivalent verifiers, at least one.
-	Endpoints []string
-	Deadline  time.Time
-	Policy    Policy
+	Route
+	Deadline time.Time
+	Policy   Policy
 	// Done is called once, without a lock, and must not block. At the deadline it
 	// gets the last hold, or an error if no verifier answered.
 	Done func(*certificate.Result, error)
 
-	tried       member.Set // indexes into Endpoints
-	openCount   int
-	retryCount  int
-	nextHedge   time.Time
-	isScheduled bool
-	isFinished  bool
-	result      *certificate.Result
-	err         error
+	tried        member.Set // indexes into Endpoints
+	attemptCount int        // since the last retry
+	openCount    int
+	retryCount   int
+	nextHedge    time.Time
+	isScheduled  bool
+	isFinished   bool
+	result       *certificate.Result
+	err          error
 }
 
 // Policy says how many attempts a call may make.
@@ -81,8 +89,8 @@ type Config struct {
 	TLS *tls.Config
 	// MaxConnections is the number of connections above which idle ones close.
 	MaxConnections int
-	// Locate, if set, replaces a call's endpoints before each retry.
-	Locate func(certificate.Key) []string
+	// Locate, if set, replaces a call's route before each retry.
+	Locate func(certificate.Key) Route
 }
 
 // Router holds the connections of one identity. It is safe for concurrent use.
@@ -147,7 +155,7 @@ func (r *Router) Cancel(call *Call, cause error) {
 // done once the verifier has answered on it.
 func (r *Router) Connect(endpoints []string, deadline time.Time, done func(error)) {
 	// A verifier rejects an empty certificate without doing any work.
-	r.Start(&Call{Certificate: new(certificate.Certificate), Endpoints: endpoints, Deadline: deadline,
+	r.Start(&Call{Certificate: new(certificate.Certificate), Route: Route{Endpoints: endpoints}, Deadline: deadline,
 		Done: func(_ *certificate.Result, err error) {
 			if errors.Is(err, ErrRejected) {
 				err = nil
@@ -199,56 +207,11 @@ func (r *Router) scheduleRetry(call *Call, delay time.Duration, now time.Time) {
 	time.AfterFunc(min(delay/2+rand.N(delay+1), call.Deadline.Sub(now)), func() {
 		r.mutex.Lock()
 		defer r.unlock()
-		if call.isScheduled, call.tried = false, 0; r.config.Locate != nil && !call.isFinished {
-			call.Endpoints = r.config.Locate(call.Certificate.Key)
+		if call.isScheduled, call.tried, call.attemptCount = false, 0, 0; r.config.Locate != nil && !call.isFinished {
+			call.Route = r.config.Locate(call.Certificate.Key)
 		}
 		r.advance(call, time.Now())
 	})
-}
-
-// sendAttempt sends call to the best endpoint that it has not tried, as soon as
-// there is room. It returns false if the policy allows no further endpoint.
-func (r *Router) sendAttempt(call *Call, now time.Time) bool {
-	if call.tried.Count() == len(call.Endpoints) || call.Policy == PolicySingle && call.tried != 0 {
-		return false
-	}
-	switch index := r.chooseEndpoint(call, now); {
-	case !r.isFull(call.Endpoints[index]):
-		// Each hedge waits four times longer, so a slow group is not sent five copies.
-		call.nextHedge = now.Add(min(r.latency.getHedgeDelay()<<(2*min(call.tried.Count(), 4)), maxHedgeDelay))
-		call.tried |= member.Only(index)
-		r.getConnection(call.Endpoints[index]).send(call, now)
-	default:
-		r.deferCall(call)
-	}
-	return true
-}
-
-// chooseEndpoint returns the index of the best endpoint that call has not tried.
-func (r *Router) chooseEndpoint(call *Call, now time.Time) int {
-	best, bestCost := -1, math.MaxInt
-	for offset := 0; offset < len(call.Endpoints) && bestCost > 0; offset++ {
-		if index := (r.rotation + offset) % len(call.Endpoints); !call.tried.Has(index) {
-			if cost := r.estimateCost(call.Endpoints[index], now); cost < bestCost {
-				best, bestCost = index, cost
-			}
-		}
-	}
-	return best
-}
-
-func (r *Router) estimateCost(endpoint string, now time.Time) int {
-	const avoidedCost, silentCost = 1 << 10, 1 << 11
-	cost := 0
-	if len(r.avoidedUntil) > 0 && now.Before(r.avoidedUntil[endpoint]) {
-		cost = avoidedCost
-	}
-	if c := r.connections[endpoint]; c != nil {
-		if cost += len(c.open) / spillThreshold; c.isSilent {
-			cost += silentCost
-		}
-	}
-	return cost
 }
 
 // handleResult processes the answer to one of call's attempts.

@@ -77,7 +77,7 @@ func TestCallOutcome(t *testing.T) {
 			defer router.Close()
 			done := make(chan struct{})
 			router.Start(&Call{
-				Certificate: new(certificate.Certificate), Endpoints: endpoints, Deadline: time.Now().Add(test.timeout), Policy: test.policy,
+				Certificate: new(certificate.Certificate), Route: Route{Endpoints: endpoints}, Deadline: time.Now().Add(test.timeout), Policy: test.policy,
 				Done: func(result *certificate.Result, err error) {
 					if !errors.Is(err, test.expectedErr) || err == nil && result.Reason != test.expectedReason {
 						t.Errorf("got %+v and error %v, expected reason %v and error %v", result, err, test.expectedReason, test.expectedErr)
@@ -90,6 +90,37 @@ func TestCallOutcome(t *testing.T) {
 				t.Errorf("made %d attempts, expected %d", count, len(test.script))
 			}
 		})
+	}
+}
+
+func TestHedgeUsesAConnectedRelayInsteadOfAHandshake(t *testing.T) {
+	network := transporttest.NewNetwork(t, Protocol)
+	startVerifier := func(treat behavior) string {
+		return network.StartServer(func(conn *transport.Conn, payload []byte) error {
+			request := Request{Certificate: new(certificate.Certificate)}
+			if err := codec.Decode(payload, &request); err != nil || request.Certificate.Round == 0 {
+				return errors.Join(err, reject(conn, request.ID))
+			}
+			return treat(conn, request.ID)
+		})
+	}
+	paused, unconnected, relay := startVerifier(ignore), startVerifier(ignore), startVerifier(accept)
+	router := NewRouter(Config{TLS: network.ClientTLS, MaxConnections: 3})
+	defer router.Close()
+	deadline, done := time.Now().Add(10*time.Second), make(chan error)
+	for _, endpoint := range []string{paused, relay} {
+		router.Connect([]string{endpoint}, deadline, func(err error) { done <- err })
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+	}
+	router.Start(&Call{
+		Certificate: &certificate.Certificate{Key: certificate.Key{Round: 1}}, Deadline: deadline, Policy: PolicyFailover,
+		Route: Route{Endpoints: []string{paused, unconnected}, Relays: []string{relay}},
+		Done:  func(_ *certificate.Result, err error) { done <- err },
+	})
+	if err := <-done; err != nil {
+		t.Fatalf("only the relay answers, and the call failed: %v", err)
 	}
 }
 

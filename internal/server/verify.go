@@ -66,7 +66,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 		return
 	}
 	s.forwarder.Start(&routing.Call{
-		Certificate: &v.Certificate, Client: v.Client, Endpoints: endpoints,
+		Certificate: &v.Certificate, Client: v.Client, Route: routing.Route{Endpoints: endpoints},
 		Deadline: arrival.Add(forwardTimeout), Policy: routing.PolicyFailover,
 		Done: func(result *certificate.Result, err error) {
 			if err != nil {

@@ -85,7 +85,7 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		defer router.Close()
 		signed, done := meshtest.SignFirst(committee, 1), make(chan error, 1)
 		router.Start(&routing.Call{
-			Certificate: signed, Client: "other-client", Endpoints: mesh.endpoints[:1], Deadline: time.Now().Add(meshtest.Timeout),
+			Certificate: signed, Client: "other-client", Route: routing.Route{Endpoints: mesh.endpoints[:1]}, Deadline: time.Now().Add(meshtest.Timeout),
 			Done: func(_ *certificate.Result, err error) { done <- err },
 		})
 		if err := <-done; !strings.Contains(fmt.Sprint(err), "cannot forward") {
