@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
@@ -72,6 +73,8 @@ type benchmark struct {
 	clientConfig client.Config
 	// committeeCount and roundCount make names and decision keys unique.
 	committeeCount, roundCount int
+	// proofCount is the number of signers that have equivocated.
+	proofCount atomic.Int64
 }
 
 // RunBenchmark writes one Markdown table per part. A wrong answer is an error.

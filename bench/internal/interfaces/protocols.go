@@ -15,6 +15,7 @@ type protocol struct {
 }
 
 var (
+	frameProtocol     = protocol{"Go client, one verifier", newFrameConnector(ownerNode)}
 	forwardedProtocol = protocol{"Go client, forwarded", newFrameConnector(forwardingNode)}
 	streamProtocol    = protocol{"gRPC stream", (*benchmark).connectGRPCStream}
 	unaryProtocol     = protocol{"gRPC unary", (*benchmark).connectGRPCUnary}
@@ -24,7 +25,7 @@ var (
 // measureProtocols sends new certificates of each size through each protocol.
 func (b *benchmark) measureProtocols(ctx context.Context) error {
 	protocols := []protocol{
-		{"Go client", (*benchmark).connectGoClient}, forwardedProtocol, streamProtocol, unaryProtocol,
+		{"Go client", (*benchmark).connectGoClient}, frameProtocol, forwardedProtocol, streamProtocol, unaryProtocol,
 		{"JSON, HTTP/1.1", newJSONConnector(1)}, jsonHTTP2Protocol, {"`qcmesh verify`", (*benchmark).connectCommand},
 	}
 	b.printHeader("New certificate", concurrencyColumns...)
@@ -70,14 +71,15 @@ func (b *benchmark) measureOverload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	supply := &certificateSupply{workload: committees}
 	b.printHeader("Overload, no backoff", "1,024: per second", "1,024: CPU µs", "6,144: per second", "6,144: CPU µs", "6,144: holds per verdict", "Goodput, %")
-	for _, p := range []protocol{{"Go client", newFrameConnector(ownerNode)}, forwardedProtocol, streamProtocol, unaryProtocol, jsonHTTP2Protocol} {
+	for _, p := range []protocol{frameProtocol, streamProtocol, unaryProtocol, jsonHTTP2Protocol} {
 		err := b.measureRow(ctx, p.name, func(ctx context.Context) ([]float64, error) {
-			admitted, err := b.measureGoodput(ctx, p, committees, admittedConcurrency)
+			admitted, err := b.measureGoodput(ctx, p, supply, admittedConcurrency)
 			if err != nil {
 				return nil, err
 			}
-			overloaded, err := b.measureGoodput(ctx, p, committees, overloadConcurrency)
+			overloaded, err := b.measureGoodput(ctx, p, supply, overloadConcurrency)
 			return []float64{
 				admitted.rate, admitted.cpuMicroseconds, overloaded.rate, overloaded.cpuMicroseconds,
 				overloaded.holdsPerVerdict, 100 * overloaded.rate / admitted.rate,
@@ -90,23 +92,30 @@ func (b *benchmark) measureOverload(ctx context.Context) error {
 	return nil
 }
 
+// certificateSupply keeps what one measurement did not send for the next.
+type certificateSupply struct {
+	workload
+	unsent []*certificate.Certificate
+}
+
 type goodput struct{ rate, cpuMicroseconds, holdsPerVerdict float64 }
 
 // measureGoodput computes the rate until the first worker stops, since the offered
 // load falls from then on.
-func (b *benchmark) measureGoodput(ctx context.Context, p protocol, committees workload, concurrency int) (goodput, error) {
+func (b *benchmark) measureGoodput(ctx context.Context, p protocol, supply *certificateSupply, concurrency int) (goodput, error) {
 	const lengthFactor = 5 // so that each worker sends several requests
 	requestCount, duration := lengthFactor*b.RequestCount, lengthFactor*b.Duration
 	var holdCount, verdictCount atomic.Int64
 	connections := make([]verifyFunc, concurrency/highConcurrency)
 	for index := range connections {
-		verify, err := b.connectWarm(ctx, p, committees, 1)
+		verify, err := b.connectWarm(ctx, p, supply.workload, 1)
 		if err != nil {
 			return goodput{}, err
 		}
 		connections[index] = retryHolds(verify, &holdCount)
 	}
-	requests := newVerifyLoad(b.signCertificates(committees, requestCount), checkAccepted, connections...)
+	supply.unsent = append(supply.unsent, b.signCertificates(supply.workload, requestCount-len(supply.unsent))...)
+	requests := newVerifyLoad(supply.unsent, checkAccepted, connections...)
 	var rate float64
 	var firstStop sync.Once
 	start := time.Now()
@@ -117,6 +126,7 @@ func (b *benchmark) measureGoodput(ctx context.Context, p protocol, committees w
 		}
 		return err
 	}}, concurrency, duration)
+	supply.unsent = supply.unsent[measured.Count:]
 	return goodput{rate, measured.getCPUMicroseconds(), float64(holdCount.Load()) / float64(measured.Count)}, err
 }
 

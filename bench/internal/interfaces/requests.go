@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -140,27 +139,6 @@ func evictPageCache(directory string) error {
 	})
 }
 
-// prepareConflicts has all members sign a second digest for an accepted key. That
-// disables the committee, so each request needs a new one.
-func (b *benchmark) prepareConflicts(ctx context.Context, template workload, requestCount int) (load, error) {
-	committees, err := b.registerWorkload(ctx, template.shape, requestCount)
-	if err != nil {
-		return load{}, err
-	}
-	accepted, err := b.storeNewCertificates(ctx, committees, requestCount)
-	if err != nil {
-		return load{}, err
-	}
-	firstRound := accepted[0].Round
-	checkRefused := newResultCheck(certificate.ReasonBelowThreshold, certificate.SignerStatusQuarantined, certificate.SignerStatusEvidencePending)
-	return b.newClientLoad(ctx, committees.signRounds(int(firstRound), requestCount), func(signed *certificate.Certificate, result *certificate.Result) error {
-		if digest := accepted[signed.Round-firstRound].HeadDigest; !slices.Contains(result.PossiblyAcceptedDigests, digest) {
-			return fmt.Errorf("%s: possiblyAcceptedDigests is %v, expected it to contain %s", signed.Key, result.PossiblyAcceptedDigests, digest)
-		}
-		return checkRefused(signed, result)
-	})
-}
-
 func (b *benchmark) prepareRecordReads(ctx context.Context, committees workload, requestCount int) (load, error) {
 	stored, err := b.storeNewCertificates(ctx, committees, requestCount)
 	if err != nil {
@@ -185,38 +163,4 @@ func (b *benchmark) prepareRecordReads(ctx context.Context, committees workload,
 		return nil
 	}}
 	return reads, reads.send(0, 0) // the handshake is not timed
-}
-
-// prepareEvidenceReads verifies the proofs of the first page once, and expects
-// that page from every timed request.
-func (b *benchmark) prepareEvidenceReads(ctx context.Context, requestCount int) (load, error) {
-	conn, err := b.dialGRPC(ctx)
-	if err != nil {
-		return load{}, err
-	}
-	readPage := func() ([]*qcmeshv1.Evidence, error) {
-		var page qcmeshv1.ListEvidenceResponse
-		err := conn.Invoke(ctx, qcmeshv1connect.VerifierServiceListEvidenceProcedure, new(qcmeshv1.ListEvidenceRequest), &page)
-		return page.Evidence, err
-	}
-	expected, err := readPage()
-	if err != nil {
-		return load{}, err
-	}
-	for _, message := range expected {
-		proof, err := apiconvert.EvidenceFromProto(message)
-		if err == nil {
-			err = proof.Verify()
-		}
-		if err != nil {
-			return load{}, err
-		}
-	}
-	return load{requestCount, func(_, _ int) error {
-		actual, err := readPage()
-		if err == nil && !slices.EqualFunc(actual, expected, func(a, b *qcmeshv1.Evidence) bool { return bytes.Equal(a.PublicKey, b.PublicKey) }) {
-			return fmt.Errorf("page has %d proofs, expected the signers of the %d that it had before", len(actual), len(expected))
-		}
-		return err
-	}}, nil
 }
