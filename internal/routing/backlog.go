@@ -3,6 +3,8 @@ package routing
 import (
 	"context"
 	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
 )
 
 // backlogs has the calls that wait for room on a connection, by their first
@@ -26,7 +28,7 @@ func (r *Router) drainBacklogs(now time.Time) {
 		}
 		for ; len(calls) > 0; calls = calls[:len(calls)-1] {
 			call := calls[len(calls)-1]
-			if r.isFull(call.Endpoints[r.chooseEndpoint(call, now)]) {
+			if r.connections[call.Endpoints[r.chooseEndpoint(call, now)]].isFull() {
 				break
 			}
 			call.isScheduled, calls[len(calls)-1] = false, nil
@@ -38,7 +40,21 @@ func (r *Router) drainBacklogs(now time.Time) {
 	}
 }
 
-func (r *Router) isFull(endpoint string) bool {
-	c := r.connections[endpoint]
-	return c != nil && len(c.open) >= maxOpenPerConnection
+// A connection's window of open requests follows what the verifier admits.
+// More would only wait in socket buffers, and be decided after their deadline.
+const (
+	minWindow     = 64
+	initialWindow = 512
+	maxWindow     = 2048
+)
+
+// isFull reports whether the window is used up. A nil connection has room.
+func (c *connection) isFull() bool { return c != nil && float64(len(c.open)) >= c.window }
+
+func (c *connection) adjustWindow(reason certificate.Reason) {
+	if reason == certificate.ReasonOverloaded {
+		c.window = max(c.window-1, minWindow)
+	} else if float64(len(c.open)) > c.window/2 {
+		c.window = min(c.window+0.125, maxWindow)
+	}
 }

@@ -8,6 +8,13 @@ import (
 	"github.com/wilhaven/qcmesh/internal/member"
 )
 
+// The costs of choosing an endpoint. Each exceeds any number of open requests.
+const (
+	fullCost = 1 << (10 + iota)
+	avoidedCost
+	silentCost
+)
+
 // sendAttempt sends call to the best endpoint that it has not tried, as soon as
 // there is room. It returns false if the policy allows no further endpoint.
 func (r *Router) sendAttempt(call *Call, now time.Time) bool {
@@ -20,7 +27,7 @@ func (r *Router) sendAttempt(call *Call, now time.Time) bool {
 	index := r.chooseEndpoint(call, now)
 	endpoint, isFirst := call.Endpoints[index], call.attemptCount == 0
 	switch c := r.connections[endpoint]; {
-	case r.isFull(endpoint):
+	case c.isFull():
 		r.deferCall(call)
 	case (c == nil || !c.isEstablished.Load()) && r.sendWithoutHandshake(call, now):
 		// Only a first attempt opens the connection for later calls. If hedges did,
@@ -40,7 +47,7 @@ func (r *Router) sendAttempt(call *Call, now time.Time) bool {
 func (r *Router) sendWithoutHandshake(call *Call, now time.Time) bool {
 	isWorking := func(endpoint string) bool {
 		c := r.connections[endpoint]
-		return c != nil && c.isEstablished.Load() && r.estimateCost(endpoint, now) < maxOpenPerConnection/spillThreshold
+		return c != nil && c.isEstablished.Load() && r.estimateCost(endpoint, now) < fullCost
 	}
 	for index, endpoint := range call.Endpoints {
 		if !call.tried.Has(index) && isWorking(endpoint) {
@@ -71,7 +78,6 @@ func (r *Router) chooseEndpoint(call *Call, now time.Time) int {
 }
 
 func (r *Router) estimateCost(endpoint string, now time.Time) int {
-	const avoidedCost, silentCost = 1 << 10, 1 << 11
 	cost := 0
 	if len(r.avoidedUntil) > 0 && now.Before(r.avoidedUntil[endpoint]) {
 		cost = avoidedCost
@@ -79,6 +85,9 @@ func (r *Router) estimateCost(endpoint string, now time.Time) int {
 	if c := r.connections[endpoint]; c != nil {
 		if cost += len(c.open) / spillThreshold; c.isSilent {
 			cost += silentCost
+		}
+		if c.isFull() {
+			cost += fullCost
 		}
 	}
 	return cost

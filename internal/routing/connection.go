@@ -56,7 +56,8 @@ type connection struct {
 	isEstablished atomic.Bool
 
 	// Guarded by the router's mutex.
-	open map[uint64]attempt
+	open   map[uint64]attempt
+	window float64
 	// activeAt is the last response, or the request that ended an idle period.
 	activeAt  time.Time
 	isSilent  bool
@@ -79,7 +80,7 @@ func (r *Router) getConnection(endpoint string) *connection {
 		if len(r.connections) >= r.config.MaxConnections {
 			r.closeLongestIdle()
 		}
-		c = &connection{router: r, endpoint: endpoint, conn: transport.NewConn(Protocol), open: make(map[uint64]attempt)}
+		c = &connection{router: r, endpoint: endpoint, conn: transport.NewConn(Protocol), open: make(map[uint64]attempt), window: initialWindow}
 		c.timer = time.AfterFunc(maxHedgeDelay, c.checkProgress)
 		r.connections[endpoint] = c
 		go c.conn.Dial(r.ctx, endpoint, r.config.TLS, c)
@@ -207,6 +208,7 @@ func (c *connection) handleResponse(response *Response, now time.Time) {
 		return
 	}
 	delete(c.open, response.ID)
+	c.adjustWindow(response.Result.Reason)
 	if response.Result.Reason == certificate.ReasonNoMajority {
 		r.avoidedUntil[c.endpoint] = now.Add(avoidanceInterval)
 	}

@@ -22,8 +22,6 @@ const (
 	// A router uses one verifier per group, and a second only once the first has
 	// this many open requests. That keeps connections few and frames coalesced.
 	spillThreshold = 32
-	// maxOpenPerConnection is what a verifier admits from one client.
-	maxOpenPerConnection = 2048
 	// avoidanceInterval is how long a failed verifier is the last choice.
 	avoidanceInterval = time.Second
 	// The delay before a retry doubles each time, up to maxRetryDelay.
