@@ -11,14 +11,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
-// A batch takes what is queued and never waits for more. Below the minimum
-// size, a second worker would cost more than it saves.
+// Below minSplitBatchSize, a second worker would cost more than it saves.
 const (
-	minSplitBatchSize = 8
-	maxBatchSize      = 32
+	minSplitBatchSize = 24
+	maxBatchSize      = 64
+	pipelineDepth     = 2
 )
-
-const pipelineDepth = 2
 
 // checked is the outcome of a certificate's signature checks.
 type checked struct {
@@ -58,7 +56,7 @@ func (c *Coordinator) newBatch() *batch {
 // delays a request by at most that fraction of the latency, and it bounds the
 // packets and wake-ups per round trip. Without load nothing waits.
 func (c *Coordinator) startChecks() {
-	if c.admission.queuedCount < min(c.inFlightCount/pipelineDepth, maxBatchSize) {
+	if c.admission.queuedCount < min(c.inFlightCount/pipelineDepth, 4*maxBatchSize) {
 		return
 	}
 	for len(c.batches) > 0 && c.admission.queuedCount > 0 {
