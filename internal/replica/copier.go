@@ -17,6 +17,8 @@ const (
 	copyResendInterval = 250 * time.Millisecond
 	copyTimeout        = 3 * time.Second
 	maxFetchCount      = 1024
+	// On an active node, merge replies wait behind a fetch on the same connection.
+	activeFetchCount = 256
 )
 
 // source is the progress of a copy from one peer's log. Recovery and
@@ -130,9 +132,13 @@ func (r *Replica) isFetching(key storage.Key) bool {
 // takeDifferingSummaries consumes s.unchecked until it has a full fetch. A key
 // that another copy is fetching stays there, to be compared after that fetch.
 func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
+	limit := maxFetchCount
+	if r.host.Active {
+		limit = activeFetchCount
+	}
 	var differing []storage.Summary
 	s.unchecked = slices.DeleteFunc(s.unchecked, func(summary storage.Summary) bool {
-		if len(differing) == maxFetchCount || r.isFetching(summary.Key) {
+		if len(differing) == limit || r.isFetching(summary.Key) {
 			return false
 		}
 		if r.needsRecord(summary) {
