@@ -40,14 +40,14 @@ func (b *benchmark) prepareConflicts(ctx context.Context, template workload, req
 }
 
 // repeatUntilStored repeats a request while it shows pending evidence. A verifier
-// waits up to a second before it gives that answer.
+// gives that answer at once when the evidence is more than a second old.
 func repeatUntilStored(verify verifyFunc) verifyFunc {
-	const maxAttemptCount = 30
+	const timeout, pollInterval = 30 * time.Second, 20 * time.Millisecond
 	isPending := func(signer certificate.SignerResult) bool {
 		return signer.Status == certificate.SignerStatusEvidencePending
 	}
 	return func(signed *certificate.Certificate) (result *certificate.Result, err error) {
-		for range maxAttemptCount {
+		for start := time.Now(); time.Since(start) < timeout; time.Sleep(pollInterval) {
 			if result, err = verify(signed); err != nil || !slices.ContainsFunc(result.Signers, isPending) {
 				break
 			}
