@@ -119,6 +119,25 @@ func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
 	requireEqual(t, "damage was found both by Open and at run time", atOpenCount > 0 && atRunTimeCount > 0, true)
 }
 
+func TestOpenDetectsAnyDamageInASmallStore(t *testing.T) {
+	t.Parallel()
+	original, load, _ := buildClosedStore(t, 20)
+	thresholds := smallLimits
+	thresholds.maxVerifiedSize = defaultLimits.maxVerifiedSize
+	for _, name := range original.findNames("") {
+		for offset := 0; offset < len(original.getFile(name)); offset += 61 {
+			fileSystem := original.simulateCrash(1)
+			flipByte(fileSystem, name, offset)
+			store := openStore(t, "store", fileSystem, &thresholds)
+			// A segment's final padding is never read, but every byte of a run has a checksum.
+			if store.GetOrigin() != OriginSalvaged && (strings.HasSuffix(name, runSuffix) || detectCorruption(t, store, load)) {
+				t.Fatalf("Open did not detect the flipped byte at offset %d of %s", offset, name)
+			}
+			store.closeStore()
+		}
+	}
+}
+
 func verifySurvivors(t *testing.T, store *testStore, load *workload, expected []Summary) {
 	t.Helper()
 	actual, err := store.scanRange(0, store.GetEnd(), 9)

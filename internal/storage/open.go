@@ -37,6 +37,8 @@ type limits struct {
 	flushInterval                          time.Duration
 	// How long flushed entries and durable values stay in memory.
 	entryRetention, valueRetention time.Duration
+	// Open verifies all of a store with at most this much log.
+	maxVerifiedSize Position
 }
 
 var defaultLimits = limits{
@@ -49,6 +51,7 @@ var defaultLimits = limits{
 	flushInterval:        2 * time.Second,
 	valueRetention:       500 * time.Millisecond,
 	entryRetention:       3 * time.Second,
+	maxVerifiedSize:      256 << 20,
 }
 
 // Format creates an empty store with OriginFormatted, and directory if it is missing.
@@ -176,7 +179,10 @@ func (r *recovery) loadStore() error {
 		}
 	}
 	loaded.setRuns(loaded.runs)
-	return r.replayLog()
+	if err := r.replayLog(); err != nil {
+		return err
+	}
+	return r.verifyFiles()
 }
 
 // removeUnlistedFiles deletes what a crash left between a file's creation and its listing in the
