@@ -158,11 +158,11 @@ export class Mesh {
 
   async runWhilePartitioned(sides, action) {
     const minorityNodes = sides.filter((side) => side.length < GROUP_SIZE / 2).flat();
-    this.network.setPartition(sides);
+    this.network.addPartition(sides);
     for (const node of minorityNodes) this.#startOutage(node);
     await action();
     for (const node of minorityNodes) this.#endOutage(node);
-    this.network.setPartition([]);
+    this.network.removePartition(sides);
   }
 
   resumeNodes(nodes) {

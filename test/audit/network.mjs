@@ -53,7 +53,15 @@ export class Network {
   }
 
   // Separates each side from all other nodes. Delayed messages arrive when the partition ends.
-  setPartition(sides) {
+  addPartition(sides) {
+    this.#setSides([...this.#sides, ...sides]);
+  }
+
+  removePartition(sides) {
+    this.#setSides(this.#sides.filter((side) => !sides.includes(side)));
+  }
+
+  #setSides(sides) {
     this.#sides = sides;
     for (const connection of this.#connections) this.#applyPartition(connection);
   }
