@@ -66,8 +66,12 @@ func Run(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger
 
 // RunWithFileSystem is Run with the data directory on fileSystem.
 func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
+	loopConfig := driver.Config{
+		Node: config, FileSystem: fileSystem, Logger: logger,
+		Coordinator: coordinator.Config{Signatures: signature.NewVerifier(signatureCacheBytes), WorkerCount: tuneRuntime(config.HostNodeCount)},
+	}
 	for {
-		err := serve(ctx, config, logger, fileSystem)
+		err := serve(ctx, loopConfig)
 		if !driver.IsDiskFault(err) {
 			return err
 		}
@@ -81,7 +85,10 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 	}
 }
 
-func serve(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
+func serve(ctx context.Context, loopConfig driver.Config) error {
+	config, logger := loopConfig.Node, loopConfig.Logger
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	// Listen before the loop runs: a second copy on the same ports must fail
 	// before it can supersede the first.
@@ -96,10 +103,7 @@ func serve(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logg
 		defer (*listener).Close()
 	}
 
-	loop, err := driver.New(ctx, driver.Config{
-		Node: config, FileSystem: fileSystem, Logger: logger,
-		Coordinator: coordinator.Config{Signatures: signature.NewVerifier(signatureCacheBytes), WorkerCount: tuneRuntime(config.HostNodeCount)},
-	})
+	loop, err := driver.New(ctx, loopConfig)
 	if err != nil {
 		return err
 	}
@@ -114,7 +118,7 @@ func serve(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logg
 	defer s.forwarder.Close()
 
 	errorLog := slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
-	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadTimeout: readTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
+	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
 	api := s.newAPIServer(ctx)
 	api.ErrorLog = errorLog
 	group.Go(func() error { return ignoreServerClosed(api.ServeTLS(apiListener, "", "")) })
@@ -165,7 +169,6 @@ func (s *server) newAPIServer(ctx context.Context) *http.Server {
 		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
-		BaseContext:    func(net.Listener) context.Context { return ctx },
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			routing.Protocol.Name: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { s.serveFrames(ctx, conn) },
 		},

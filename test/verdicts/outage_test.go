@@ -2,8 +2,12 @@ package verdicts
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -99,4 +103,29 @@ func TestRecordsAndEvidenceSurviveKillingEveryNode(t *testing.T) {
 		mesh.requireDecision(node, meshtest.SignFirst(contested, 100+uint64(node)), certificate.ReasonBelowThreshold, 4)
 		mesh.requireConflictRefused(node, committee, 1)
 	}
+}
+
+func TestShutdownEndsOpenRequestsWithAConnectionError(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 5)
+	request := formatRequest(t, buildRequest(meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)))
+	mesh.KillNodes(0, 1, 2) // each request now stays open until its timeout
+	var shutdown sync.Once
+	stopCallers := startCallers(32, func() {
+		response, err := mesh.http.Post("https://"+mesh.endpoints[4]+"/qcmesh.v1.VerifierService/Verify", "application/json", strings.NewReader(request))
+		if err != nil {
+			return
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			t.Errorf("status is %s, expected a hold or a connection error", response.Status)
+		}
+		shutdown.Do(func() { time.AfterFunc(300*time.Millisecond, func() { mesh.signalNodes(syscall.SIGTERM, 4) }) })
+	})
+	defer stopCallers()
+	meshtest.WaitUntil(t, func() error {
+		if status, _ := mesh.getService(4).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{}); status != nil {
+			return fmt.Errorf("%s still answers", status.NodeId)
+		}
+		return nil
+	})
 }
