@@ -113,8 +113,7 @@ func runInDirectory(ctx context.Context, config *Config, directory string, baseP
 
 	i := &injector{
 		cluster: mesh, config: config, load: load, report: newReport(config.Seed), start: time.Now(),
-		random:  rand.New(rand.NewPCG(config.Seed, ^uint64(0))),
-		outages: outageLog{open: make(map[outageScope]openOutage)},
+		random: rand.New(rand.NewPCG(config.Seed, ^uint64(0))),
 	}
 	if err := i.runFaultsUnderLoad(ctx); err != nil {
 		return nil, err
@@ -124,7 +123,7 @@ func runInDirectory(ctx context.Context, config *Config, directory string, baseP
 	if err := errors.Join(ctx.Err(), i.inspectProcesses()); err != nil {
 		return nil, err
 	}
-	load.History.Outages = i.outages.closed
+	load.History.Outages = i.findOutages(i.failures)
 	return i.report, completeReport(i.report, load.History, filepath.Join(directory, "history"))
 }
 

@@ -45,7 +45,7 @@ type injector struct {
 	// upcoming has indexes into faultKinds. Each kind occurs once before any repeats.
 	upcoming []int
 	active   []*Fault
-	outages  outageLog
+	failures failureLog
 }
 
 // injectFaults runs from i.start for the configured duration, and heals everything.
@@ -154,7 +154,7 @@ func (i *injector) healFaults(isSelected func(*Fault) bool) error {
 func (i *injector) applyAction(action faultAction, targets []*node) error {
 	start := time.Since(i.load.History.Origin)
 	err := action(i, targets)
-	i.outages.recordChange(i.cluster, start, time.Since(i.load.History.Origin))
+	i.failures.recordChange(i.findFailures(), start, time.Since(i.load.History.Origin))
 	return err
 }
 

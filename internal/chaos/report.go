@@ -29,7 +29,7 @@ const (
 	situationRollback        Situation = "conflicts sent after an owner lost its disk since the first answer"
 	situationRace            Situation = "conflicts sent before the first digest was answered"
 	situationNoMajority      Situation = "requests sent while their group had no majority"
-	situationIsolated        Situation = "requests sent to a verifier that was cut off from a working majority"
+	situationIsolated        Situation = "requests sent to a verifier that was down or cut off from a working majority"
 	situationPendingEvidence Situation = "answers with evidence that was not stored yet"
 	situationQuarantine      Situation = "quorums refused because of evidence from another committee"
 	situationQuorumLost      Situation = "refusals of a quorum that may have been accepted earlier"
@@ -88,10 +88,11 @@ func (r *Report) countSituations(h *history.History) {
 	contested := make(map[uint32][2]*history.Operation)
 	for index := range h.Operations {
 		o := &h.Operations[index]
-		for _, outage := range h.Outages {
-			r.countSituation(situationNoMajority, outage.CoversStart(o) && outage.Verifier == history.AnyVerifier)
-			r.countSituation(situationIsolated, outage.CoversStart(o) && outage.Verifier != history.AnyVerifier)
+		hasOutage := func(verifier history.Verifier) bool {
+			return slices.ContainsFunc(h.Outages, func(outage history.Outage) bool { return outage.Verifier == verifier && outage.CoversStart(o) })
 		}
+		r.countSituation(situationNoMajority, hasOutage(history.AnyVerifier))
+		r.countSituation(situationIsolated, o.Verifier != history.AnyVerifier && hasOutage(o.Verifier))
 		r.countSituation(situationPendingEvidence, o.EvidencePending != 0)
 		r.countSituation(situationQuarantine, o.Kind == history.KindProbe && o.IsRefused())
 		r.countSituation(situationQuorumLost, o.Reason == certificate.ReasonQuorumLost && o.Valid.Count() >= int(o.Threshold))

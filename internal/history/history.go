@@ -96,8 +96,8 @@ type ListedEvidence struct {
 	Stored bool
 }
 
-// Outage is an interval throughout which injected faults kept Verifier from
-// reaching a majority of Group.
+// Outage is an interval within which injected faults allowed no round trip from
+// Verifier to a majority of Group.
 type Outage struct {
 	Group      topology.GroupID
 	Verifier   Verifier
