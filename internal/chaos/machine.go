@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/topology"
 )
@@ -70,7 +72,8 @@ func (m *machine) pauseProcess() error {
 	m.process.Signal(syscall.SIGSTOP)
 	m.isPaused = true
 	for {
-		_, err := syscall.Wait4(m.process.PID(), nil, syscall.WUNTRACED, nil)
+		// WNOWAIT leaves an exit status for the goroutine that reaps the process.
+		err := unix.Waitid(unix.P_PID, m.process.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 		if errors.Is(err, syscall.ECHILD) {
 			return nil // it has exited, which injector.inspectProcesses reports
 		}
@@ -85,11 +88,12 @@ func (m *machine) resumeProcess() {
 	m.isPaused = false
 }
 
+// replaceDirectory treats a source that a fault has deleted as empty.
 func replaceDirectory(target, source string) error {
-	if err := errors.Join(os.RemoveAll(target), os.MkdirAll(source, 0o700)); err != nil {
+	if err := os.MkdirAll(source, 0o700); err != nil {
 		return err
 	}
-	return os.CopyFS(target, os.DirFS(source))
+	return deployment.ReplaceDirectory(target, source)
 }
 
 // corruptDirectory deletes or truncates a random file, flips one of its bits, or
