@@ -7,6 +7,7 @@ import (
 
 // tuneRuntime gives the process its share of a host that runs hostNodeCount
 // verifiers, unless the environment sets one, and returns its thread count.
+// Call it once: a second call would divide the share again.
 func tuneRuntime(hostNodeCount int) int {
 	if os.Getenv("GOMAXPROCS") == "" {
 		// With one thread, passing work between goroutines wakes nothing. With more,
