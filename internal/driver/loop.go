@@ -104,12 +104,11 @@ func (l *Loop) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		events = l.inbox.take(events)
 		l.process(events)
-		if err := l.verifier.Err(); errors.Is(err, host.ErrSuperseded) {
+		if err := l.recoverFromFailure(); err != nil {
 			return err
-		} else if err != nil {
-			l.recoverFromFailure(err)
 		}
-		if next := l.verifier.GetNextTick(); !next.Equal(timerDeadline) {
+		// An unchanged deadline that is due belongs to a timer that has fired.
+		if next := l.verifier.GetNextTick(); !next.Equal(timerDeadline) || l.verifier.IsDue(next) {
 			timerDeadline = next
 			timer.Reset(time.Until(next))
 		}
@@ -188,21 +187,29 @@ func (l *Loop) flushConnections() {
 
 // recoverFromFailure restarts the verifier from its disk, as after a crash,
 // until the disk works again. Meanwhile the failed one redirects requests.
-func (l *Loop) recoverFromFailure(cause error) {
+// It returns only host.ErrSuperseded, which is permanent.
+func (l *Loop) recoverFromFailure() error {
+	cause := l.verifier.Err()
+	if cause == nil || errors.Is(cause, host.ErrSuperseded) {
+		return cause
+	}
 	now := time.Now()
 	if l.reopenAt.IsZero() {
 		l.Logger.Error("storage failed; acknowledging nothing until it works again", "error", cause)
 		l.reopenAt = now.Add(reopenDelay)
 	}
 	if now.Before(l.reopenAt) {
-		return
+		return nil
 	}
 	l.closeStore()
 	l.reopenAt = time.Time{}
-	if err := l.open(); err != nil {
+	if err := l.open(); errors.Is(err, host.ErrSuperseded) {
+		return err
+	} else if err != nil {
 		l.Logger.Error("cannot open the data directory; retrying", "error", err)
 		l.reopenAt = now.Add(reopenDelay)
 	}
+	return nil
 }
 
 func (l *Loop) closeStore() {
