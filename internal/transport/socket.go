@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,7 +19,9 @@ const (
 // startFraming; from then on Write only queues, and flush transmits.
 type socket struct {
 	net.Conn
-	raw        rawSocket
+	raw rawSocket
+	// isFraming is atomic, because http.Server.Close may write an alert at any time.
+	isFraming  atomic.Bool
 	beforeRead func()
 
 	mutex sync.Mutex
@@ -35,11 +38,12 @@ func newSocket(conn *net.TCPConn) *socket {
 
 func (s *socket) startFraming(beforeRead func()) {
 	s.beforeRead = beforeRead
+	s.isFraming.Store(true)
 	s.raw.setAcknowledgementTimeout()
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.beforeRead == nil {
+	if !s.isFraming.Load() {
 		return s.Conn.Read(buffer)
 	}
 	s.beforeRead()
@@ -47,7 +51,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (int, error) {
-	if s.beforeRead == nil {
+	if !s.isFraming.Load() {
 		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()
