@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/identity"
 	"github.com/wilhaven/qcmesh/internal/registry"
 	"github.com/wilhaven/qcmesh/internal/registryfile"
@@ -38,6 +40,10 @@ func newKeygenCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			if err := identity.WritePrivateKey(outputPath, privateKey); err != nil {
+				return err
+			}
+			// The public key may be registered as soon as it is printed.
+			if err := atomicfile.SyncDirectory(filepath.Dir(outputPath)); err != nil {
 				return err
 			}
 			printProgress("Wrote the private key to %s.", outputPath)

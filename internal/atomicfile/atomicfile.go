@@ -16,6 +16,21 @@ func Write(path string, content []byte, mode fs.FileMode) error {
 	return renameio.WriteFile(path, content, mode, renameio.WithTempDir(filepath.Dir(path)))
 }
 
+// MakeDirectory durably creates directory and its parents, unless they exist.
+func MakeDirectory(directory string, mode fs.FileMode) error {
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(directory))
+	if err := MakeDirectory(parent, mode); err != nil {
+		return err
+	}
+	if err := os.Mkdir(directory, mode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
 // SyncDirectory makes the creation and renaming of directory's entries durable.
 func SyncDirectory(directory string) error {
 	file, err := os.Open(directory)

@@ -115,7 +115,10 @@ func (m *Mesh) changeAddressBook(change func() error) error {
 		m.AddressBook = previous
 		return err
 	}
-	if err := errors.Join(atomicfile.SyncDirectory(getNodesDirectory(m.Directory)), m.writeAddressBook(adminDirectory)); err != nil {
+	if err := atomicfile.SyncDirectory(getNodesDirectory(m.Directory)); err != nil {
+		return err
+	}
+	if err := m.writeAddressBook(adminDirectory); err != nil {
 		return err
 	}
 	if directory := GetClientDirectory(m.Directory); isPresent(directory) {

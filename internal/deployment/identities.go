@@ -2,19 +2,22 @@ package deployment
 
 import (
 	"net/url"
-	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/identity"
 )
 
 // IssueClient writes a client directory for a new identity.
 func (m *Mesh) IssueClient(directory, name string) error {
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+		return err
+	}
 	if err := m.issueIdentity(directory, name); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(m.getIssuedMarker(name), 0o700); err != nil {
+	if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
 		return err
 	}
 	return m.writeEndpoints(directory)

@@ -59,7 +59,7 @@ func Init(options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(options.Directory, 0o750); err != nil {
+	if err := atomicfile.MakeDirectory(options.Directory, 0o750); err != nil {
 		return err
 	}
 	// With a staging directory, a failed or interrupted Init can run again.
@@ -71,7 +71,10 @@ func Init(options Options) error {
 		return err
 	}
 	for _, staged := range listSubdirectories(mesh.Directory) {
-		if err := errors.Join(atomicfile.SyncDirectory(staged), os.Rename(staged, filepath.Join(options.Directory, filepath.Base(staged)))); err != nil {
+		if err := atomicfile.SyncDirectory(staged); err != nil {
+			return err
+		}
+		if err := os.Rename(staged, filepath.Join(options.Directory, filepath.Base(staged))); err != nil {
 			return err
 		}
 	}

@@ -72,7 +72,10 @@ func (m *Mesh) writeEndpoints(clientDirectory string) error {
 	for _, address := range m.AddressBook.Nodes {
 		settings.Endpoints = append(settings.Endpoints, address.API)
 	}
-	return writeSettings(clientDirectory, settings)
+	if err := writeSettings(clientDirectory, settings); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(clientDirectory)
 }
 
 func (m *Mesh) writeAddressBook(directory string) error {

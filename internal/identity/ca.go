@@ -12,6 +12,8 @@ import (
 	"net"
 	"path/filepath"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 )
 
 const (
@@ -125,7 +127,10 @@ func (ca *CA) Renew(directory string) (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	return renewed, writeCertificate(path, renewed)
+	if err := writeCertificate(path, renewed); err != nil {
+		return nil, err
+	}
+	return renewed, atomicfile.SyncDirectory(directory)
 }
 
 func (ca *CA) signCertificate(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {

@@ -23,7 +23,7 @@ const (
 )
 
 // WritePrivateKey writes key as PKCS #8 PEM, readable only by the current user.
-// It fails if path exists.
+// It fails if path exists. The caller must sync the directory.
 func WritePrivateKey(path string, key crypto.PrivateKey) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
 	if err != nil {
