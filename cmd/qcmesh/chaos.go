@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"log/slog"
 	"os"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/chaos"
 	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/server"
 )
 
 func newChaosCommand(global *globalOptions) *cobra.Command {
@@ -47,11 +45,7 @@ func newChaosNodeCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			err := chaos.RunNode(command.Context(), arguments[0], slog.New(slog.NewJSONHandler(os.Stderr, nil)))
-			if errors.Is(err, server.ErrSuperseded) {
-				return &statusError{exitSuperseded, err}
-			}
-			return err
+			return chaos.RunNode(command.Context(), arguments[0], slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 		},
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/server"
 )
 
 // Exit statuses. An error without one exits with exitError, so that a mistake or
@@ -99,6 +101,8 @@ func main() {
 	status := exitError
 	if selected, ok := errors.AsType[*statusError](err); ok {
 		status, err = selected.status, selected.err
+	} else if errors.Is(err, server.ErrSuperseded) {
+		status = exitSuperseded
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "qcmesh:", err)

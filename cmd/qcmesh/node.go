@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"log/slog"
 	"os"
 
@@ -33,11 +32,7 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
-			err = server.Run(command.Context(), config, logger)
-			if errors.Is(err, server.ErrSuperseded) {
-				return &statusError{exitSuperseded, err}
-			}
-			return err
+			return server.Run(command.Context(), config, logger)
 		},
 	}
 	command.Flags().StringVar(&idText, "id", "", "node ID, such as node-3")

@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/member"
 	"github.com/wilhaven/qcmesh/internal/registry"
 	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/verdict"
 )
 
 // EpochName identifies a committee epoch.
@@ -73,9 +74,9 @@ func DescribeCommittees(state *registry.State, name string) ([]Committee, error)
 }
 
 func describeCommittee(state *registry.State, epoch *registry.Epoch) Committee {
-	relations := state.Resolve(epoch)
-	counted := relations.SelectIndependent((member.Only(len(epoch.Members)) - 1) &^ epoch.Accused)
-	committee := Committee{EpochName: getEpochName(epoch), State: CommitteeActive, Threshold: epoch.Threshold, AttainableWeight: counted.Count(), Groups: epoch.Stripes}
+	facts := verdict.Facts{Epoch: epoch, Relations: state.Resolve(epoch), Valid: member.Only(len(epoch.Members)) - 1}
+	decision := verdict.Evaluate(&facts)
+	committee := Committee{EpochName: getEpochName(epoch), State: CommitteeActive, Threshold: epoch.Threshold, AttainableWeight: decision.Counted.Count(), Groups: epoch.Stripes}
 	if round, isSealed := epoch.GetLastSealedRound(); isSealed {
 		committee.SealedThroughRound = &round
 	}
@@ -84,18 +85,9 @@ func describeCommittee(state *registry.State, epoch *registry.Epoch) Committee {
 	} else if committee.AttainableWeight < epoch.Threshold {
 		committee.State = CommitteeDisabled
 	}
-	for index, signer := range epoch.Members {
-		status, ancestor := certificate.SignerStatusCounted, ""
-		switch {
-		case epoch.Quarantined.Has(index):
-			status = certificate.SignerStatusQuarantined
-		case epoch.Accused.Has(index):
-			status = certificate.SignerStatusEvidencePending
-		case !counted.Has(index):
-			status = certificate.SignerStatusSharedLineage
-			ancestor = relations.SharedAncestor(index, (relations.Related(index) & counted).First())
-		}
-		committee.Members = append(committee.Members, Member{ID: signer.ID, PublicKey: signer.PublicKey.String(), Status: status.String(), SharedAncestor: ancestor})
+	for index := range epoch.Members {
+		signer := facts.DescribeMember(index, decision)
+		committee.Members = append(committee.Members, Member{ID: signer.ID, PublicKey: signer.PublicKey.String(), Status: signer.Status.String(), SharedAncestor: signer.SharedAncestor})
 	}
 	return committee
 }

@@ -124,7 +124,8 @@ func TestMistakeNamesFileLineAndField(t *testing.T) {
 		var parts []*registry.Update
 		file, err := Parse("registry.jsonl", strings.NewReader(exampleText+"\n"+mistake.line+"\n"+exampleText))
 		if err == nil {
-			parts, _, err = file.Plan(registrytest.NewLog(t, 1).State)
+			parts, _, err = Plan(registrytest.NewLog(t, 1).State, &file.Update)
+			err = file.LocateError(err)
 		}
 		if err == nil || parts != nil || !strings.HasPrefix(err.Error(), "registry.jsonl:7: ") || !strings.Contains(err.Error(), mistake.expected) {
 			t.Errorf("error is %v with %d parts, expected registry.jsonl:7 and %s", err, len(parts), mistake.expected)
@@ -166,7 +167,8 @@ func FuzzParse(f *testing.F) {
 			if len(data) < maxParentCount { // Write splits a longer list of parents
 				checkParse(t, formatUpdate(t, &file.Update), &file.Update)
 			}
-			_, _, err = file.Plan(log.State)
+			_, _, err = Plan(log.State, &file.Update)
+			err = file.LocateError(err)
 		}
 		if err == nil {
 			applyPlan(t, log, &file.Update)

@@ -31,12 +31,6 @@ func Plan(state *registry.State, update *registry.Update) (parts []*registry.Upd
 	return splitUpdate(&preview.Remainder, state.Lineage()), warnings, nil
 }
 
-// Plan is the package's Plan for the file's update. A mistake is a *LineError.
-func (f *File) Plan(state *registry.State) (parts []*registry.Update, warnings []string, err error) {
-	parts, warnings, err = Plan(state, &f.Update)
-	return parts, warnings, f.LocateError(err)
-}
-
 // LocateError converts a *registry.ItemError about the file's update to a
 // *LineError. It returns any other error unchanged.
 func (f *File) LocateError(err error) error {
