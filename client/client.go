@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -28,11 +27,17 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/identity"
 	"github.com/wilhaven/qcmesh/internal/routing"
+	"github.com/wilhaven/qcmesh/internal/textfile"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 // DefaultTimeout bounds a call whose context has no deadline.
 const DefaultTimeout = 30 * time.Second
+
+// ErrRejected is wrapped by the error of a request that must not be repeated: its
+// certificate is malformed, or the client's identity is revoked. After any other
+// error of Verify or Submit the outcome is unknown, as after a hold.
+var ErrRejected = routing.ErrRejected
 
 const (
 	maxConnections     = 1024
@@ -53,7 +58,7 @@ type Config struct {
 func LoadConfig(directory string) (Config, error) {
 	var config Config
 	path := filepath.Join(directory, "config.json")
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return config, err
 	}
@@ -73,6 +78,9 @@ type Client struct {
 	topology *topologyCache
 	router   *routing.Router
 	http     *http.Client
+	// ctx bounds background work, and ends with Close.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 // New returns a client. It connects when it is first used.
@@ -95,6 +103,7 @@ func newClient(topology *topologyCache, config *tls.Config) *Client {
 		IdleConnTimeout:     time.Minute,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
 	}}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.router = routing.NewRouter(routing.Config{TLS: config, MaxConnections: maxConnections, Locate: c.locate})
 	return c
 }
@@ -125,7 +134,7 @@ func (c *Client) SubmitOnce(quorumCertificate *certificate.Certificate, deadline
 
 func (c *Client) startCall(call *routing.Call) bool {
 	if err := call.Certificate.Validate(); err != nil {
-		call.Done(nil, fmt.Errorf("invalid certificate: %w", err))
+		call.Done(nil, fmt.Errorf("%w: invalid certificate: %w", ErrRejected, err))
 		return false
 	}
 	if call.Endpoints == nil {
@@ -191,6 +200,7 @@ func (c *Client) Service(endpoint string) qcmeshv1connect.VerifierServiceClient 
 
 // Close closes the connections. Open calls end with an error or their last hold.
 func (c *Client) Close() error {
+	c.cancel()
 	c.router.Close()
 	c.http.CloseIdleConnections()
 	return nil

@@ -6,9 +6,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/routing"
@@ -29,9 +30,9 @@ type topologyCache struct {
 	isRefreshing atomic.Bool
 	seeds        []string
 
-	// mutex serializes refreshes.
-	mutex     sync.Mutex
-	seedIndex int
+	// refreshLock serializes refreshes. Unlike a mutex, it obeys a waiter's context.
+	refreshLock *semaphore.Weighted
+	seedIndex   int
 }
 
 // topologyView is immutable.
@@ -48,7 +49,7 @@ type committeeEpoch struct {
 }
 
 func newTopologyCache(seeds []string) *topologyCache {
-	cache := &topologyCache{seeds: shuffle(seeds)}
+	cache := &topologyCache{seeds: shuffle(seeds), refreshLock: semaphore.NewWeighted(1)}
 	cache.current.Store(&topologyView{placements: make(map[committeeEpoch]topology.Stripes)})
 	return cache
 }
@@ -76,7 +77,7 @@ func (c *Client) locate(key certificate.Key) routing.Route {
 	}
 	if !isCurrent && !cache.isRefreshing.Swap(true) {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), DefaultTimeout)
+			ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
 			defer cancel()
 			_ = c.refreshTopology(ctx) // a later request tries again
 			time.AfterFunc(minRefreshInterval, func() { cache.isRefreshing.Store(false) })
@@ -87,8 +88,10 @@ func (c *Client) locate(key certificate.Key) routing.Route {
 
 func (c *Client) refreshTopology(ctx context.Context) (err error) {
 	cache, calledAt := c.topology, time.Now()
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
+	if err := cache.refreshLock.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("get topology: %w", err)
+	}
+	defer cache.refreshLock.Release(1)
 	view := cache.current.Load()
 	if view.requestedAt.After(calledAt) {
 		return nil

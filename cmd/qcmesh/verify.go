@@ -15,7 +15,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/messagefile"
-	"github.com/wilhaven/qcmesh/internal/routing"
 )
 
 func newVerifyCommand(global *globalOptions) *cobra.Command {
@@ -71,10 +70,10 @@ func verifyCertificate(ctx context.Context, clientDirectory string, signed *cert
 	}
 	defer mesh.Close()
 	result, err := mesh.Verify(ctx, signed)
-	if err == nil || errors.Is(err, routing.ErrRejected) {
+	if err == nil || errors.Is(err, client.ErrRejected) {
 		return result, err
 	}
-	// A verifier may have got the request, so the caller must treat it as a hold.
+	// A verifier may have received the request, so the caller must treat it as a hold.
 	printProgress("qcmesh: %v", err)
 	return &certificate.Result{Verdict: certificate.VerdictHold, Reason: certificate.ReasonNoMajority}, nil
 }

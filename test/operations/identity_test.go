@@ -11,7 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/admin"
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/meshtest"
-	"github.com/wilhaven/qcmesh/internal/routing"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -29,7 +28,7 @@ func TestIdentityRevokeRejectsOpenConnectionsOnEveryNode(t *testing.T) {
 	requireRejection := func(expected bool) {
 		for _, endpoint := range endpoints {
 			_, err := verifier.VerifyAt(t.Context(), endpoint, signed)
-			meshtest.RequireEqual(t, "rejection of Verify", errors.Is(err, routing.ErrRejected), expected)
+			meshtest.RequireEqual(t, "rejection of Verify", errors.Is(err, client.ErrRejected), expected)
 			_, err = verifier.Service(endpoint).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
 			meshtest.RequireEqual(t, "rejection of GetStatus", connect.CodeOf(err) == connect.CodePermissionDenied, expected)
 		}

@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"os"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/demo"
+	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/server"
+)
+
+func TestMain(m *testing.M) { meshtest.Main(m) }
+
+// startExampleMesh runs one verifier in this process, because an example has no
+// testing.TB to pass to package meshtest.
+func startExampleMesh() (clientDirectory string, signerKeys []ed25519.PrivateKey, stop func()) {
+	directory, err := os.MkdirTemp("", "qcmesh-")
+	panicOnError(err)
+	ports, err := deployment.ReservePorts(1)
+	panicOnError(err)
+	panicOnError(deployment.Init(deployment.Options{Directory: directory, NodeCount: 1, Replicas: 1, BasePort: ports.BasePort}))
+	config, err := deployment.LoadNodeConfig(directory, 0)
+	panicOnError(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	exited := make(chan error, 1)
+	go func() { exited <- server.Run(ctx, config, slog.New(slog.DiscardHandler)) }()
+
+	authority, err := admin.Open(directory)
+	panicOnError(err)
+	defer authority.Close()
+	committee := demo.NewCommittee(deployment.DefaultMesh, "example")
+	_, err = authority.Apply(ctx, committee.BuildUpdate())
+	panicOnError(err)
+	return deployment.GetClientDirectory(directory), committee.Keys[:], func() {
+		defer ports.Release()
+		cancel()
+		panicOnError(errors.Join(<-exited, os.RemoveAll(directory)))
+	}
+}
+
+func panicOnError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
