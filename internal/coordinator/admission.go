@@ -76,11 +76,9 @@ func (a *admission) acquire(key storage.Key, identity string) (p permit, exceede
 		return p, limitClient
 	}
 	keyCount := a.keys[key]
-	if keyCount >= maxPerKey {
-		return p, limitKey
-	}
 	p = permit{keyAndClient{key, sender}, keyCount > 0}
 	if p.isRepeat {
+		// The same rule divides maxPerKey among the clients of a key.
 		if a.repeats[p.keyAndClient] >= min(maxPerKeyAndClient, maxPerKey-keyCount) {
 			return p, limitKey
 		}

@@ -36,6 +36,12 @@ func TestSprayedKeyDelaysOtherKeysByOneTurn(t *testing.T) {
 	if a.openCount != maxPerKey-1 {
 		t.Errorf("the sprayed key has %d open requests, expected %d, which leaves room for another client", a.openCount, maxPerKey-1)
 	}
+	if admitRequest(&a, 0, "another") == nil {
+		t.Error("a client without requests for the sprayed key is held")
+	}
+	if admitRequest(&a, 0, "last") != nil {
+		t.Errorf("the sprayed key has %d open requests, expected at most %d", a.openCount, maxPerKey)
+	}
 	honest := admitRequest(&a, 1, "client-7")
 	if index := slices.Index(dequeueAll(&a), honest); index < 0 || index > 2 {
 		t.Errorf("another key of a spraying client has index %d in the queue, expected 0 to 2", index)
