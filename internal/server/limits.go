@@ -14,7 +14,7 @@ const (
 	maxOpenStreams = 256
 )
 
-// Over HTTP a hold costs about as much as a verdict, and the connection cannot be
+// Over HTTP a hold costs nearly half as much as a verdict, and the connection cannot be
 // paused as in frames.go. So the holds of a client that exceeds its share are sent
 // holdInterval apart, but within maxHoldDelay. See journal/interfaces.md.
 const (
