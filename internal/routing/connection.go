@@ -3,6 +3,7 @@ package routing
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -209,10 +210,11 @@ func (c *connection) handleResponse(response *Response, now time.Time) {
 	}
 	delete(c.open, response.ID)
 	c.adjustWindow(response.Result.Reason)
-	if response.Result.Reason == certificate.ReasonNoMajority {
+	call := answered.call
+	// Neither outcome says anything about the health of a relay.
+	if (response.IsForwarded || response.Result.Reason == certificate.ReasonNoMajority) && slices.Contains(call.Endpoints, c.endpoint) {
 		r.avoidedUntil[c.endpoint] = now.Add(avoidanceInterval)
 	}
-	call := answered.call
 	switch call.openCount--; {
 	case call.isFinished:
 	case response.Rejection != "":

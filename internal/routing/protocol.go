@@ -40,6 +40,8 @@ type Response struct {
 	// Rejection replaces Result for a request that must not be repeated.
 	Rejection string
 	Result    *certificate.Result
+	// IsForwarded means that the verifier could not decide the request itself.
+	IsForwarded bool
 }
 
 // Code implements codec.Value.
@@ -47,5 +49,6 @@ func (r *Response) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
 	if c.String(&r.Rejection); r.Rejection == "" {
 		codec.Result(r.Result, c)
+		c.Bool(&r.IsForwarded)
 	}
 }

@@ -107,7 +107,7 @@ func (f *frameSession) deliverOnLoop(v *verification, result *certificate.Result
 }
 
 func (f *frameSession) deliver(id uint64, result *certificate.Result) {
-	if f.send(routing.Response{ID: id, Result: result}) {
+	if f.send(routing.Response{ID: id, Result: result, IsForwarded: true}) {
 		f.conn.ScheduleFlush()
 	}
 }
