@@ -33,6 +33,14 @@ func NewEvidence(mesh string, publicKey PublicKey, key Key, first, second Statem
 	return Evidence{Mesh: mesh, PublicKey: publicKey, Key: key, Statements: [2]Statement{first, second}}
 }
 
+// VerifyForMesh is Verify, and also requires that the statements are for the named mesh.
+func (e *Evidence) VerifyForMesh(mesh string) error {
+	if e.Mesh != mesh {
+		return fmt.Errorf("mesh is %q, expected %q", e.Mesh, mesh)
+	}
+	return e.Verify()
+}
+
 // Verify returns nil if the statements are authentic and conflict.
 func (e *Evidence) Verify() error {
 	if err := errors.Join(ValidateName("mesh", e.Mesh), ValidateName("committee", e.Committee)); err != nil {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,10 +37,7 @@ func (o *Observer) FetchEvidence(ctx context.Context) (*qcmeshv1.ListEvidenceRes
 // CheckEvidence verifies proof offline. If mesh is not empty, the proof must be
 // from that mesh.
 func CheckEvidence(proof *certificate.Evidence, mesh string) error {
-	if mesh != "" && proof.Mesh != mesh {
-		return fmt.Errorf("mesh is %q, expected %q", proof.Mesh, mesh)
-	}
-	return proof.Verify()
+	return proof.VerifyForMesh(cmp.Or(mesh, proof.Mesh))
 }
 
 // ImportEvidence returns once the signers of proofs are quarantined.

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/parallel"
 )
 
 // DefaultClockSkew is the default bound on the difference between two shards' clocks.
@@ -142,7 +143,7 @@ func (c *checker) partitionEvents() {
 			*partition = append(*partition, event{operation, source})
 		}
 	}
-	runInParallel(len(c.partitions), func(index int) {
+	parallel.ProcessEach(len(c.partitions), func(index int) {
 		slices.SortFunc(c.partitions[index], func(a, b event) int {
 			if order := compareKeys(a, b); order != 0 {
 				return order
@@ -158,7 +159,7 @@ func compareKeys(a, b event) int {
 
 // visitKeys calls visit, concurrently, with the events of each key in start order.
 func (c *checker) visitKeys(visit func(events []event)) {
-	runInParallel(len(c.partitions), func(index int) {
+	parallel.ProcessEach(len(c.partitions), func(index int) {
 		for events := c.partitions[index]; len(events) > 0; {
 			count := 1
 			for count < len(events) && compareKeys(events[0], events[count]) == 0 {
@@ -168,19 +169,6 @@ func (c *checker) visitKeys(visit func(events []event)) {
 			events = events[count:]
 		}
 	})
-}
-
-func runInParallel(taskCount int, runTask func(index int)) {
-	var workers sync.WaitGroup
-	workerCount := min(taskCount, runtime.GOMAXPROCS(0))
-	for worker := range workerCount {
-		workers.Go(func() {
-			for index := worker; index < taskCount; index += workerCount {
-				runTask(index)
-			}
-		})
-	}
-	workers.Wait()
 }
 
 func (c *checker) checkRules() Findings {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/parallel"
 )
 
 // maxTimelineSeconds bounds what a corrupt time can make a timeline allocate.
@@ -86,7 +88,7 @@ func computeFigures(histories []*History, isSelected func(*Operation) bool) Figu
 			}
 		}
 	}
-	runInParallel(len(samples), func(second int) {
+	parallel.ProcessEach(len(samples), func(second int) {
 		figures.Timeline[second].Distribution = ComputeDistribution(samples[second])
 	})
 	figures.Distribution = ComputeDistribution(slices.Concat(samples...))

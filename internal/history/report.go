@@ -6,6 +6,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/parallel"
 	"github.com/wilhaven/qcmesh/internal/topology"
 )
 
@@ -77,7 +78,7 @@ func Summarize(histories []*History, affectedNodes []topology.NodeID) *Report {
 		func() { report.addAffected(histories, affectedNodes) },
 		func() { report.BusiestGroupOverMean = computeImbalance(histories) },
 	}
-	runInParallel(len(tasks), func(index int) { tasks[index]() })
+	parallel.ProcessEach(len(tasks), func(index int) { tasks[index]() })
 	for _, history := range histories {
 		if len(history.Usage) > 0 {
 			// The verifiers also served the missing shards, which have equal shares.
@@ -89,7 +90,7 @@ func Summarize(histories []*History, affectedNodes []topology.NodeID) *Report {
 
 func (r *Report) addKinds(histories []*History) {
 	var byKind [KindUntimed]Figures
-	runInParallel(len(byKind), func(kind int) {
+	parallel.ProcessEach(len(byKind), func(kind int) {
 		byKind[kind] = computeFigures(histories, func(o *Operation) bool { return o.Kind == Kind(kind) })
 	})
 	r.Figures, r.Kinds = byKind[KindNew], make(map[string]Figures)

@@ -6,12 +6,11 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"sync"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/parallel"
 	"github.com/wilhaven/qcmesh/internal/registry"
 )
 
@@ -87,19 +86,9 @@ func (w *Workload) planRequests() {
 	w.History.Operations = operations[:0]
 }
 
-// processInParallel splits the indexes below count into one range per processor.
-func processInParallel(count int, processRange func(start, end int)) {
-	var workers sync.WaitGroup
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		workers.Go(func() { processRange(count*worker/workerCount, count*(worker+1)/workerCount) })
-	}
-	workers.Wait()
-}
-
 func (w *Workload) deriveKeys() {
 	w.keys = make([]disposableKey, len(w.History.Lineage))
-	processInParallel(len(w.keys), func(start, end int) {
+	parallel.ProcessRanges(len(w.keys), func(start, end int) {
 		for index := start; index < end; index++ {
 			if declaration := &w.History.Lineage[index]; declaration.PublicKey != nil {
 				w.keys[index] = deriveKey(declaration.ID)
@@ -116,7 +105,7 @@ func (w *Workload) signSubjects() {
 		signatureCount += uint32(w.subjects[index].signers.Count())
 	}
 	w.signatures = make([]certificate.SignatureBytes, signatureCount)
-	processInParallel(len(w.subjects), func(start, end int) {
+	parallel.ProcessRanges(len(w.subjects), func(start, end int) {
 		signer := newSequentialSigner()
 		var message []byte
 		for _, s := range w.subjects[start:end] {

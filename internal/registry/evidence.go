@@ -25,7 +25,7 @@ func (s *State) ListEvidence() []*LoggedEvidence { return slices.Clip(s.evidence
 // applyEvidence also keeps a proof against an undeclared key: a restore can
 // import evidence before it replays the signer's declaration.
 func (s *State) applyEvidence(proof *certificate.Evidence) {
-	if s.FindEvidence(proof.PublicKey) != nil || proof.Mesh != s.genesis.Anchor.Mesh || proof.Verify() != nil {
+	if s.FindEvidence(proof.PublicKey) != nil || proof.VerifyForMesh(s.genesis.Anchor.Mesh) != nil {
 		return
 	}
 	logged := &LoggedEvidence{Evidence: *proof}

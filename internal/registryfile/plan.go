@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
-	"sync"
 
+	"github.com/wilhaven/qcmesh/internal/parallel"
 	"github.com/wilhaven/qcmesh/internal/registry"
 	"github.com/wilhaven/qcmesh/internal/signature"
 )
@@ -50,20 +49,13 @@ func validateNewKeys(state *registry.State, declarations []registry.Declaration)
 			indexes = append(indexes, index)
 		}
 	}
-	workerCount := min(runtime.GOMAXPROCS(0), len(indexes))
-	firstErrors := make([]error, workerCount)
-	var workers sync.WaitGroup
-	for worker := range workerCount {
-		workers.Go(func() {
-			for _, index := range indexes[worker*len(indexes)/workerCount : (worker+1)*len(indexes)/workerCount] {
-				if err := signature.ValidatePublicKey((*[32]byte)(&declarations[index].PublicKey)); err != nil {
-					err = fmt.Errorf("publicKey of %q is invalid: %w", declarations[index].ID, err)
-					firstErrors[worker] = &registry.ItemError{Kind: registry.KindLineage, Index: index, Err: err}
-					return
-				}
-			}
-		})
-	}
-	workers.Wait()
-	return cmp.Or(firstErrors...)
+	keyErrors := make([]error, len(indexes))
+	parallel.ProcessEach(len(indexes), func(keyIndex int) {
+		index := indexes[keyIndex]
+		if err := signature.ValidatePublicKey((*[32]byte)(&declarations[index].PublicKey)); err != nil {
+			err = fmt.Errorf("publicKey of %q is invalid: %w", declarations[index].ID, err)
+			keyErrors[keyIndex] = &registry.ItemError{Kind: registry.KindLineage, Index: index, Err: err}
+		}
+	})
+	return cmp.Or(keyErrors...)
 }

@@ -1,7 +1,6 @@
 package registrylog
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -105,10 +104,7 @@ func (l *Log) submitProof(evidence *certificate.Evidence) {
 }
 
 func (l *Log) checkProof(evidence *certificate.Evidence) error {
-	if mesh := l.host.Genesis.Anchor.Mesh; evidence.Mesh != mesh {
-		return fmt.Errorf("mesh is %q, expected %q", evidence.Mesh, mesh)
-	}
-	return evidence.Verify()
+	return evidence.VerifyForMesh(l.host.Genesis.Anchor.Mesh)
 }
 
 func (l *Log) handleProofs(from host.Peer, m *wire.Proofs) {
