@@ -63,7 +63,8 @@ func StartCommand(command *exec.Cmd, id topology.NodeID, logPath, metricsEndpoin
 	defer logFile.Close()
 
 	command.Stdout, command.Stderr = logFile, logFile
-	command.SysProcAttr = getProcessAttributes()
+	// Nodes must not outlive a supervisor that receives SIGKILL.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	process := &Process{ID: id, LogPath: logPath, command: command, readyURL: "http://" + metricsEndpoint + "/readyz", done: make(chan struct{})}
 	probeMutex.RLock()
 	defer probeMutex.RUnlock()
