@@ -11,7 +11,7 @@ type link struct{ from, to *machine }
 
 // network carries the traffic between machines through TCP relays. A blocked
 // link stalls its streams, as packet loss would. When it heals they are either
-// dropped, or delivered late, even if their sender has died in the meantime.
+// dropped, or delivered late, even if their sender has exited in the meantime.
 type network struct {
 	ctx     context.Context
 	mutex   sync.Mutex

@@ -1,4 +1,4 @@
-// Package history records what clients sent to a mesh and what they got back,
+// Package history records what clients sent to a mesh and what they received,
 // checks the record against the mesh's promises, and summarizes its latency.
 //
 // The checker is a second implementation on purpose. It computes weights itself,
@@ -119,9 +119,6 @@ const AnyVerifier Verifier = 0
 
 // SelectVerifier returns the Verifier that stands for node.
 func SelectVerifier(node topology.NodeID) Verifier { return Verifier(node) + 1 }
-
-// NodeID is the inverse of SelectVerifier.
-func (v Verifier) NodeID() topology.NodeID { return topology.NodeID(v - 1) }
 
 // Members is a set of indexes into Committee.Members.
 type Members uint32

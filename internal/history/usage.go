@@ -15,7 +15,7 @@ type NodeUsage struct {
 }
 
 // Usage sums up the verifiers that reported their resource use. "Per certificate"
-// divides all of their work, re-checks and poison included, by the number of
+// divides all of their work, whatever the kind of request, by the number of
 // accepted new certificates.
 type Usage struct {
 	NodeCount                     int     `json:"nodeCount"`

@@ -65,15 +65,15 @@ func (w *Workload) planRequests() {
 	}
 
 	planner := newPlanner(config, population)
-	poison := planner.planClonesAndForgeries()
+	invalid := planner.planClonesAndForgeries()
 	for index := config.ShardIndex; index < len(conflicts); index += config.ShardCount {
-		poison = append(poison, planner.planConflict(conflicts[index])...)
+		invalid = append(invalid, planner.planConflict(conflicts[index])...)
 	}
 	w.warmUp = planner.planSchedule(config.WarmUp, nil)
 	for index := range w.warmUp {
 		w.warmUp[index].kind = history.KindUntimed
 	}
-	w.timed = planner.planSchedule(config.Duration, poison)
+	w.timed = planner.planSchedule(config.Duration, invalid)
 	if config.Spray != SprayNone {
 		spray := planner.planSpray(sprayedCommittee)
 		w.timed, w.sprayCount = append(w.timed, spray...), len(spray)

@@ -33,7 +33,7 @@ const MaxLineBytes = 1 << 20
 
 const byteOrderMark = "\ufeff"
 
-// File is a registry file whose syntax is valid. Plan checks its meaning.
+// File is a registry file whose syntax is valid. Plan validates its Update.
 type File struct {
 	Name   string
 	Update registry.Update

@@ -52,7 +52,7 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 	isNewer, err := l.adoptAddressBook(signed)
 	if isNewer {
 		l.host.Put(addressBookKey, 0, &l.addressBook.message)
-		l.sendToNeighbours(&l.addressBook.message)
+		l.sendToNeighbors(&l.addressBook.message)
 	}
 	return err
 }

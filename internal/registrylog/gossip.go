@@ -16,7 +16,7 @@ import (
 const (
 	heartbeatInterval = time.Second
 	pullTimeout       = 100 * time.Millisecond
-	// A node hears a push from each neighbour, so only small suffixes are pushed.
+	// A node receives a push from each neighbor, so only small suffixes are pushed.
 	maxPushBytes = 8 << 10
 	maxPullBytes = 1 << 20
 )
@@ -33,15 +33,15 @@ type gossipState struct {
 	nextSize   uint64
 }
 
-// getNeighbours returns the group's other owners and one owner each of groups
+// getNeighbors returns the group's other owners and one owner each of groups
 // g+1, 2g and 2g+1. The last two form a de Bruijn graph, whose diameter is
 // logarithmic in the group count; the first adds a ring around a failed group.
-func (l *Log) getNeighbours() []host.Peer {
+func (l *Log) getNeighbors() []host.Peer {
 	h := l.host
-	neighbours := make([]host.Peer, 0, h.Layout.Replicas+2)
+	neighbors := make([]host.Peer, 0, h.Layout.Replicas+2)
 	add := func(peer host.Peer) {
-		if peer.Node != h.ID && !slices.Contains(neighbours, peer) {
-			neighbours = append(neighbours, peer)
+		if peer.Node != h.ID && !slices.Contains(neighbors, peer) {
+			neighbors = append(neighbors, peer)
 		}
 	}
 	for slot := range h.Layout.Replicas {
@@ -50,23 +50,23 @@ func (l *Log) getNeighbours() []host.Peer {
 	for _, group := range []topology.GroupID{h.Group + 1, 2 * h.Group, 2*h.Group + 1} {
 		add(h.GetOwner(group%topology.GroupID(h.GetGroupCount()), h.Slot))
 	}
-	return neighbours
+	return neighbors
 }
 
-func (l *Log) sendToNeighbours(message wire.Message) {
-	for _, neighbour := range l.getNeighbours() {
-		l.host.Send(neighbour, message)
+func (l *Log) sendToNeighbors(message wire.Message) {
+	for _, neighbor := range l.getNeighbors() {
+		l.host.Send(neighbor, message)
 	}
 }
 
-// flood spreads a fact to every node. Its origin tells all neighbours. Any other
-// node tells one owner of its own group, since each also hears from other groups.
+// flood spreads a fact to every node. Its origin sends to all neighbors. Any other
+// node sends to one owner of its own group, since each also receives it from other groups.
 func (l *Log) flood(message wire.Message, isOrigin bool) {
 	h := l.host
 	next := h.GetOwner(h.Group, (h.Slot+1)%h.Layout.Replicas)
-	for _, neighbour := range l.getNeighbours() {
-		if isOrigin || neighbour == next || h.Layout.Group(neighbour.Node) != h.Group {
-			h.Send(neighbour, message)
+	for _, neighbor := range l.getNeighbors() {
+		if isOrigin || neighbor == next || h.Layout.Group(neighbor.Node) != h.Group {
+			h.Send(neighbor, message)
 		}
 	}
 }
@@ -81,15 +81,15 @@ func (l *Log) AnnounceToGroup() {
 	l.host.Broadcast(l.host.Group, member.Only(l.host.Slot), l.buildGossip())
 }
 
-// announceOnce compares logs with every neighbour after a start.
+// announceOnce compares logs with every neighbor after a start.
 func (l *Log) announceOnce() {
 	if !l.gossip.isAnnounced {
 		l.gossip.isAnnounced = true
-		l.sendToNeighbours(l.buildGossip())
+		l.sendToNeighbors(l.buildGossip())
 	}
 }
 
-// tickGossip repairs lost pushes, with one neighbour per heartbeat.
+// tickGossip repairs lost pushes, with one neighbor per heartbeat.
 func (l *Log) tickGossip() {
 	l.resumePull()
 	if !l.host.IsDue(l.gossip.nextHeartbeat) {
@@ -97,11 +97,11 @@ func (l *Log) tickGossip() {
 	}
 	l.gossip.nextHeartbeat = l.host.Now.Add(heartbeatInterval)
 	l.gossip.heartbeatCount++
-	if neighbours := l.getNeighbours(); len(neighbours) > 0 {
-		neighbour := neighbours[l.gossip.heartbeatCount%len(neighbours)]
-		l.host.Send(neighbour, l.buildGossip())
+	if neighbors := l.getNeighbors(); len(neighbors) > 0 {
+		neighbor := neighbors[l.gossip.heartbeatCount%len(neighbors)]
+		l.host.Send(neighbor, l.buildGossip())
 		for _, message := range l.buildProofMessages(func(*pendingProof) bool { return true }) {
-			l.host.Send(neighbour, message)
+			l.host.Send(neighbor, message)
 		}
 	}
 }

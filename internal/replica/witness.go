@@ -49,7 +49,7 @@ func (r *Replica) sendReports() {
 	reporter.turn++
 	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.boot, Position: reporter.reportedEnd}}
 	witnessGroup, hasWitnesses := r.getWitnessGroup()
-	// Recipients take turns. A cold start hears from a majority of the witnesses,
+	// Recipients are chosen round-robin. A cold start queries a majority of the witnesses,
 	// so a majority must get each change; without witnesses every peer does.
 	replicas, peerCount, witnessCount := h.Layout.Replicas, 1, 1
 	switch {

@@ -7,7 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 )
 
-// backlogs has the calls that wait for room on a connection, by their first
+// backlogs has the calls that wait for window capacity, by their first
 // endpoint, so that one full group blocks no other.
 //
 // Each backlog is a stack. Under lasting overload a queue would always send the
@@ -48,7 +48,7 @@ const (
 	maxWindow     = 2048
 )
 
-// isFull reports whether the window is used up. A nil connection has room.
+// isFull reports whether the window is exhausted. A nil connection is not full.
 func (c *connection) isFull() bool { return c != nil && float64(len(c.open)) >= c.window }
 
 func (c *connection) adjustWindow(reason certificate.Reason) {

@@ -17,7 +17,7 @@ const (
 )
 
 // sendAttempt sends call to the best endpoint that it has not tried, as soon as
-// there is room. It returns false if the policy allows no further endpoint.
+// its window allows. It returns false if the policy allows no further endpoint.
 func (r *Router) sendAttempt(call *Call, now time.Time) bool {
 	if call.Policy == PolicySingle && call.attemptCount > 0 {
 		return false

@@ -17,10 +17,10 @@ const (
 	initialHedgeDelay = 50 * time.Millisecond
 	maxHedgeDelay     = time.Second
 	// Hedges must not multiply the load on a mesh that is slow everywhere. Each
-	// silence adds hedgeCost to a debt and each acceptance repays 1. Above
-	// maxHedgeDebt the router waits four times longer.
-	hedgeCost    = 25
-	maxHedgeDebt = 3 * hedgeCost
+	// silence adds hedgeCost to a penalty and each acceptance subtracts 1. Above
+	// maxHedgePenalty the router waits four times longer.
+	hedgeCost       = 25
+	maxHedgePenalty = 3 * hedgeCost
 	// deadlineResolution is how late a call's deadline may be noticed.
 	deadlineResolution = 50 * time.Millisecond
 	// silenceTimeout is far above the time in which a verifier answers any request.
@@ -135,7 +135,7 @@ func (c *connection) checkProgress() {
 		return
 	}
 	wait := deadlineResolution
-	if r.hedgeDebt > maxHedgeDebt {
+	if r.hedgePenalty > maxHedgePenalty {
 		delay = min(4*delay, maxHedgeDelay)
 	}
 	switch {
@@ -143,7 +143,7 @@ func (c *connection) checkProgress() {
 	case silence < delay:
 		wait = min(wait, delay-silence)
 	default:
-		c.isSilent, r.hedgeDebt = true, min(r.hedgeDebt, maxHedgeDebt)+hedgeCost
+		c.isSilent, r.hedgePenalty = true, min(r.hedgePenalty, maxHedgePenalty)+hedgeCost
 	}
 	if c.isSilent || now.After(c.nextSweep) {
 		c.nextSweep = now.Add(deadlineResolution)
@@ -223,7 +223,7 @@ func (c *connection) handleResponse(response *Response, now time.Time) {
 	default:
 		if response.Result.Verdict == certificate.VerdictAccept {
 			r.latency.addSample(now.Sub(answered.sentAt))
-			r.hedgeDebt = max(r.hedgeDebt-1, 0)
+			r.hedgePenalty = max(r.hedgePenalty-1, 0)
 		}
 		r.handleResult(call, response.Result, now)
 	}

@@ -105,7 +105,7 @@ type Router struct {
 	avoidedUntil map[string]time.Time
 	backlogs     backlogs
 	latency      latencyEstimate
-	hedgeDebt    int
+	hedgePenalty int
 	request      Request
 	coder        codec.Coder
 	// finished has the calls whose Done runs at the next unlock.

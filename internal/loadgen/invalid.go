@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// Clones and forgeries are each poisonShare of the rate, within these bounds
+	// Clones and forgeries are each invalidShare of the rate, within these bounds
 	// per second. The upper one keeps them under the verifiers' quota of new
 	// sub-threshold keys per signer.
-	poisonShare                  = 0.001
-	minPoisonRate, maxPoisonRate = 2, 100
+	invalidShare                   = 0.001
+	minInvalidRate, maxInvalidRate = 2, 100
 
 	sprayDuration = time.Second
 )
@@ -89,7 +89,7 @@ func (p *planner) newProbe(c conflict, offset time.Duration) request {
 }
 
 func (p *planner) planClonesAndForgeries() (requests []request) {
-	rate := min(max(p.config.Rate*poisonShare, minPoisonRate), maxPoisonRate)
+	rate := min(max(p.config.Rate*invalidShare, minInvalidRate), maxInvalidRate)
 	for index := range p.config.countPerShard(rate, p.config.Duration) {
 		offset := p.config.computeOffset(index, rate)
 		clone := p.newQuorumRequest(history.KindClone, offset, p.addKey(chooseElement(p.random, p.population.cloneCommittees)))
