@@ -25,6 +25,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 		Use:   "load",
 		Short: "Send open-loop load to a running test mesh and check every answer",
 		Long: "Register new committees on a running mesh, send open-loop load, and check every answer.\n" +
+			"Anyone can derive their signers' keys from the lineage IDs, so never use a production mesh.\n" +
 			"The committees, their records and their evidence stay in the mesh. Exit status 1 means a violation.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
