@@ -11,8 +11,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/routing"
 	"github.com/wilhaven/qcmesh/internal/topology"
@@ -24,10 +22,6 @@ const (
 	minRefreshInterval = 250 * time.Millisecond
 	// maxTopologyAge is how long a replaced verifier's old address stays in use.
 	maxTopologyAge = time.Minute
-	// In a mesh this small each group serves every signer, and a connection to every
-	// node is cheap. All clients then prefer the same owner for a committee, so an
-	// owner caches the key tables of only its share of the signers.
-	maxGroupsWithAffinity = 4
 )
 
 // topologyCache only affects speed: any verifier forwards any certificate.
@@ -77,9 +71,6 @@ func (c *Client) locate(key certificate.Key) routing.Route {
 			route = routing.Route{Endpoints: view.groups[group]}
 			if len(view.groups) > 1 {
 				route.Relays = view.groups[(group+1)%len(view.groups)]
-			}
-			if len(view.groups) <= maxGroupsWithAffinity {
-				route.Affinity = int(xxhash.Sum64String(key.Committee) >> 40)
 			}
 			isCurrent = time.Since(view.requestedAt) < maxTopologyAge
 		}

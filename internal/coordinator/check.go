@@ -13,7 +13,7 @@ import (
 
 // Below minSplitBatchSize, a second worker would cost more than it saves.
 const (
-	minSplitBatchSize = 24
+	minSplitBatchSize = 8
 	maxBatchSize      = 64
 	pipelineDepth     = 2
 )

@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -69,7 +68,7 @@ func (r *Router) sendWithoutHandshake(call *Call, now time.Time) bool {
 func (r *Router) chooseEndpoint(call *Call, now time.Time) int {
 	best, bestCost := -1, math.MaxInt
 	for offset := 0; offset < len(call.Endpoints) && bestCost > 0; offset++ {
-		if index := (cmp.Or(call.Affinity, r.rotation) + offset) % len(call.Endpoints); !call.tried.Has(index) {
+		if index := (r.rotation + offset) % len(call.Endpoints); !call.tried.Has(index) {
 			if cost := r.estimateCost(call.Endpoints[index], now); cost < bestCost {
 				best, bestCost = index, cost
 			}

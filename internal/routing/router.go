@@ -45,8 +45,6 @@ type Route struct {
 	// Relays would forward the call to one of them. A relay with an open connection
 	// is faster than an endpoint without one.
 	Relays []string
-	// Affinity, unless zero, replaces the router's own order of preference.
-	Affinity int
 }
 
 // Call is one certificate on its way to a verdict.
