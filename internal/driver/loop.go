@@ -75,6 +75,9 @@ func (l *Loop) open() error {
 	if err != nil {
 		return err
 	}
+	if store.GetOrigin() == storage.OriginSalvaged {
+		l.Logger.Warn("the data directory was corrupt; kept the records that verify, and copying the rest from peers")
+	}
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	started = verifier.New(verifier.Config{

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func flipByte(fileSystem *memoryFS, name string, offset int) {
@@ -117,6 +118,28 @@ func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
 		}
 	}
 	requireEqual(t, "damage was found both by Open and at run time", atOpenCount > 0 && atRunTimeCount > 0, true)
+}
+
+func TestScrubberReportsDamageThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	original, _, _ := buildClosedStore(t, 20)
+	thresholds := smallLimits
+	thresholds.scrubInterval = time.Millisecond
+	for _, suffix := range []string{".log", runSuffix} {
+		fileSystem, failures := original.simulateCrash(1), make(chan error, 1)
+		flipByte(fileSystem, fileSystem.findNames(suffix)[0], 5)
+		store, err := Open("store", Options{FS: fileSystem, limits: &thresholds, OnFailure: func(err error) { failures <- err }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		select {
+		case err = <-failures:
+		case <-time.After(30 * time.Second):
+		}
+		if store.Close(); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("damage to a %s file was reported as %v, expected ErrCorrupt", suffix, err)
+		}
+	}
 }
 
 func TestOpenDetectsAnyDamageInASmallStore(t *testing.T) {

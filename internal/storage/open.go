@@ -39,6 +39,8 @@ type limits struct {
 	entryRetention, valueRetention time.Duration
 	// Open verifies all of a store with at most this much log.
 	maxVerifiedSize Position
+	// A running store verifies one file per scrubInterval. Zero disables that.
+	scrubInterval time.Duration
 }
 
 var defaultLimits = limits{
@@ -52,6 +54,7 @@ var defaultLimits = limits{
 	valueRetention:       500 * time.Millisecond,
 	entryRetention:       3 * time.Second,
 	maxVerifiedSize:      256 << 20,
+	scrubInterval:        time.Minute,
 }
 
 // Format creates an empty store with OriginFormatted, and directory if it is missing.

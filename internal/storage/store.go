@@ -98,6 +98,9 @@ func startStore(state *recovery, options Options) *Store {
 	s.workers.Go(writer.runLoop)
 	s.workers.Go(func() { s.runWorker(s.flusherSignal, (&indexFlusher{store: s}).flushIndex) })
 	s.workers.Go(func() { s.runWorker(s.compactorSignal, s.compactStore) })
+	if options.limits.scrubInterval > 0 {
+		s.workers.Go(s.runScrubber)
+	}
 	return s
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestRoundTripWithDefaults(t *testing.T) {
@@ -53,6 +54,7 @@ func TestOversizedValuePanics(t *testing.T) {
 
 // mediumLimits lets runs reach several partitions.
 var mediumLimits = limits{
+	scrubInterval:        time.Millisecond,
 	segmentSize:          256 << 10,
 	prewriteSize:         16 << 10,
 	maxPrewriteBatchSize: 8 << 10,
