@@ -49,11 +49,12 @@ const (
 var ErrSuperseded = host.ErrSuperseded
 
 type server struct {
-	config    *deployment.NodeConfig
-	layout    topology.Layout
-	loop      *driver.Loop
-	forwarder *routing.Router
-	verdicts  verdictMetrics
+	config       *deployment.NodeConfig
+	layout       topology.Layout
+	loop         *driver.Loop
+	forwarder    *routing.Router
+	forwardLimit forwardLimit
+	verdicts     verdictMetrics
 
 	httpCallers           httpCallers
 	clientConnectionCount atomic.Int64

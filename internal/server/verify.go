@@ -65,11 +65,16 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 		v.Respond(&hold)
 		return
 	}
+	if !s.forwardLimit.acquire(v.Client) {
+		hold, v.IsOverClientLimit = coordinator.NewHold(certificate.ReasonOverloaded), true
+		v.Respond(&hold)
+		return
+	}
 	s.forwarder.Start(&routing.Call{
 		Certificate: &v.Certificate, Client: v.Client, Route: routing.Route{Endpoints: endpoints},
 		Deadline: arrival.Add(forwardTimeout), Policy: routing.PolicyFailover,
 		Done: func(result *certificate.Result, err error) {
-			if err != nil {
+			if s.forwardLimit.release(v.Client); err != nil {
 				result = &hold
 				s.verdicts.observe(result, time.Since(v.receivedAt))
 			}
