@@ -180,8 +180,8 @@ func (c *Client) Connect(ctx context.Context) error {
 	dials.SetLimit(maxConcurrentDials)
 	for _, endpoints := range shuffle(c.topology.current.Load().groups) {
 		dials.Go(func() error {
-			done := make(chan error, 1)
-			c.router.Connect(endpoints, time.Now().Add(topologyTimeout), func(err error) { done <- err })
+			done := make(chan struct{})
+			c.router.Connect(endpoints, time.Now().Add(topologyTimeout), func(error) { close(done) })
 			select {
 			case <-done:
 				return nil
