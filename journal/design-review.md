@@ -1,0 +1,73 @@
+# Design and library review
+
+This is a model-written review: a language model that did not write the code read it, and no human has checked the result. It does not
+replace a security audit. It covered the production Go code of the verifier, client and tools, and `bench/` except the interfaces benchmark.
+It did not cover the curve arithmetic and its generator, the simulator, or most tests. The machine was busy, so nothing here is a timing.
+
+It found no path to a wrong verdict or to the loss of an acknowledged record. The design holds up: the protocols do no I/O, each format has
+one `Code` method for both directions, verdicts are values, and no handwritten Go file exceeds 300 lines.
+
+## The P2 check was right but less strict
+
+`chaos.md` says why the first outage computation was replaced. The second was sound, but it missed violations of two kinds that the first caught:
+
+- When an outage's original causes healed, the next one began only then, even if a later failure had already been blocking the verifier.
+- A verifier that first cannot send and then cannot receive has no failure that lasts throughout, and still no round trip.
+
+The third follows a request through the fault log, waiting at each failed link or process, and finds the earliest possible acceptance. A
+one-off test compared all three with a brute-force flood of messages, on 1,000 random schedules of pauses and partitions of five nodes. It
+tried an acceptance for every verifier and every pair of start and end states. The first computation was re-implemented for it.
+
+| Computation | Acceptances reported | False alarms | Missed, of the first one's true reports |
+|---|---|---|---|
+| No single state has a majority | 169,413 | 8,758 | |
+| The original causes still suffice | 167,241 | 0 | 25,192 (16%) |
+| Earliest round trip, omitting paused verifiers (my first attempt) | 218,798 | 0 | 2,255 of either's |
+| Earliest round trip | 236,983 | 0 | 0 of either's |
+
+With the last, chaos seeds 1 to 5, 10, 15 and 50 pass, and a server that decides on two replies of five gets 175 P2 violations at seed 10.
+The other 42 seeds were not repeated. The unit tests now expect these longer outages. Nobody else has reviewed the third computation.
+
+## The admission test of commit bfb3830
+
+Expecting 127 instead of 128 open requests on a sprayed key is right and as strict: it is still an equality, and the new rule withholds the last
+permit from a client that already repeats the key. But the test no longer reached the bound, and never tried the other client that its message
+mentions. It now checks both. Eight identities that arrive one after another can still take all 128 permits until their requests finish.
+
+## Fixed
+
+All came from reading. Only the client's fixes have new tests.
+
+| Area | Finding |
+|---|---|
+| `fsync(2)` | `keygen`, `identity issue` and `renew` synced files but not their directory, and `init` not the mesh directory's parent. A power loss could remove a private key whose public key was already registered. |
+| `errors.Join` | It evaluates every argument, so `init` renamed, and `topology` wrote its address book, after a failed sync. |
+| `runtime.GOMAXPROCS` | Each start-up retry on a full disk divided the thread count again: 32, 8, then 1 with five nodes on a host. It also leaked a context. |
+| `time.Timer` | The event loop did not re-arm a fired timer whose deadline was unchanged, so a tick could wait for the next event. |
+| Event loop | A node that found its disk superseded when reopening it retried forever instead of exiting with status 78. |
+| `net/http` | `Server.Close` writes a TLS alert from another goroutine, which raced with a socket's switch to framing. The metrics server had no write timeout. |
+| `wait4(2)` | Pausing a node in `chaos` could reap a crashed one and lose its exit status. It now uses `waitid` with `WNOWAIT`. |
+| Client | Other modules could not tell a permanent error from an unknown outcome; `client.ErrRejected` is new. `Connect` ignored its context behind another refresh. A refresh outlived `Close` (no test). `config.json` could not have a byte order mark. |
+| `load` | Its help did not say that anyone can derive its signers' keys. |
+| Duplicates | The mesh check of evidence and a parallel loop (three copies each); member statuses, directory copying and status 78 (two each). The clone detector's first 40 pairs were generated code, imports, similar shapes and the standalone example. |
+| Dead code | `deadcode -test` reported nothing. One method served only tests, and two fallback files for other systems could never build. |
+| Vocabulary | Debt, poison and a few metaphors in comments. |
+
+The race detector reported nothing in two chaos runs (10 nodes, 10 s) and two load runs with a spray, one each before and after the fixes.
+
+Checked and correct: the order of file sync, rename and directory sync in storage, and its rewrite after a failed sync; `flock`; `RawConn` callbacks,
+`EINTR` and the three uses of `unsafe`; ownership in every `sync.Pool`; ALPN dispatch and its deadlines; `VerifyConnection`; certificate renewal;
+Connect's concurrent send and receive; `Pdeathsig` on a locked thread; CPU feature checks against the generated instructions.
+
+## Left
+
+- Clients and forwarding verifiers accept any node certificate from the CA, even a revoked one. Revoking a node cuts its peer links, but does
+  not protect a client from someone who holds its key and its address. Expiry is checked only at the handshake.
+- A router expires its backlog oldest first. Under overload, a `Submit` with a short deadline can end late behind one with a longer deadline.
+  `Verify` obeys its context.
+- An interrupted `topology add` leaves node directories that must be deleted before it can run again.
+- The binary builds only for Linux. The client also builds for macOS, but not for Windows, which `renameio` does not support.
+- `flock(2)` on NFS needs a descriptor that is open for writing, so a data directory must be on a local file system.
+- `mixBits` exists twice, on purpose: each copy fixes a different stored format. `storage.OSFS.MakeDirectory` repeats `atomicfile.MakeDirectory`.
+- `restore` selects groups by a prefix of a status message, where a field would be safer.
+- Many `if` statements have an unrelated side effect in their initializer, which is easy to overlook.
