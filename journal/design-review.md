@@ -68,6 +68,6 @@ Connect's concurrent send and receive; `Pdeathsig` on a locked thread; CPU featu
 - An interrupted `topology add` leaves node directories that must be deleted before it can run again.
 - The binary builds only for Linux. The client also builds for macOS, but not for Windows, which `renameio` does not support.
 - `flock(2)` on NFS needs a descriptor that is open for writing, so a data directory must be on a local file system.
-- `mixBits` exists twice, on purpose: each copy fixes a different stored format. `storage.OSFS.MakeDirectory` repeats `atomicfile.MakeDirectory`.
+- `mixBits` exists twice, on purpose: each copy fixes a different stored format.
 - `restore` selects groups by a prefix of a status message, where a field would be safer.
 - Many `if` statements have an unrelated side effect in their initializer, which is easy to overlook.

@@ -6,8 +6,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
+
+	"github.com/wilhaven/qcmesh/internal/atomicfile"
 )
 
 // FS is the file system under a store. Implementations must be safe for concurrent use.
@@ -44,19 +45,7 @@ type File interface {
 type OSFS struct{}
 
 // MakeDirectory implements FS.
-func (o OSFS) MakeDirectory(directory string) error {
-	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(directory))
-	if err := o.MakeDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return o.SyncDirectory(parent)
-}
+func (OSFS) MakeDirectory(directory string) error { return atomicfile.MakeDirectory(directory, 0o700) }
 
 // LockDirectory implements FS with flock.
 func (OSFS) LockDirectory(directory string) (io.Closer, error) {
@@ -89,14 +78,7 @@ func (OSFS) ListDirectory(directory string) ([]string, error) {
 }
 
 // SyncDirectory implements FS.
-func (OSFS) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
-}
+func (OSFS) SyncDirectory(directory string) error { return atomicfile.SyncDirectory(directory) }
 
 // GetFreeBytes implements FS.
 func (OSFS) GetFreeBytes(directory string) (uint64, error) {
