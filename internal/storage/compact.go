@@ -33,12 +33,11 @@ func (s *Store) compactIndex() error {
 		}
 		newerEntryCount += candidate.entryCount
 	}
-	return s.replaceRuns(inputs, func(*entry) {})
+	return s.replaceRuns(inputs)
 }
 
 // replaceRuns merges adjacent runs into one, without superseded and pruned entries.
-// It calls observe for each entry that it keeps.
-func (s *Store) replaceRuns(inputs []*run, observe func(*entry)) error {
+func (s *Store) replaceRuns(inputs []*run) error {
 	if len(inputs) == 0 {
 		return nil
 	}
@@ -51,7 +50,6 @@ func (s *Store) replaceRuns(inputs []*run, observe func(*entry)) error {
 			if pruned.containsKey(next.getKey()) {
 				return nil
 			}
-			observe(next)
 			return writer.addEntry(next)
 		})
 	}

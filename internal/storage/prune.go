@@ -85,7 +85,7 @@ func (s *Store) pruneIfRequested() error {
 	if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
 		return err
 	}
-	candidates, err := s.pruneIndex()
+	candidates, err := s.findSparseSegments()
 	if err != nil {
 		return err
 	}
@@ -93,21 +93,36 @@ func (s *Store) pruneIfRequested() error {
 		if err := s.removeSegment(candidate); err != nil {
 			return err
 		}
-		if err := s.compactIndex(); err != nil {
+		// A newer range restarts the pass, which would otherwise relocate its records.
+		if err := s.compactIndex(); err != nil || s.isPruneRequested() {
 			return err
 		}
+	}
+	// The index goes last, because its copy needs the space that the segments freed.
+	if err := s.replaceRuns(s.manifest.Load().runs); err != nil {
+		return err
 	}
 	return s.updateManifest(func(next *manifest) { next.prunePending = false })
 }
 
-// pruneIndex merges all runs, and returns the segments that are worth rewriting.
-func (s *Store) pruneIndex() ([]segment, error) {
+func (s *Store) isPruneRequested() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pruneRequested
+}
+
+// findSparseSegments returns the segments that are worth rewriting. It writes nothing.
+func (s *Store) findSparseSegments() ([]segment, error) {
 	current := s.manifest.Load()
 	liveSizes := make([]Position, len(current.segments))
-	err := s.replaceRuns(current.runs, func(live *entry) {
+	err := mergeRuns(current.runs, func(live *entry) error {
+		if current.pruned.containsKey(live.getKey()) {
+			return nil
+		}
 		if index := current.findSegmentIndex(live.position); live.position >= current.segments[index].base {
 			liveSizes[index] += Position(live.getSize())
 		}
+		return nil
 	})
 	if err != nil {
 		return nil, err

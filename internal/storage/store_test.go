@@ -8,8 +8,10 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -201,6 +203,29 @@ func TestPruneFreesLogAndIndexSpace(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, "found", found, expected)
 	}
+}
+
+func TestPruneRemovesSegmentsBeforeItCopiesTheIndex(t *testing.T) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 1)
+	store := openStore(t, "store", fileSystem, nil)
+	defer store.closeStore()
+	for round := range uint64(100) {
+		load.putValue(store, Key{Space: 1, Round: round}, 200)
+	}
+	requireNoError(t, store.sealLog())
+	hasFreeSpace := false
+	fileSystem.mutex.Lock()
+	fileSystem.hook = func(operation, name string) error {
+		hasFreeSpace = hasFreeSpace || operation == "remove" && strings.HasSuffix(name, ".log")
+		if !hasFreeSpace && strings.HasSuffix(name, runSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	fileSystem.mutex.Unlock()
+	load.pruneThrough(store, Key{Space: 1, Round: 49})
+	store.waitForPrune(load.pruned)
+	requireNoError(t, store.getFailure())
 }
 
 func TestRelocationEndCoversSupersedingRecord(t *testing.T) {
