@@ -1,0 +1,118 @@
+# Growing history and a changing fleet
+
+Does a group behave the same with 30 million decisions as with 3 million, and can it be repaired, pruned and changed under load?
+
+## Setup
+
+Five verifiers and the load generators ran on separate virtual machines: 8 AMD EPYC cores, 32 GiB of memory and 25 GB of free disk
+each, at least 2 ms apart. TLS and fsync were on. The network is tunnelled, and speeds vary between machines and runs.
+
+- Disk: 244 MB/s (`dd bs=4M count=1500 conv=fdatasync`, once, on a sixth machine of the same type).
+- Plain TCP into the refilled node: 190 MB/s from one peer. From four: 476 MB/s in the large group, 191 MB/s in a second, small group.
+
+```sh
+qcmesh init --nodes 5 --hosts hosts.txt
+qcmesh node --id node-N
+# Fill: ten times on each of three machines (66,000/s together; p99 15 to 28 ms, no trend).
+qcmesh load --signers 200 --committees 20 --rate 22000 --duration 40s --clients 2 --conflict-rate 0 --recheck-share 0
+# Probe. Restarts and refills ran under the same load with a longer duration.
+qcmesh load --signers 200 --committees 20 --rate 5000 --duration 10s --json
+```
+
+No completed load run reported a violation or an unresolved request.
+
+## Ten times the history
+
+| | 3.1 million | 30.2 million |
+|---|---|---|
+| p99, ms | 16.5, 18.4, 16.5 | 14.3, 14.9, 14.8 |
+| Disk per node | 2.29 GB, 740 bytes per decision | 22.6 GB, 748 bytes per decision |
+| Mean RSS, MiB, same processes | 124 (just after filling), 88, 90 | 231, 219, 220 |
+| Mean RSS, MiB, similar registries, after a restart | 124, 134, 125 | 117, 139, 130 |
+| SIGKILL, 10 s away, start to `/readyz`, s (before the changes below) | 1.05, 0.83, 0.91 | 1.71, 1.44, 1.47 |
+| The same with similar registries, after the changes to the copy | 1.20, 1.29, 1.15 (4.5 million) | see "Restart soon after a refill" |
+
+The same processes grew 2.4 times. Every load run registers thousands of lineage IDs, even with 200 signers, and a heap profile
+attributed 49 of 78 live MB to the registry and no large item to the history. As a control, the small group got a similar registry
+(54 against 50 MB), and both groups were restarted and probed: RSS was within 6%. The control does not cover memory that only a
+long-running process retains; the live heap was 78 MB before the restart and 58 MB after it, mostly a difference in network buffers.
+
+At the end, a second digest for the very first key was refused in 59 ms, with the first digest listed and all seven signers quarantined.
+
+## Refilling an empty disk
+
+The copy allowed one fetch of 1,024 records at a time over all peers, so round trips bounded it. The versions below ran alternately on
+the small group, at 5,000/s, with disk growth measured over 10 s. Each row adds one change. Normal p99 was 13 to 15 ms.
+
+| Change | MB/s | Client p99, ms |
+|---|---|---|
+| None | 35, 32, 28 | 19, 21, 26 |
+| Fetch disjoint keys from all peers at once | 92, 101, 104 | 24, 23, 15 |
+| Scan during a fetch, and compare off the event loop | 102, 104, 111 | 18, 23, 26 |
+| 16,384 summaries per scan instead of 4,096 | 111, 118, 118 | 28, 43, 26 |
+| Clients avoid a verifier that forwarded their request | 114, 121, 123 | 19, 18, 14 |
+
+Earlier single runs of whole refills gave 73 to 93, 75 and 113 MB/s for rows two to four.
+
+- After a refill, every peer compares the new log from its start, and each old key costs index reads. On the event loop that held p99 at
+  50 to 55 ms (47 to 85 in another run). Off the loop it is 14 to 18 ms.
+- The faster copy fills the recovering node's network link, and clients still sent it requests to forward. Hence the last row.
+- The first draft of the parallel fetch dropped the summaries that waited for another peer's fetch, which could lose an acceptance.
+  The simulator's tests passed; a review found it. `TestCopyComparesKeyThatAnotherCopyWasFetching` and a mutant now cover it.
+
+Whole refills of the large group, at 2,000/s, where normal p99 is 10 to 14 ms:
+
+| Run | Size, time | Rate (share of the disk limit) | Typical p99 of a second | Seconds just after activation |
+|---|---|---|---|---|
+| Rows one to four | 22.6 GB, 154 s | 147 MB/s (60%) | 20 to 27 ms | 96, 126, 143, 46 ms |
+| All rows, and 256 records per fetch once active | 23.0 GB, 163 s | 142 MB/s (58%) | 12 to 20 ms, worst 53 | 27, 29, 28, 27 ms |
+| The same, peers' page caches emptied first | 23.8 GB, 188 s | 126 MB/s (52%) | 14 to 21 ms, worst 66 | 36 to 46 ms for 5 s |
+
+The smaller fetch was not measured apart from the last row. **Open:** in the third run, p99 reached 471 ms in the first 22 s after
+the caches were emptied, starting before the refill did. The likely cause, not confirmed, is that merges read the index on the event loop.
+
+## Restart soon after a refill
+
+For minutes after a refill, some pairs of nodes have not finished comparing their logs. Recovery took the first three peers that
+answered and needed all three, so a restart could wait for a comparison of the whole history.
+
+| Recovery | Start to ready after 10 s away, s |
+|---|---|
+| The first three peers | 1.28, 7.4 (until the slow peer was killed), over 25 (abandoned) |
+| Wait 10 ms for the fourth, fence all, finish with any three copies | 1.57, 1.33, 1.27, 1.42, 1.26, and 18 (presumably a late fourth answer) |
+| Start with three; repeat the attempt once with all four if the fourth answers; finish with any three | 1.35, 1.32, 1.48, 1.29, 1.12, 1.24, 1.36, 1.24, 1.18 |
+
+The last option adds no wait when a peer is down. A late peer cannot simply join the set, because all reservations must precede all
+fences. **Open:** a cold start needs all four peers. One took 29 s, five minutes after a refill and during the prune below.
+
+## Pruning
+
+Sealing and pruning every second committee of the small group, at 5,000/s, took its disks from 3.4 to 1.6 GB, at about 50 MB/s,
+because every segment had live records to relocate. The p99 of a second went from 8-11 to 10-20 ms.
+
+Pruning everything in the large group, with 0.4 to 1 GB free, **stopped the group**. The file was stored as two updates. The pass for the first
+began by copying the index, which did not fit; four nodes failed with `ENOSPC`, reopened and tried again forever. The fifth freed only
+about 40 MB/s, since it relocated records that the second update had already pruned.
+
+Now a pass only reads the index to choose segments, copies it last, and starts over when a newer range arrives. On the same disks, one with
+20 MB free, all five nodes went from 21-25.6 GB to about 0.1 GB in 30 to 40 s. The two changes were not measured apart, and client
+latency was not measured, because the group was in its cold start. A pruned key was then refused as sealed, with `historyIncomplete`.
+A pass still needs room for the live records of one segment. `TestPruneFreesDiskAndOldDisksDoNotRestoreKeys` covers old and empty disks.
+
+## Fleet changes under load
+
+Ten nodes, growing to 15, shared one of the machines with three `qcmesh load --audit --history FILE` runs: 5,000/s throughout, 2,000/s
+from the activation and 1,000/s from the drain. Each run checked 1.1 million requests, with no violation and none unresolved.
+Runs 1 to 3 preceded the changes to the copy. Times are in seconds, until all nodes were ready.
+
+| Step | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| `topology add --nodes 5`, start, `topology activate` | 1.3 | 1.1 | 1.3 | 0.8 |
+| SIGKILL, `topology replace node-7 --host` another address | 1.5 | 1.2 | 1.6 | 0.8 |
+| SIGKILL three registry owners, replace `node-0`, start all three | 3.5 | 3.2 | 2.6 | 1.6 |
+| `topology drain 1` | 0.6 | 0.6 | 0.7 | 0.7 |
+| Rolling restart of 15 nodes with `status --safe-to-stop` | 9.7 | 11.5 | 12.0 | 8.5 |
+| p99 of the load that spans only the rolling restart, ms | 48 | 54 | 65 | 45 |
+| p99 of the load that includes group 0's outage, ms | 1,962 | 1,358 | 1,344 | 1,168 |
+
+`TestTopologyChangesAndRollingRestartUnderLoad` repeats these steps at a small scale.
