@@ -12,7 +12,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/wire"
 )
 
-const recoveryResendInterval = 100 * time.Millisecond
+const (
+	recoveryResendInterval = 100 * time.Millisecond
+	sparePeerTimeout       = 250 * time.Millisecond
+)
 
 // recovery is the progress of a start. A node cannot tell from its disk whether
 // the disk is old, so every start goes through these steps:
@@ -28,6 +31,9 @@ type recovery struct {
 	incarnation quorum.Incarnation
 	// restoreID is the order that permits this start to use stale disks.
 	restoreID uint64
+	// spareDeadline is set when an active owner first answers too late for a peer
+	// set. Until then, the repeated attempt waits for every owner.
+	spareDeadline time.Time
 	attempt
 }
 
@@ -40,6 +46,8 @@ type attempt struct {
 	reservations [topology.MaxReplicas]*wire.ReserveReply
 	witnesses    quorum.Slots
 
+	// requiredCount is how many of the peers must be copied.
+	requiredCount int
 	isFencing     bool
 	peers, fenced quorum.Slots
 	fenceDeadline time.Time
@@ -70,12 +78,12 @@ func (r *Replica) driveRecovery() {
 		r.startAttempt()
 	}
 	if !a.isFencing {
-		if a.peers, a.isFencing = r.choosePeerSet(); a.isFencing {
+		if a.peers, a.requiredCount, a.isFencing = r.choosePeerSet(); a.isFencing {
 			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)
 		}
 	}
 	switch {
-	case a.isFencing && r.getCopied() == a.peers:
+	case a.isFencing && r.getCopied().Count() >= a.requiredCount:
 		r.activate()
 	case h.IsDue(a.nextSend):
 		a.nextSend = h.Now.Add(recoveryResendInterval)
@@ -122,16 +130,18 @@ func (r *Replica) getActiveReservations() quorum.Slots {
 	return active
 }
 
-// choosePeerSet returns peers that together hold every acknowledged write.
-func (r *Replica) choosePeerSet() (peers quorum.Slots, ok bool) {
+// choosePeerSet returns peers of which any requiredCount together hold every
+// acknowledged write. With a spare peer, recovery need not wait for the slowest
+// copy, such as that of a refilled disk, whose whole log must be compared.
+func (r *Replica) choosePeerSet() (peers quorum.Slots, requiredCount int, ok bool) {
 	layout, a := r.host.Layout, &r.recovery
 	if active := r.getActiveReservations(); active.Count() >= layout.RecoveryQuorum() {
-		return active, true
+		return active, layout.RecoveryQuorum(), a.tally.GetValid() == r.getOtherOwners() || r.host.IsDue(a.spareDeadline)
 	}
 	// Cold start: a write is on W disks, so it survives unless W are stale.
 	_, hasWitnesses := r.getWitnessGroup()
 	isRestoring := a.restoreID > 0
-	return r.getOtherOwners(), a.tally.GetValid() == r.getOtherOwners() &&
+	return r.getOtherOwners(), layout.Replicas - 1, a.tally.GetValid() == r.getOtherOwners() &&
 		(!hasWitnesses || a.witnesses.Count() >= layout.Majority()) &&
 		(isRestoring || r.getKnownStale().Count() < layout.Majority())
 }
@@ -186,7 +196,7 @@ func (r *Replica) activate() {
 	r.saveState()
 	// Every reply waits for this write, so the node need not wait for it here.
 	h.Active = h.Err() == nil
-	h.Logger.Info("recovered", "incarnation", uint64(r.recovery.incarnation), "peers", r.listOwners(h.Group, r.recovery.peers))
+	h.Logger.Info("recovered", "incarnation", uint64(r.recovery.incarnation), "peers", r.listOwners(h.Group, r.getCopied()))
 }
 
 // raiseIncarnation stores incarnation in a vector's element if it is higher.
@@ -211,7 +221,15 @@ func (r *Replica) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 
 func (r *Replica) handleReserveReply(slot int, m *wire.ReserveReply) {
 	h, a := r.host, &r.recovery
-	if !r.state.Recovering || m.ID != a.id || a.isFencing {
+	if !r.state.Recovering || m.ID != a.id {
+		return
+	}
+	if a.isFencing {
+		if m.Active && !a.peers.Has(slot) && a.spareDeadline.IsZero() {
+			// A peer set cannot grow: all its reservations must precede its fences.
+			a.spareDeadline = h.Now.Add(sparePeerTimeout)
+			r.startAttempt()
+		}
 		return
 	}
 	// If the peer knows a higher incarnation, this makes the attempt obsolete.

@@ -53,6 +53,21 @@ func TestRecoveryWaitsForPeersThatIntersectEveryMajority(t *testing.T) {
 	})
 }
 
+func TestRecoveryDoesNotWaitForSlowestCopy(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		a := s.nodes[0]
+		s.expectVerdict(a.getProcess().submit(certificateX), certificate.VerdictAccept)
+		for _, slow := range s.nodes[1:] {
+			scans := s.holdPackets(hasType[*wire.ScanReply], matchSender(slow), matchReceiver(a))
+			a.restartFrom(emptyImage)
+			if s.runFor(longWait); !a.getProcess().verifier.Active {
+				s.t.Fatalf("%s is not active, expected it to recover without %s", a.id, slow.id)
+			}
+			s.releasePackets(scans)
+		}
+	})
+}
+
 func (s *scenario) expectStillRecovering(n *node) {
 	s.t.Helper()
 	if s.runFor(longWait); n.getProcess().verifier.Active {
