@@ -97,6 +97,10 @@ func (l *Log) tickGossip() {
 	}
 	l.gossip.nextHeartbeat = l.host.Now.Add(heartbeatInterval)
 	l.gossip.heartbeatCount++
+	if h := l.host; h.Group == topology.RegistryGroup && h.GetGroupCount() > 1 {
+		// Visiting each group in turn opens the connections that a barrier will need.
+		h.Broadcast(topology.GroupID(1+l.gossip.heartbeatCount%(h.GetGroupCount()-1)), 0, l.buildGossip())
+	}
 	if neighbors := l.getNeighbors(); len(neighbors) > 0 {
 		neighbor := neighbors[l.gossip.heartbeatCount%len(neighbors)]
 		l.host.Send(neighbor, l.buildGossip())
@@ -176,7 +180,11 @@ func (l *Log) buildEntries(start uint64, maxBytes int) *wire.LogEntries {
 // entry is already durable at a majority of the acceptors.
 func (l *Log) pushEntries() {
 	if size := l.host.Registry.Size(); l.gossip.pushedSize < size {
-		l.flood(l.buildEntries(l.gossip.pushedSize, maxPushBytes), l.host.Group == topology.RegistryGroup)
+		message := l.buildEntries(l.gossip.pushedSize, maxPushBytes)
+		for _, submitter := range l.listSubmitters() {
+			l.host.Send(submitter, message)
+		}
+		l.flood(message, l.host.Group == topology.RegistryGroup)
 		l.gossip.pushedSize = size
 	}
 }

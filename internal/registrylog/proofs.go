@@ -39,6 +39,9 @@ type pendingProof struct {
 	isPushed bool
 	// isSaved makes this node responsible for getting the proof into the log.
 	isSaved bool
+	// submitters first sent the proof to this registry owner. A request probably
+	// waits there, so they get new entries directly.
+	submitters []host.Peer
 }
 
 func (p *pendingProof) Code(c *codec.Coder) { codec.Evidence(&p.evidence, c) }
@@ -110,15 +113,30 @@ func (l *Log) checkProof(evidence *certificate.Evidence) error {
 func (l *Log) handleProofs(from host.Peer, m *wire.Proofs) {
 	for index := range m.Evidence {
 		evidence := &m.Evidence[index]
-		if l.proofs.bySigner[evidence.PublicKey] != nil || l.host.Registry.FindEvidence(evidence.PublicKey) != nil {
-			continue
+		proof := l.proofs.bySigner[evidence.PublicKey]
+		if proof == nil && l.host.Registry.FindEvidence(evidence.PublicKey) == nil {
+			if err := l.checkProof(evidence); err != nil {
+				l.host.Logger.Warn("rejected evidence", "peer", from.Node, "error", err)
+				return
+			}
+			proof = l.addProof(evidence)
 		}
-		if err := l.checkProof(evidence); err != nil {
-			l.host.Logger.Warn("rejected evidence", "peer", from.Node, "error", err)
-			return
+		if proof != nil && l.host.Group == topology.RegistryGroup && len(proof.submitters) < l.host.Layout.Replicas {
+			proof.submitters = append(proof.submitters, from)
 		}
-		l.addProof(evidence)
 	}
+}
+
+func (l *Log) listSubmitters() []host.Peer {
+	var submitters []host.Peer
+	for _, proof := range l.proofs.pending {
+		for _, submitter := range proof.submitters {
+			if !slices.Contains(submitters, submitter) {
+				submitters = append(submitters, submitter)
+			}
+		}
+	}
+	return submitters
 }
 
 // reconcileProofs updates the pool after the log has grown.
