@@ -17,8 +17,8 @@ const (
 	initialHedgeDelay = 50 * time.Millisecond
 	maxHedgeDelay     = time.Second
 	// Hedges must not multiply the load on a mesh that is slow everywhere. Each
-	// silence adds hedgeCost to a penalty and each acceptance subtracts 1. Above
-	// maxHedgePenalty the router waits four times longer.
+	// silence that ends in an answer adds hedgeCost to a penalty, and each
+	// acceptance subtracts 1. Above maxHedgePenalty the router waits four times longer.
 	hedgeCost       = 25
 	maxHedgePenalty = 3 * hedgeCost
 	// deadlineResolution is how late a call's deadline may be noticed.
@@ -143,7 +143,7 @@ func (c *connection) checkProgress() {
 	case silence < delay:
 		wait = min(wait, delay-silence)
 	default:
-		c.isSilent, r.hedgePenalty = true, min(r.hedgePenalty, maxHedgePenalty)+hedgeCost
+		c.isSilent = true
 	}
 	if c.isSilent || now.After(c.nextSweep) {
 		c.nextSweep = now.Add(deadlineResolution)
@@ -191,6 +191,9 @@ func (c *connection) HandleIdle() {
 	r := c.router
 	r.mutex.Lock()
 	defer r.unlock()
+	if c.isSilent {
+		r.hedgePenalty = min(r.hedgePenalty, maxHedgePenalty) + hedgeCost
+	}
 	c.activeAt, c.isSilent = time.Now(), false
 	for index := range c.responses {
 		c.handleResponse(&c.responses[index], c.activeAt)
