@@ -66,11 +66,14 @@ func (l *Log) driveBarriers() {
 			continue
 		}
 		barrier.nextSend = h.Now.Add(min(resendInterval+h.Now.Sub(barrier.since)/4, maxBarrierResendInterval))
+		// Sending the entry ahead saves each owner a pull from this one node.
+		entries := l.buildEntries(barrier.size-1, maxPushBytes)
 		for index := range barrier.waiting {
 			valid := barrier.waiting[index].tally.GetValid()
 			for slot := range h.Layout.Replicas {
 				if owner := h.GetOwner(barrier.waiting[index].group, slot); !valid.Has(slot) && !asked[owner] {
 					asked[owner] = true
+					h.Send(owner, entries)
 					h.Send(owner, request)
 				}
 			}
