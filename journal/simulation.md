@@ -83,6 +83,12 @@ CPU; the run took 16 minutes on at most 12 cores of a machine that was busy with
 | The registry group was restored from a backup | 23,446 |
 | An answer preceded the storing of its evidence (the rarest) | 18,896 |
 
+## A false alarm after the speed work
+
+One of 300,000 schedules at 5621782 (seed 5193660) reported no progress. A read error from before the end of the faults reached the event loop
+1 ms after it, and the simulator restarted that process. The simulated client had a request open there and waited for it forever, where a real
+one sees its connection close. It now asks again. A running process that drops a request still fails the schedule.
+
 ## Not simulated
 
 The real store, the transport, forwarding and the client, which have their own tests; the authority's journal replay and a rollback of

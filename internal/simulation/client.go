@@ -104,12 +104,12 @@ func (m *mesh) applyUpdate(update *registry.Update) {
 }
 
 // decideAll submits each certificate to random owners until it is accepted or
-// refused. All owners must be running.
+// refused. Like a real client, it asks again after a hold or a closed connection.
 func (m *mesh) decideAll(submissions ...submission) []*call {
 	calls := make([]*call, len(submissions))
 	m.runUntil(func() (err error) {
 		for index, s := range submissions {
-			if c := calls[index]; c == nil || c.result != nil && !c.isDecided() {
+			if c := calls[index]; c == nil || !c.isDecided() && (c.result != nil || !c.process.isRunning()) {
 				calls[index] = m.drawProcess(m.checker.locateKey(s.key)).submit(s)
 			}
 			if !calls[index].isDecided() && err == nil {
