@@ -1,0 +1,40 @@
+# The full mesh on separate machines
+
+docs/performance.md has the hardware and the final figures. This is the order in which they came.
+
+## Five machines first
+
+One group on 2-vCPU machines, 333/s for 84 s with `--audit`: a kill, a pause, a capped disk, real power loss of one, two and three machines,
+of all five twice, and a two-way and a one-way partition. All 27,972 certificates were accepted, and the audit found none lost. With two machines
+off, p99 per second was 20 to 28 ms against a healthy 13 to 17. After each loss of a majority the slowest request took about 3 s, most of it the outage.
+
+## 600 verifiers
+
+| Run | Result |
+|---|---|
+| First try, 20 s | p99 20.2 ms against 25.1 for plain replication. Conflict to stored: p50 93 ms, p99 364. |
+| Registry owners connect to every group ahead of time, and send new entries straight to the nodes that reported the proof | p50 49 ms, p99 114, over 5 minutes. The longer run also warms connections, so the changes' own shares are unknown. |
+| The barrier request carries the entry | p50 50 ms, p99 175 in a run with a site cut off. No gain shown. |
+
+qcmesh having a lower p99 than plain replication was unexpected, since it makes two round trips to the reference's one. The reference appends to a
+growing file, and qcmesh overwrites prewritten blocks, which is the likely reason.
+
+Evidence takes about eight steps of a round trip and a sync each. Reaching 100 ms at p99 probably needs Paxos without phase 1 for a stable proposer.
+
+## Losing a site
+
+| Hedge penalty applies to | First 4 s, p99 ms | Afterwards | Slowest request |
+|---|---|---|---|
+| Every hedge | 117 to 131 | 122 to 124 | 393 ms |
+| Only needless hedges (kept) | 91 to 688 | 35 to 58 | 1,122 ms |
+
+This is a real trade: a site outage lasts much longer than four seconds. The spike is probably 80,000 replacement handshakes.
+
+## The ceiling
+
+Twenty load machines could not generate 800,000/s: their send lag reached 10 s. A first run at 400,000/s was lost because the histories were collected while
+still being written. With a shard on each of the 120 server machines, 400,000/s held.
+
+Above the ceiling goodput falls, to 298,000 at 600,000 offered and 101,000 at 840,000. Client connections per node rose from 400 to 1,000 and peer
+messages per accepted certificate from 8.6 to 129. The windows that protect one group do nothing here, because each of 240,000 connections has only a few requests
+open. A retry budget per client is the next thing to try. So is a larger default stripe count for scaling, which was measured on one machine only.
