@@ -64,3 +64,49 @@ Rounds 0, 2^32, 2^63, 2^64 - 2 and 2^64 - 1 survived a restart with empty disks,
 - A start that salvages its store logs nothing about it.
 - From reading only: a verifier applies no admission to requests that it forwards. Only their 1.7 s deadline bounds that backlog,
   which all its clients share.
+
+## Second check, at `d91bd3c`
+
+This is also a model-written check, by a model that wrote neither the product nor the audit. The audit's list has a check for each of P1 to P8,
+for the README's four promises and for both refusal rules. It does not judge the 2 s limit on a hold, the speed of lineage resolution,
+P7's bound of two stored statements per member, or duplicated nodes and full disks. One mesh size cannot show that P6 is independent of size.
+
+`node test/audit/audit.mjs --seed S --duration 60` ran once per seed, all six at once on 12 cores that also ran other work.
+
+| Seed | Events | Acceptances | Violations | Doctored records caught | Slowest response, ms |
+|--:|--:|--:|--:|--:|--:|
+| 101 | 15,337 | 2,357 | 0 | 26 of 26 | 2,198 |
+| 102 | 15,765 | 2,051 | 0 | 26 of 26 | 2,384 |
+| 103 | 16,313 | 2,203 | 0 | 26 of 26 | 2,219 |
+| 104 | 15,139 | 1,856 | 0 | 26 of 26 | 2,319 |
+| 105 | 15,662 | 2,398 | 0 | 26 of 26 | 2,419 |
+| 106 | 16,008 | 1,810 | 0 | 26 of 26 | 2,136 |
+
+Every slowest response is again above 2 s. The cause was not isolated.
+
+### The simulator change in `5ca49a1`
+
+The test was wrong. In seed 5193660 the simulator stopped the failed process after 41 ms and then expected an answer from it. With the old client
+and the real driver's delay of 1.6 s, the same request is held after 1.5 s and accepted on its retry.
+
+The new client is as strict. Two throwaway mutants made a running coordinator drop requests: about 1 in 101 on arrival, and about 1 in 257 at the
+response. Each failed 32 of 400 schedules, with the same seeds under the old and the new client. Without a mutant, none failed.
+
+The stated reason is inexact: after a disk error the real driver replaces the verifier inside the process, and no connection closes.
+The simulator does not run that code, which has the following defect.
+
+### Defect: a reopened store can leave requests unanswered
+
+`recoverFromFailure` discards the failed verifier after `reopenDelay`, assuming that its requests have timed out. But a request that waits for
+its signature check times out only at a tick after it starts merging. If the event loop stalls past `reopenAt`, that tick never comes.
+
+Five real processes reproduced it, with a throwaway build in which a signal calls `Fail`. Four nodes were paused; the fifth got 20 requests,
+then 5 more, which queued, and then the failure.
+
+| Then | Held | No answer in 35 s |
+|---|--:|--:|
+| Nothing | 25 | 0 |
+| The failed node is paused for 1.6 s | 20 | 5 |
+| The same, but the reopening also waits for `admission.openCount` to reach 0 (two runs) | 25 | 0 |
+
+No verdict was wrong, and a retry was accepted. A client without a timeout keeps waiting. This check changed no product code.
