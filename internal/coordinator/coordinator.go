@@ -237,5 +237,8 @@ func (c *Coordinator) revisitMerges() {
 	}
 }
 
+// HasOpenRequests reports whether an admitted request is still unanswered.
+func (c *Coordinator) HasOpenRequests() bool { return c.admission.openCount > 0 }
+
 // IsBusy reports whether a short timeout is running.
 func (c *Coordinator) IsBusy() bool { return len(c.merging) > 0 || len(c.reads) > 0 }

@@ -201,7 +201,7 @@ func (l *Loop) recoverFromFailure() error {
 		l.Logger.Error("storage failed; acknowledging nothing until it works again", "error", cause)
 		l.reopenAt = now.Add(reopenDelay)
 	}
-	if now.Before(l.reopenAt) {
+	if now.Before(l.reopenAt) || l.verifier.Coordinator.HasOpenRequests() {
 		return nil
 	}
 	l.closeStore()
