@@ -110,3 +110,6 @@ then 5 more, which queued, and then the failure.
 | The same, but the reopening also waits for `admission.openCount` to reach 0 (two runs) | 25 | 0 |
 
 No verdict was wrong, and a retry was accepted. A client without a timeout keeps waiting. This check changed no product code.
+
+Commit 7292b2c makes that change, with a test that fails without it. On that commit the audit passed again: seeds 201 to 204, 60 s each, no
+violation in 86,566 events.
