@@ -61,3 +61,5 @@ Seeds 1 to 50 passed: 1,453 faults and 1,010,864 checked requests. Chaos has fou
 One run each also passed with 1, 3 and 4 replicas, with 5 and 50 nodes, for 90 s, and under the race detector.
 
 These runs used the second outage computation. A review then replaced it with a stricter one; see `design-review.md`.
+
+Seeds 1 to 50 passed again at 5621782, after the speed work and with the stricter P2 computation.

@@ -3,6 +3,9 @@
 Unless stated, figures are single runs of `qcmesh load` on a 32-vCPU AMD Zen 5 virtual machine whose host had other tenants. The same
 commit sustained 172,000/s and, ten minutes later, 147,000/s, so differences under about 15% between separate runs mean nothing.
 
+The full comparison ran twice. With the machine busier (6ba6e89) qcmesh took 90 µs and sustained 147,500/s, 0.26 and 3.9 times the peer; quieter
+(85c3c94), 77 µs and 172,700/s, 0.24 and 4.0 times. On five server cores the ratios were 0.23 and 4.1.
+
 ## Roofline
 
 | Per certificate, five owners, full batches | Floor, µs | Measured share of 90 µs |
@@ -57,7 +60,7 @@ Neither `GOGC=off`, `GOGC=1000` nor turning off prewriting changed p99 at 40,000
 
 ## Still open
 
-- p99 at 40,000/s is 2.6 times plain replication's. Per five nodes and six seconds, about 1,000 syncs and 500 signature batches took over 1.5 ms.
+- p99 at 40,000/s is 2.6 to 3.5 times plain replication's. Per five nodes and six seconds, about 1,000 syncs and 500 signature batches took over 1.5 ms.
   qcmesh keeps ten cores busy where the reference keeps three, and first touches of memory are slow on this machine, but neither was shown to be the cause.
-- A second event loop per node, split by key, is the evident way past 150,000/s per group. It was not built: a group's share of the peak is 333/s.
+- A second event loop per node, split by key, is the evident way past 170,000/s per group. It was not built: a group's share of the peak is 333/s.
 - An idle many-threaded node spins after each wake-up. One request at a time costs 4.7 ms of CPU. Lowering the thread count with the load was not tried.

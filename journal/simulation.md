@@ -88,6 +88,7 @@ CPU; the run took 16 minutes on at most 12 cores of a machine that was busy with
 One of 300,000 schedules at 5621782 (seed 5193660) reported no progress. A read error from before the end of the faults reached the event loop
 1 ms after it, and the simulator restarted that process. The simulated client had a request open there and waited for it forever, where a real
 one gets a hold, because a real node keeps its failed verifier until the open requests have timed out. It now asks again. A running process that drops a request still fails the schedule.
+At d91bd3c, 1,000,000 schedules from seed 5000000 then passed, with 2.4 billion events.
 
 ## Not simulated
 
