@@ -36,3 +36,9 @@ goodput was 9,800/s.
 
 The longer wait first applied to all frequent hedges. When a site of three was cut off, a third of them were needed, and p99 sat at 120 ms.
 Now only a silence that ends in an answer counts; full-mesh.md has the result.
+
+## Forwarding
+
+A forwarded request meets admission only at its coordinator, so a spray through a non-owner could hold 1.7 s of traffic in memory there. This
+was found by reading. A node now forwards at most 8,192 requests at once, shared among clients by the coordinator's rule. It has its own
+counter because forwards end on other goroutines, and admission belongs to the event loop.

@@ -53,3 +53,7 @@ number stops them from deciding until the log holds the seals.
 
 A machine that had been replaced and then booted again fenced its own replacement. A node now exits when a newer address book
 moves it, and asks for that book ahead of each reservation.
+
+The audit flipped one bit on each of three ready nodes, and the group later stopped until a restore, because damage was found only when it
+was read. Verifying everything at start would make a restart grow with history, so only stores up to 256 MiB do that. A running node also
+verifies one file a minute, from a random first file. Its cost was not measured alone; it was on in the five-minute run of the full mesh.
