@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -75,8 +76,24 @@ func (f faultyFS) wrapFile(file storage.File, err error) (storage.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return faultyFile{file, f}, nil
+	return faultyFile{file, file, f}, nil
 }
+
+func (f faultyFS) OpenDirect(path string) (storage.WritableFile, error) {
+	file, err := f.OSFS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	direct, err := f.OSFS.OpenDirect(path)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return faultyDirectFile{faultyFile{file, direct, f}}, nil
+}
+
+type faultyDirectFile struct{ faultyFile }
+
+func (f faultyDirectFile) Close() error { return errors.Join(f.writer.Close(), f.File.Close()) }
 
 func (f faultyFS) hasMarker(name string) bool {
 	_, err := os.Stat(filepath.Join(f.markerDirectory, name))
@@ -85,6 +102,8 @@ func (f faultyFS) hasMarker(name string) bool {
 
 type faultyFile struct {
 	storage.File
+	// writer is File, or a direct handle on the same file. A torn write always uses File.
+	writer     storage.WritableFile
 	fileSystem faultyFS
 }
 
@@ -98,12 +117,12 @@ func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 		count, _ := f.File.WriteAt(data[:len(data)/2], offset)
 		return count, syscall.ENOSPC
 	}
-	return f.File.WriteAt(data, offset)
+	return f.writer.WriteAt(data, offset)
 }
 
 func (f faultyFile) Sync() error {
 	if f.fileSystem.hasMarker(failingSyncMarker) {
 		return syscall.EIO
 	}
-	return f.File.Sync()
+	return f.writer.Sync()
 }

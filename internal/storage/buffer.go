@@ -51,12 +51,15 @@ func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, durable
 	return newEntry(key, fingerprint, position, uint32(len(value)))
 }
 
+// isFull reports whether pages are evicted before their retention time ends.
+func (b *logBuffer) isFull() bool { return len(b.pages) >= maxRetainedPageCount }
+
 // addPage evicts the expired pages, and reuses the memory of one if it can.
 func (b *logBuffer) addPage(start Position, capacity int, durable Position) {
 	var data []byte
 	now := time.Now()
 	for len(b.pages) > 1 && b.pages[0].getEnd() <= durable &&
-		(len(b.pages) >= maxRetainedPageCount || cap(b.pages[0].data) > pageSize || now.Sub(b.pages[1].created) >= b.retention) {
+		(b.isFull() || cap(b.pages[0].data) > pageSize || now.Sub(b.pages[1].created) >= b.retention) {
 		data = b.pages[0].data[:0]
 		b.pages = slices.Delete(b.pages, 0, 1)
 	}

@@ -39,7 +39,7 @@ func lockDirectory(fileSystem FS, path string) (*storeDirectory, error) {
 func (d *storeDirectory) getPath(name string) string           { return filepath.Join(d.path, name) }
 func (d *storeDirectory) createFile(name string) (File, error) { return d.fs.Create(d.getPath(name)) }
 
-func (d *storeDirectory) writeAt(file File, data []byte, offset int64) error {
+func (d *storeDirectory) writeAt(file WritableFile, data []byte, offset int64) error {
 	count, err := file.WriteAt(data, offset)
 	d.bytesWritten.Add(uint64(count))
 	return err

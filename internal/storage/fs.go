@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +19,8 @@ import (
 type FS interface {
 	// MakeDirectory durably creates directory and its parents, unless they exist.
 	MakeDirectory(directory string) error
-	// LockDirectory takes an exclusive lock without waiting. Closing the result releases it.
+	// LockDirectory takes an exclusive lock, or fails if it is held. No write of an earlier holder
+	// completes afterwards. Closing the result releases it.
 	LockDirectory(directory string) (io.Closer, error)
 	// ListDirectory returns the names of the files in directory.
 	ListDirectory(directory string) ([]string, error)
@@ -28,17 +30,26 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// OpenDirect opens an existing file for writes that need not pass the page cache. Those between
+	// two syncs must be consecutive, cover whole sectors, and total at most maxDirectSize bytes.
+	// The result is not safe for concurrent use.
+	OpenDirect(path string) (WritableFile, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 }
 
-// File is an open file. All methods, Close included, must be safe for concurrent use.
-// WriteAt and Truncate are durable only after Sync.
-type File interface {
-	io.ReaderAt
+// WritableFile is an open file whose writes are durable only after Sync.
+type WritableFile interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+}
+
+// File is an open file. All methods, Close included, must be safe for concurrent use.
+// Truncate is durable only after Sync.
+type File interface {
+	io.ReaderAt
+	WritableFile
 	Truncate(size int64) error
 	GetSize() (int64, error)
 	// ReadCachedAt fills buffer only if that needs no wait for the disk, and reports whether it did.
@@ -52,23 +63,40 @@ type OSFS struct{}
 func (OSFS) MakeDirectory(directory string) error { return atomicfile.MakeDirectory(directory, 0o700) }
 
 // LockDirectory implements FS with flock.
-func (OSFS) LockDirectory(directory string) (io.Closer, error) {
+func (o OSFS) LockDirectory(directory string) (io.Closer, error) {
 	file, err := os.Open(directory)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := lockFile(file, syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", directory, err)
 	}
-	return directoryLock{file}, nil
+	names, err := o.ListDirectory(directory)
+	for _, name := range names {
+		if filepath.Ext(name) == segmentExtension && err == nil {
+			err = waitForDirectWrite(filepath.Join(directory, name))
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, fileLock{file}.Close())
+	}
+	return fileLock{file}, nil
 }
 
-type directoryLock struct{ file *os.File }
+func lockFile(file *os.File, operation int) error {
+	for {
+		if err := syscall.Flock(int(file.Fd()), operation); !errors.Is(err, syscall.EINTR) {
+			return err
+		}
+	}
+}
+
+type fileLock struct{ file *os.File }
 
 // Close unlocks explicitly, because a child process between fork and exec shares the descriptor.
-func (l directoryLock) Close() error {
-	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
+func (l fileLock) Close() error {
+	return errors.Join(lockFile(l.file, syscall.LOCK_UN), l.file.Close())
 }
 
 // ListDirectory implements FS.

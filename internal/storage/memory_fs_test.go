@@ -180,6 +180,8 @@ func (m *memoryFS) Open(path string) (File, error) {
 	return &memoryFile{fs: m, node: node, path: path}, nil
 }
 
+func (m *memoryFS) OpenDirect(path string) (WritableFile, error) { return m.Open(path) }
+
 func (m *memoryFS) Rename(oldPath, newPath string) error {
 	return m.runOperation("rename", newPath, func() error {
 		m.changeNames(map[string]*inode{filepath.Base(oldPath): nil, filepath.Base(newPath): m.names[filepath.Base(oldPath)]})

@@ -52,7 +52,7 @@ var defaultLimits = limits{
 	maxFlushEntryCount:   128 << 10,
 	maxReplaySize:        64 << 20,
 	flushInterval:        2 * time.Second,
-	valueRetention:       500 * time.Millisecond,
+	valueRetention:       3 * time.Second,
 	entryRetention:       3 * time.Second,
 	maxVerifiedSize:      256 << 20,
 	scrubInterval:        time.Minute,

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	segmentNameFormat  = "%016x-%016x.log"
+	segmentExtension   = ".log"
+	segmentNameFormat  = "%016x-%016x" + segmentExtension
 	sequentialReadSize = 256 << 10
 )
 

@@ -9,6 +9,8 @@ var zeros [256 << 10]byte
 type logWriter struct {
 	store  *Store
 	active segment
+	// direct is a second handle on the active segment, or nil before its first use.
+	direct WritableFile
 	batch  []extent
 
 	// The durable end at the last flush request.
@@ -19,6 +21,7 @@ type logWriter struct {
 
 func (w *logWriter) runLoop() {
 	s := w.store
+	defer w.closeDirect()
 	for range s.writerSignal {
 		isLast := s.isClosing()
 		if err := w.commitBatch(); err != nil {
@@ -40,7 +43,7 @@ func (w *logWriter) commitBatch() error {
 	s.mutex.Lock()
 	w.batch = s.buffer.cutBatch(w.batch[:0])
 	end, sequence, origin, failure := s.buffer.end, s.recent.next, s.origin, s.failure
-	rotationRequested := s.rotationRequested
+	rotationRequested, needsPageCache := s.rotationRequested, s.buffer.isFull()
 	s.mutex.Unlock()
 	if failure != nil {
 		return failure
@@ -48,7 +51,7 @@ func (w *logWriter) commitBatch() error {
 
 	hasRecords := len(w.batch) > 0
 	if hasRecords {
-		if err := w.writeBatch(end); err != nil {
+		if err := w.writeBatch(end, needsPageCache); err != nil {
 			return err
 		}
 		if err := w.publishBatch(end, sequence); err != nil {
@@ -78,11 +81,39 @@ func (w *logWriter) commitBatch() error {
 	return nil
 }
 
-func (w *logWriter) writeBatch(end Position) error {
+// selectFile returns the handle for a batch of size bytes. A direct write is cheaper, but a log
+// that outgrows its buffer needs the page cache to serve its recent records.
+func (w *logWriter) selectFile(size Position, needsPageCache bool) (WritableFile, error) {
+	if needsPageCache || int(size)+len(zeros) > maxDirectSize {
+		return w.active.file, nil
+	}
+	if w.direct == nil {
+		directory := w.store.directory
+		opened, err := directory.fs.OpenDirect(directory.getPath(w.active.getName()))
+		if err != nil {
+			return nil, err
+		}
+		w.direct = opened
+	}
+	return w.direct, nil
+}
+
+func (w *logWriter) closeDirect() {
+	if w.direct != nil {
+		w.direct.Close() // Sync has reported the outcome of every write
+		w.direct = nil
+	}
+}
+
+func (w *logWriter) writeBatch(end Position, needsPageCache bool) error {
 	s, start := w.store, w.batch[0].start
+	file, err := w.selectFile(end-start, needsPageCache)
+	if err != nil {
+		return err
+	}
 	for _, next := range w.batch {
 		next.seal(w.active.salt, start, end)
-		if err := s.directory.writeAt(w.active.file, next.data, int64(next.start-w.active.base)); err != nil {
+		if err := s.directory.writeAt(file, next.data, int64(next.start-w.active.base)); err != nil {
 			return err
 		}
 	}
@@ -91,14 +122,14 @@ func (w *logWriter) writeBatch(end Position) error {
 		// Later batches overwrite the zeros, so their syncs change no file metadata.
 		if limits := s.options.limits; int64(end-start) < limits.maxPrewriteBatchSize {
 			count := limits.prewriteSize - size%limits.prewriteSize
-			if err := s.directory.writeAt(w.active.file, zeros[:count], size); err != nil {
+			if err := s.directory.writeAt(file, zeros[:count], size); err != nil {
 				return err
 			}
 			size += count
 		}
 		s.activeFileSize.Store(size)
 	}
-	return w.active.file.Sync()
+	return file.Sync()
 }
 
 func (w *logWriter) publishBatch(end Position, sequence uint64) error {
@@ -133,6 +164,7 @@ func (w *logWriter) rotateSegment(base Position) error {
 		created.file.Close()
 		return err
 	}
+	w.closeDirect()
 	w.active = created
 	w.store.activeFileSize.Store(0)
 	return nil

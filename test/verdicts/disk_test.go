@@ -125,6 +125,8 @@ func (f *failingFS) Open(path string) (storage.File, error) {
 	return failingFile{file, f}, err
 }
 
+func (f *failingFS) OpenDirect(path string) (storage.WritableFile, error) { return f.Open(path) }
+
 func (f failingFile) WriteAt(data []byte, offset int64) (int, error) {
 	if f.fileSystem.isFailing.Load() && f.fileSystem.errno == syscall.ENOSPC {
 		return 0, syscall.ENOSPC

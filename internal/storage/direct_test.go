@@ -1,0 +1,70 @@
+package storage
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// A concurrent reader keeps loading the old content into the page cache.
+func TestDirectAndBufferedWritesAreCoherent(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "segment")
+	buffered, err := OSFS{}.Create(path)
+	requireNoError(t, err)
+	defer buffered.Close()
+	direct, err := OSFS{}.OpenDirect(path)
+	requireNoError(t, err)
+	defer direct.Close()
+	t.Logf("OpenDirect returned a %T", direct)
+	commit := func(file WritableFile, data []byte, offset int) {
+		_, err := file.WriteAt(data, int64(offset))
+		requireNoError(t, err)
+		requireNoError(t, file.Sync())
+	}
+	commit(direct, zeros[:], 0)
+
+	var isDone atomic.Bool
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer isDone.Store(true)
+	reader.Go(func() {
+		for content := make([]byte, len(zeros)); !isDone.Load(); {
+			_, _ = buffered.ReadAt(content, 0)
+		}
+	})
+	var expected []byte
+	for index := 1; len(expected) < 2*len(zeros); index++ {
+		data := bytes.Repeat([]byte{byte(index | 1)}, sectorSize*(1+rand.N(9)))
+		commit([]WritableFile{direct, direct, buffered}[rand.N(3)], data, len(expected))
+		expected = append(expected, data...)
+		actual := make([]byte, len(expected))
+		_, err := buffered.ReadAt(actual, 0)
+		if requireNoError(t, err); !bytes.Equal(actual, expected) {
+			t.Fatalf("the first %d bytes differ from what was written after commit %d", len(expected), index)
+		}
+	}
+}
+
+func TestLockDirectoryWaitsForDirectWrite(t *testing.T) {
+	directory := t.TempDir()
+	writing, err := os.Create(filepath.Join(directory, "active"+segmentExtension))
+	requireNoError(t, err)
+	requireNoError(t, lockFile(writing, syscall.LOCK_SH))
+	var isComplete atomic.Bool
+	time.AfterFunc(50*time.Millisecond, func() {
+		isComplete.Store(true)
+		writing.Close()
+	})
+	lock, err := OSFS{}.LockDirectory(directory)
+	requireNoError(t, err)
+	defer lock.Close()
+	if !isComplete.Load() {
+		t.Error("LockDirectory returned while a segment was open for direct writes")
+	}
+}
