@@ -14,10 +14,8 @@ var ErrWindowFull = errors.New("not sent, because the verifier takes no more ope
 //
 // The backlog is a stack. Under lasting overload a queue would always send the
 // call that is about to expire, and none would finish in time.
-func (c *connection) deferCall(call *Call) {
-	if c.isIdle() {
-		c.timer.Reset(deadlineResolution)
-	}
+func (c *connection) deferCall(call *Call, now time.Time) {
+	c.scheduleSweep(now, now)
 	call.isScheduled, call.err = true, ErrWindowFull
 	if len(c.backlog) == 0 || call.Deadline.After(c.backlogDeadline) {
 		c.backlogDeadline = call.Deadline

@@ -54,7 +54,7 @@ func (r *Router) sendAttempt(call *Call, now time.Time) bool {
 	case c == nil:
 		return false
 	case c.isFull(now):
-		c.deferCall(call)
+		c.deferCall(call, now)
 		return true
 	}
 	if index := slices.Index(call.Endpoints, c.endpoint); index >= 0 {

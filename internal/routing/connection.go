@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,10 +12,6 @@ import (
 )
 
 const (
-	// deadlineResolution is how late a call's deadline may be noticed.
-	deadlineResolution = 50 * time.Millisecond
-	// silenceTimeout is far above the time in which a verifier answers any request.
-	silenceTimeout = 15 * time.Second
 	// From coalescingThreshold open requests, a write waits for a fraction of the latency.
 	coalescingThreshold = 8
 	coalescingDivisor   = 8
@@ -42,12 +37,17 @@ type connection struct {
 	// backlogDeadline is at least the latest deadline in backlog.
 	backlogDeadline time.Time
 	// group has the endpoints that are equivalent to this one.
-	group       []string
+	group []string
+	// lastLatency is that of the last acceptance, which came at acceptedAt.
 	lastLatency time.Duration
+	acceptedAt  time.Time
 	// activeAt is the last response, or the request that ended an idle period.
-	activeAt  time.Time
-	isSilent  bool
+	activeAt time.Time
+	isSilent bool
+	// timer runs checkProgress at nextCheck, which is zero if it is stopped.
 	timer     *time.Timer
+	nextCheck time.Time
+	// nextSweep is when the open calls are next searched for expired ones.
 	nextSweep time.Time
 
 	// Owned by the reader goroutine.
@@ -65,7 +65,7 @@ func (r *Router) openConnection(endpoint string, now time.Time) *connection {
 		router: r, endpoint: endpoint, conn: transport.NewConn(Protocol), site: r.findSite(endpoint),
 		open: make(map[uint64]attempt), window: window{size: initialWindow}, activeAt: now,
 	}
-	c.timer = time.AfterFunc(maxHedgeDelay, c.checkProgress)
+	c.timer, c.nextCheck = time.AfterFunc(maxHedgeDelay, c.checkProgress), now.Add(maxHedgeDelay)
 	r.connections[endpoint] = c
 	go c.conn.Dial(r.ctx, endpoint, r.config.TLS, c)
 	return c
@@ -96,8 +96,9 @@ func (c *connection) send(call *Call, now time.Time) {
 	r, delay := c.router, c.getHedgeDelay(now)
 	if len(c.open) == 0 {
 		c.activeAt = now
-		c.timer.Reset(min(delay, deadlineResolution))
+		c.scheduleCheck(delay, now)
 	}
+	c.scheduleSweep(call.Deadline, now)
 	r.request = Request{ID: r.request.ID + 1, Client: call.Client, Certificate: call.Certificate}
 	c.open[r.request.ID] = attempt{call, now}
 	// Each hedge waits four times longer, so a slow group is not sent five copies.
@@ -122,60 +123,6 @@ func (c *connection) scheduleFlush() {
 	}
 }
 
-// checkProgress runs on a timer unless the connection is idle. A request that was
-// answered elsewhere stays open here, and its answer ends the silence.
-func (c *connection) checkProgress() {
-	r := c.router
-	r.mutex.Lock()
-	defer r.unlock()
-	if c.isIdle() || r.connections[c.endpoint] != c {
-		return
-	}
-	now, wait := time.Now(), deadlineResolution
-	delay, silence := c.getHedgeDelay(now), now.Sub(c.activeAt)
-	switch {
-	case c.isEstablished && len(c.open) == 0: // the window is paused
-	case silence > silenceTimeout:
-		c.conn.Close()
-		return
-	case c.isSilent:
-	case silence < delay:
-		wait = min(wait, delay-silence)
-	default:
-		c.isSilent, c.site = true, r.findSite(c.endpoint)
-		c.site.recordSilence(now)
-	}
-	if isDue := now.After(c.nextSweep); isDue || c.isSilent {
-		wait = min(wait, max(c.sweepCalls(now), delay/4))
-		if isDue {
-			if c.nextSweep = now.Add(deadlineResolution); c.isSilent {
-				c.rerouteBacklog(now)
-			}
-		}
-		c.drainBacklog(now)
-	}
-	c.timer.Reset(wait)
-}
-
-// sweepCalls expires and hedges the open calls, and returns the time until the
-// next hedge.
-func (c *connection) sweepCalls(now time.Time) time.Duration {
-	wait := maxHedgeDelay
-	for _, open := range c.open {
-		switch call := open.call; {
-		case call.isFinished:
-		case !now.Before(call.Deadline):
-			c.router.finish(call, context.DeadlineExceeded)
-		case !c.isSilent:
-		case now.Before(call.nextHedge):
-			wait = min(wait, call.nextHedge.Sub(now))
-		default:
-			c.router.advance(call, now)
-		}
-	}
-	return wait
-}
-
 // HandleFrame implements transport.Handler.
 func (c *connection) HandleFrame(payload []byte) error {
 	c.responses = append(c.responses, Response{Result: new(certificate.Result)})
@@ -198,7 +145,7 @@ func (c *connection) HandleIdle() {
 		r.hedgeTimer.recordNeedlessHedge()
 	}
 	now, openCount := time.Now(), len(c.open)
-	wasFull := c.isFull(now)
+	wasFull, wasSilent, silence := c.isFull(now), c.isSilent, now.Sub(c.activeAt)
 	c.activeAt, c.isSilent, c.isEstablished = now, false, true
 	r.sites.recordAnswer(c.site)
 	for index := range c.responses {
@@ -206,12 +153,18 @@ func (c *connection) HandleIdle() {
 		c.window.adjustSize(response.Load, openCount, now)
 		c.handleResponse(response, now)
 	}
+	if c.acceptedAt.Equal(now) {
+		r.hedgeTimer.addSample(silence)
+	}
 	if c.drainBacklog(now); wasFull {
 		c.drainGroupBacklogs(now)
 	}
 	clear(c.responses)
 	if c.responses = c.responses[:0]; c.isIdle() {
+		c.nextCheck = time.Time{}
 		c.timer.Stop()
+	} else if wasSilent {
+		c.scheduleCheck(c.getHedgeDelay(now), now)
 	}
 }
 
@@ -227,16 +180,15 @@ func (c *connection) handleResponse(response *Response, now time.Time) {
 	if (response.IsForwarded || response.Result.Reason == certificate.ReasonNoMajority) && slices.Contains(call.Endpoints, c.endpoint) {
 		r.avoidedUntil[c.endpoint] = now.Add(avoidanceInterval)
 	}
+	if response.Result.Verdict == certificate.VerdictAccept {
+		c.lastLatency, c.acceptedAt = now.Sub(answered.sentAt), now
+	}
 	switch call.openCount--; {
 	case call.isFinished:
 	case response.Rejection != "":
 		call.result, call.err = nil, fmt.Errorf("%w by %s: %s", ErrRejected, c.endpoint, response.Rejection)
 		r.finish(call, nil)
 	default:
-		if response.Result.Verdict == certificate.VerdictAccept {
-			c.lastLatency = now.Sub(answered.sentAt)
-			r.hedgeTimer.addSample(c.lastLatency)
-		}
 		r.handleResult(call, response.Result, now)
 	}
 }

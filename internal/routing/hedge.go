@@ -1,51 +1,67 @@
 package routing
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	minHedgeDelay     = 2 * time.Millisecond
 	initialHedgeDelay = 50 * time.Millisecond
 	maxHedgeDelay     = time.Second
-	// Hedges must not multiply the load on a mesh that is slow everywhere. Each
-	// silence that ends in an answer adds hedgeCost to a penalty, and each acceptance
-	// subtracts 1. Every hedgeCost above freeHedgePenalty doubles the delay, so about
-	// one request in hedgeCost is hedged needlessly.
-	hedgeCost        = 25
-	freeHedgePenalty = 3 * hedgeCost
+	// The delay is the silence that one in tailDivisor of the recent ones exceeded.
+	tailDivisor                    = 36
+	minSampleCount, maxSampleCount = 8, 128
+	// Hedges must not multiply the load on a mesh that is slowing down. Each
+	// silence that is hedged and ends in an answer adds hedgeCost to a penalty, and each
+	// sample subtracts 1. Every hedgeCost above freeHedgePenalty doubles the delay.
+	hedgeCost        = 21
+	freeHedgePenalty = 5 * hedgeCost
 	maxHedgePenalty  = freeHedgePenalty + 5*hedgeCost
+	// latencyLifetime is how long a connection's last latency predicts its next.
+	latencyLifetime = time.Second
 )
 
-// hedgeTimer derives the hedge delay from a moving mean and mean deviation of the
-// latency, as TCP derives its retransmission timeout.
+// hedgeTimer derives the hedge delay from a quantile of the silences that ended in
+// an answer. Unlike a mean and a deviation, a quantile ignores a few outliers.
 type hedgeTimer struct {
-	mean, deviation time.Duration
-	penalty         int
+	// samples is a ring buffer, and sorted has the same values in ascending order.
+	samples [maxSampleCount]time.Duration
+	next    int
+	sorted  []time.Duration
+	penalty int
 }
 
-func (h *hedgeTimer) addSample(latency time.Duration) {
-	if h.mean == 0 {
-		h.mean, h.deviation = latency, latency/2
+func (h *hedgeTimer) addSample(silence time.Duration) {
+	if len(h.sorted) == maxSampleCount {
+		oldest, _ := slices.BinarySearch(h.sorted, h.samples[h.next])
+		h.sorted = slices.Delete(h.sorted, oldest, oldest+1)
 	}
-	h.deviation += ((latency - h.mean).Abs() - h.deviation) / 16
-	h.mean += (latency - h.mean) / 16
+	index, _ := slices.BinarySearch(h.sorted, silence)
+	h.sorted = slices.Insert(h.sorted, index, silence)
+	h.samples[h.next], h.next = silence, (h.next+1)%maxSampleCount
 	h.penalty = max(h.penalty-1, 0)
 }
 
 func (h *hedgeTimer) recordNeedlessHedge() { h.penalty = min(h.penalty+hedgeCost, maxHedgePenalty) }
 
 func (h *hedgeTimer) getDelay() time.Duration {
-	if h.mean == 0 {
+	count := len(h.sorted)
+	if count < minSampleCount {
 		return initialHedgeDelay
 	}
 	doublingCount := max(h.penalty-freeHedgePenalty+hedgeCost-1, 0) / hedgeCost
-	return min(max(h.mean+4*h.deviation, minHedgeDelay)<<doublingCount, maxHedgeDelay)
+	return min(max(h.sorted[count-1-count/tailDivisor], minHedgeDelay)<<doublingCount, maxHedgeDelay)
 }
 
 // getHedgeDelay returns the time without a response after which a connection
 // with open requests is silent.
 func (c *connection) getHedgeDelay(now time.Time) time.Duration {
-	// A busy group is slower than the mean of all groups.
-	delay := min(max(c.router.hedgeTimer.getDelay(), c.lastLatency*3/2), maxHedgeDelay)
+	delay := c.router.hedgeTimer.getDelay()
+	if now.Sub(c.acceptedAt) < latencyLifetime {
+		// A busy group is slower than the others.
+		delay = min(max(delay, c.lastLatency*3/2), maxHedgeDelay)
+	}
 	if c.site.isDown(now) {
 		return delay / 8
 	}
