@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/host"
 	"github.com/wilhaven/qcmesh/internal/record"
+	"github.com/wilhaven/qcmesh/internal/reuse"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/wire"
 )
@@ -204,7 +205,7 @@ func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
 	}
 	s.isComparing = true
 	reply, isActive := *m, h.Active
-	reply.Summaries, s.spare = append(s.spare[:0], m.Summaries...), nil
+	reply.Summaries, s.spare = append(reuse.Trim(s.spare[:0], len(m.Summaries)), m.Summaries...), nil
 	h.Environment.Offload(host.WorkDisk, func() {
 		reply.Summaries = removeStored(h.Store, reply.Summaries, isActive)
 	}, func() {

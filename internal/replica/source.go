@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/reuse"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/wire"
 )
@@ -34,7 +35,7 @@ func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
 	start := min(r.resolveCursor(m.From), m.To.Position)
 	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
 	r.serveCopy(from, &r.isServingScan[slot], reply, &reply.CopyHeader, func() (err error) {
-		reply.Summaries, reply.Next, err = host.ScanRecords(r.host.Store, r.sentSummaries[slot], start, m.To.Position, maxScanCount)
+		reply.Summaries, reply.Next, err = host.ScanRecords(r.host.Store, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, maxScanCount)
 		r.sentSummaries[slot] = reply.Summaries
 		return err
 	})

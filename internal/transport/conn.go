@@ -18,13 +18,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/reuse"
 )
 
 const (
 	headerSize  = 4
 	dialTimeout = 10 * time.Second
-	// Buffers above this size are released when they empty.
-	maxRetainedBytes = 1 << 20
 )
 
 // errStalled closes a connection whose other end has stopped reading.
@@ -153,7 +153,7 @@ func (c *Conn) Flush() {
 	c.mutex.Unlock()
 
 	_, err := established.Write(frames)
-	if c.spare = resetBuffer(frames); err == nil && socket.flush() > c.protocol.MaxQueuedBytes {
+	if c.spare = reuse.Reset(frames); err == nil && socket.flush() > c.protocol.MaxQueuedBytes {
 		err = errStalled
 	}
 	if err != nil {
@@ -175,11 +175,4 @@ func (c *Conn) fail(err error) error {
 		}
 	}
 	return c.err
-}
-
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxRetainedBytes {
-		return nil
-	}
-	return buffer[:0]
 }

@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/reuse"
 )
 
 // The read buffer starts small, because most client connections are nearly
@@ -20,7 +23,7 @@ func readFrames(reader io.Reader, maxFrameBytes int, handle func([]byte) error) 
 		count, readErr := reader.Read(buffer[len(buffer):cap(buffer)])
 		rest := buffer[:len(buffer)+count]
 		capacity := cap(buffer)
-		if capacity > maxRetainedBytes || len(rest) == capacity && capacity < busyReadBufferBytes {
+		if len(rest) == capacity && capacity < busyReadBufferBytes {
 			capacity = min(2*capacity, busyReadBufferBytes)
 		}
 		for len(rest) >= headerSize {
@@ -44,6 +47,8 @@ func readFrames(reader io.Reader, maxFrameBytes int, handle func([]byte) error) 
 			buffer = append(make([]byte, 0, capacity), rest...)
 		case len(rest) == len(buffer)+count:
 			buffer = rest
+		case len(rest) == 0 && capacity > busyReadBufferBytes:
+			buffer = slices.Grow(reuse.Reset(buffer[:len(buffer)+count]), busyReadBufferBytes)
 		default:
 			buffer = append(buffer[:0], rest...)
 		}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/reuse"
 )
 
 const (
@@ -66,7 +68,7 @@ func (s *socket) flush() int {
 	defer s.mutex.Unlock()
 	if s.drainingBytes == 0 {
 		if rest := s.queue[s.raw.writeWithoutBlocking(s.queue):]; len(rest) == 0 {
-			s.queue = resetBuffer(s.queue)
+			s.queue = reuse.Reset(s.queue)
 		} else {
 			s.queue, s.drainingBytes = nil, len(rest)
 			go s.drain(rest)

@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/wilhaven/qcmesh/internal/reuse"
+
 // Queue is a FIFO of encoded messages in one reusable buffer. The zero value is empty.
 type Queue struct {
 	data []byte
@@ -29,7 +31,8 @@ func (q *Queue) getStart(index int) int {
 // Drop removes the first count messages.
 func (q *Queue) Drop(count int) {
 	start := q.getStart(count)
-	q.data, q.ends = append(q.data[:0], q.data[start:]...), append(q.ends[:0], q.ends[count:]...)
+	q.data = reuse.Trim(append(q.data[:0], q.data[start:]...), len(q.data))
+	q.ends = append(q.ends[:0], q.ends[count:]...)
 	for index := range q.ends {
 		q.ends[index] -= start
 	}
