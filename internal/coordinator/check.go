@@ -58,12 +58,20 @@ func (c *Coordinator) newBatch() *batch {
 	return b
 }
 
-// startChecks hands the queued requests to free workers. While much is in flight
-// it lets the queue reach 1/pipelineDepth of that first. By Little's law this
-// delays a request by at most that fraction of the latency, and it bounds the
-// packets and wake-ups per round trip. Without load nothing waits.
+// getMinBatchSize returns the queue length from which checks start. It is
+// 1/pipelineDepth of what is in flight. By Little's law this delays a request by
+// at most that fraction of the latency, and it bounds the packets and wake-ups per
+// round trip. Without load nothing waits.
+func (c *Coordinator) getMinBatchSize() int {
+	if c.IsOversubscribed && c.inFlightCount > 0 {
+		return maxBatchSize // a second small batch would only take CPU from the first
+	}
+	return min(c.inFlightCount/pipelineDepth, 4*maxBatchSize)
+}
+
+// startChecks hands the queued requests to free workers.
 func (c *Coordinator) startChecks() {
-	if c.admission.queuedCount < min(c.inFlightCount/pipelineDepth, 4*maxBatchSize) {
+	if c.admission.queuedCount < c.getMinBatchSize() {
 		return
 	}
 	for len(c.batches) > 0 && c.admission.queuedCount > 0 {

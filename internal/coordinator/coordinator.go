@@ -67,6 +67,8 @@ type Config struct {
 	Signatures SignatureVerifier
 	// WorkerCount bounds the batches of signatures that are checked at once.
 	WorkerCount int
+	// IsOversubscribed means that many verifiers share each CPU of this host.
+	IsOversubscribed bool
 }
 
 // Coordinator is the state machine of the request path.

@@ -8,14 +8,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// crowdedNodesPerCPU is the density from which a host is treated as oversubscribed.
-const crowdedNodesPerCPU = 8
+// oversubscribedNodesPerCPU is the density from which a host is treated as oversubscribed.
+const oversubscribedNodesPerCPU = 8
+
+func isOversubscribed(hostNodeCount int) bool {
+	return hostNodeCount >= oversubscribedNodesPerCPU*runtime.NumCPU()
+}
 
 // tuneRuntime gives the process its share of a host that runs hostNodeCount
 // verifiers, unless the environment sets one, and returns its thread count.
 // Call it once: a second call would divide the share again.
 func tuneRuntime(hostNodeCount int) int {
-	if hostNodeCount >= crowdedNodesPerCPU*runtime.NumCPU() {
+	if isOversubscribed(hostNodeCount) {
 		enableBatchScheduling()
 	}
 	if os.Getenv("GOMAXPROCS") == "" {

@@ -71,7 +71,11 @@ func Run(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger
 func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
 	loopConfig := driver.Config{
 		Node: config, FileSystem: fileSystem, Logger: logger,
-		Coordinator: coordinator.Config{Signatures: signature.NewVerifier(signatureCacheBytes), WorkerCount: tuneRuntime(config.HostNodeCount)},
+		Coordinator: coordinator.Config{
+			Signatures:       signature.NewVerifier(signatureCacheBytes),
+			WorkerCount:      tuneRuntime(config.HostNodeCount),
+			IsOversubscribed: isOversubscribed(config.HostNodeCount),
+		},
 	}
 	for {
 		err := serve(ctx, loopConfig)

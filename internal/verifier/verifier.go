@@ -29,7 +29,9 @@ import (
 
 const (
 	busyTickInterval = 25 * time.Millisecond
-	idleTickInterval = 250 * time.Millisecond
+	// requestTickInterval is the resolution of the coordinator's resends and deadlines.
+	requestTickInterval = 100 * time.Millisecond
+	idleTickInterval    = 250 * time.Millisecond
 
 	maxDeferredMessages = 4096
 	deferralTimeout     = 2 * time.Second
@@ -151,8 +153,11 @@ func (v *Verifier) resumeDeferred() {
 
 // GetNextTick returns when Flush must run if no event arrives first.
 func (v *Verifier) GetNextTick() time.Time {
-	if v.Coordinator.IsBusy() || v.Replica.IsBusy() || v.Log.IsBusy() {
+	switch {
+	case v.Replica.IsBusy() || v.Log.IsBusy():
 		return v.lastTick.Add(busyTickInterval)
+	case v.Coordinator.IsBusy():
+		return v.lastTick.Add(requestTickInterval)
 	}
 	return v.lastTick.Add(idleTickInterval)
 }
