@@ -8,7 +8,7 @@ import (
 
 const (
 	// A buffer is oversized if it exceeds smallBytes and is less than 1/oversizeFactor full.
-	smallBytes     = 16 << 10
+	smallBytes     = 64 << 10
 	oversizeFactor = 8
 	// meanOversizedUses is how often an oversized buffer is reused, on average.
 	// Random releases need no counter beside each buffer.

@@ -12,6 +12,9 @@ const (
 	// The delay is the silence that one in tailDivisor of the recent ones exceeded.
 	tailDivisor                    = 36
 	minSampleCount, maxSampleCount = 8, 128
+	// The part of it above queueingThreshold counts twice, because such silences
+	// usually mean that the mesh has no capacity for hedges.
+	queueingThreshold = 40 * time.Millisecond
 	// Hedges must not multiply the load on a mesh that is slowing down. Each
 	// silence that is hedged and ends in an answer adds hedgeCost to a penalty, and each
 	// sample subtracts 1. Every hedgeCost above freeHedgePenalty doubles the delay.
@@ -51,7 +54,8 @@ func (h *hedgeTimer) getDelay() time.Duration {
 		return initialHedgeDelay
 	}
 	doublingCount := max(h.penalty-freeHedgePenalty+hedgeCost-1, 0) / hedgeCost
-	return min(max(h.sorted[count-1-count/tailDivisor], minHedgeDelay)<<doublingCount, maxHedgeDelay)
+	delay := max(h.sorted[count-1-count/tailDivisor], minHedgeDelay)
+	return min((delay+max(delay-queueingThreshold, 0))<<doublingCount, maxHedgeDelay)
 }
 
 // getHedgeDelay returns the time without a response after which a connection

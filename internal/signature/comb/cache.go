@@ -18,7 +18,7 @@ const (
 	// verified without a table.
 	maxBuildCount = 32
 	// The cache has at most one table per signature of its busiest demandInterval.
-	demandInterval = 2 * time.Second
+	demandInterval = time.Second
 )
 
 // slot is the state of one table. Its atomic fields change under the read lock, the others under the write lock.
