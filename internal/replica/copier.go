@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/host"
@@ -20,6 +19,7 @@ const (
 	maxFetchCount      = 1024
 	// On an active node, merge replies wait behind a fetch on the same connection.
 	activeFetchCount = 256
+	prefetchDistance = 8
 )
 
 // source is the progress of a copy from one peer's log. Recovery and
@@ -57,8 +57,14 @@ type copyRequest struct {
 	id               wire.RequestID
 	sentAt, resendAt time.Time
 	// keys are those of a fetch, which other copies do not request meanwhile.
-	keys map[storage.Key]struct{}
+	keys map[keyHash]struct{}
 }
+
+// keyHash stands for a key in a map, where it is several times faster. A collision
+// only postpones a comparison.
+type keyHash uint64
+
+func hashKey(key storage.Key) keyHash { return keyHash(key.Round ^ uint64(key.Space)<<32) }
 
 func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
 	cursor := r.state.Cursors[slot]
@@ -102,9 +108,9 @@ func (r *Replica) advanceFetch(slot int, s *source) {
 		return
 	}
 	fetch := &wire.Fetch{ID: r.host.NewRequestID(), Boot: s.target.Boot, Positions: make([]storage.Position, len(differing))}
-	s.fetch = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[storage.Key]struct{}, len(differing))}
+	s.fetch = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
 	for index, summary := range differing {
-		fetch.Positions[index], s.fetch.keys[summary.Key] = summary.Position, struct{}{}
+		fetch.Positions[index], s.fetch.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
 	}
 	r.sendCopyRequest(slot, &s.fetch)
 }
@@ -125,7 +131,7 @@ func (r *Replica) advanceScan(slot int, s *source) {
 
 func (r *Replica) isFetching(key storage.Key) bool {
 	for slot := range r.host.Layout.Replicas {
-		if _, found := r.sources[slot].fetch.keys[key]; found {
+		if _, found := r.sources[slot].fetch.keys[hashKey(key)]; found {
 			return true
 		}
 	}
@@ -140,15 +146,16 @@ func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
 		limit = activeFetchCount
 	}
 	var differing []storage.Summary
-	s.unchecked = slices.DeleteFunc(s.unchecked, func(summary storage.Summary) bool {
-		if len(differing) == limit || r.isFetching(summary.Key) {
-			return false
-		}
-		if r.needsRecord(summary) {
+	kept, rest := s.unchecked[:0], s.unchecked
+	for ; len(rest) > 0 && len(differing) < limit; rest = rest[1:] {
+		r.host.Store.Prefetch(rest[min(prefetchDistance, len(rest)-1)].Key)
+		if summary := rest[0]; r.isFetching(summary.Key) {
+			kept = append(kept, summary)
+		} else if r.needsRecord(summary) {
 			differing = append(differing, summary)
 		}
-		return true
-	})
+	}
+	s.unchecked = append(kept, rest...)
 	return differing
 }
 
@@ -220,7 +227,6 @@ func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
 // removeStored filters summaries in place. If warmsCache is set, it also reads the
 // records that differ, so that their join will not wait for the disk.
 func removeStored(store host.Store, summaries []storage.Summary, warmsCache bool) []storage.Summary {
-	const prefetchDistance = 8
 	differing := summaries[:0]
 	for index, summary := range summaries {
 		store.Prefetch(summaries[min(index+prefetchDistance, len(summaries)-1)].Key)
@@ -239,7 +245,8 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 		return
 	}
 	var copied record.Record
-	for _, stored := range m.Records {
+	for index, stored := range m.Records {
+		r.host.Store.Prefetch(m.Records[min(index+prefetchDistance, len(m.Records)-1)].Key)
 		if r.host.Decode(stored.Key, stored.Value, &copied); r.host.Err() == nil {
 			r.joinCopiedRecord(stored.Key, &copied)
 		}

@@ -45,7 +45,7 @@ func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
 	if m.Boot != r.boot || len(m.Positions) > maxFetchCount {
 		return
 	}
-	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
+	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Records: make([]wire.StoredRecord, 0, len(m.Positions))}
 	r.serveCopy(from, &r.isServingFetch[slot], reply, &reply.CopyHeader, func() error {
 		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
 			reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
