@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -12,9 +13,9 @@ import (
 // oversubscribedNodesPerCPU is the density from which a host is treated as oversubscribed.
 const oversubscribedNodesPerCPU = 8
 
-// oversubscribedGCPercent saves a fifth of the memory. Such a node has too little
-// load to allocate much, so the additional collections are cheap.
-const oversubscribedGCPercent = 33
+// On such a host a node allocates little, so more collections save memory cheaply.
+// Each draws its own percentage, so that they do not all collect at once.
+const minOversubscribedGCPercent, maxOversubscribedGCPercent = 20, 45
 
 func isOversubscribed(hostNodeCount int) bool {
 	return hostNodeCount >= oversubscribedNodesPerCPU*runtime.NumCPU()
@@ -27,7 +28,7 @@ func tuneRuntime(hostNodeCount int) int {
 	if isOversubscribed(hostNodeCount) {
 		enableBatchScheduling()
 		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(oversubscribedGCPercent)
+			debug.SetGCPercent(minOversubscribedGCPercent + rand.N(maxOversubscribedGCPercent-minOversubscribedGCPercent))
 		}
 	}
 	if os.Getenv("GOMAXPROCS") == "" {

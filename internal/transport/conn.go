@@ -18,8 +18,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/wilhaven/qcmesh/internal/reuse"
 )
 
 const (
@@ -59,10 +57,9 @@ type Conn struct {
 
 	// flushMutex orders flushes, and is taken before mutex.
 	flushMutex sync.Mutex
-	spare      []byte
 
 	mutex  sync.Mutex
-	frames []byte
+	frames sendBuffer
 	tls    *tls.Conn
 	socket *socket
 	err    error
@@ -126,10 +123,12 @@ func (c *Conn) Serve(ctx context.Context, established *tls.Conn, handler Handler
 // whether this is the first frame since the last flush.
 func (c *Conn) Send(appendPayload func([]byte) []byte) (needsFlush bool) {
 	c.mutex.Lock()
-	start := len(c.frames)
+	start := len(c.frames.data)
 	if c.err == nil {
-		c.frames = appendPayload(append(c.frames, make([]byte, headerSize)...))
-		binary.LittleEndian.PutUint32(c.frames[start:], uint32(len(c.frames)-start-headerSize))
+		c.frames.acquire()
+		data := appendPayload(append(c.frames.data, make([]byte, headerSize)...))
+		binary.LittleEndian.PutUint32(data[start:], uint32(len(data)-start-headerSize))
+		c.frames.data = data
 	}
 	c.mutex.Unlock()
 	if start > c.protocol.MaxQueuedBytes {
@@ -144,16 +143,16 @@ func (c *Conn) Flush() {
 	defer c.flushMutex.Unlock()
 	c.isFlushScheduled.Store(false)
 	c.mutex.Lock()
-	frames, established, socket := c.frames, c.tls, c.socket
-	if established == nil || len(frames) == 0 {
+	established, socket := c.tls, c.socket
+	if established == nil || len(c.frames.data) == 0 {
 		c.mutex.Unlock()
 		return
 	}
-	c.frames = c.spare
+	frames := c.frames.take()
 	c.mutex.Unlock()
 
-	_, err := established.Write(frames)
-	if c.spare = reuse.Reset(frames); err == nil && socket.flush() > c.protocol.MaxQueuedBytes {
+	_, err := established.Write(frames.data)
+	if frames.release(); err == nil && socket.flush() > c.protocol.MaxQueuedBytes {
 		err = errStalled
 	}
 	if err != nil {
@@ -169,7 +168,7 @@ func (c *Conn) fail(err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err == nil {
-		c.err, c.frames = err, nil
+		c.err, c.frames = err, sendBuffer{}
 		if c.socket != nil {
 			c.socket.Close()
 		}

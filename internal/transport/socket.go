@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/wilhaven/qcmesh/internal/reuse"
 )
 
 const (
@@ -27,7 +25,7 @@ type socket struct {
 	beforeRead func()
 
 	mutex sync.Mutex
-	queue []byte
+	queue sendBuffer
 	// drainingBytes is what the drain goroutine is writing, if one runs.
 	drainingBytes int
 }
@@ -58,7 +56,8 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue = append(s.queue, data...)
+	s.queue.acquire()
+	s.queue.data = append(s.queue.data, data...)
 	return len(data), nil
 }
 
@@ -67,25 +66,28 @@ func (s *socket) flush() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.drainingBytes == 0 {
-		if rest := s.queue[s.raw.writeWithoutBlocking(s.queue):]; len(rest) == 0 {
-			s.queue = reuse.Reset(s.queue)
+		taken := s.queue.take()
+		if rest := taken.data[s.raw.writeWithoutBlocking(taken.data):]; len(rest) == 0 {
+			taken.release()
 		} else {
-			s.queue, s.drainingBytes = nil, len(rest)
-			go s.drain(rest)
+			s.drainingBytes = len(rest)
+			go s.drain(taken, rest)
 		}
 	}
-	return s.drainingBytes + len(s.queue)
+	return s.drainingBytes + len(s.queue.data)
 }
 
-func (s *socket) drain(data []byte) {
-	for len(data) > 0 {
-		if _, err := s.Conn.Write(data); err != nil {
+// drain writes rest, which is a suffix of taken, and then the queue until it is empty.
+func (s *socket) drain(taken sendBuffer, rest []byte) {
+	for ; len(rest) > 0; rest = taken.data {
+		if _, err := s.Conn.Write(rest); err != nil {
 			s.Close() // the reader reports the failure
 			return
 		}
+		taken.release()
 		s.mutex.Lock()
-		data, s.queue = s.queue, nil
-		s.drainingBytes = len(data)
+		taken = s.queue.take()
+		s.drainingBytes = len(taken.data)
 		s.mutex.Unlock()
 	}
 }
