@@ -57,6 +57,8 @@ type Graph struct {
 	// Scratch arrays, indexed by Node and all zero between traversals.
 	visited   []bool
 	reachedBy []member.Set
+	// ancestors is the buffer of Relate.
+	ancestors []Node
 }
 
 // Clone returns a graph that can grow independently of g.
@@ -187,13 +189,14 @@ func (g *Graph) ListDescendants(ancestors []Node) []Node {
 // ListAncestors returns, once each, the ancestors of the given nodes, in
 // depth-first postorder: a node follows its parents, except for a parent that
 // closes a cycle.
-func (g *Graph) ListAncestors(descendants []Node) []Node {
+func (g *Graph) ListAncestors(descendants []Node) []Node { return g.appendAncestors(nil, descendants) }
+
+func (g *Graph) appendAncestors(ancestors, descendants []Node) []Node {
 	type frame struct {
 		node     Node
 		nextEdge link
 	}
 	g.visited = extendWithZeros(g.visited, len(g.nodes))
-	ancestors := make([]Node, 0, 2*len(descendants))
 	stack := make([]frame, 0, 64)
 	visitNode := func(node Node) {
 		if !g.visited[node] {

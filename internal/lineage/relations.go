@@ -32,7 +32,8 @@ func newRelations(memberCount int) *Relations {
 // starts in topological order, so without cycles each edge is relaxed once. A
 // node is queued again only when its set grows, at most once per member.
 func (g *Graph) Relate(members []Node) *Relations {
-	ancestors := g.ListAncestors(members)
+	g.ancestors = g.appendAncestors(g.ancestors[:0], members)
+	ancestors := g.ancestors
 	slices.Reverse(ancestors)
 	g.reachedBy = extendWithZeros(g.reachedBy, len(g.nodes))
 	for index, node := range members {

@@ -13,6 +13,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/authority"
 	"github.com/wilhaven/qcmesh/internal/codec"
@@ -173,6 +174,7 @@ func (l *Log) Tick() {
 
 // IsBusy reports whether a short timeout is running.
 func (l *Log) IsBusy() bool {
-	return len(l.waiters) > 0 || len(l.proofs.pending) > 0 || l.gossip.nextSource != nil ||
-		l.isAcceptor() && (len(l.barriers) > 0 || l.proposer.request != nil || l.getAcceptor().HasValue())
+	isSaved := func(proof *pendingProof) bool { return proof.isSaved }
+	return len(l.waiters) > 0 || slices.ContainsFunc(l.proofs.pending, isSaved) || l.gossip.nextSource != nil ||
+		l.isAcceptor() && (len(l.proofs.pending) > 0 || len(l.barriers) > 0 || l.proposer.request != nil || l.getAcceptor().HasValue())
 }
