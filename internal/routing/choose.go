@@ -161,6 +161,8 @@ func (r *Router) estimateCost(endpoint string, isFallback bool, now time.Time) (
 	if c != nil {
 		if cost += len(c.open) / spillThreshold; c.isSilent {
 			cost += silentCost
+		} else if now.Before(c.slowUntil) {
+			cost++ // too little to unbalance a busy group
 		}
 	}
 	// First attempts keep using a suspect site, since an answer ends the suspicion.

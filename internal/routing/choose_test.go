@@ -220,3 +220,53 @@ func TestDialDoesNotCloseTheChosenConnection(t *testing.T) {
 	r.startCall([]string{"a1"}, "b-relay")
 	r.requireOpenCounts(map[string]int{"a1": 0, "b-relay": 1})
 }
+
+func TestLateAnswerMovesRequestsToAnotherOwner(t *testing.T) {
+	r, endpoints := newOfflineRouter(t, "a1", "b1"), []string{"a1", "b1"}
+	r.markSilent("a1")
+	r.mutex.Unlock()
+	slow := r.connections["a1"]
+	slow.responses = []Response{{Result: new(certificate.Result)}}
+	slow.HandleIdle()
+	r.mutex.Lock()
+	r.startCall(endpoints)
+	r.requireOpenCounts(map[string]int{"a1": 0, "b1": 1})
+
+	r.now = time.Now().Add(avoidanceInterval)
+	r.startCall(endpoints)
+	r.requireOpenCounts(map[string]int{"a1": 1, "b1": 1})
+}
+
+func TestHedgeDelayIgnoresOutliersAndFollowsAShift(t *testing.T) {
+	var timer hedgeTimer
+	for _, step := range []struct {
+		sampleCount       int
+		silence, expected time.Duration
+	}{
+		{maxSampleCount, 5 * time.Millisecond, 5 * time.Millisecond},
+		{3, time.Second, 5 * time.Millisecond},
+		{1, 20 * time.Millisecond, 20 * time.Millisecond},
+		{maxSampleCount, 3 * time.Millisecond, 3 * time.Millisecond},
+	} {
+		for range step.sampleCount {
+			timer.addSample(step.silence)
+		}
+		if delay := timer.getDelay(); delay != step.expected {
+			t.Errorf("the delay is %v after %d silences of %v, expected %v", delay, step.sampleCount, step.silence, step.expected)
+		}
+	}
+}
+
+func TestEarlierDeadlineAdvancesTheTimer(t *testing.T) {
+	r := newOfflineRouter(t, "a1")
+	c := r.connections["a1"]
+	c.lastLatency, c.acceptedAt = maxHedgeDelay, r.now
+	later := r.startCall([]string{"a1"})
+	earlier := &Call{Certificate: later.Certificate, Route: later.Route, Deadline: r.now.Add(100 * time.Millisecond), Done: later.Done}
+	if r.advance(earlier, r.now); !c.nextCheck.Equal(earlier.Deadline) {
+		t.Errorf("the next check is in %v, expected 100ms", c.nextCheck.Sub(r.now))
+	}
+	if c.expireCalls(earlier.Deadline); !earlier.isFinished || later.isFinished {
+		t.Errorf("isFinished is %t and %t for the earlier and the later deadline, expected true and false", earlier.isFinished, later.isFinished)
+	}
+}

@@ -44,6 +44,8 @@ type connection struct {
 	// activeAt is the last response, or the request that ended an idle period.
 	activeAt time.Time
 	isSilent bool
+	// slowUntil follows a silence that a hedge would clearly have beaten.
+	slowUntil time.Time
 	// timer runs checkProgress at nextCheck, which is zero if it is stopped.
 	timer     *time.Timer
 	nextCheck time.Time
@@ -141,11 +143,14 @@ func (c *connection) HandleIdle() {
 	r := c.router
 	r.mutex.Lock()
 	defer r.unlock()
-	if c.isSilent {
-		r.hedgeTimer.recordNeedlessHedge()
-	}
 	now, openCount := time.Now(), len(c.open)
 	wasFull, wasSilent, silence := c.isFull(now), c.isSilent, now.Sub(c.activeAt)
+	if wasSilent {
+		if c.isEstablished && silence > 2*c.getHedgeDelay(now) {
+			c.slowUntil = now.Add(avoidanceInterval)
+		}
+		r.hedgeTimer.recordNeedlessHedge()
+	}
 	c.activeAt, c.isSilent, c.isEstablished = now, false, true
 	r.sites.recordAnswer(c.site)
 	for index := range c.responses {
