@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +43,10 @@ type frameSession struct {
 }
 
 func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
+	defer conn.Close()
+	s.trackConnection(conn, http.StateNew)
+	defer s.trackConnection(conn, http.StateClosed)
 	if caller, err := driver.GetPeerIdentity(new(conn.ConnectionState())); err == nil {
-		// net/http never reports this connection as idle, but does report its close.
 		s.idleConnections.addConnection(caller.Name, conn)
 		session := &frameSession{server: s, caller: caller, conn: transport.NewConn(routing.Protocol)}
 		session.conn.Serve(ctx, conn, session)

@@ -54,7 +54,7 @@ func (i *idleConnections) removeConnection(conn net.Conn) {
 	}
 }
 
-// trackConnection is the API server's ConnState hook.
+// trackConnection follows the state of each connection to the API port.
 func (s *server) trackConnection(conn net.Conn, state http.ConnState) {
 	s.idleConnections.removeConnection(conn)
 	switch state {

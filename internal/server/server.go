@@ -124,9 +124,10 @@ func serve(ctx context.Context, loopConfig driver.Config) error {
 
 	errorLog := slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
 	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
-	api := s.newAPIServer(ctx)
+	api := s.newAPIServer()
 	api.ErrorLog = errorLog
-	group.Go(func() error { return ignoreServerClosed(api.ServeTLS(apiListener, "", "")) })
+	httpListener := newProtocolListener(apiListener, api.TLSConfig.Clone(), func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
+	group.Go(func() error { return ignoreServerClosed(api.Serve(httpListener)) })
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
 	go loop.ServePeers(peerListener)
 	group.Go(func() error {
@@ -145,8 +146,8 @@ func ignoreServerClosed(err error) error {
 	return err
 }
 
-// newAPIServer serves gRPC, Connect JSON and the framed protocol on one port.
-func (s *server) newAPIServer(ctx context.Context) *http.Server {
+// newAPIServer serves gRPC and Connect JSON. Its TLS configuration also offers the framed protocol.
+func (s *server) newAPIServer() *http.Server {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		// Large responses are mostly keys and signatures, which do not compress.
@@ -174,9 +175,6 @@ func (s *server) newAPIServer(ctx context.Context) *http.Server {
 		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			routing.Protocol.Name: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { s.serveFrames(ctx, conn) },
-		},
-		ConnState: s.trackConnection,
+		ConnState:      s.trackConnection,
 	}
 }
