@@ -13,11 +13,15 @@ import (
 )
 
 // maxDirectSize bounds the bytes between two syncs of a file from OpenDirect.
-const maxDirectSize = 512 << 10
+// They replace prewritten zeros.
+const maxDirectSize = len(zeros)
 
 // directFile collects writes, and passes them to the device in one request that is durable when it
 // completes. No thread waits for it, so Go's scheduler has none to replace.
 // See journal/direct-commit.md.
+//
+// It must not extend the file: before Linux 6.7, ext4 could complete such a write before the new
+// size was durable (kernel commit 91562895f803).
 type directFile struct {
 	file *os.File
 	ring *uring.Ring

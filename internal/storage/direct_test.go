@@ -27,7 +27,7 @@ func TestDirectAndBufferedWritesAreCoherent(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, file.Sync())
 	}
-	commit(direct, zeros[:], 0)
+	commit(buffered, make([]byte, 3*len(zeros)), 0)
 
 	var isDone atomic.Bool
 	var reader sync.WaitGroup

@@ -32,7 +32,7 @@ type FS interface {
 	Open(path string) (File, error)
 	// OpenDirect opens an existing file for writes that need not pass the page cache. Those between
 	// two syncs must be consecutive, cover whole sectors, and total at most maxDirectSize bytes.
-	// The result is not safe for concurrent use.
+	// None may extend the file. The result is not safe for concurrent use.
 	OpenDirect(path string) (WritableFile, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -180,7 +181,13 @@ func (m *memoryFS) Open(path string) (File, error) {
 	return &memoryFile{fs: m, node: node, path: path}, nil
 }
 
-func (m *memoryFS) OpenDirect(path string) (WritableFile, error) { return m.Open(path) }
+func (m *memoryFS) OpenDirect(path string) (WritableFile, error) {
+	file, err := m.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return &memoryDirectFile{File: file}, nil
+}
 
 func (m *memoryFS) Rename(oldPath, newPath string) error {
 	return m.runOperation("rename", newPath, func() error {
@@ -282,4 +289,34 @@ func (f *memoryFile) Close() error {
 		f.fs.openCount--
 		return nil
 	})
+}
+
+// memoryDirectFile panics on a write that FS.OpenDirect does not permit.
+type memoryDirectFile struct {
+	File
+	start, end int64 // The range written since the last Sync.
+}
+
+func (f *memoryDirectFile) WriteAt(data []byte, offset int64) (int, error) {
+	size, err := f.GetSize()
+	if err != nil {
+		return 0, err
+	}
+	if f.start == f.end {
+		f.start, f.end = offset, offset
+	}
+	end := offset + int64(len(data))
+	if offset != f.end || end > min(size, f.start+int64(maxDirectSize)) {
+		panic(fmt.Sprintf("invalid direct write of [%d, %d) after [%d, %d) in a file of %d bytes", offset, end, f.start, f.end, size))
+	}
+	f.end = end
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *memoryDirectFile) Sync() error {
+	if f.start%sectorSize != 0 || f.end%sectorSize != 0 {
+		panic(fmt.Sprintf("direct writes of [%d, %d) do not cover whole sectors", f.start, f.end))
+	}
+	f.start = f.end
+	return f.File.Sync()
 }

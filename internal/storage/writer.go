@@ -81,10 +81,10 @@ func (w *logWriter) commitBatch() error {
 	return nil
 }
 
-// selectFile returns the handle for a batch of size bytes. A direct write is cheaper, but a log
-// that outgrows its buffer needs the page cache to serve its recent records.
-func (w *logWriter) selectFile(size Position, needsPageCache bool) (WritableFile, error) {
-	if needsPageCache || int(size)+len(zeros) > maxDirectSize {
+// selectFile returns the handle for the batch up to end. A direct write is cheaper, but it must not
+// extend the file, and a log that outgrows its buffer needs the page cache to serve its recent records.
+func (w *logWriter) selectFile(end Position, needsPageCache bool) (WritableFile, error) {
+	if needsPageCache || int64(end-w.active.base) > w.store.activeFileSize.Load() {
 		return w.active.file, nil
 	}
 	if w.direct == nil {
@@ -107,7 +107,7 @@ func (w *logWriter) closeDirect() {
 
 func (w *logWriter) writeBatch(end Position, needsPageCache bool) error {
 	s, start := w.store, w.batch[0].start
-	file, err := w.selectFile(end-start, needsPageCache)
+	file, err := w.selectFile(end, needsPageCache)
 	if err != nil {
 		return err
 	}
