@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -74,6 +75,9 @@ func New() (*Ring, error) {
 		err = r.mapQueues()
 	}
 	if err == nil {
+		err = r.file.SetReadDeadline(time.Time{}) // fails if the registration did, which NewFile ignores
+	}
+	if err == nil {
 		r.poller, err = r.file.SyscallConn()
 	}
 	if err != nil {
@@ -104,7 +108,13 @@ func (r *Ring) WriteAt(file *os.File, data []byte, offset int64) (int, error) {
 	var pinner runtime.Pinner
 	pinner.Pin(&data[0])
 	defer pinner.Unpin()
-	defer runtime.KeepAlive(file)
+	if err := r.submitWrite(file, data, offset); err != nil {
+		return 0, err
+	}
+	return r.completeWrite(file, data, offset)
+}
+
+func (r *Ring) submitWrite(file *os.File, data []byte, offset int64) error {
 	// With flagAsync a kernel worker does the whole write, so io_uring_enter cannot block.
 	*(*submission)(unsafe.Pointer(&r.entry[0])) = submission{
 		operation: operationWrite, flags: flagAsync, descriptor: int32(file.Fd()),
@@ -112,11 +122,19 @@ func (r *Ring) WriteAt(file *os.File, data []byte, offset int64) (int, error) {
 	}
 	r.getWord(r.submissions.tail).Add(1)
 	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), 1, 0, 0, 0, 0); errno != 0 {
-		return 0, os.NewSyscallError("io_uring_enter", errno)
+		return os.NewSyscallError("io_uring_enter", errno)
 	}
+	return nil
+}
+
+// completeWrite takes the arguments of submitWrite, and keeps file open until the kernel has used it.
+func (r *Ring) completeWrite(file *os.File, data []byte, offset int64) (int, error) {
 	switch result, err := r.awaitResult(); {
 	case err != nil:
 		return 0, err
+	case result == -int32(unix.ECANCELED) || result == -int32(unix.EINTR):
+		// Not a disk fault: the kernel could not start a worker, or the submitting thread exited.
+		return file.WriteAt(data, offset)
 	case result < 0:
 		return 0, syscall.Errno(-result)
 	case result == 0:

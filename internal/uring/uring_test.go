@@ -1,0 +1,82 @@
+package uring
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"unsafe"
+)
+
+func openRingAndFile(t *testing.T, accessMode int) (*Ring, *os.File) {
+	t.Helper()
+	file, err := os.OpenFile(filepath.Join(t.TempDir(), "data"), os.O_CREATE|accessMode, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { file.Close() })
+	ring, err := New()
+	if err != nil {
+		t.Skipf("io_uring is unavailable: %v", err)
+	}
+	t.Cleanup(func() {
+		if err := ring.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return ring, file
+}
+
+// checkWrites fills file through write, with many more calls than the queues have entries.
+func checkWrites(t *testing.T, file *os.File, write func(*os.File, []byte, int64) (int, error)) {
+	t.Helper()
+	var expected []byte
+	for index := range 500 {
+		data := bytes.Repeat([]byte{byte(index)}, 1+index)
+		if count, err := write(file, data, int64(len(expected))); count != len(data) || err != nil {
+			t.Fatalf("write %d returned %d and error %v, expected %d", index, count, err, len(data))
+		}
+		expected = append(expected, data...)
+	}
+	if actual, err := os.ReadFile(file.Name()); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("the %d bytes read differ from the %d written (error %v)", len(actual), len(expected), err)
+	}
+}
+
+func TestStructureSizesMatchTheKernel(t *testing.T) {
+	actual, expected := [...]uintptr{unsafe.Sizeof(parameters{}), unsafe.Sizeof(submission{})}, [...]uintptr{120, 64}
+	if actual != expected {
+		t.Errorf("parameters and submission have sizes %v, expected %v", actual, expected)
+	}
+}
+
+func TestWriteAtStoresData(t *testing.T) {
+	ring, file := openRingAndFile(t, os.O_WRONLY)
+	checkWrites(t, file, ring.WriteAt)
+}
+
+func TestWriteAtReturnsTheCompletionError(t *testing.T) {
+	ring, file := openRingAndFile(t, os.O_RDONLY)
+	if count, err := ring.WriteAt(file, []byte{1}, 0); count != 0 || !errors.Is(err, syscall.EBADF) {
+		t.Errorf("WriteAt on a read-only file returned %d and error %v, expected 0 and EBADF", count, err)
+	}
+}
+
+// The kernel cancels the queued requests of a thread that exits.
+func TestCanceledWriteIsRepeated(t *testing.T) {
+	ring, file := openRingAndFile(t, os.O_WRONLY)
+	checkWrites(t, file, func(file *os.File, data []byte, offset int64) (int, error) {
+		submitted := make(chan error, 1)
+		go func() {
+			runtime.LockOSThread() // the thread exits with the goroutine
+			submitted <- ring.submitWrite(file, data, offset)
+		}()
+		if err := <-submitted; err != nil {
+			return 0, err
+		}
+		return ring.completeWrite(file, data, offset)
+	})
+}
