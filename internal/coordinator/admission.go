@@ -39,6 +39,8 @@ type admission struct {
 	// turns is the ring of queues that are not empty; turn indexes the next one.
 	turns []*queue
 	turn  int
+	// earliestDeadline is at most the deadline of every queued operation.
+	earliestDeadline time.Time
 }
 
 type client struct {
@@ -128,6 +130,9 @@ func (a *admission) enqueue(o *operation) {
 		q.tail.next = o
 	}
 	q.tail = o
+	if a.queuedCount == 0 || o.deadline.Before(a.earliestDeadline) {
+		a.earliestDeadline = o.deadline
+	}
 	a.queuedCount++
 }
 

@@ -63,6 +63,10 @@ func (c *Coordinator) newBatch() *batch {
 // at most that fraction of the latency, and it bounds the packets and wake-ups per
 // round trip. Without load nothing waits.
 func (c *Coordinator) getMinBatchSize() int {
+	// Only a merging operation can time out, and those in flight may have later deadlines.
+	if c.host.IsDue(c.admission.earliestDeadline.Add(-resendInterval)) {
+		return 0
+	}
 	if c.IsOversubscribed && c.inFlightCount > 0 {
 		return maxBatchSize // a second small batch would only take CPU from the first
 	}
