@@ -93,6 +93,15 @@ func (f faultyFS) OpenDirect(path string) (storage.WritableFile, error) {
 
 type faultyDirectFile struct{ faultyFile }
 
+// Sync writes before it fails, so that recovery finds the unacknowledged batch, as
+// it does after a buffered write.
+func (f faultyDirectFile) Sync() error {
+	if err := f.writer.Sync(); err != nil || !f.fileSystem.hasMarker(failingSyncMarker) {
+		return err
+	}
+	return syscall.EIO
+}
+
 func (f faultyDirectFile) Close() error { return errors.Join(f.writer.Close(), f.File.Close()) }
 
 func (f faultyFS) hasMarker(name string) bool {

@@ -20,7 +20,7 @@ const (
 type socket struct {
 	net.Conn
 	raw rawSocket
-	// isFraming is atomic, because http.Server.Close may write an alert at any time.
+	// isFraming is atomic, because tls.Conn.Close may write an alert from any goroutine.
 	isFraming  atomic.Bool
 	beforeRead func()
 
