@@ -99,3 +99,31 @@ Left:
 - A canceled call stays in a backlog until it reaches either end, so it keeps its memory for up to the longest deadline there.
 - `DefaultStripeCount` is applied when the log is replayed, so changing it after a release would move existing keys.
 - The framed `Response` gained a field without a new ALPN name, so a client built before that cannot talk to a later verifier.
+
+## Commits 64dd25e to 1161316
+
+A model review read the direct commit path, the routing timers, the pooled buffers, the API listener and the copier.
+
+| Area | Fixed | Evidence |
+|---|---|---|
+| Durability | A direct write could extend a segment. Before Linux 6.7 (commit 91562895f803, later backported), ext4 could complete it before the size was durable. An extending batch now uses the page cache and `fdatasync`. | Not reproduced: this kernel is newer. The test file system now enforces `OpenDirect`'s contract, and the old writer fails it. |
+| io_uring | `ECANCELED` failed the store like a disk fault. The write is now repeated with `pwrite`. | Reproduced with a submitting thread that exits. |
+| io_uring | `os.NewFile` ignores a failed poller registration. The first write would then be abandoned in flight, and its lock released. | Reading only. |
+| Deadline | A queued request has no timeout. After 1 s of waiting for an HTTP slot, it could wait 1.6 s more behind a newer batch without a majority. It now starts 400 ms before its deadline, within one tick. | A unit test that the old code fails. |
+| Chaos | An injected sync failure dropped a direct batch, so recovery no longer met that unacknowledged batch. | Reading only. |
+
+The durability fix has no cost above the noise of a busy machine. For 8,000 commits of one 700-byte record on ext4 with one thread, three
+alternating runs took 314, 187 and 177 µs of CPU per commit before it, and 200, 172 and 184 µs after it.
+
+The race detector reported nothing in the reviewed packages before the fixes, or in `uring` and `coordinator` after them. With the fixes,
+`qcmesh chaos --nodes 5 --duration 20s --seed 7` on ext4 checked 26,985 requests without a violation.
+
+Read without a finding: the io_uring structures and wake-ups; the lock that outlives a killed writer; the fallbacks; the systemd unit, which has
+no `SystemCallFilter`; deadlines, backlogs and hedges of a connection; buffer ownership; the listener's shutdown, timeouts and HTTP/2 setup.
+
+Left:
+
+- The failing-disk test in `test/verdicts` is as strict as before, but uses only buffered writes. No test gets a real `ENOSPC` from a direct write.
+- A connection notices that its site is down only at its next check, so one hedge may wait the full delay instead of an eighth.
+- `net/http` no longer recovers a panic on a framed connection, so one would end the process.
+- `dialBudget` and `quota` stay separate. They share three lines of arithmetic, and only one has a reserve and a refund.
