@@ -2,12 +2,11 @@
 import { execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import fs from 'node:fs';
-import https from 'node:https';
 import net from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { createSecureContext } from 'node:tls';
 import { promisify } from 'node:util';
-import { loadCredentials, Network } from './network.mjs';
+import { Client } from './client.mjs';
+import { Network } from './network.mjs';
 import { createArray } from './random.mjs';
 import { MESH_NAME } from './statement.mjs';
 
@@ -16,7 +15,6 @@ export const MAX_NODE_COUNT = 60;
 const FIRST_PORT = 10000;
 const PORT_BLOCK_SIZE = 250;
 const PORT_BLOCK_COUNT = 7;
-const REQUEST_TIMEOUT_MS = 4000;
 const PROGRESS_TIMEOUT_MS = 60000;
 
 export async function waitUntil(description, isDone) {
@@ -61,7 +59,7 @@ export class Mesh {
   async startMesh() {
     const basePort = await reservePorts(4 * this.nodes.length);
     await this.runCommand(['init', '--nodes', this.nodes.length, '--mesh', MESH_NAME, '--base-port', basePort]);
-    this.agent = new https.Agent({ secureContext: createSecureContext(loadCredentials(`${this.directory}/client`)), keepAlive: true });
+    this.client = new Client(`${this.directory}/client`);
     const { endpoints } = JSON.parse(fs.readFileSync(`${this.directory}/client/config.json`));
     for (const [index, node] of this.nodes.entries()) {
       node.endpoint = endpoints[index];
@@ -97,16 +95,9 @@ export class Mesh {
   // Returns the recorded event, which has either response or error.
   async callMethod(node, method, request, labels = {}) {
     const event = this.recordEvent(method, { node: node.id, request, ...labels });
-    try {
-      if (!node.child) throw new Error(`${node.id} is not running`);
-      const response = await new Promise((resolve, reject) => {
-        const options = { method: 'POST', agent: this.agent, headers: { 'content-type': 'application/json' }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
-        https.request(`https://${node.endpoint}/qcmesh.v1.VerifierService/${method}`, options, resolve).on('error', reject).end(JSON.stringify(request));
-      });
-      event[response.statusCode === 200 ? 'response' : 'error'] = JSON.parse(Buffer.concat(await response.toArray()));
-    } catch (error) {
-      event.error = { code: 'transport', message: error.message };
-    }
+    Object.assign(event, node.child
+      ? await this.client.postJson(`https://${node.endpoint}/qcmesh.v1.VerifierService/${method}`, request)
+      : { error: { code: 'transport', message: `${node.id} is not running` }, connectMs: 0, responseMs: 0 });
     event.end = performance.now();
     return event;
   }
@@ -116,8 +107,9 @@ export class Mesh {
   }
 
   // An outage event covers only time in which the node certainly cannot be part of a majority.
-  #startOutage(node) {
-    node.outage ??= this.recordEvent('outage', { node: node.id });
+  // A partitioned node still answers clients.
+  #startOutage(node, labels = {}) {
+    node.outage ??= this.recordEvent('outage', { node: node.id, ...labels });
   }
 
   #endOutage(node) {
@@ -159,7 +151,7 @@ export class Mesh {
   async runWhilePartitioned(sides, action) {
     const minorityNodes = sides.filter((side) => side.length < GROUP_SIZE / 2).flat();
     this.network.addPartition(sides);
-    for (const node of minorityNodes) this.#startOutage(node);
+    for (const node of minorityNodes) this.#startOutage(node, { isPartitioned: true });
     await action();
     for (const node of minorityNodes) this.#endOutage(node);
     this.network.removePartition(sides);

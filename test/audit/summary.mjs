@@ -17,7 +17,9 @@ export function summarizeRun(model) {
   const { calls, decisions, eventsByType } = model;
   const { messageCount, certificateCount } = measureMessages(model);
   const isOverlapping = (left, right) => left.start < right.end && right.start < left.end;
-  const isNodeUp = (call) => !eventsByType.get('outage').some((outage) => outage.node === call.node && isOverlapping(outage, call));
+  const downtimes = eventsByType.get('outage').filter((outage) => !outage.isPartitioned);
+  const answerableCalls = calls.filter((call) => call.end && !downtimes.some((outage) => outage.node === call.node && isOverlapping(outage, call)));
+  const getMaximumMs = (field) => Math.round(answerableCalls.reduce((maximum, call) => Math.max(maximum, call[field]), 0));
   const hasQuorum = (call) => call.committee && !call.isSprayed
     && model.computeWeight(call.validSigners.filter((signer) => model.quarantineTimes.get(signer) > call.start), getCertainView(call)) >= call.committee.threshold;
   const quorumCalls = new Set(calls.filter(hasQuorum));
@@ -40,7 +42,9 @@ export function summarizeRun(model) {
       messagesPerCertificate: Number((messageCount / certificateCount).toFixed(1)),
       healthyP99Ms: getLatencyMs(calls.filter((call) => call.phase === 'healthy'), 0.99),
       otherKeysInSprayP99Ms: getLatencyMs(calls.filter((call) => call.phase === 'spray' && !call.isSprayed), 0.99),
-      slowestResponseMs: getLatencyMs(calls.filter((call) => call.end && isNodeUp(call)), 1),
+      slowestResponseMs: getMaximumMs('responseMs'),
+      slowestConnectMs: getMaximumMs('connectMs'),
+      slowestWithDriverDelayMs: getLatencyMs(answerableCalls, 1),
     },
   };
 }
