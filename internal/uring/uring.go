@@ -57,6 +57,7 @@ type Ring struct {
 	descriptor int
 	file       *os.File
 	poller     syscall.RawConn
+	pinner     runtime.Pinner
 	// The kernel shares these mappings. The submission queue's index array is
 	// zero from the start, which selects the only entry.
 	queues, entry []byte
@@ -105,9 +106,8 @@ func (r *Ring) getWord(offset uint32) *atomic.Uint32 {
 // WriteAt writes a prefix of data, which must not be empty, and returns its length.
 // After an error, the ring may only be closed.
 func (r *Ring) WriteAt(file *os.File, data []byte, offset int64) (int, error) {
-	var pinner runtime.Pinner
-	pinner.Pin(&data[0])
-	defer pinner.Unpin()
+	r.pinner.Pin(&data[0])
+	defer r.pinner.Unpin()
 	if err := r.submitWrite(file, data, offset); err != nil {
 		return 0, err
 	}
