@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -40,6 +41,9 @@ type Loop struct {
 	inbox     inbox
 	published publishedState
 	network   network
+	// copySlots keeps copies off half of the threads. Go polls the network only
+	// every 10 ms while all of them are busy.
+	copySlots chan struct{}
 
 	store     *storage.Store
 	verifier  *verifier.Verifier
@@ -53,7 +57,7 @@ type offload struct{ work, done func() }
 // New opens the node's store and loads its verifier. ctx ends the loop and its
 // connections. Nothing is sent before Run.
 func New(ctx context.Context, config Config) (*Loop, error) {
-	l := &Loop{Config: config}
+	l := &Loop{Config: config, copySlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))}
 	l.inbox.initialize()
 	l.network.initialize(ctx, l)
 	return l, l.open()

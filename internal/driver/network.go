@@ -34,10 +34,17 @@ type environment struct{ loop *Loop }
 func (e environment) Send(to host.Peer, message wire.Encoded) { e.loop.network.send(to, message) }
 
 func (e environment) Offload(kind host.WorkKind, work, done func()) {
-	if kind == host.WorkCPU {
-		e.loop.cpuWork = append(e.loop.cpuWork, offload{work, done})
-	} else {
-		go e.loop.runOffload(offload{work, done})
+	switch l, item := e.loop, (offload{work, done}); kind {
+	case host.WorkCPU:
+		l.cpuWork = append(l.cpuWork, item)
+	case host.WorkDisk:
+		go l.runOffload(item)
+	case host.WorkCopy:
+		go func() {
+			l.copySlots <- struct{}{}
+			l.runOffload(item)
+			<-l.copySlots
+		}()
 	}
 }
 

@@ -52,6 +52,9 @@ type WorkKind uint8
 const (
 	WorkCPU WorkKind = iota
 	WorkDisk
+	// WorkCopy is part of a copy between nodes. It may compute or wait for long, and
+	// no request waits for it.
+	WorkCopy
 )
 
 // Config holds a Host's immutable inputs.

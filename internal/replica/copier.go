@@ -213,7 +213,7 @@ func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
 	s.isComparing = true
 	reply, isActive := *m, h.Active
 	reply.Summaries, s.spare = append(reuse.Trim(s.spare[:0], len(m.Summaries)), m.Summaries...), nil
-	h.Environment.Offload(host.WorkDisk, func() {
+	h.Environment.Offload(host.WorkCopy, func() {
 		reply.Summaries = removeStored(h.Store, reply.Summaries, isActive)
 	}, func() {
 		if s.scan.id == reply.ID {

@@ -62,7 +62,7 @@ func (r *Replica) serveCopy(from host.Peer, isServing *bool, reply wire.Message,
 	}
 	*isServing = true
 	var err error
-	h.Environment.Offload(host.WorkDisk, func() { err = read() }, func() {
+	h.Environment.Offload(host.WorkCopy, func() { err = read() }, func() {
 		*isServing = false
 		if err != nil {
 			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
