@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/host"
@@ -17,8 +16,8 @@ const (
 	copyResendInterval = 250 * time.Millisecond
 	copyTimeout        = 3 * time.Second
 	maxFetchCount      = 1024
-	// On an active node, merge replies wait behind a fetch on the same connection.
-	activeFetchCount = 256
+	// On an active node, requests wait while a fetch is joined.
+	activeFetchCount = 64
 	prefetchDistance = 8
 )
 
@@ -159,15 +158,12 @@ func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
 	return differing
 }
 
+// needsRecord repeats the comparison of removeStored for what was stored since.
 func (r *Replica) needsRecord(summary storage.Summary) bool {
 	if epoch := r.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
 		return false
 	}
-	isStored, err := r.host.Store.HasStored(summary.Key, summary.Fingerprint)
-	if err != nil {
-		r.host.Fail(fmt.Errorf("read fingerprint of key %+v: %w", summary.Key, err))
-	}
-	return !isStored
+	return !r.host.Store.HasStoredRecently(summary.Key, summary.Fingerprint)
 }
 
 func (r *Replica) sendCopyRequest(slot int, request *copyRequest) {
@@ -230,7 +226,7 @@ func removeStored(store host.Store, summaries []storage.Summary, warmsCache bool
 	differing := summaries[:0]
 	for index, summary := range summaries {
 		store.Prefetch(summaries[min(index+prefetchDistance, len(summaries)-1)].Key)
-		// After an error, needsRecord repeats the lookup and reports it.
+		// After an error, the join repeats the lookup and reports it.
 		if isStored, err := store.HasStored(summary.Key, summary.Fingerprint); err != nil || !isStored {
 			if differing = append(differing, summary); warmsCache {
 				_, _ = store.GetCopy(summary.Key)

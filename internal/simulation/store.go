@@ -123,6 +123,11 @@ func (s *store) HasStored(key storage.Key, fingerprint uint64) (bool, error) {
 	return found != nil && found.Fingerprint == fingerprint, nil
 }
 
+func (s *store) HasStoredRecently(key storage.Key, fingerprint uint64) bool {
+	isStored, err := s.HasStored(key, fingerprint)
+	return isStored && err == nil
+}
+
 func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.Position {
 	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value)})
 	s.end += storage.Position(recordHeaderSize + len(value))

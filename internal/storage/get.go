@@ -75,6 +75,15 @@ func (s *Store) HasStored(key Key, fingerprint uint64) (bool, error) {
 	return found && latest == fingerprint, err
 }
 
+// HasStoredRecently reports whether the latest Put of key has fingerprint and is among the newest,
+// whose index is in memory.
+func (s *Store) HasStoredRecently(key Key, fingerprint uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	recent := s.recent.findLatest(key)
+	return recent != nil && recent.fingerprint == fingerprint
+}
+
 // GetFingerprint returns the fingerprint of the latest Put of key, without reading the log.
 func (s *Store) GetFingerprint(key Key) (fingerprint uint64, found bool, err error) {
 	buffers := readBufferPool.Get().(*readBuffers)

@@ -53,6 +53,7 @@ func TestHasStoredFindsRecentSupersededVersions(t *testing.T) {
 		isStored, err := store.HasStored(Key{Round: 1}, fingerprint)
 		requireNoError(t, err)
 		requireEqual(t, "HasStored", isStored, fingerprint%2 == 1)
+		requireEqual(t, "HasStoredRecently", store.HasStoredRecently(Key{Round: 1}, fingerprint), fingerprint == 5)
 	}
 }
 
