@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/host"
+	"github.com/wilhaven/qcmesh/internal/prefetch"
 	"github.com/wilhaven/qcmesh/internal/record"
 	"github.com/wilhaven/qcmesh/internal/reuse"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -39,7 +40,7 @@ type source struct {
 	// neither matched nor requested, in log order.
 	unchecked []storage.Summary
 	next      wire.Cursor
-	// isBlocked means that other copies were fetching every key of unchecked.
+	// isBlocked means that unchecked waits for another copy's fetch of its first key.
 	isBlocked bool
 	// isComparing means that the last scan's reply is being compared off the loop.
 	isComparing bool
@@ -146,13 +147,19 @@ func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
 	}
 	var differing []storage.Summary
 	kept, rest := s.unchecked[:0], s.unchecked
-	for ; len(rest) > 0 && len(differing) < limit; rest = rest[1:] {
+	for len(rest) > 0 && len(differing) < limit {
 		r.host.Store.Prefetch(rest[min(prefetchDistance, len(rest)-1)].Key)
-		if summary := rest[0]; r.isFetching(summary.Key) {
-			kept = append(kept, summary)
-		} else if r.needsRecord(summary) {
-			differing = append(differing, summary)
+		count := 1
+		switch {
+		case !r.needsRecord(rest[0]):
+		case r.isFetching(rest[0].Key):
+			// The logs have a similar order, so that fetch probably has the next keys too.
+			count = min(limit/16, len(rest))
+			kept = append(kept, rest[:count]...)
+		default:
+			differing = append(differing, rest[0])
 		}
+		rest = rest[count:]
 	}
 	s.unchecked = append(kept, rest...)
 	return differing
@@ -242,7 +249,9 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 	}
 	var copied record.Record
 	for index, stored := range m.Records {
-		r.host.Store.Prefetch(m.Records[min(index+prefetchDistance, len(m.Records)-1)].Key)
+		following := &m.Records[min(index+2, len(m.Records)-1)]
+		r.host.Store.Prefetch(following.Key)
+		prefetch.Slice(following.Value)
 		if r.host.Decode(stored.Key, stored.Value, &copied); r.host.Err() == nil {
 			r.joinCopiedRecord(stored.Key, &copied)
 		}
