@@ -76,6 +76,9 @@ func New() (*Ring, error) {
 		err = r.mapQueues()
 	}
 	if err == nil {
+		err = r.submitEntries(0) // a seccomp filter may deny only this system call
+	}
+	if err == nil {
 		err = r.file.SetReadDeadline(time.Time{}) // fails if the registration did, which NewFile ignores
 	}
 	if err == nil {
@@ -121,7 +124,11 @@ func (r *Ring) submitWrite(file *os.File, data []byte, offset int64) error {
 		offset: offset, address: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint32(len(data)),
 	}
 	r.getWord(r.submissions.tail).Add(1)
-	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), 1, 0, 0, 0, 0); errno != 0 {
+	return r.submitEntries(1)
+}
+
+func (r *Ring) submitEntries(count uintptr) error {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), count, 0, 0, 0, 0); errno != 0 {
 		return os.NewSyscallError("io_uring_enter", errno)
 	}
 	return nil

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 func openRingAndFile(t *testing.T, accessMode int) (*Ring, *os.File) {
@@ -79,4 +81,36 @@ func TestCanceledWriteIsRepeated(t *testing.T) {
 		}
 		return ring.completeWrite(file, data, offset)
 	})
+}
+
+// denySystemCall makes the system call with number fail on the calling goroutine until it exits.
+func denySystemCall(t *testing.T, number uint32) {
+	t.Helper()
+	runtime.LockOSThread() // the thread and its filter end with the goroutine
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // seccomp_data.nr
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: number, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		t.Skipf("PR_SET_NO_NEW_PRIVS is unavailable: %v", err)
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
+		t.Skipf("seccomp is unavailable: %v", errno)
+	}
+}
+
+// Only an error from New selects the caller's fallback; one from WriteAt is a disk fault.
+func TestNewFailsIfASystemCallIsDenied(t *testing.T) {
+	openRingAndFile(t, os.O_WRONLY) // skips if io_uring is unavailable
+	for name, number := range map[string]uint32{"io_uring_setup": unix.SYS_IO_URING_SETUP, "io_uring_enter": unix.SYS_IO_URING_ENTER} {
+		t.Run(name, func(t *testing.T) {
+			denySystemCall(t, number)
+			if _, err := New(); !errors.Is(err, unix.EPERM) {
+				t.Errorf("New returned error %v, expected EPERM", err)
+			}
+		})
+	}
 }
