@@ -93,11 +93,14 @@ func (f faultyFS) OpenDirect(path string) (storage.WritableFile, error) {
 
 type faultyDirectFile struct{ faultyFile }
 
-// Sync writes before it fails, so that recovery finds the unacknowledged batch, as
-// it does after a buffered write.
+// Sync writes half of the batches that fail. Recovery must tolerate a batch that was
+// written, and only a lost one exposes an acknowledgement despite the error.
 func (f faultyDirectFile) Sync() error {
-	if err := f.writer.Sync(); err != nil || !f.fileSystem.hasMarker(failingSyncMarker) {
-		return err
+	if !f.fileSystem.hasMarker(failingSyncMarker) {
+		return f.writer.Sync()
+	}
+	if rand.N(2) == 0 {
+		return errors.Join(syscall.EIO, f.writer.Sync())
 	}
 	return syscall.EIO
 }
