@@ -113,8 +113,7 @@ func (s *store) HasStored(key storage.Key, fingerprint uint64) (bool, error) {
 		return false, errInjected
 	}
 	// As in storage.Store, a recent version matches even if it is superseded.
-	const recentCount = 32
-	for _, recent := range s.records[max(len(s.records)-recentCount, 0):] {
+	for _, recent := range s.getRecentRecords() {
 		if recent.Key == key && recent.Fingerprint == fingerprint {
 			return true, nil
 		}
@@ -124,8 +123,18 @@ func (s *store) HasStored(key storage.Key, fingerprint uint64) (bool, error) {
 }
 
 func (s *store) HasStoredRecently(key storage.Key, fingerprint uint64) bool {
-	isStored, err := s.HasStored(key, fingerprint)
-	return isStored && err == nil
+	for _, recent := range slices.Backward(s.getRecentRecords()) {
+		if recent.Key == key {
+			return recent.Fingerprint == fingerprint
+		}
+	}
+	return false
+}
+
+// getRecentRecords returns the records whose index storage.Store would have in memory.
+func (s *store) getRecentRecords() []logRecord {
+	const recentCount = 32
+	return s.records[max(len(s.records)-recentCount, 0):]
 }
 
 func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.Position {

@@ -94,6 +94,9 @@ func (l *Log) handleProposal(`},
 	{"a copy that skips keys that another copy fetches", []edit{
 		{"replica/copier.go", "append(s.unchecked, reply.Summaries...)", "reply.Summaries"},
 	}},
+	{"a copy that drops the keys after one that another copy fetches", []edit{
+		{"replica/copier.go", "append(kept, rest[:count]...)", "append(kept, rest[0])"},
+	}},
 	{"a copy that ends during its last fetch", []edit{
 		{"replica/copier.go", "case s.fetch.message == nil && ", "case "},
 	}},
