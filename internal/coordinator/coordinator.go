@@ -133,7 +133,7 @@ func (c *Coordinator) Verify(request *Request) {
 		c.admit(request, epoch, arrival)
 		return
 	}
-	c.syncEpoch(request.Certificate.Key, func(epoch *registry.Epoch, err error) {
+	c.syncEpoch(request.Certificate.Key, RequestTimeout-request.WaitTime, func(epoch *registry.Epoch, err error) {
 		switch {
 		case epoch != nil:
 			c.admit(request, epoch, arrival)
@@ -149,13 +149,13 @@ func (c *Coordinator) Verify(request *Request) {
 }
 
 // syncEpoch looks up key's committee epoch after a majority read of the log.
-func (c *Coordinator) syncEpoch(key certificate.Key, done func(*registry.Epoch, error)) {
+func (c *Coordinator) syncEpoch(key certificate.Key, timeout time.Duration, done func(*registry.Epoch, error)) {
 	if c.lookupCount >= maxEpochLookups {
 		done(nil, errTooManyLookups)
 		return
 	}
 	c.lookupCount++
-	c.log.Sync(func(err error) {
+	c.log.SyncWithTimeout(timeout, func(err error) {
 		c.lookupCount--
 		done(c.host.Registry.FindEpoch(key.Committee, key.Epoch), err)
 	})

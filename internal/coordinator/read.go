@@ -64,7 +64,7 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 	if epoch := h.Registry.FindEpoch(key.Committee, key.Epoch); epoch != nil {
 		start(epoch, nil)
 	} else {
-		c.syncEpoch(key, start)
+		c.syncEpoch(key, RequestTimeout, start)
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 // syncState coalesces majority reads of the log's size into numbered rounds.
 type syncState struct {
 	requestedRound, startedRound, finishedRound uint64
-	// requestedUntil is the deadline of the last caller.
+	// requestedUntil is at least the deadline of every caller.
 	requestedUntil      time.Time
 	nextStart, nextSend time.Time
 
@@ -33,13 +33,16 @@ type syncState struct {
 
 // Sync calls done once the local log holds every entry that was chosen before
 // this call, or with host.ErrUnavailable.
-func (l *Log) Sync(done func(error)) {
+func (l *Log) Sync(done func(error)) { l.SyncWithTimeout(syncTimeout, done) }
+
+// SyncWithTimeout is Sync, and fails after the lesser of timeout and syncTimeout.
+func (l *Log) SyncWithTimeout(timeout time.Duration, done func(error)) {
 	// A round that has already started may miss an entry chosen since.
 	round := l.sync.startedRound + 1
 	l.sync.requestedRound, l.sync.requestedUntil = round, l.host.Now.Add(syncTimeout)
 	l.addWaiter(&waiter{
 		subject:  "a majority of the registry group",
-		deadline: l.sync.requestedUntil,
+		deadline: l.host.Now.Add(min(timeout, syncTimeout)),
 		poll:     func() (bool, error) { return l.sync.finishedRound >= round, nil },
 		done:     done,
 	})
