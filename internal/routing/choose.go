@@ -161,7 +161,7 @@ func (r *Router) estimateCost(endpoint string, isFallback bool, now time.Time) (
 	if c != nil {
 		if cost += len(c.open) / spillThreshold; c.isSilent {
 			cost += silentCost
-		} else if now.Before(c.slowUntil) {
+		} else if now.Sub(c.lateAt) < avoidanceInterval {
 			cost++ // too little to unbalance a busy group
 		}
 	}

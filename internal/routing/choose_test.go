@@ -221,20 +221,43 @@ func TestDialDoesNotCloseTheChosenConnection(t *testing.T) {
 	r.requireOpenCounts(map[string]int{"a1": 0, "b-relay": 1})
 }
 
-func TestLateAnswerMovesRequestsToAnotherOwner(t *testing.T) {
-	r, endpoints := newOfflineRouter(t, "a1", "b1"), []string{"a1", "b1"}
-	r.markSilent("a1")
+// deliverSlowAnswer ends a silence of 400 ms with an acceptance.
+func (r *offlineRouter) deliverSlowAnswer(endpoint string, isAnsweredElsewhere bool) {
+	c, accepted := r.connections[endpoint], &certificate.Result{Verdict: certificate.VerdictAccept}
+	r.now = time.Now().Add(-400 * time.Millisecond)
+	if call := r.startCall([]string{endpoint}); isAnsweredElsewhere {
+		r.handleResult(call, accepted, r.now)
+	}
+	r.markSilent(endpoint)
+	c.responses = []Response{{ID: r.request.ID, Result: accepted}}
 	r.mutex.Unlock()
-	slow := r.connections["a1"]
-	slow.responses = []Response{{Result: new(certificate.Result)}}
-	slow.HandleIdle()
+	c.HandleIdle()
 	r.mutex.Lock()
+	r.now = time.Now()
+}
+
+func TestSlowOwnerIsAvoidedAndStillHedged(t *testing.T) {
+	r, endpoints := newOfflineRouter(t, "a1", "b1"), []string{"a1", "b1"}
+	for range maxSampleCount {
+		r.deliverSlowAnswer("a1", true)
+	}
+	if delay := r.connections["a1"].getHedgeDelay(r.now); delay != initialHedgeDelay {
+		t.Errorf("the hedge delay is %v, expected %v", delay, initialHedgeDelay)
+	}
 	r.startCall(endpoints)
 	r.requireOpenCounts(map[string]int{"a1": 0, "b1": 1})
 
-	r.now = time.Now().Add(avoidanceInterval)
+	r.now = r.now.Add(avoidanceInterval)
 	r.startCall(endpoints)
 	r.requireOpenCounts(map[string]int{"a1": 1, "b1": 1})
+}
+
+func TestSlowGroupIsNotHedged(t *testing.T) {
+	r := newOfflineRouter(t, "a1")
+	r.deliverSlowAnswer("a1", false)
+	if c := r.connections["a1"]; c.lastLatency == 0 || c.getHedgeDelay(r.now) < min(c.lastLatency, maxHedgeDelay) {
+		t.Errorf("the hedge delay is %v, expected at least the latency of %v", c.getHedgeDelay(r.now), c.lastLatency)
+	}
 }
 
 func TestHedgeDelayIgnoresOutliersAndFollowsAShift(t *testing.T) {

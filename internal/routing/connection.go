@@ -44,8 +44,8 @@ type connection struct {
 	// activeAt is the last response, or the request that ended an idle period.
 	activeAt time.Time
 	isSilent bool
-	// slowUntil follows a silence that a hedge would clearly have beaten.
-	slowUntil time.Time
+	// lateAt is the last answer that came long after another verifier's.
+	lateAt time.Time
 	// timer runs checkProgress at nextCheck, which is zero if it is stopped.
 	timer     *time.Timer
 	nextCheck time.Time
@@ -145,18 +145,15 @@ func (c *connection) HandleIdle() {
 	defer r.unlock()
 	now, openCount := time.Now(), len(c.open)
 	wasFull, wasSilent, silence := c.isFull(now), c.isSilent, now.Sub(c.activeAt)
-	if wasSilent {
-		if c.isEstablished && silence > 2*c.getHedgeDelay(now) {
-			c.slowUntil = now.Add(avoidanceInterval)
-		}
-		r.hedgeTimer.recordNeedlessHedge()
-	}
 	c.activeAt, c.isSilent, c.isEstablished = now, false, true
 	r.sites.recordAnswer(c.site)
 	for index := range c.responses {
 		response := &c.responses[index]
 		c.window.adjustSize(response.Load, openCount, now)
 		c.handleResponse(response, now)
+	}
+	if wasSilent && !c.lateAt.Equal(now) {
+		r.hedgeTimer.recordNeedlessHedge()
 	}
 	if c.acceptedAt.Equal(now) {
 		r.hedgeTimer.addSample(silence)
@@ -185,8 +182,11 @@ func (c *connection) handleResponse(response *Response, now time.Time) {
 	if (response.IsForwarded || response.Result.Reason == certificate.ReasonNoMajority) && slices.Contains(call.Endpoints, c.endpoint) {
 		r.avoidedUntil[c.endpoint] = now.Add(avoidanceInterval)
 	}
-	if response.Result.Verdict == certificate.VerdictAccept {
-		c.lastLatency, c.acceptedAt = now.Sub(answered.sentAt), now
+	if latency := now.Sub(answered.sentAt); call.isFinished && call.result != nil && latency > 2*c.getHedgeDelay(now) {
+		// Only this verifier is slow, so its latency must not lengthen any hedge delay.
+		c.lateAt = now
+	} else if response.Result.Verdict == certificate.VerdictAccept {
+		c.lastLatency, c.acceptedAt = latency, now
 	}
 	switch call.openCount--; {
 	case call.isFinished:
