@@ -170,3 +170,50 @@ all 62 threads kept the default policy. Two minor points come from reading:
 - A thread that starts after the listing, from a thread not yet changed, keeps the default policy. That costs only speed.
 - The density uses `runtime.NumCPU`, the process's own affinity, but counts every node of the host. Eight nodes, each pinned to its own core,
   would therefore count as oversubscribed, and no setting disables that.
+
+## Fourth check, at `1f4e5c1` and `104c69b`
+
+This is a model-written check, by a model that wrote only the fixes below. **It found no broken safety promise, but some responses took
+more than 2 s.** It has the third check's promises and omissions, except that `qcmesh chaos` adds duplicated nodes and full disks.
+Up to 12 meshes shared 32 cores. Data was on ext4 unless a row says otherwise. No run had a violation.
+
+| Run at `1f4e5c1` | Seeds | Events or requests | Slowest response, ms |
+|---|---|--:|--:|
+| `audit.mjs --duration 60` | 441 to 444 | 62,770 | 2,016 |
+| The same on tmpfs | 445 | 23,067 | 1,735 |
+| The same with io_uring denied by seccomp | 446 | 19,762 | 2,028 |
+| Ten nodes on one CPU; the audit's workload; eight majorities paused or killed | 461 | 19,407 | 2,210 |
+| The same with 20 nodes on two CPUs | 462 | 17,870 | 1,968 |
+| Ten nodes on one CPU, at 40 actions a second instead of 200 | 463 | 6,043 | 1,753 |
+| `qcmesh chaos --duration 15s` | 1 to 50 | 1,010,864 | |
+| `qcmesh load --rate 5000 --duration 35s --audit` on five nodes, with SIGKILL and immediate restarts | 451 to 454 | 2,153,964 | |
+
+The last row had 234 kills, with 22 restarts of the whole mesh. Its runs used ext4, tmpfs, three nodes without io_uring, and three without
+`io_uring_enter`. A node that starts before its killed predecessor has exited fails with "address already in use", so the script starts it again.
+
+At `104c69b`, which changes only routing, the audit (seeds 471 to 474, 64,732 events, slowest response 2,066 ms), the 50 chaos seeds
+and one ext4 run with 73 kills passed again.
+
+### The 2 s bound
+
+Seven of the 22 audits of this round exceeded it, by at most 148 ms. Only seed 427's record was examined: resumed nodes completed 118 TLS
+handshakes at once, and calls waited up to 406 ms for the client's thread. So `slowestResponseMs` still includes delay of the driver.
+
+Ten nodes on one CPU exceeded it in two of three runs at 200 actions a second: 20 of 31,963 responses, by at most 231 ms.
+Seed 461 sampled that CPU, which had no idle time in the 500 ms before either of its two late responses.
+
+### Review of `1161316..0e8326f`
+
+A copy keeps every postponed summary in log order, and stores its cursor only when none remains. A new mutant that drops them fails 11 of 3,000
+schedules. `earliestDeadline` can only be too early, which costs batching. From reading only: comparisons and replies to peers share the
+copy slots, so on a slow disk they can delay a peer's copy past its timeout. That copy then resumes.
+
+| Finding | Change |
+|---|---|
+| Under a filter that permits `io_uring_setup` but denies `io_uring_enter`, a node never became ready. | `23d94b7` falls back to buffered writes. |
+| The lookup of an unknown epoch ignored the wait for a call slot, so a hold could take 2 s and one tick. | `1f4e5c1` counts the wait. |
+| `148fd6f` was not as strict as before: chaos always wrote a direct batch whose sync failed, which would hide a false acknowledgement. | `81a70b4` loses half of them. |
+| The simulated `HasStoredRecently` weakened no check, but matched old and superseded versions, unlike the real one. | `85f5201` follows the real one. |
+| `aff990e` changes no check or timeout. `slowestWithDriverDelayMs` is the former figure, over more calls. | None. |
+
+The first three changes each have a test that fails without them.
