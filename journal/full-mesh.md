@@ -63,3 +63,13 @@ costs about 20 MiB per node. Neither was tried here.
 **A mistake.** The script that should have restarted six machines after their power loss ran on those machines and died with them. The site was then cut
 off with 30 nodes still down, and the groups without a majority held for the 20 s. Every request was answered afterwards, with no violation. The site
 loss, the pause and one scaling step were repeated on a new mesh.
+
+## Third round, at 0e8326f
+
+One run of 440 s: 300 healthy, then the faults, each on one of the four nodes that had answered the most requests. CPU fell from 2,210 to 1,490 µs
+(direct-commit.md), and p99 from 19.9 to 16.7 ms. The reference's p99 was 25.3 ms this time and 13.0 before, so the ratio says as much about the machines as about qcmesh.
+
+Two of the chosen nodes were in groups with a p99 of 29 ms over the healthy part, so hedges may be why they were busiest. The pause is compared with the
+15 s before it, which is stricter. A network delay, tried for the first time, found a real defect (hedging-and-overload.md).
+
+**A mistake.** The fault schedule started 15 s late, so the power loss came just after the load ended. Its published figure is the second round's.

@@ -140,3 +140,30 @@ The slow seconds after activation did not recur: p99 stayed at 15 to 19 ms.
 Reads that miss the page cache now run off the loop (event-loop.md), yet emptying the caches still gave a p99 of up to 428 ms for 20 s. **So the earlier
 guess was wrong, or incomplete.** Slow and normal seconds alternated, with 13 to 16 ms in most of the normal ones. That fits the two-second period at which
 these virtual machines return freed pages to their host, but it was not confirmed.
+
+## Both sizes side by side
+
+Running the sizes one after the other had measured the hosts' noise. Two groups now shared five machines of 4 vCPUs and were probed at once, at
+190fef6, where a reused buffer is released once it is mostly empty. p99 was equal: 13.9, 13.2 and 11.6 ms with 3 million decisions, and 13.6, 13.3 and 12.2 with 30.
+
+RSS was 62, 52 and 55 MiB against 112, 73 and 73. The first probes followed an idle period, in which a node evicts nothing. Of the lasting
+difference, 8 MiB was key tables: each load run registers new signers, and the large group had seen 18 more runs. After 18 short runs on the small one,
+it was 59, 58 and 60 against 72, 70 and 70.
+
+### The refill is bound by the event loop
+
+The disk was 25% busy, and the target's loop 90%. Over a third of that went to deciding which of four peers fetches a key.
+
+| Change, in order | 1 GB on one machine, s | 23 GB between machines, MB/s | p99 ms just after activation |
+|---|---|--:|---|
+| None | 5.9, 5.9, 6.0 | | |
+| Integer map keys and prefetching | 5.4, 5.3, 5.3 | 127 | 73 to 125 for 7 s |
+| Copies use at most half of the threads | | 131 | 32 to 57 for 6 s |
+| 64 records per fetch once active, and no index read to request one | 4.6, 5.3, 4.9 | 134 | 28 to 29 for 3 s |
+| Skip runs of keys that another copy fetches; prefetch values | 4.3, 4.1, 4.4 | 160 | 23 for 2 s |
+
+Two guesses were wrong. Starting writeback early gave 139, 170 and 168 MB/s against 126, 163 and 169 on an idle group; the 134 above included it. Two open fetches
+per peer gave 178, 174 and 178 against 161, 175 and 176. Both are in `bench/rejected`.
+
+The limit itself is unsteady: `dd` gave 287 MB/s once and 663 later, and four TCP streams 446. Half of that needs records to bypass the loop, by copying
+whole segments. That was not built, because it would be a second recovery path beside the one that the simulator checks.

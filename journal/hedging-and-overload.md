@@ -122,3 +122,21 @@ machines of 8 vCPUs that also ran the client, which makes them harsher and noisi
 
 gRPC unary went from 52 to 80 (median 67) to 65 to 90 (median 82). The wait counts toward the request timeout, so the answer still comes within 2 s.
 A forwarded call gives up its slot, so a dead group blocks no other.
+
+## A paused node and a slow one
+
+The mean plus four deviations varied widely between clients, and the slowest of them set the p99. The delay is now the fourth longest of the last 128 silences.
+With both clients on one mesh, the p99 of a second with a pause went from 33, 30 and 30 ms to 34, 28 and 28, where healthy was 13 to 16. The gain is small because
+a hedged request costs a tail latency and then a relayed request, whatever the estimator. Spreading suspicions through the mesh would avoid the wait, and was not built.
+
+**A node that was slow on the network defeated hedging altogether.** Earlier tests had slowed only disks, which a majority hides. With 50 ms added to one
+machine's packets, its groups had a p99 of 137 ms on the full mesh. Its late answers raised both the router's delay and the connection's own floor, which exists to
+protect an overloaded group. The cases differ in who answers first. An answer that comes long after another owner's is now no sample, and lowers that
+owner's preference for a second.
+
+| p99 ms per second; ten machines, both versions at once, three slow nodes in turn | Healthy | Before | After |
+|---|--:|--:|--:|
+| 400 clients | 6 to 19 | 104 to 143 | 15 to 31 |
+| 4 clients | 6 to 20 | Up to 137 | 7 to 37 |
+
+In the two quiet periods, with 7 to 8 ms healthy, the 400 clients saw 15 to 20 ms. That is still a little over twice.

@@ -1,6 +1,6 @@
 # 600 processes on 32 cores
 
-The goal is 40,000/s with a p99 no worse than plain replication's. It is not met. All runs have 4 s of warm-up and 8 s of load, and 16 clients unless stated.
+The goal is 40,000/s with a p99 no worse than plain replication's. The first sections missed it and blamed the CPU; the last one has the real cause. Runs have 4 s of warm-up and 8 s of load, and 16 clients unless stated.
 
 The machine has 800 µs of CPU per certificate at that rate. Plain replication takes 490 to 550 of them. qcmesh takes 540 to 730 when it keeps up:
 
@@ -43,3 +43,37 @@ That is worse than the 438 ms at 85c3c94. The default of 48 stripes spreads the 
 With 48 stripes a node sees about 8,000 keys at 67 certificates a second. Building their tables, with the page faults, took 68 of 120 µs of signature
 time. The cache now has at most one table per signature of the node's busiest two seconds. Signatures took 54 µs in a later profile, which had a different load.
 This replaced the bound per host that scaling.md describes.
+
+## The disk was the limit
+
+direct-commit.md has the diagnosis and the main fix. The stripe count was not the cause. These single runs have 2,000 clients at 40,000/s in 18
+shards on six cores, and the nodes on the other 26. The hypervisor's share varied, so differences under about 100 ms prove little.
+
+| Version | Seconds | p50 ms | p99 ms | CPU µs | RSS MiB |
+|---|--:|--:|--:|--:|--:|
+| Buffered commits, batches aligned every 80 ms, no hedging | 12 | 329 | 629 | 569 | 64 |
+| Direct commits, aligned batches | 12 | 116 | 447 | 553 | 72 |
+| Direct commits, one batch in flight, no hedging | 12 | 115 | 381 | 505 | 64 |
+| The same with hedging; each later row adds to this | 12 | 173 | 530 | 584 | 76 |
+| Long silences hedge later; GC at 33%; half the key tables | 30 | 156 | 1,402 | 534 | 62 |
+| Pooled send buffers; each node draws its GC percentage | 30 | 162, 131 | 319, 261 | 538, 527 | 65, 61 |
+| No 25 ms tick for other nodes' proofs; a reused ancestor buffer | 30 | 131 | 238 | 502 | 64 |
+| A new goroutine after the handshake, whose stack was large | 30 | 131 | 255 | 513 | 56 |
+
+The 1,402 ms came from four seconds in which the generators fell behind, probably for garbage collection: each of 240,000 connections grew its own
+buffers. A connection's timer also fired every 50 ms while a request was open. Arming it for the next deadline took that from 22 to 2 µs per request.
+
+Rejected (`bench/rejected/aligned-batches.patch`):
+
+- **Aligned batches** make a group's five coordinators send together. They did no better than one batch in flight, and would delay an idle mesh.
+- **Pinning each node to a core.** Some cores had 30 runnable threads while others idled, but pinning gave no gain in four runs.
+
+Giving each generator its own scheduler group starved the nodes instead: 6,000 to 8,000/s. One generator with 16 clients no longer needs cores of its own.
+
+| p99 ms of each alternating pair since the pooled buffers | | | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| qcmesh | 238 | 255 | 342 | 262 | 121 | 300 | 263 | 213 |
+| Plain replication | 345 | 342 | 330 | 313 | 181 | 294 | 309 | 285 |
+
+In the two pairs that qcmesh lost, the hypervisor took 41 and 44 s of CPU from it, against 18 and 4 s from the reference. **Open:** evidence is slow on
+a saturated host. In one early run it took 4 s at the median.

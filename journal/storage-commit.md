@@ -34,7 +34,7 @@ O_DIRECT was slower for small commits when idle, equal or faster when busy, and 
 record in large ones. It was rejected because every re-read that misses memory would wait for the
 device on the event loop: about 85 µs at p50 and 1 to 2 ms at p99 in the experiment below, against
 10 µs from the page cache. It was not tried in the whole server. Direct writes for small commits only
-remain worth a measurement on an idle machine.
+were adopted later: see direct-commit.md.
 
 ## Keeping recent values in memory
 
