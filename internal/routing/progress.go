@@ -51,15 +51,17 @@ func (c *connection) checkProgress() {
 		c.isSilent, c.site = true, r.findSite(c.endpoint)
 		c.site.recordSilence(now)
 	}
-	if isDue := !now.Before(c.nextSweep); isDue || c.isSilent {
-		if isDue {
-			c.expireCalls(now)
-		}
-		if c.isSilent {
-			if wait = min(wait, max(c.hedgeCalls(now), delay/4)); isDue {
-				c.rerouteBacklog(now)
-			}
-		}
+	isSweepDue := !now.Before(c.nextSweep)
+	if isSweepDue {
+		c.expireCalls(now)
+	}
+	if c.isSilent {
+		wait = min(wait, max(c.hedgeCalls(now), delay/4))
+	}
+	if c.isSilent && isSweepDue {
+		c.rerouteBacklog(now)
+	}
+	if c.isSilent || isSweepDue {
 		c.drainBacklog(now)
 	}
 	c.scheduleCheck(min(wait, c.nextSweep.Sub(now)), now)
