@@ -63,6 +63,9 @@ shards on six cores, and the nodes on the other 26. The hypervisor's share varie
 The 1,402 ms came from four seconds in which the generators fell behind, probably for garbage collection: each of 240,000 connections grew its own
 buffers. A connection's timer also fired every 50 ms while a request was open. Arming it for the next deadline took that from 22 to 2 µs per request.
 
+In all rows, the coordinator's tick is slower than its earlier 25 ms, because each tick also wakes Go's monitor thread. The kept interval is 100 ms,
+which still times out a request before its forwarder does. Its own gain was not measured.
+
 Rejected (`bench/rejected/aligned-batches.patch`):
 
 - **Aligned batches** make a group's five coordinators send together. They did no better than one batch in flight, and would delay an idle mesh.
