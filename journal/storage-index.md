@@ -62,6 +62,15 @@ each slot, so a miss reads no entry. In both, eviction does not touch the table 
 | Chains (commit 50acde2) | 4.47, 4.52, 4.34 | 2.93, 2.96, 2.81 |
 | Age-ordered probing | 4.04, 3.51, 4.04 | 2.34, 2.07, 2.39 |
 
+## A flush that nobody needed
+
+`TestPruneRemovesSegmentsBeforeItCopiesTheIndex` failed once in CI with `ENOSPC`. Alone it passed 3,000
+times; 48 concurrent copies on 32 cores failed 11,280 of 48,000 runs. The first guess was a merge. The
+stack of all 544 sampled failures was the flusher's: pruning signalled it although every entry was
+already in a run, and if it was scheduled late, it found the relocated records and wrote a run before
+any segment was freed. A request now carries its sequence number, and the flusher skips one that is
+satisfied. The unchanged test then passed 240,000 of 240,000 runs.
+
 ## Not reached or not measured
 
 - The full workload costs 3.5 to 3.8 µs, not 2. GetFingerprint was not timed alone.

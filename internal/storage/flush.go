@@ -12,14 +12,23 @@ type indexFlusher struct {
 	sorter weak.Pointer[entrySorter]
 }
 
+// requestFlush asks for the entries below sequence, which must be durable, to be written to a run.
+func (s *Store) requestFlush(sequence uint64) {
+	s.mutex.Lock()
+	s.flushTarget = max(s.flushTarget, sequence)
+	s.mutex.Unlock()
+	s.flusherSignal.notify()
+}
+
 // flushIndex writes the durable entries after the checkpoint to a run, and advances the checkpoint.
+// It writes nothing if an earlier flush has satisfied every request.
 func (f *indexFlusher) flushIndex() error {
 	s := f.store
 	s.mutex.Lock()
 	first, limit, checkpoint := s.recent.flushed, s.durableSequence.Load(), s.getDurable()
-	current := s.recent.window.Load()
+	current, target := s.recent.window.Load(), s.flushTarget
 	s.mutex.Unlock()
-	if first == limit {
+	if first >= target {
 		return nil
 	}
 	sorter := f.sorter.Value()

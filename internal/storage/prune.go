@@ -64,7 +64,7 @@ func (s *Store) sealLog() error {
 		return err
 	}
 	sequence := s.durableSequence.Load()
-	s.flusherSignal.notify()
+	s.requestFlush(sequence)
 	return s.waitUntil(func() bool { return s.recent.flushed >= sequence })
 }
 

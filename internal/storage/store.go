@@ -29,6 +29,7 @@ type Store struct {
 	pruned            roundLimits
 	pruneRequested    bool
 	rotationRequested bool
+	flushTarget       uint64 // The highest argument of requestFlush.
 	failure           error
 
 	// Written under mutex, and read without it.

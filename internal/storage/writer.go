@@ -150,7 +150,7 @@ func (w *logWriter) requestFlushIfDue(end Position, sequence uint64) {
 	if count >= limits.maxFlushEntryCount || end-w.flushPosition >= limits.maxReplaySize ||
 		count >= limits.minFlushEntryCount && time.Since(w.flushTime) >= limits.flushInterval {
 		w.flushSequence, w.flushPosition, w.flushTime = sequence, end, time.Now()
-		w.store.flusherSignal.notify()
+		w.store.requestFlush(sequence)
 	}
 }
 
