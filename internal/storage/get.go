@@ -65,14 +65,17 @@ func (s *Store) findValue(key Key, mode readMode, buffers *readBuffers) ([]byte,
 	}
 }
 
-// HasStored reports whether the latest Put of key has fingerprint, without reading the log.
-// It may also report true if an earlier Put of key had it.
+// HasStored reports whether it finds a durable Put of key, superseded or not, with fingerprint.
+// It takes no lock and does not read the log. It can miss the latest Put only while that is recent,
+// which HasStoredRecently covers.
 func (s *Store) HasStored(key Key, fingerprint uint64) (bool, error) {
 	if s.recent.containsVersion(key, fingerprint, s.durableSequence.Load()) {
-		return true, nil // the common case takes no lock
+		return true, nil
 	}
-	latest, found, err := s.GetFingerprint(key)
-	return found && latest == fingerprint, err
+	buffers := readBufferPool.Get().(*readBuffers)
+	defer readBufferPool.Put(buffers)
+	flushed, found, err := s.findFlushedEntry(key, readBlocking, &buffers.block)
+	return found && flushed.fingerprint == fingerprint, err
 }
 
 // HasStoredRecently reports whether the latest Put of key has fingerprint and is among the newest,
@@ -104,6 +107,11 @@ func (s *Store) findEntry(key Key, pruned roundLimits, mode readMode, block *blo
 		return *recent, true, nil
 	}
 	// An entry is evicted only after a manifest with its run is published.
+	return s.findFlushedEntry(key, mode, block)
+}
+
+// findFlushedEntry returns the latest entry of key in the runs.
+func (s *Store) findFlushedEntry(key Key, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
 	for {
 		current := s.manifest.Load()
 		if latest, found, err = current.findEntry(key, mode, block); err == nil {
