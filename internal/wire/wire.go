@@ -136,8 +136,8 @@ type Decoder struct {
 	scanReply  ScanReply
 }
 
-// Decode parses one message. A Merge, MergeReply or ScanReply may alias data and
-// is valid until the next call; any other message is the caller's to keep.
+// Decode parses one message. A Merge, MergeReply, ScanReply or FetchReply may alias
+// data and is valid until the next call; any other message is the caller's to keep.
 func (d *Decoder) Decode(data Encoded) (Message, error) {
 	if len(data) > 0 {
 		switch Kind(data[0]) {
@@ -147,6 +147,8 @@ func (d *Decoder) Decode(data Encoded) (Message, error) {
 			return &d.mergeReply, d.coder.Decode(data[1:], &d.mergeReply)
 		case kindScanReply:
 			return &d.scanReply, d.coder.Decode(data[1:], &d.scanReply)
+		case kindFetchReply:
+			return Decode(&d.coder, data)
 		}
 	}
 	return Decode(&d.coder, bytes.Clone(data))
