@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/host"
@@ -13,12 +14,9 @@ import (
 
 const (
 	// antiEntropyDelay lets merges in flight arrive before records are compared.
-	antiEntropyDelay   = 100 * time.Millisecond
-	copyResendInterval = 250 * time.Millisecond
-	copyTimeout        = 3 * time.Second
-	maxFetchCount      = 1024
-	// On an active node, requests wait while a fetch is joined.
-	activeFetchCount = 64
+	antiEntropyDelay = 100 * time.Millisecond
+	// A peer reads one fetch while the previous one crosses the network.
+	maxOpenFetches   = 2
 	prefetchDistance = 8
 )
 
@@ -48,7 +46,25 @@ type source struct {
 	spare []storage.Summary
 
 	// The next scan runs while the previous one's records are fetched.
-	scan, fetch copyRequest
+	scan    copyRequest
+	fetches [maxOpenFetches]copyRequest
+	pacer   pacer
+}
+
+// updateScanned moves scanned to the first record that may not be joined yet.
+func (s *source) updateScanned() {
+	if s.scanned = s.next; len(s.unchecked) > 0 {
+		s.scanned.Position = s.unchecked[0].Position
+	}
+	for _, request := range s.fetches {
+		if fetch, isOpen := request.message.(*wire.Fetch); isOpen {
+			s.scanned.Position = min(s.scanned.Position, fetch.Positions[0])
+		}
+	}
+}
+
+func (s *source) hasOpenFetch() bool {
+	return slices.ContainsFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.message != nil })
 }
 
 // copyRequest is a request to a source. It is open while message is not nil.
@@ -89,41 +105,43 @@ func (r *Replica) driveCopies() {
 	h := r.host
 	for slot := range h.Layout.Replicas {
 		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() {
-			r.advanceFetch(slot, s)
+			for index := range s.fetches {
+				if index == 0 || !h.Active {
+					r.advanceFetch(slot, s, &s.fetches[index])
+				}
+			}
 			r.advanceScan(slot, s)
 		}
 	}
 }
 
-func (r *Replica) advanceFetch(slot int, s *source) {
-	if s.fetch.message != nil || s.isBlocked && r.isFetching(s.unchecked[0].Key) {
+func (r *Replica) advanceFetch(slot int, s *source, request *copyRequest) {
+	if request.message != nil || s.isBlocked && r.isFetching(s.unchecked[0].Key) {
 		return
 	}
-	if s.scanned = s.next; len(s.unchecked) > 0 {
-		s.scanned.Position = s.unchecked[0].Position
-	}
+	s.updateScanned()
 	differing := r.takeDifferingSummaries(s)
 	s.isBlocked = len(differing) == 0 && len(s.unchecked) > 0
 	if len(differing) == 0 {
 		return
 	}
 	fetch := &wire.Fetch{ID: r.host.NewRequestID(), Boot: s.target.Boot, Positions: make([]storage.Position, len(differing))}
-	s.fetch = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
+	*request = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
 	for index, summary := range differing {
-		fetch.Positions[index], s.fetch.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
+		fetch.Positions[index], request.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
 	}
-	r.sendCopyRequest(slot, &s.fetch)
+	r.sendCopyRequest(slot, request)
 }
 
 // advanceScan requests more summaries, or ends the copy once all are joined.
 func (r *Replica) advanceScan(slot int, s *source) {
 	switch {
-	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= maxScanCount:
+	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= s.pacer.getScanCount():
 	case s.next.Boot != s.target.Boot || s.next.Position < s.target.Position:
-		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target}
+		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.pacer.getScanCount())}
 		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: r.host.Now}
 		r.sendCopyRequest(slot, &s.scan)
-	case s.fetch.message == nil && len(s.unchecked) == 0:
+	case !s.hasOpenFetch() && len(s.unchecked) == 0:
 		s.isCopying, s.scanned, s.unchecked = false, s.next, nil
 		r.state.Cursors[slot], r.hasUnsavedState = s.scanned, true
 	}
@@ -131,8 +149,10 @@ func (r *Replica) advanceScan(slot int, s *source) {
 
 func (r *Replica) isFetching(key storage.Key) bool {
 	for slot := range r.host.Layout.Replicas {
-		if _, found := r.sources[slot].fetch.keys[hashKey(key)]; found {
-			return true
+		for index := range maxOpenFetches {
+			if _, found := r.sources[slot].fetches[index].keys[hashKey(key)]; found {
+				return true
+			}
 		}
 	}
 	return false
@@ -141,9 +161,9 @@ func (r *Replica) isFetching(key storage.Key) bool {
 // takeDifferingSummaries consumes s.unchecked until it has a full fetch. A key
 // that another copy is fetching stays there, to be compared after that fetch.
 func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
-	limit := maxFetchCount
+	limit := s.pacer.getFetchCount()
 	if r.host.Active {
-		limit = activeFetchCount
+		limit = minFetchCount // requests wait while a fetch is joined
 	}
 	var differing []storage.Summary
 	kept, rest := s.unchecked[:0], s.unchecked
@@ -175,14 +195,14 @@ func (r *Replica) needsRecord(summary storage.Summary) bool {
 
 func (r *Replica) sendCopyRequest(slot int, request *copyRequest) {
 	h := r.host
-	request.resendAt = h.Now.Add(copyResendInterval)
+	request.resendAt = h.Now.Add(r.sources[slot].pacer.getResendInterval())
 	h.Send(h.GetOwner(h.Group, slot), request.message)
 }
 
 func (r *Replica) expireCopies() {
 	for slot := range r.host.Layout.Replicas {
 		s := &r.sources[slot]
-		for _, request := range [...]*copyRequest{&s.scan, &s.fetch} {
+		for _, request := range [1 + maxOpenFetches]*copyRequest{&s.scan, &s.fetches[0], &s.fetches[1]} {
 			switch {
 			case request.message == nil:
 			case r.host.IsDue(request.sentAt.Add(copyTimeout)):
@@ -196,11 +216,12 @@ func (r *Replica) expireCopies() {
 }
 
 // acceptReply closes request and returns true if header answers it.
-func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader) bool {
+func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now time.Time) bool {
 	if request.message == nil || header.ID != request.id {
 		return false
 	}
 	request.message, request.keys = nil, nil
+	s.pacer.observeReply(now.Sub(request.sentAt))
 	s.target.Position = max(s.target.Position, header.RelocationEnd)
 	return true
 }
@@ -210,7 +231,7 @@ func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader) bool
 // grow, so a match stays joined.
 func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
 	h, s := r.host, &r.sources[slot]
-	if !s.acceptReply(&s.scan, &m.CopyHeader) {
+	if !s.acceptReply(&s.scan, &m.CopyHeader, h.Now) {
 		return
 	}
 	s.isComparing = true
@@ -244,7 +265,9 @@ func removeStored(store host.Store, summaries []storage.Summary, warmsCache bool
 }
 
 func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
-	if s := &r.sources[slot]; !s.acceptReply(&s.fetch, &m.CopyHeader) {
+	s := &r.sources[slot]
+	index := slices.IndexFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.id == m.ID })
+	if index < 0 || !s.acceptReply(&s.fetches[index], &m.CopyHeader, r.host.Now) {
 		return
 	}
 	var copied record.Record

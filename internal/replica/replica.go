@@ -72,8 +72,8 @@ type Replica struct {
 	recovery     recovery
 	sources      [topology.MaxReplicas]source
 	reporter     reporter
-	// By slot, whether a peer's copy request is being read from disk.
-	isServingScan, isServingFetch [topology.MaxReplicas]bool
+	// By slot, how many of a peer's copy requests are being read from disk.
+	servedScanCounts, servedFetchCounts [topology.MaxReplicas]int
 	// sentSummaries has, by slot, a buffer that belongs to the scan being served.
 	sentSummaries [topology.MaxReplicas][]storage.Summary
 }

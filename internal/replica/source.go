@@ -11,8 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/wire"
 )
 
-const maxScanCount = 16384
-
 // resolveCursor returns the position up to which this log equals the log that a
 // peer read to obtain cursor.
 func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {
@@ -29,13 +27,13 @@ func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {
 }
 
 func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
-	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() {
+	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() || m.Limit == 0 || m.Limit > maxScanCount {
 		return
 	}
 	start := min(r.resolveCursor(m.From), m.To.Position)
 	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
-	r.serveCopy(from, &r.isServingScan[slot], reply, &reply.CopyHeader, func() (err error) {
-		reply.Summaries, reply.Next, err = host.ScanRecords(r.host.Store, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, maxScanCount)
+	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func() (err error) {
+		reply.Summaries, reply.Next, err = host.ScanRecords(r.host.Store, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit))
 		r.sentSummaries[slot] = reply.Summaries
 		return err
 	})
@@ -46,24 +44,24 @@ func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
 		return
 	}
 	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Records: make([]wire.StoredRecord, 0, len(m.Positions))}
-	r.serveCopy(from, &r.isServingFetch[slot], reply, &reply.CopyHeader, func() error {
+	r.serveCopy(from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func() error {
 		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
 			reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
 		})
 	})
 }
 
-// serveCopy fills reply off the event loop and sends it. One scan and one fetch
-// per peer at a time cap the share of the disk that copies take.
-func (r *Replica) serveCopy(from host.Peer, isServing *bool, reply wire.Message, header *wire.CopyHeader, read func() error) {
+// serveCopy fills reply off the event loop and sends it. The limits on a peer's
+// open scans and fetches cap the share of the disk that copies take.
+func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wire.Message, header *wire.CopyHeader, read func() error) {
 	h := r.host
-	if *isServing {
+	if *openCount >= limit {
 		return
 	}
-	*isServing = true
+	*openCount++
 	var err error
 	h.Environment.Offload(host.WorkCopy, func() { err = read() }, func() {
-		*isServing = false
+		*openCount--
 		if err != nil {
 			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
 			return

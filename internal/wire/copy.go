@@ -27,6 +27,8 @@ func (cursor *Cursor) Code(c *codec.Coder) {
 type Scan struct {
 	ID       RequestID
 	From, To Cursor
+	// Limit is the most summaries that the reply may have.
+	Limit uint32
 }
 
 func (*Scan) Kind() Kind { return kindScan }
@@ -35,6 +37,7 @@ func (m *Scan) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	m.From.Code(c)
 	m.To.Code(c)
+	codec.Uint(c, &m.Limit)
 }
 
 // CopyHeader is common to the replies of a copy. It depends on the sender's

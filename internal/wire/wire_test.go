@@ -88,7 +88,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/2 686d9da9678a5891f8e8211bd4b1665b"
+	const expected = "qcmesh-peer/3 af2a637f9fdb5c1fd1867ba100815ca3"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

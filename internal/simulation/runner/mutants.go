@@ -98,7 +98,7 @@ func (l *Log) handleProposal(`},
 		{"replica/copier.go", "append(kept, rest[:count]...)", "append(kept, rest[0])"},
 	}},
 	{"a copy that ends during its last fetch", []edit{
-		{"replica/copier.go", "case s.fetch.message == nil && ", "case "},
+		{"replica/copier.go", "case !s.hasOpenFetch() && ", "case "},
 	}},
 	{"recovery from half of an even group", []edit{
 		{"topology/topology.go", "RecoveryQuorum() int { return l.Majority()", "RecoveryQuorum() int { return l.BlockingCount()"},
