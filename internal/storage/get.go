@@ -65,7 +65,7 @@ func (s *Store) findValue(key Key, mode readMode, buffers *readBuffers) ([]byte,
 	}
 }
 
-// HasStored reports whether it finds a durable Put of key, superseded or not, with fingerprint.
+// HasStored reports whether it finds a durable Put of key with fingerprint, even a superseded or pruned one.
 // It takes no lock and does not read the log. It can miss the latest Put only while that is recent,
 // which HasStoredRecently covers.
 func (s *Store) HasStored(key Key, fingerprint uint64) (bool, error) {

@@ -100,6 +100,15 @@ func (l *Log) handleProposal(`},
 	{"a copy that ends during its last fetch", []edit{
 		{"replica/copier.go", "case !s.hasOpenFetch() && ", "case "},
 	}},
+	{"a copy that ends while only its second fetch is open", []edit{
+		{"replica/copier.go", "slices.ContainsFunc(s.fetches[:],", "slices.ContainsFunc(s.fetches[:1],"},
+	}},
+	{"a copy that resumes after the records of its first open fetch", []edit{
+		{"replica/copier.go", "for _, request := range s.fetches {", "for _, request := range s.fetches[1:] {"},
+	}},
+	{"a copy that resumes after the records of its second open fetch", []edit{
+		{"replica/copier.go", "for _, request := range s.fetches {", "for _, request := range s.fetches[:1] {"},
+	}},
 	{"recovery from half of an even group", []edit{
 		{"topology/topology.go", "RecoveryQuorum() int { return l.Majority()", "RecoveryQuorum() int { return l.BlockingCount()"},
 	}},
