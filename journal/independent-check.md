@@ -217,3 +217,37 @@ copy slots, so on a slow disk they can delay a peer's copy past its timeout. Tha
 | `aff990e` changes no check or timeout. `slowestWithDriverDelayMs` is the former figure, over more calls. | None. |
 
 The first three changes each have a test that fails without them.
+
+## Fifth check, at `297461c`
+
+This is a model-written check, by a model that wrote only that commit's tests. **It found no broken promise.** It has the fourth check's
+promises and omissions. Up to ten meshes shared 28 cores. Data was on ext4, except for seed 504 on tmpfs.
+
+| Run | Seeds | Result |
+|---|---|---|
+| `audit.mjs --duration 60` | 501 to 504 | No violation in 52,987 events; slowest response 1,857 ms; 26 of 26 doctored records caught in each |
+| `qcmesh chaos --duration 15s` | 1 to 50 | No violation in 1,010,864 requests |
+| `runner -schedules 50000` | From 55000001 | No violation |
+| `runner -mutants` | From 1 | 34 of 34 detected |
+| Five nodes, each disk emptied twice under load | | All 393,635 accepted keys kept their seven signatures, and refused a second digest while listing the first |
+
+The last row was a throwaway program. Each refill copied at least 300,000 records. During nine of the ten, a peer was killed, restarted or
+paused, or two peers or the node itself were paused beyond the copy's timeout. A snapshot of the disk, taken when the node reported ready,
+had every earlier acceptance. That comparison caught a build that skips one key. It did not catch one that resumes after its open fetches;
+only the simulator covers that.
+
+A node reports ready before its last copied records are durable, although its acknowledgements wait for them. With faster polling, 32 of 147
+further snapshots lacked records. All 32 were still marked as recovering, and the 109 without that mark lacked none.
+That run ended at its time limit, before it read the keys back.
+
+### Review of `ad04bf5..577928e`
+
+It found no correctness defect. No handler retains the bytes of a `FetchReply`, and a miss by `HasStored` costs at most a fetch.
+`TestPruneRemovesSegmentsBeforeItCopiesTheIndex` passed 14,400 runs, 48 at a time. The mutant with a new source pattern fails the same six
+scenarios as before, and 17 of 3,000 schedules instead of 13.
+
+The simulator opened two fetches at once, but detected none of three mutants that ignore one of them when a copy ends or resumes.
+`297461c` adds those mutants and two scenarios that detect them, with lost, reordered and duplicated replies.
+
+From reading only: the pacer cannot distinguish a long round trip from low bandwidth. Above 500 ms, a copy stays at 64 records per fetch
+and 1,024 summaries per scan.
