@@ -163,7 +163,49 @@ The disk was 25% busy, and the target's loop 90%. Over a third of that went to d
 | Skip runs of keys that another copy fetches; prefetch values | 4.3, 4.1, 4.4 | 160 | 23 for 2 s |
 
 Two guesses were wrong. Starting writeback early gave 139, 170 and 168 MB/s against 126, 163 and 169 on an idle group; the 134 above included it. Two open fetches
-per peer gave 178, 174 and 178 against 161, 175 and 176. Both are in `bench/rejected`.
+per peer gave 178, 174 and 178 against 161, 175 and 176. The first is in `bench/rejected`; the second was adopted later, as described below.
 
 The limit itself is unsteady: `dd` gave 287 MB/s once and 663 later, and four TCP streams 446. Half of that needs records to bypass the loop, by copying
 whole segments. That was not built, because it would be a second recovery path beside the one that the simulator checks.
+
+### Less work on the loop, then two fetches
+
+A profile showed 17% of the target's CPU in the store's mutex. During a refill nearly every off-loop comparison misses, and a miss took the lock
+that the loop needs for each record. The loop also copied every fetched reply before decoding it.
+
+| Change, in order | 2.6 GB on one machine, s | 3.9 GB between machines, MB/s | 12 s of 23 GB, MB/s |
+|---|---|---|---|
+| None | 9.3, 8.7, 8.3 | 156, 157 | 132, 154, 173 |
+| Compare without the lock | 7.0, 7.1, 6.9 | 163, 161 | |
+| Decode a fetch in place | | 176, 176 | 168, 182, 169 |
+| Two open fetches per peer | | 187, 186 | 215, 229, 226 |
+
+With the first two changes the loop was 45% busy, which is why the second fetch now helps. These constants gave nothing clear:
+
+| Instead of the default | MB/s with one fetch | With two |
+|---|---|---|
+| `maxFetchCount` of 2,048 (3.9 GB) | 178, 184 | 188, 185 |
+| Scan three times as far ahead (12 s) | 201, 177, 184 | 207, 221, 247 |
+| That, and `maxUnsyncedBytes` of 64 MiB | | 220, 226, 227 |
+
+The 12 s windows overstate the gain. Whole refills of 23.8 GB, alternating on an idle group, gave 144, 138 and 151 MB/s before and 152, 171 and 186 after, with
+the pacer below. Only the target's version changed. The rate rose as hypervisor steal fell. The target used 1.5 cores and the rest of its machine 1, with 1.1 of 4 idle;
+no single saturated resource was found, and why a whole refill is slower than its start is unknown.
+
+At 2,000/s, whole refills with one fetch gave 143, 156 and 174 MB/s at a client p99 of 16 ms. With two and the pacer they gave 133, 152 and 183 at 26 ms. Those sets did not
+alternate, and p99 was already 16 to 30 ms before the second began. **Open:** whether the second fetch costs client latency.
+
+### A slow link collapsed
+
+Two fetches double the bytes in flight, so the target's link was capped to see what that costs. The old code was already broken there. A request was resent after
+250 ms, the peer answered every copy of it, and the duplicates delayed the next replies further.
+
+| MB/s over 12 s | 100 Mbit/s | 20 Mbit/s |
+|---|---|---|
+| One fetch of fixed size | 2.3 | 0.06 |
+| Two | 1.4 | 0.36 |
+| Fetch size follows latency | 10.5 | 0.57 |
+| Scan size and resend interval follow it too | 10.1, 10.5, 11.0 | 1.9, 1.7, 1.6 |
+
+The third row grew a fetch only below 62 ms, which would have kept distant sites at the smallest size. With a resend interval that follows latency, the threshold can be
+500 ms. Ignoring repeated requests at the peer was not built, because a dropped reply would then wait for the 3 s timeout.
