@@ -69,7 +69,7 @@ func (m *machine) killProcess() {
 
 // pauseProcess returns once every thread has stopped.
 func (m *machine) pauseProcess() error {
-	m.process.Signal(syscall.SIGSTOP)
+	m.process.Pause()
 	m.isPaused = true
 	for {
 		// WNOWAIT leaves an exit status for the goroutine that reaps the process.

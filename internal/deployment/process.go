@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wilhaven/qcmesh/internal/topology"
 )
 
@@ -107,6 +109,18 @@ func (p *Process) Wait() *os.ProcessState {
 
 // Signal sends signal, unless the process has exited.
 func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+// Pause sends SIGSTOP and waits until every thread has stopped, or the process has
+// exited. The others keep running until one is scheduled to receive the signal.
+func (p *Process) Pause() {
+	p.Signal(syscall.SIGSTOP)
+	for {
+		err := unix.Waitid(unix.P_PID, p.command.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
 
 // Kill sends SIGKILL and waits for the exit.
 func (p *Process) Kill() {

@@ -3,7 +3,6 @@ package operations
 import (
 	"fmt"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -71,7 +70,7 @@ func TestRollingRestartGuardedBySafeToStop(t *testing.T) {
 func TestRegistryApplyFailsOverFromKilledAndPausedOwners(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	mesh.GetProcess(0).Signal(syscall.SIGSTOP)
+	mesh.GetProcess(0).Pause()
 	mesh.KillNodes(1)
 	committee := demo.NewCommittee(deployment.DefaultMesh, "eur")
 	path := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))

@@ -151,7 +151,7 @@ func TestSupersededNodeExitsWithStatus78OnEveryStart(t *testing.T) {
 	t.Parallel()
 	mesh, copyDirectory := meshtest.StartMesh(t, 5), t.TempDir()
 	original, nodeDirectory := mesh.GetProcess(4), deployment.GetNodeDirectory(copyDirectory, 4)
-	original.Signal(syscall.SIGSTOP)
+	original.Pause()
 	meshtest.RequireNoError(t, deployment.ReplaceDirectory(nodeDirectory, deployment.GetNodeDirectory(mesh.Directory, 4)))
 	configPath := filepath.Join(nodeDirectory, "config.json")
 	config, err := os.ReadFile(configPath)

@@ -73,7 +73,7 @@ func TestDamagedDiskDoesNotVoteUntilItIsRepaired(t *testing.T) {
 			// A later record distinguishes corruption from a torn last write.
 			mesh.requireDecision(2, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7)
 
-			mesh.signalNodes(syscall.SIGSTOP, 0, 1)
+			mesh.pauseNodes(0, 1)
 			mesh.KillNodes(2)
 			switch damage {
 			case "old":
@@ -94,6 +94,12 @@ func TestDamagedDiskDoesNotVoteUntilItIsRepaired(t *testing.T) {
 			mesh.KillNodes(0, 1)
 			mesh.requireConflictRefused(2, committee, 1)
 		})
+	}
+}
+
+func (m *testMesh) pauseNodes(nodes ...topology.NodeID) {
+	for _, node := range nodes {
+		m.GetProcess(node).Pause()
 	}
 }
 
@@ -168,7 +174,7 @@ func TestFailingDiskAcknowledgesNothingAndRecoversWithoutARestart(t *testing.T) 
 			committee := mesh.RegisterCommittee("eur")
 			mesh.restartInProcess(2, fileSystem)
 			// Every majority now includes node-2.
-			mesh.signalNodes(syscall.SIGSTOP, 3, 4)
+			mesh.pauseNodes(3, 4)
 			mesh.requireDecision(0, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 
 			fileSystem.isFailing.Store(true)

@@ -26,7 +26,7 @@ func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
 	round := mesh.FindRound(contested, 0)
 
 	mesh.KillNodes(0)
-	mesh.GetProcess(1).Signal(syscall.SIGSTOP)
+	mesh.GetProcess(1).Pause()
 	for _, node := range mesh.nodes[2:] {
 		mesh.requireDecision(node, accepted, certificate.ReasonQuorumMet, 7)
 		mesh.RequireReason(meshtest.SignFirst(committee, 100+uint64(node)), certificate.ReasonQuorumMet)
