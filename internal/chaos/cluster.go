@@ -44,10 +44,8 @@ func (n *node) chooseMachine() *machine {
 // copyDisk takes a crash-consistent snapshot of a running node.
 func (n *node) copyDisk(target string) error {
 	m := n.getMachine()
+	m.pauseProcess()
 	defer m.resumeProcess()
-	if err := m.pauseProcess(); err != nil {
-		return err
-	}
 	return replaceDirectory(target, m.getDataDirectory())
 }
 

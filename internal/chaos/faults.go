@@ -84,7 +84,11 @@ func killAndBackUp(i *injector, n *node) error {
 }
 
 func restartNode(_ *injector, n *node) error { return n.getMachine().startProcess() }
-func pauseNode(_ *injector, n *node) error   { return n.getMachine().pauseProcess() }
+
+func pauseNode(_ *injector, n *node) error {
+	n.getMachine().pauseProcess()
+	return nil
+}
 
 func resumeNode(_ *injector, n *node) error {
 	n.getMachine().resumeProcess()

@@ -3,7 +3,6 @@ package chaos
 import (
 	"bytes"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -11,8 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/deployment"
 	"github.com/wilhaven/qcmesh/internal/topology"
@@ -68,19 +65,9 @@ func (m *machine) killProcess() {
 }
 
 // pauseProcess returns once every thread has stopped.
-func (m *machine) pauseProcess() error {
+func (m *machine) pauseProcess() {
 	m.process.Pause()
 	m.isPaused = true
-	for {
-		// WNOWAIT leaves an exit status for the goroutine that reaps the process.
-		err := unix.Waitid(unix.P_PID, m.process.PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
-		if errors.Is(err, syscall.ECHILD) {
-			return nil // it has exited, which injector.inspectProcesses reports
-		}
-		if !errors.Is(err, syscall.EINTR) {
-			return err
-		}
-	}
 }
 
 func (m *machine) resumeProcess() {

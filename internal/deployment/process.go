@@ -111,10 +111,14 @@ func (p *Process) Wait() *os.ProcessState {
 func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
 
 // Pause sends SIGSTOP and waits until every thread has stopped, or the process has
-// exited. The others keep running until one is scheduled to receive the signal.
+// exited. No thread stops before one is scheduled to receive the signal.
+// A concurrent SIGCONT can make it block until the next stop or the exit.
 func (p *Process) Pause() {
-	p.Signal(syscall.SIGSTOP)
+	if p.command.Process.Signal(syscall.SIGSTOP) != nil {
+		return // It was reaped, so its PID may belong to another child.
+	}
 	for {
+		// WNOWAIT leaves an exit status for the goroutine that reaps the process.
 		err := unix.Waitid(unix.P_PID, p.command.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 		if !errors.Is(err, unix.EINTR) {
 			return
