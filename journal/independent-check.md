@@ -251,3 +251,26 @@ The simulator opened two fetches at once, but detected none of three mutants tha
 
 From reading only: the pacer cannot distinguish a long round trip from low bandwidth. Above 500 ms, a copy stays at 64 records per fetch
 and 1,024 summaries per scan.
+
+## Sixth check, at `93cd749`
+
+This is a model-written check of one fault-test change. **It found no broken promise.** On a busy machine,
+`TestFailingDiskAcknowledgesNothingAndRecoversWithoutARestart` once got an accept while node 2's syncs failed and nodes 3 and 4 had been
+sent SIGSTOP. `93cd749` waits until they have stopped. A throwaway build of the test read their thread states and data files (tmpfs) after the answer.
+
+| Condition | Failed subtests at `ab86431` | At `93cd749` |
+|---|---|---|
+| Twelve copies of the test on two CPUs | 1 of 288 | 0 of 288 |
+| Main threads of nodes 3 and 4 at nice 19 on a saturated CPU | 41 of 48 | 0 of 48 |
+
+In all 42 failures, node 3 or 4 had stored the certificate, which was submitted after the signal. In 40, that node still had a thread that
+had not stopped. Neither node stored it in any passing run. The original failure left no data files, so its cause is inferred from these.
+
+The test remains strict. Three mutants each failed 10 of 10 runs at the same assertion: one ignores the sync error, one replies before the
+sync, and one reports a failed batch as durable. Reading the sync failure path found no way to acknowledge such a batch.
+
+`Process.Pause` returned in 500 rounds each on stopped, just resumed, exiting and reaped processes, and `Wait` kept the exit status.
+It now also skips `waitid` for a reaped process, whose PID another child could have; that hang was not reproduced.
+
+`qcmesh chaos --duration 15s` found no violation with seeds 1 to 12. `audit.mjs --seed 601 --duration 60` found none in 15,335 events,
+and caught 26 of 26 doctored records.
