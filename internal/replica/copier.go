@@ -18,6 +18,8 @@ const (
 	// A peer reads one fetch while the previous one crosses the network.
 	maxOpenFetches   = 2
 	prefetchDistance = 8
+	// Keys that another copy fetches are postponed in runs, of this fraction of a fetch.
+	postponedRunsPerFetch = 16
 )
 
 // source is the progress of a copy from one peer's log. Recovery and
@@ -174,7 +176,7 @@ func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
 		case !r.needsRecord(rest[0]):
 		case r.isFetching(rest[0].Key):
 			// The logs have a similar order, so that fetch probably has the next keys too.
-			count = min(limit/16, len(rest))
+			count = min(limit/postponedRunsPerFetch, len(rest))
 			kept = append(kept, rest[:count]...)
 		default:
 			differing = append(differing, rest[0])
