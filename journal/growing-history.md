@@ -165,8 +165,8 @@ The disk was 25% busy, and the target's loop 90%. Over a third of that went to d
 Two guesses were wrong. Starting writeback early gave 139, 170 and 168 MB/s against 126, 163 and 169 on an idle group; the 134 above included it. Two open fetches
 per peer gave 178, 174 and 178 against 161, 175 and 176. The first is in `bench/rejected`; the second was adopted later, as described below.
 
-The limit itself is unsteady: `dd` gave 287 MB/s once and 663 later, and four TCP streams 446. Half of that needs records to bypass the loop, by copying
-whole segments. That was not built, because it would be a second recovery path beside the one that the simulator checks.
+The limit itself is unsteady: `dd` gave 287 MB/s once and 663 later, and four TCP streams 446. Half of that seemed to need records to bypass the loop, by copying
+whole segments; the next section freed the loop and still missed it. The segment copy was not built, because it would be a second recovery path beside the one that the simulator checks.
 
 ### Less work on the loop, then two fetches
 
