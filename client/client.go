@@ -25,9 +25,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/identity"
-	"github.com/wilhaven/qcmesh/internal/routing"
-	"github.com/wilhaven/qcmesh/internal/textfile"
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/routing"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 

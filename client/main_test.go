@@ -8,11 +8,11 @@ import (
 	"os"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/admin"
-	"github.com/wilhaven/qcmesh/internal/demo"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
-	"github.com/wilhaven/qcmesh/internal/server"
+	"github.com/wilhaven/qcmesh/internal/node"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
@@ -29,7 +29,7 @@ func startExampleMesh() (clientDirectory string, signerKeys []ed25519.PrivateKey
 	panicOnError(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	exited := make(chan error, 1)
-	go func() { exited <- server.Run(ctx, config, slog.New(slog.DiscardHandler)) }()
+	go func() { exited <- node.Run(ctx, config, slog.New(slog.DiscardHandler)) }()
 
 	authority, err := admin.Open(directory)
 	panicOnError(err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
 )
 
 func newDemoCommand(global *globalOptions) *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/admin"
-	"github.com/wilhaven/qcmesh/internal/identity"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 func newIdentityCommand(global *globalOptions) *cobra.Command {

@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/identity"
-	"github.com/wilhaven/qcmesh/internal/registry"
-	"github.com/wilhaven/qcmesh/internal/registryfile"
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 func newKeygenCommand(global *globalOptions) *cobra.Command {

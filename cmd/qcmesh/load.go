@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/history"
-	"github.com/wilhaven/qcmesh/internal/loadgen"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 func newLoadCommand(global *globalOptions) *cobra.Command {

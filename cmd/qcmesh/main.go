@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/server"
+	"github.com/wilhaven/qcmesh/internal/node"
 )
 
 // Exit statuses. An error without one exits with exitError, so that a mistake or
@@ -101,7 +101,7 @@ func main() {
 	status := exitError
 	if selected, ok := errors.AsType[*statusError](err); ok {
 		status, err = selected.status, selected.err
-	} else if errors.Is(err, server.ErrSuperseded) {
+	} else if errors.Is(err, node.ErrSuperseded) {
 		status = exitSuperseded
 	}
 	if err != nil {

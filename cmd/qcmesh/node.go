@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/server"
-	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
 func newNodeCommand(global *globalOptions) *cobra.Command {
@@ -32,7 +32,7 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
-			return server.Run(command.Context(), config, logger)
+			return node.Run(command.Context(), config, logger)
 		},
 	}
 	command.Flags().StringVar(&idText, "id", "", "node ID, such as node-3")

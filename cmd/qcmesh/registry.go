@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/admin"
-	"github.com/wilhaven/qcmesh/internal/registryfile"
-	"github.com/wilhaven/qcmesh/internal/textfile"
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 )
 
 // largeRegistryFileBytes is the size from which validation takes noticeable time.

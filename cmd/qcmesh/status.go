@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 )
 
 func newStatusCommand(global *globalOptions) *cobra.Command {

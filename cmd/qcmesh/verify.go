@@ -12,9 +12,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/messagefile"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
 )
 
 func newVerifyCommand(global *globalOptions) *cobra.Command {

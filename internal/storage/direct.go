@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wilhaven/qcmesh/internal/uring"
+	"github.com/wilhaven/qcmesh/internal/storage/uring"
 )
 
 // maxDirectSize bounds the bytes between two syncs of a file from OpenDirect.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wilhaven/qcmesh/internal/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 )
 
 // FS is the file system under a store. Implementations must be safe for concurrent use.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/wilhaven/qcmesh/internal/prefetch"
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 )
 
 // readBuffers is the memory of one lookup.

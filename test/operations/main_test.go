@@ -8,10 +8,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
-	"github.com/wilhaven/qcmesh/internal/registry"
-	"github.com/wilhaven/qcmesh/internal/registryfile"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/admin"
-	"github.com/wilhaven/qcmesh/internal/demo"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
-	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 // backupAge is several report intervals: witnesses cannot detect a shorter rollback.

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/admin"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 func reserveBasePort(t *testing.T) string {

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/demo"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 const modulePath = "github.com/wilhaven/qcmesh"
@@ -46,7 +46,7 @@ func TestGoExampleRunsFromAnotherModule(t *testing.T) {
 	runProgram(t, directory, 0, "go", "mod", "edit", "-module", "example.com/payments",
 		"-require", modulePath+"@v0.0.0", "-replace", modulePath+"="+getRepositoryPath(t, "."))
 	runProgram(t, directory, 0, "go", "build", "-buildvcs=false", ".")
-	serverPackages := regexp.MustCompile(`.*(internal/storage|internal/server|prometheus|cobra|google.golang.org/grpc).*`)
+	serverPackages := regexp.MustCompile(`.*(internal/storage|internal/node|prometheus|cobra|google.golang.org/grpc).*`)
 	if imported := serverPackages.FindAllString(runProgram(t, directory, 0, "go", "list", "-buildvcs=false", "-deps"), -1); imported != nil {
 		t.Errorf("the client imports server packages: %v", imported)
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }

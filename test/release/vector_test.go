@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
-	"github.com/wilhaven/qcmesh/internal/messagefile"
+	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 // The documented values come from Node.js, not from this module.

@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
-	"github.com/wilhaven/qcmesh/internal/server"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	nodeprocess "github.com/wilhaven/qcmesh/internal/node"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/storage"
-	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -155,7 +155,7 @@ func (m *testMesh) restartInProcess(node topology.NodeID, fileSystem storage.FS)
 	config.HostNodeCount = 1 // keeps the other tests' GOMAXPROCS
 	var running errgroup.Group
 	running.Go(func() error {
-		return server.RunWithFileSystem(m.t.Context(), config, slog.New(slog.DiscardHandler), fileSystem)
+		return nodeprocess.RunWithFileSystem(m.t.Context(), config, slog.New(slog.DiscardHandler), fileSystem)
 	})
 	m.t.Cleanup(func() {
 		if err := running.Wait(); err != nil && !errors.Is(err, context.Canceled) {

@@ -10,11 +10,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/demo"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/meshtest"
-	"github.com/wilhaven/qcmesh/internal/registry"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 

@@ -12,9 +12,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/internal/baseline"
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/history"
-	"github.com/wilhaven/qcmesh/internal/loadgen"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 // defaultBasePort leaves the default ports of a 1,000-node mesh free.

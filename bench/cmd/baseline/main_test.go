@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness/harnesstest"
-	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
 func TestMain(m *testing.M) { harnesstest.RunMain(m, main) }

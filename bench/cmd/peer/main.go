@@ -7,7 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
 	"github.com/wilhaven/qcmesh/bench/internal/peer"
-	"github.com/wilhaven/qcmesh/internal/loadgen"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 // The defaults are the best settings found; see journal/references.md.

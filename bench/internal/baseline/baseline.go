@@ -15,7 +15,7 @@ import (
 	"strconv"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/internal/frame"
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/history"
-	"github.com/wilhaven/qcmesh/internal/loadgen"
-	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 const usageTimeout = 30 * time.Second

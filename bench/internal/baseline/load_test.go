@@ -8,8 +8,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/internal/frame"
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/loadgen"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 // startMockReplicas starts one group, of which respondingCount replicas acknowledge.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
 // The systems that can be compared.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/wilhaven/qcmesh/internal/loadgen"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 // ServerOptions says where servers run.

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"os"
 
-	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
 // Result is the part of the output of `qcmesh load --json` that applies to every

@@ -16,7 +16,7 @@ import (
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )

@@ -19,10 +19,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/admin"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/registry"
-	"github.com/wilhaven/qcmesh/internal/topology"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
 // highConcurrency is the number of outstanding requests that stands for "many".

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wilhaven/qcmesh/internal/history"
-	"github.com/wilhaven/qcmesh/internal/registry"
-	"github.com/wilhaven/qcmesh/internal/registry/registrytest"
-	"github.com/wilhaven/qcmesh/internal/registryfile"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
 const probeInterval = 5 * time.Millisecond

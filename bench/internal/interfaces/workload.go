@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/registry"
-	"github.com/wilhaven/qcmesh/internal/registry/registrytest"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
 // committeesPerShape keeps each signer's refusals within its quota of new keys.

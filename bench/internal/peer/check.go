@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
 // checkAnswers tests a history against the peer's own rules, which are weaker

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
 func TestCheckAnswers(t *testing.T) {

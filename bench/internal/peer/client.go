@@ -7,8 +7,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/internal/frame"
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/codec"
-	"github.com/wilhaven/qcmesh/internal/loadgen"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 // client pipelines calls over one connection to a verifier. It does not retry.

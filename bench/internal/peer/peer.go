@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/deployment"
-	"github.com/wilhaven/qcmesh/internal/history"
-	"github.com/wilhaven/qcmesh/internal/loadgen"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
 const maxPackingSize = 1024

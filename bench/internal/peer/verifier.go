@@ -13,8 +13,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/internal/frame"
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/codec"
-	"github.com/wilhaven/qcmesh/internal/history"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
 const (

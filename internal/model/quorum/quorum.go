@@ -1,0 +1,89 @@
+// Package quorum counts the replies of a group's owners under the discard rule.
+//
+// An owner that restarts from an old disk forgets what it acknowledged. Before
+// it votes again it takes a new incarnation and fences the old one at enough
+// peers that every majority contains one of them. Each reply carries the
+// sender's vector of fenced incarnations, so a majority that includes a
+// forgotten acknowledgement also includes the proof that it is obsolete.
+package quorum
+
+import (
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// Incarnation orders the starts of one node. The high half is a counter. The
+// low half is random, which separates two copies of one disk.
+type Incarnation uint64
+
+// Next returns an incarnation above i.
+func (i Incarnation) Next(nonce uint32) Incarnation { return (i>>32+1)<<32 | Incarnation(nonce) }
+
+// Slots is a set of a group's slots.
+type Slots = bitset.Set
+
+// Vector holds one incarnation per slot of a group.
+type Vector [topology.MaxReplicas]Incarnation
+
+// Join raises each element to at least the one in other.
+func (v *Vector) Join(other *Vector) {
+	for slot, incarnation := range other {
+		v[slot] = max(v[slot], incarnation)
+	}
+}
+
+// Code implements codec.Value. Trailing zero elements are omitted.
+func (v *Vector) Code(c *codec.Coder) {
+	count := len(v)
+	for count > 0 && v[count-1] == 0 {
+		count--
+	}
+	if codec.Uint(c, &count); count > len(v) {
+		c.Fail("vector has %d elements, at most %d are allowed", count, len(v))
+		return
+	}
+	for slot := range count {
+		codec.Uint64(c, &v[slot])
+	}
+	if c.IsDecoding() {
+		clear(v[count:])
+	}
+}
+
+// Tally tracks the replies to one request. The zero value has none.
+type Tally struct {
+	replied      Slots
+	incarnations Vector // of the recorded replies
+	fenced       Vector // the join of every reply's vector
+}
+
+// Add records the reply of an active owner, whose incarnation is its own
+// element of vector. It returns false, and the caller must ignore the reply's
+// content, if a later incarnation of that owner has already replied.
+func (t *Tally) Add(slot int, vector *Vector) bool {
+	return t.AddIncarnation(slot, vector[slot], vector)
+}
+
+// AddIncarnation is Add for an owner that may still be recovering.
+func (t *Tally) AddIncarnation(slot int, incarnation Incarnation, vector *Vector) bool {
+	t.fenced.Join(vector)
+	if incarnation < t.incarnations[slot] {
+		return false
+	}
+	t.replied |= bitset.Only(slot)
+	t.incarnations[slot] = incarnation
+	return true
+}
+
+// GetValid returns the slots whose reply no other reply supersedes. The caller
+// asks the remaining slots again.
+func (t *Tally) GetValid() Slots {
+	var valid Slots
+	for slot := range t.replied.All() {
+		if t.incarnations[slot] >= t.fenced[slot] {
+			valid |= bitset.Only(slot)
+		}
+	}
+	return valid
+}

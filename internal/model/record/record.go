@@ -1,0 +1,204 @@
+// Package record is the replicated state of one decision key: a grow-only set
+// of authentic statements and acceptance marks.
+//
+// Each committee member has one slot, which only moves up:
+//
+//	empty < statement (one digest) < conflict (two digests)
+//
+// A conflict is final, so a record's size is bounded whatever is submitted.
+// Statements are grouped by digest, because nearly every record has one digest:
+//
+//	count | { 32-byte digest | member bitmask | 64 bytes per member }
+//	count | { 32-byte digest | member bitmask | Unix milliseconds | client }
+package record
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+
+	"github.com/dchest/siphash"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+)
+
+// StatementSet holds the signatures of several members on one digest.
+type StatementSet struct {
+	Digest  certificate.Digest
+	Members bitset.Set
+	// Signatures has 64 bytes per member, in index order. Sets share these
+	// bytes and never modify them.
+	Signatures []byte
+}
+
+// Code implements codec.Value.
+func (s *StatementSet) Code(c *codec.Coder) {
+	codec.Digest(&s.Digest, c)
+	codec.Uint(c, &s.Members)
+	c.Raw(&s.Signatures, s.Members.Count()*ed25519.SignatureSize)
+}
+
+// GetSignature returns the signature of a member of the set.
+func (s *StatementSet) GetSignature(index int) []byte {
+	return s.Signatures[s.Members.Rank(index)*ed25519.SignatureSize:][:ed25519.SignatureSize]
+}
+
+// combineSets returns the statements of members, from first where it has them
+// and otherwise from second. Both sets have the same digest.
+func combineSets(members bitset.Set, first, second *StatementSet) StatementSet {
+	if members == first.Members {
+		return *first
+	}
+	signatures := make([]byte, 0, members.Count()*ed25519.SignatureSize)
+	for index := range members.All() {
+		source := second
+		if first.Members.Has(index) {
+			source = first
+		}
+		signatures = append(signatures, source.GetSignature(index)...)
+	}
+	return StatementSet{Digest: first.Digest, Members: members, Signatures: signatures}
+}
+
+// Mark records that an owner endorsed Digest, which may then have been accepted.
+type Mark struct {
+	Digest certificate.Digest
+	// Members are the signers of the endorsed certificates.
+	Members bitset.Set
+	// UnixMilli and Client describe one endorsement, for audit only.
+	UnixMilli uint64
+	Client    string
+}
+
+// Code implements codec.Value.
+func (m *Mark) Code(c *codec.Coder) {
+	codec.Digest(&m.Digest, c)
+	codec.Uint(c, &m.Members)
+	codec.Uint(c, &m.UnixMilli)
+	c.String(&m.Client)
+}
+
+// Record is the state of one decision key. Both slices are ordered by digest.
+type Record struct {
+	Sets  []StatementSet
+	Marks []Mark
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Coder) {
+	codec.Slice(c, &r.Sets, (*StatementSet).Code)
+	codec.Slice(c, &r.Marks, (*Mark).Code)
+}
+
+// Reset empties the record and keeps its capacity.
+func (r *Record) Reset() { r.Sets, r.Marks = r.Sets[:0], r.Marks[:0] }
+
+// GetConflicting returns the members whose slot is a conflict.
+func (r *Record) GetConflicting() bitset.Set {
+	var seen, conflicting bitset.Set
+	for index := range r.Sets {
+		conflicting |= seen & r.Sets[index].Members
+		seen |= r.Sets[index].Members
+	}
+	return conflicting
+}
+
+// JoinSet joins authentic statements into the slots and reports whether any changed.
+func (r *Record) JoinSet(set *StatementSet) bool {
+	added := set.Members &^ r.GetConflicting()
+	index, found := slices.BinarySearchFunc(r.Sets, &set.Digest, func(s StatementSet, digest *certificate.Digest) int {
+		return bytes.Compare(s.Digest[:], digest[:])
+	})
+	if found {
+		added &^= r.Sets[index].Members
+	}
+	switch {
+	case added == 0:
+		return false
+	case found:
+		r.Sets[index] = combineSets(r.Sets[index].Members|added, &r.Sets[index], set)
+	default:
+		r.Sets = slices.Insert(r.Sets, index, combineSets(added, set, set))
+	}
+	return true
+}
+
+// JoinMark adds mark and reports whether the record changed.
+func (r *Record) JoinMark(mark *Mark) bool {
+	index, found := slices.BinarySearchFunc(r.Marks, mark.Digest, func(m Mark, digest certificate.Digest) int {
+		return bytes.Compare(m.Digest[:], digest[:])
+	})
+	if !found {
+		r.Marks = slices.Insert(r.Marks, index, *mark)
+		return true
+	}
+	added := mark.Members &^ r.Marks[index].Members
+	r.Marks[index].Members |= added
+	return added != 0
+}
+
+// Join joins all of other and reports whether the record changed.
+func (r *Record) Join(other *Record) bool {
+	changed := false
+	for index := range other.Sets {
+		changed = r.JoinSet(&other.Sets[index]) || changed
+	}
+	for index := range other.Marks {
+		changed = r.JoinMark(&other.Marks[index]) || changed
+	}
+	return changed
+}
+
+// CopyStatements returns the statements of members, sharing no memory with r.
+func (r *Record) CopyStatements(members bitset.Set) []StatementSet {
+	var sets []StatementSet
+	for index := range r.Sets {
+		if set := &r.Sets[index]; set.Members&members != 0 {
+			subset := combineSets(set.Members&members, set, set)
+			subset.Signatures = bytes.Clone(subset.Signatures)
+			sets = append(sets, subset)
+		}
+	}
+	return sets
+}
+
+// GetStatements returns the zero to two statements in a member's slot.
+func (r *Record) GetStatements(memberIndex int) []certificate.Statement {
+	var statements []certificate.Statement
+	for index := range r.Sets {
+		if set := &r.Sets[index]; set.Members.Has(memberIndex) {
+			statements = append(statements, certificate.Statement{
+				HeadDigest: set.Digest,
+				Signature:  certificate.SignatureBytes(set.GetSignature(memberIndex)),
+			})
+		}
+	}
+	return statements
+}
+
+// FingerprintKey is a secret of the mesh's nodes. Without it a signer cannot
+// search for two records with one 64-bit fingerprint.
+type FingerprintKey = [16]byte
+
+// ComputeFingerprint returns a value that is equal for two records when joining
+// them would change neither. It ignores what Join ignores: signature bytes,
+// audit fields, and which two digests prove a conflict.
+func (r *Record) ComputeFingerprint(key *FingerprintKey) uint64 {
+	conflicting := r.GetConflicting()
+	input := binary.LittleEndian.AppendUint32(make([]byte, 0, 128), uint32(conflicting))
+	input = binary.LittleEndian.AppendUint32(input, uint32(len(r.Marks)))
+	for index := range r.Marks {
+		input = append(input, r.Marks[index].Digest[:]...)
+		input = binary.LittleEndian.AppendUint32(input, uint32(r.Marks[index].Members))
+	}
+	for index := range r.Sets {
+		if members := r.Sets[index].Members &^ conflicting; members != 0 {
+			input = append(input, r.Sets[index].Digest[:]...)
+			input = binary.LittleEndian.AppendUint32(input, uint32(members))
+		}
+	}
+	return siphash.Hash(binary.LittleEndian.Uint64(key[:8]), binary.LittleEndian.Uint64(key[8:]), input)
+}

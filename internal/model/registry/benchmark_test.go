@@ -1,0 +1,112 @@
+package registry_test
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
+)
+
+// buildLargeLog registers population in updates of about 128 KiB.
+func buildLargeLog(b *testing.B, population registrytest.Population) *registrytest.Log {
+	log := registrytest.NewLog(b, 200)
+	update := population.BuildUpdate(registrytest.DeriveFakeKey)
+	for declarations := range slices.Chunk(update.Lineage, 2000) {
+		log.Apply(&registry.Update{Lineage: declarations})
+	}
+	for committees := range slices.Chunk(update.Committees, 600) {
+		log.Apply(&registry.Update{Committees: committees})
+	}
+	return log
+}
+
+func readHeapMiB() (live, scannable float64) {
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(samples)
+	return float64(samples[0].Value.Uint64()) / (1 << 20), float64(samples[1].Value.Uint64()) / (1 << 20)
+}
+
+// BenchmarkReplay also reports the memory of the state and of the log's bytes.
+func BenchmarkReplay(b *testing.B) {
+	for _, signerCount := range []int{20_000, 200_000} {
+		b.Run(fmt.Sprint("signers=", signerCount), func(b *testing.B) {
+			log := buildLargeLog(b, registrytest.Population{SignerCount: signerCount})
+			b.ReportAllocs()
+			for b.Loop() {
+				replayLog(b, log, log.Size())
+			}
+			liveBefore, scannableBefore := readHeapMiB()
+			state := replayLog(b, log, log.Size())
+			live, scannable := readHeapMiB()
+			logBytes := 0
+			for index := range log.Size() {
+				logBytes += len(state.GetEntry(index))
+			}
+			b.ReportMetric(live-liveBefore, "state-MiB")
+			b.ReportMetric(scannable-scannableBefore, "scannable-MiB")
+			b.ReportMetric(float64(logBytes)/(1<<20), "log-MiB")
+		})
+	}
+}
+
+// BenchmarkAppendLateParent gives a root, and so every signer below it, a parent.
+func BenchmarkAppendLateParent(b *testing.B) {
+	for _, population := range registrytest.BenchmarkPopulations {
+		b.Run(population.String(), func(b *testing.B) {
+			log := buildLargeLog(b, population)
+			for b.Loop() {
+				b.StopTimer()
+				parent := fmt.Sprint("vendor-", log.Size())
+				signed := log.Authority.Sign(declareParent(log.Lineage().GetID(0), parent))
+				b.StartTimer()
+				log.AppendEntry(registry.Entry{Updates: []authority.Signed{signed}})
+			}
+		})
+	}
+}
+
+func BenchmarkCheckNewCommittee(b *testing.B) {
+	for _, signerCount := range []int{20_000, 200_000} {
+		b.Run(fmt.Sprint("signers=", signerCount), func(b *testing.B) {
+			log := buildLargeLog(b, registrytest.Population{SignerCount: signerCount})
+			update := defineCommittee("new", 0, "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k")
+			for b.Loop() {
+				log.GetStatus(update)
+			}
+		})
+	}
+}
+
+func BenchmarkNewState(b *testing.B) {
+	genesis := registrytest.NewLog(b, 2).Genesis
+	b.ReportAllocs()
+	for b.Loop() {
+		registry.NewState(genesis)
+	}
+}
+
+func BenchmarkRequestPath(b *testing.B) {
+	log := buildLargeLog(b, registrytest.Population{SignerCount: 20_000})
+	epoch := log.Epochs()[0]
+	b.Run("FindEpoch", func(b *testing.B) {
+		for b.Loop() {
+			log.FindEpoch(epoch.Name, epoch.Number)
+		}
+	})
+	b.Run("FindMember", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			epoch.FindMember(&epoch.Members[index%11].PublicKey)
+		}
+	})
+	b.Run("CachedWeight", func(b *testing.B) {
+		for b.Loop() {
+			log.Resolve(epoch).SelectIndependent(1<<11 - 1)
+		}
+	})
+}

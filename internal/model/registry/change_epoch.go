@@ -1,0 +1,140 @@
+package registry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
+)
+
+func (m *Committee) getStripeCount() int { return cmp.Or(m.StripeCount, DefaultStripeCount) }
+
+func (e *Epoch) buildDefinition() *Committee {
+	committee := &Committee{Name: e.Name, Epoch: e.Number, Threshold: e.Threshold, StripeCount: e.requestedStripeCount}
+	committee.Members = make([]string, len(e.Members))
+	for index := range e.Members {
+		committee.Members[index] = e.Members[index].ID
+	}
+	return committee
+}
+
+func (c *change) addCommittee(committee *Committee) error {
+	if err := committee.validateFields(); err != nil {
+		return err
+	}
+	nodes := make([]lineage.Node, len(committee.Members), certificate.MaxMembers)
+	if err := c.resolveMembers(nodes, committee.Members); err != nil {
+		return err
+	}
+	key := epochKey{committee.Name, committee.Epoch}
+	earlier := c.newCommittees[key]
+	if epoch := c.state.epochsByKey[key]; epoch != nil {
+		earlier = epoch.buildDefinition()
+	}
+	if earlier != nil {
+		return compareDefinitions(committee, earlier)
+	}
+	setMapEntry(&c.newCommittees, key, committee)
+	if committee.Restored {
+		setMapEntry(&c.addedSeals, key, newRoundPrefix(AllRounds))
+	}
+	c.memberNodes = append(c.memberNodes, nodes...)
+	addFact(c, &c.facts.Committees, *committee, UpdateNew)
+	return nil
+}
+
+func (m *Committee) validateFields() error {
+	memberCount := len(m.Members)
+	switch {
+	case memberCount == 0 || memberCount > certificate.MaxMembers:
+		return fmt.Errorf("members has %d elements, expected 1 to %d", memberCount, certificate.MaxMembers)
+	case m.Threshold <= memberCount/2 || m.Threshold > memberCount:
+		return fmt.Errorf("threshold is %d, expected %d to %d: more than half of the members, and at most all",
+			m.Threshold, memberCount/2+1, memberCount)
+	case m.StripeCount < 0 || m.StripeCount > MaxGroupCount:
+		return fmt.Errorf("stripeCount is %d, expected 1 to %d", m.StripeCount, MaxGroupCount)
+	}
+	return certificate.ValidateName("name", m.Name)
+}
+
+// resolveMembers fills nodes with the distinct signers that members names.
+func (c *change) resolveMembers(nodes []lineage.Node, members []string) (err error) {
+	for index, id := range members {
+		if nodes[index], err = c.lineage.resolveReference("members", index, id); err != nil {
+			return err
+		}
+		if _, isSigner := c.lineage.getPublicKey(nodes[index]); !isSigner {
+			return fmt.Errorf("members[%d] %q is not a signer: its lineage declaration has no publicKey", index, id)
+		}
+		if earlier := slices.Index(nodes, nodes[index]); earlier < index {
+			return fmt.Errorf("members[%d] %q repeats members[%d]", index, id, earlier)
+		}
+	}
+	return nil
+}
+
+// compareDefinitions returns an error that names the first differing field.
+func compareDefinitions(committee, earlier *Committee) error {
+	describeMismatch := func(field string, actual, expected any) error {
+		return fmt.Errorf("%s is %#v, but %s is already defined with %#v; a changed committee needs a new epoch",
+			field, actual, epochKey{committee.Name, committee.Epoch}, expected)
+	}
+	switch {
+	case len(committee.Members) != len(earlier.Members):
+		return describeMismatch("members count", len(committee.Members), len(earlier.Members))
+	case committee.Threshold != earlier.Threshold:
+		return describeMismatch("threshold", committee.Threshold, earlier.Threshold)
+	case committee.getStripeCount() != earlier.getStripeCount():
+		return describeMismatch("stripeCount", committee.getStripeCount(), earlier.getStripeCount())
+	}
+	for index, id := range committee.Members {
+		if id != earlier.Members[index] {
+			return describeMismatch(fmt.Sprintf("members[%d]", index), id, earlier.Members[index])
+		}
+	}
+	return nil
+}
+
+// getClosedRounds returns what the state has sealed and pruned of the epoch that
+// target names. Both results are empty for an epoch that the change registers.
+func (c *change) getClosedRounds(target *Range) (logged, stored closedRounds, err error) {
+	key := epochKey{target.Committee, target.Epoch}
+	if epoch := c.state.epochsByKey[key]; epoch != nil {
+		return epoch.logged, epoch.stored, nil
+	}
+	if c.newCommittees[key] == nil {
+		err = cmp.Or(certificate.ValidateName("committee", key.name), fmt.Errorf("%s is not registered", key))
+	}
+	return logged, stored, err
+}
+
+func (c *change) addSeal(seal *Range) error {
+	logged, stored, err := c.getClosedRounds(seal)
+	if err != nil {
+		return err
+	}
+	key, round := epochKey{seal.Committee, seal.Epoch}, seal.ThroughRound
+	setMapEntry(&c.addedSeals, key, c.addedSeals[key].join(newRoundPrefix(round)))
+	addFact(c, &c.facts.Seals, *seal, getFactStatus(logged.sealed.contains(round), stored.sealed.contains(round)))
+	return nil
+}
+
+func (c *change) addPrune(prune *Range) error {
+	logged, stored, err := c.getClosedRounds(prune)
+	if err != nil {
+		return err
+	}
+	key, round := epochKey{prune.Committee, prune.Epoch}, prune.ThroughRound
+	switch sealed := logged.sealed.join(c.addedSeals[key]); {
+	case !sealed.hasRounds:
+		return fmt.Errorf("%s has no seal; only sealed rounds can be pruned", key)
+	case round == AllRounds && !sealed.contains(round):
+		return fmt.Errorf("throughRound covers all rounds, but %s is sealed only through round %d", key, sealed.last)
+	case !sealed.contains(round):
+		return fmt.Errorf("throughRound is %d, but %s is sealed only through round %d", round, key, sealed.last)
+	}
+	addFact(c, &c.facts.Prunes, *prune, getFactStatus(logged.pruned.contains(round), stored.pruned.contains(round)))
+	return nil
+}

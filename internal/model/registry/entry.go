@@ -1,0 +1,215 @@
+// Package registry is the state that every verifier derives from the registry
+// log: lineage, committee epochs and their placement, seals, prunes, evidence,
+// revocations and barriers. It does no I/O and reads no clock, so equal logs
+// give equal states.
+//
+// In the notation of package codec, a log entry is
+//
+//	Uint   format version, 1
+//	Slice  updates, each the Bytes of an authority-signed Update
+//	Slice  proofs of equivocation
+//	Slice  markers, each the Uint ID of a completed barrier
+//
+// The log's head is a hash chain:
+//
+//	head(0)   = SHA-256("qcmesh/registry-log/v1\n" | Genesis)
+//	head(n+1) = SHA-256(head(n) | entry n)
+package registry
+
+import (
+	"math"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+const (
+	// MaxUpdateBytes is the size of the largest signed update that a node admits.
+	MaxUpdateBytes = 512 << 10
+	// MaxGroupCount bounds Update.GroupCount and Committee.StripeCount.
+	MaxGroupCount = 1 << 14
+	// DefaultStripeCount applies to a committee whose StripeCount is 0.
+	// It keeps the busiest of 120 groups near 1.2 times the mean (journal/scaling.md).
+	// It is part of the log format: another value would move the keys of existing epochs.
+	DefaultStripeCount = 48
+	// AllRounds is the ThroughRound of a range that covers a whole epoch.
+	AllRounds uint64 = math.MaxUint64
+
+	entryFormatVersion = 1
+)
+
+// Genesis is what all nodes of a mesh agree on before the first entry.
+type Genesis struct {
+	Anchor               authority.Anchor
+	Replicas, GroupCount int
+}
+
+// Code implements codec.Value.
+func (g *Genesis) Code(c *codec.Coder) {
+	c.String(&g.Anchor.Mesh)
+	c.Array(g.Anchor.PublicKey[:])
+	codec.Uint(c, &g.Replicas)
+	codec.Uint(c, &g.GroupCount)
+}
+
+// Checkpoint identifies a prefix of the log.
+type Checkpoint struct {
+	Size uint64
+	Head [32]byte
+}
+
+// Code implements codec.Value.
+func (p *Checkpoint) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Size)
+	c.Array(p.Head[:])
+}
+
+// Entry is one element of the log: a batch of independent items. Markers take
+// effect first, then updates, then evidence.
+type Entry struct {
+	Updates  []authority.Signed
+	Evidence []certificate.Evidence
+	// Markers holds the IDs of completed barriers of earlier entries.
+	Markers []uint64
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Coder) {
+	version := entryFormatVersion
+	if codec.Uint(c, &version); version != entryFormatVersion {
+		c.Fail("registry entry has format version %d, expected %d", version, entryFormatVersion)
+	}
+	codec.Slice(c, &e.Updates, func(signed *authority.Signed, c *codec.Coder) { c.Bytes(signed) })
+	codec.Slice(c, &e.Evidence, codec.Evidence)
+	codeIntegers(c, &e.Markers)
+}
+
+// Update is a set of facts from the authority. It applies atomically or not at
+// all, and applying it again changes nothing.
+type Update struct {
+	Lineage    []Declaration
+	Committees []Committee
+	// Seals end acceptance in their ranges. Prunes free sealed ranges.
+	Seals, Prunes []Range
+	// GroupCount raises the number of groups. A lower value changes nothing.
+	GroupCount int
+	// Drains lists groups that get no stripes of later epochs.
+	Drains []topology.GroupID
+	// Revocations lists identity names.
+	Revocations []string
+	Restores    []Restore
+}
+
+// SigningDomain implements authority.Document.
+func (*Update) SigningDomain() string { return "qcmesh/registry-update/v1" }
+
+// Code implements codec.Value.
+func (u *Update) Code(c *codec.Coder) {
+	codec.Slice(c, &u.Lineage, (*Declaration).Code)
+	codec.Slice(c, &u.Committees, (*Committee).Code)
+	codec.Slice(c, &u.Seals, (*Range).Code)
+	codec.Slice(c, &u.Prunes, (*Range).Code)
+	codec.Uint(c, &u.GroupCount)
+	codeIntegers(c, &u.Drains)
+	codeStrings(c, &u.Revocations)
+	codec.Slice(c, &u.Restores, (*Restore).Code)
+}
+
+// Declaration declares a lineage node, or adds parents or a key to one.
+type Declaration struct {
+	ID      string
+	Parents []string
+	// PublicKey makes the node a signer. The zero value declares no key.
+	PublicKey certificate.PublicKey
+}
+
+// HasPublicKey reports whether the declaration includes a key.
+func (d *Declaration) HasPublicKey() bool { return d.PublicKey != certificate.PublicKey{} }
+
+// Code implements codec.Value.
+func (d *Declaration) Code(c *codec.Coder) {
+	c.String(&d.ID)
+	codeStrings(c, &d.Parents)
+	hasPublicKey := d.HasPublicKey()
+	if c.Bool(&hasPublicKey); hasPublicKey {
+		c.Array(d.PublicKey[:])
+	}
+}
+
+// Committee defines a committee epoch. The definition is write-once.
+type Committee struct {
+	Name      string
+	Epoch     uint64
+	Threshold int
+	// Members lists the lineage IDs of signers, in member index order.
+	Members []string
+	// StripeCount is capped at the number of undrained groups. 0 means
+	// DefaultStripeCount.
+	StripeCount int
+	// Restored registers the epoch as sealed, with an incomplete history. It is
+	// not part of the definition, and has no effect if the epoch exists.
+	Restored bool
+}
+
+// Code implements codec.Value.
+func (m *Committee) Code(c *codec.Coder) {
+	c.String(&m.Name)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Threshold)
+	codeStrings(c, &m.Members)
+	codec.Uint(c, &m.StripeCount)
+	c.Bool(&m.Restored)
+}
+
+// Range is the rounds from 0 to ThroughRound, inclusive, of a committee epoch.
+type Range struct {
+	Committee           string
+	Epoch, ThroughRound uint64
+}
+
+// Code implements codec.Value.
+func (r *Range) Code(c *codec.Coder) {
+	c.String(&r.Committee)
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.ThroughRound)
+}
+
+// Restore records that a group may have lost data. If ID exceeds the group's
+// last restore ID, it seals, and marks as restored, every epoch registered so
+// far that has a stripe on the group.
+type Restore struct {
+	ID    uint64
+	Group topology.GroupID
+}
+
+// Code implements codec.Value.
+func (r *Restore) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Group)
+}
+
+// RestoreOrder lets the processes with the given boot IDs recover from stale
+// disks. It goes directly to a group's owners and never into the log.
+type RestoreOrder struct {
+	Restore
+	BootIDs []uint64
+}
+
+// SigningDomain implements authority.Document.
+func (*RestoreOrder) SigningDomain() string { return "qcmesh/restore-order/v1" }
+
+// Code implements codec.Value.
+func (o *RestoreOrder) Code(c *codec.Coder) {
+	o.Restore.Code(c)
+	codeIntegers(c, &o.BootIDs)
+}
+
+func codeStrings(c *codec.Coder, values *[]string) {
+	codec.Slice(c, values, func(value *string, c *codec.Coder) { c.String(value) })
+}
+
+func codeIntegers[T codec.Integer](c *codec.Coder, values *[]T) {
+	codec.Slice(c, values, func(value *T, c *codec.Coder) { codec.Uint(c, value) })
+}

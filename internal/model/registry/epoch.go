@@ -1,0 +1,95 @@
+package registry
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// Member is a signer in a committee.
+type Member struct {
+	ID        string
+	PublicKey certificate.PublicKey
+}
+
+// Epoch is a registered committee epoch. Only its State modifies it. The fields
+// from ID to Stripes are immutable, so any goroutine may read them and call
+// FindMember.
+type Epoch struct {
+	// ID is the index in State.Epochs.
+	ID        uint32
+	Name      string
+	Number    uint64
+	Threshold int
+	Members   []Member
+	Stripes   topology.Stripes
+
+	// Version is the log size just after the last entry that affects the epoch:
+	// its registration, evidence against a member, a seal, a prune, a restore,
+	// or a new parent of a member's ancestor. Markers do not change it.
+	Version uint64
+	// Accused holds the members with evidence in the log.
+	Accused bitset.Set
+	// Quarantined is the subset of Accused whose evidence is stored.
+	Quarantined bitset.Set
+	// Restored reports that records of the epoch may have been lost.
+	Restored bool
+
+	requestedStripeCount int
+	logged, stored       closedRounds
+	relations            *lineage.Relations // nil until resolved
+}
+
+// FindMember returns the index of the member with publicKey, or -1.
+func (e *Epoch) FindMember(publicKey *certificate.PublicKey) int {
+	prefix := binary.LittleEndian.Uint64(publicKey[:])
+	members := e.Members
+	for index := range members {
+		candidate := &members[index].PublicKey
+		if binary.LittleEndian.Uint64(candidate[:]) == prefix && *candidate == *publicKey {
+			return index
+		}
+	}
+	return -1
+}
+
+// IsSealed reports whether the log holds a seal that covers round.
+func (e *Epoch) IsSealed(round uint64) bool { return e.logged.sealed.contains(round) }
+
+// IsPruned reports whether the log holds a prune that covers round.
+func (e *Epoch) IsPruned(round uint64) bool { return e.logged.pruned.contains(round) }
+
+// GetLastSealedRound returns the highest sealed round, or false if there is none.
+func (e *Epoch) GetLastSealedRound() (uint64, bool) { return e.logged.sealed.last, e.IsSealed(0) }
+
+type epochKey struct {
+	name   string
+	number uint64
+}
+
+func (k epochKey) String() string { return fmt.Sprintf("committee %q epoch %d", k.name, k.number) }
+
+// closedRounds is the sealed and the pruned part of an epoch.
+type closedRounds struct{ sealed, pruned roundPrefix }
+
+func (c *closedRounds) extend(added closedRounds) {
+	c.sealed, c.pruned = c.sealed.join(added.sealed), c.pruned.join(added.pruned)
+}
+
+// roundPrefix is the rounds from 0 to last. The zero value is empty.
+type roundPrefix struct {
+	last      uint64
+	hasRounds bool
+}
+
+func newRoundPrefix(last uint64) roundPrefix { return roundPrefix{last: last, hasRounds: true} }
+
+func (p roundPrefix) contains(round uint64) bool { return p.hasRounds && round <= p.last }
+
+func (p roundPrefix) join(other roundPrefix) roundPrefix {
+	return roundPrefix{last: max(p.last, other.last), hasRounds: p.hasRounds || other.hasRounds}
+}

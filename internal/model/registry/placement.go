@@ -1,0 +1,51 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+type group struct {
+	// load counts the group's stripes of epochs that are not sealed entirely.
+	load                       uint32
+	isDrained                  bool
+	restoreID, storedRestoreID uint64
+}
+
+// placeStripes assigns an epoch to the stripeCount least-loaded undrained groups,
+// or to all of them if there are fewer. Stored data depends on this function.
+//
+// A hash of the epoch and the group breaks ties. Breaking them by group ID would
+// cycle through a few fixed sets, in which two busy committees that share one
+// group share all (journal/lineage.md).
+func (s *State) placeStripes(epochID uint32, stripeCount int) topology.Stripes {
+	// A rank orders by load (32 bits), then hash, then group ID (the low bits).
+	const groupMask = MaxGroupCount - 1
+	lowestRanks := make([]uint64, 0, DefaultStripeCount+1)
+	for id := range s.groups {
+		candidate := &s.groups[id]
+		hash := mixBits(uint64(epochID)<<32|uint64(id)) >> 32
+		rank := uint64(candidate.load)<<32 | hash&^groupMask | uint64(id)
+		if candidate.isDrained || len(lowestRanks) == stripeCount && rank > lowestRanks[stripeCount-1] {
+			continue
+		}
+		index, _ := slices.BinarySearch(lowestRanks, rank)
+		lowestRanks = slices.Insert(lowestRanks, index, rank)
+		lowestRanks = lowestRanks[:min(len(lowestRanks), stripeCount)]
+	}
+	stripes := make(topology.Stripes, len(lowestRanks))
+	for index, rank := range lowestRanks {
+		stripes[index] = topology.GroupID(rank & groupMask)
+		s.groups[stripes[index]].load++
+	}
+	slices.Sort(stripes)
+	return stripes
+}
+
+// mixBits is the SplitMix64 finalizer.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}

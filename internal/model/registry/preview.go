@@ -1,0 +1,72 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
+)
+
+// Preview is what an update would do to a state.
+type Preview struct {
+	// Remainder holds the update's facts that are new or pending, with at most
+	// one declaration per lineage ID. A declaration follows those of its parents,
+	// except for a parent that closes a cycle.
+	Remainder Update
+	// Lineage is a copy of the state's graph with the update applied.
+	Lineage *lineage.Graph
+	// Reweighted defines the registered epochs, other than entirely sealed ones,
+	// in which an ancestor of a member gets a new parent.
+	Reweighted []Committee
+}
+
+// PreviewUpdate validates an update of any size as CheckUpdate does. It copies
+// the lineage graph, so it is for the authority's tools and not for verifiers.
+func (s *State) PreviewUpdate(update *Update) (*Preview, error) {
+	c, err := s.prepareChange(update)
+	if err != nil {
+		return nil, err
+	}
+	preview := &Preview{Remainder: c.facts, Lineage: s.graph.Clone()}
+	c.lineage.applyTo(preview.Lineage)
+	preview.Remainder.Lineage = c.lineage.buildDeclarations(preview.Lineage)
+
+	affected := s.listEpochsBelow(c.lineage.lateEdges)
+	slices.SortFunc(affected, func(a, b *Epoch) int { return cmp.Compare(a.ID, b.ID) })
+	for _, epoch := range slices.Compact(affected) {
+		if !epoch.IsSealed(AllRounds) {
+			preview.Reweighted = append(preview.Reweighted, *epoch.buildDefinition())
+		}
+	}
+	return preview, nil
+}
+
+// buildDeclarations describes the change, which has been applied to merged.
+func (c *lineageChange) buildDeclarations(merged *lineage.Graph) []Declaration {
+	var changed []lineage.Node
+	byNode := make([]Declaration, merged.NodeCount())
+	getDeclaration := func(node lineage.Node) *Declaration {
+		if byNode[node].ID == "" {
+			byNode[node].ID = merged.GetID(node)
+			changed = append(changed, node)
+		}
+		return &byNode[node]
+	}
+	for _, graph := range [...]*lineage.Graph{&c.added, &c.promoted} {
+		for source := range lineage.Node(graph.NodeCount()) {
+			node, _ := merged.FindNode(graph.GetID(source))
+			getDeclaration(node).PublicKey, _ = graph.GetPublicKey(source)
+		}
+	}
+	for _, edge := range slices.Concat(c.edges, c.lateEdges, c.pendingEdges) {
+		declaration := getDeclaration(edge.Child)
+		declaration.Parents = append(declaration.Parents, merged.GetID(edge.Parent))
+	}
+	declarations := slices.Grow([]Declaration(nil), len(changed))
+	for _, node := range merged.ListAncestors(changed) {
+		if byNode[node].ID != "" {
+			declarations = append(declarations, byNode[node])
+		}
+	}
+	return declarations
+}

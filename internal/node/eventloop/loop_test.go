@@ -1,0 +1,79 @@
+package eventloop
+
+import (
+	"context"
+	"log/slog"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+// slowSignatures takes longer than a failed verifier is normally kept.
+type slowSignatures struct{}
+
+func (slowSignatures) VerifyBatch([]signature.Check) { time.Sleep(reopenDelay + time.Second) }
+
+// verdictChannel receives the zero verdict for a redirect.
+type verdictChannel chan certificate.Verdict
+
+func (c verdictChannel) Respond(result *certificate.Result) { c <- result.Verdict }
+
+func (c verdictChannel) Redirect(topology.GroupID, time.Time) { c <- 0 }
+
+func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
+	directory := t.TempDir()
+	meshtest.RequireNoError(t, deployment.Init(deployment.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: deployment.DefaultMesh, BasePort: 7000}))
+	mesh, err := deployment.LoadMesh(directory)
+	meshtest.RequireNoError(t, err)
+	node, err := deployment.LoadNodeConfig(directory, 0)
+	meshtest.RequireNoError(t, err)
+
+	// A single node has no peers, so the loop opens no connection.
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	loop, err := New(ctx, Config{Node: node, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
+	meshtest.RequireNoError(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- loop.Run(ctx) }()
+	defer func() {
+		cancel()
+		meshtest.RequireNoError(t, <-stopped)
+		loop.Close()
+	}()
+
+	for isServing := false; !isServing; {
+		isServing, err = Call(ctx, loop, func(v *protocol.Verifier, done func(bool, error)) { done(v.Replica.IsServing(), nil) })
+		meshtest.RequireNoError(t, err)
+	}
+	committee := demo.NewCommittee(deployment.DefaultMesh, "eur")
+	_, err = Call(ctx, loop, func(v *protocol.Verifier, done func(any, error)) {
+		v.Log.ApplyUpdate(mesh.Authority.Sign(committee.BuildUpdate()), func(err error) { done(nil, err) })
+	})
+	meshtest.RequireNoError(t, err)
+
+	const requestCount = 16 // two batches, so that neither runs on the loop
+	verdicts := make(verdictChannel, requestCount)
+	loop.post(func() {
+		for round := range uint64(requestCount) {
+			loop.verifier.Coordinator.Verify(&coordinator.Request{Certificate: *meshtest.SignFirst(committee, round), Responder: verdicts})
+		}
+		loop.verifier.Fail(syscall.EIO)
+	})
+	for index := range requestCount {
+		select {
+		case verdict := <-verdicts:
+			meshtest.RequireEqual(t, "verdict", verdict, certificate.VerdictHold)
+		case <-ctx.Done():
+			t.Fatalf("%d of %d requests were answered", index, requestCount)
+		}
+	}
+}

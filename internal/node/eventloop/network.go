@@ -1,0 +1,218 @@
+package eventloop
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/transport"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// A failed link is redialed after one to two times this delay.
+	redialDelay = 100 * time.Millisecond
+)
+
+var peerProtocol = &transport.Protocol{Name: wire.Protocol, MaxFrameBytes: 16 << 20, MaxQueuedBytes: 16 << 20}
+
+var idleQueues = sync.Pool{New: func() any { return new(wire.Queue) }}
+
+// environment implements host.Environment.
+type environment struct{ loop *Loop }
+
+func (e environment) Send(to host.Peer, message wire.Encoded) { e.loop.network.send(to, message) }
+
+func (e environment) Offload(kind host.WorkKind, work, done func()) {
+	switch l, item := e.loop, (offload{work, done}); kind {
+	case host.WorkCPU:
+		l.cpuWork = append(l.cpuWork, item)
+	case host.WorkDisk:
+		go l.runOffload(item)
+	case host.WorkCopy:
+		go func() {
+			l.copySlots <- struct{}{}
+			l.runOffload(item)
+			<-l.copySlots
+		}()
+	}
+}
+
+// network holds the links to other nodes. A node sends its requests on links
+// that it dials when first needed, and its replies on the links it accepted.
+type network struct {
+	ctx        context.Context
+	loop       *Loop
+	lastLinkID atomic.Uint32
+	linkCount  atomic.Int64
+	sentCount  atomic.Uint64
+
+	// Owned by the loop.
+	links    map[host.Peer]*link
+	redialAt map[topology.NodeID]time.Time
+}
+
+// link is one connection, and its transport.Handler.
+type link struct {
+	network *network
+	peer    host.Peer
+	name    string
+	address string // of a dialed link
+	conn    *transport.Conn
+	// received is owned by the reader goroutine.
+	received *wire.Queue
+}
+
+func (n *network) initialize(ctx context.Context, loop *Loop) {
+	n.ctx, n.loop = ctx, loop
+	n.links, n.redialAt = make(map[host.Peer]*link), make(map[topology.NodeID]time.Time)
+}
+
+func (n *network) newLink(peer host.Peer) *link {
+	n.linkCount.Add(1)
+	return &link{network: n, peer: peer, name: peer.Node.String(), conn: transport.NewConn(peerProtocol)}
+}
+
+func (n *network) send(to host.Peer, message wire.Encoded) {
+	target := n.links[to]
+	if target == nil {
+		if target = n.dial(to); target == nil {
+			return
+		}
+	}
+	n.sentCount.Add(1)
+	if target.conn.Send(func(frame []byte) []byte { return append(frame, message...) }) {
+		n.loop.FlushLater(target.conn)
+	}
+}
+
+func (n *network) dial(to host.Peer) *link {
+	addresses := n.loop.GetAddressBook().Nodes
+	if to.Link != 0 || int(to.Node) >= len(addresses) || !n.loop.verifier.IsDue(n.redialAt[to.Node]) {
+		return nil
+	}
+	dialed := n.newLink(to)
+	dialed.address = addresses[to.Node].Peer
+	n.links[to] = dialed
+	config := n.loop.Node.Credentials.ClientConfig()
+	// Nodes that share a host have certificates for the same address, and a
+	// reply that counted for the wrong slot would break majorities.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		node, err := n.authenticate(&state)
+		if err == nil && node != to.Node {
+			err = fmt.Errorf("found %s, expected %s", node, to.Node)
+		}
+		return err
+	}
+	go dialed.conn.Dial(n.ctx, dialed.address, config, dialed)
+	return dialed
+}
+
+func (n *network) authenticate(state *tls.ConnectionState) (topology.NodeID, error) {
+	peer, err := GetPeerIdentity(state)
+	if err != nil {
+		return 0, err
+	}
+	if peer.Role != identity.RoleNode {
+		return 0, fmt.Errorf("identity %q does not have the node role", peer.Name)
+	}
+	if err := n.loop.CheckRevocation(peer.Name); err != nil {
+		return 0, err
+	}
+	return topology.ParseNodeID(peer.Name)
+}
+
+func (n *network) closeMovedLinks(book *topology.AddressBook) {
+	for peer, open := range n.links {
+		if peer.Link == 0 && (int(peer.Node) >= len(book.Nodes) || book.Nodes[peer.Node].Peer != open.address) {
+			open.conn.Close()
+		}
+	}
+}
+
+// ServePeers accepts other nodes' connections until listener, which must come
+// from transport.Listen, is closed.
+func (l *Loop) ServePeers(listener net.Listener) {
+	config := l.Node.Credentials.ServerConfig()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{wire.Protocol}, true
+	for {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			l.Logger.Warn("cannot accept a peer connection", "error", err)
+			time.Sleep(redialDelay)
+			continue
+		}
+		go func() {
+			if err := l.network.serve(tls.Server(conn, config)); err != nil {
+				l.Logger.Warn("rejected a peer connection", "address", conn.RemoteAddr().String(), "error", err)
+				conn.Close()
+			}
+		}()
+	}
+}
+
+func (n *network) serve(conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	node, err := n.authenticate(new(conn.ConnectionState()))
+	if err != nil {
+		return err
+	}
+	accepted := n.newLink(host.Peer{Node: node, Link: n.lastLinkID.Add(2) | 1})
+	n.loop.post(func() {
+		n.links[accepted.peer] = accepted
+		delete(n.redialAt, node)
+	})
+	accepted.conn.Serve(n.ctx, conn, accepted)
+	return nil
+}
+
+func (k *link) HandleFrame(payload []byte) error {
+	if k.received == nil {
+		k.received = idleQueues.Get().(*wire.Queue)
+	}
+	k.received.Push(payload)
+	return nil
+}
+
+func (k *link) HandleIdle() {
+	if k.received == nil {
+		return
+	}
+	if loop := k.network.loop; loop.CheckRevocation(k.name) == nil {
+		loop.inbox.addBounded(1, func(int) event { return event{from: k.peer, messages: k.received} })
+	} else {
+		k.conn.Close()
+	}
+	k.received = nil
+}
+
+func (k *link) HandleClose(err error) {
+	n := k.network
+	n.linkCount.Add(-1)
+	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError {
+		n.loop.Logger.Warn("closed a peer connection", "peer", k.name, "error", err)
+	}
+	n.loop.post(func() {
+		delete(n.links, k.peer)
+		if k.peer.Link == 0 {
+			n.redialAt[k.peer.Node] = time.Now().Add(redialDelay + rand.N(redialDelay))
+		}
+	})
+}

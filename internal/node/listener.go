@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/routing"
+)
+
+// protocolListener completes the TLS handshakes of the API port. It serves a framed
+// connection itself, and returns any other from Accept.
+//
+// http.Server.TLSNextProto would do the same, but on the handshake's goroutine,
+// whose large stack would stay allocated.
+type protocolListener struct {
+	net.Listener
+	ctx         context.Context // ends with Close
+	cancel      context.CancelFunc
+	config      *tls.Config
+	serveFrames func(*tls.Conn)
+	accepted    chan acceptResult
+}
+
+type acceptResult struct {
+	conn net.Conn
+	err  error
+}
+
+func newProtocolListener(inner net.Listener, config *tls.Config, serveFrames func(*tls.Conn)) net.Listener {
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &protocolListener{inner, ctx, cancel, config, serveFrames, make(chan acceptResult)}
+	go l.acceptConnections()
+	return l
+}
+
+func (l *protocolListener) acceptConnections() {
+	for l.ctx.Err() == nil {
+		if conn, err := l.Listener.Accept(); err != nil {
+			l.deliverResult(acceptResult{err: err}) // http.Server backs off or stops
+		} else {
+			go l.dispatchConnection(tls.Server(conn, l.config))
+		}
+	}
+}
+
+// dispatchConnection also leaves a failed handshake to http.Server, which reports it.
+func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
+	ctx, cancel := context.WithTimeout(l.ctx, readTimeout)
+	defer cancel()
+	if conn.HandshakeContext(ctx) == nil && conn.ConnectionState().NegotiatedProtocol == routing.Protocol.Name {
+		go l.serveFrames(conn)
+	} else if !l.deliverResult(acceptResult{conn: conn}) {
+		conn.Close()
+	}
+}
+
+func (l *protocolListener) deliverResult(result acceptResult) (isDelivered bool) {
+	select {
+	case l.accepted <- result:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+func (l *protocolListener) Accept() (net.Conn, error) {
+	select {
+	case result := <-l.accepted:
+		return result.conn, result.err
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *protocolListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}

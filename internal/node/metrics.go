@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wilhaven/qcmesh/certificate"
+)
+
+// verdictMetrics counts the answers that this node gave.
+type verdictMetrics struct {
+	counts   [certificate.ReasonOverloaded + 1]atomic.Uint64
+	duration prometheus.Histogram
+}
+
+var verdictByReason = map[certificate.Reason]certificate.Verdict{
+	certificate.ReasonQuorumMet:        certificate.VerdictAccept,
+	certificate.ReasonBelowThreshold:   certificate.VerdictRefuse,
+	certificate.ReasonQuorumLost:       certificate.VerdictRefuse,
+	certificate.ReasonSealed:           certificate.VerdictRefuse,
+	certificate.ReasonNoMajority:       certificate.VerdictHold,
+	certificate.ReasonUnknownCommittee: certificate.VerdictHold,
+	certificate.ReasonEvidencePending:  certificate.VerdictHold,
+	certificate.ReasonOverloaded:       certificate.VerdictHold,
+}
+
+func (m *verdictMetrics) observe(result *certificate.Result, duration time.Duration) {
+	m.counts[result.Reason].Add(1)
+	if result.Verdict != certificate.VerdictHold {
+		m.duration.Observe(duration.Seconds())
+	}
+}
+
+func (m *verdictMetrics) getCount(verdict certificate.Verdict) (count uint64) {
+	for reason, reasonVerdict := range verdictByReason {
+		if reasonVerdict == verdict {
+			count += m.counts[reason].Load()
+		}
+	}
+	return count
+}
+
+// newMetricsHandler serves /metrics, /healthz (the event loop responds) and
+// /readyz (the node decides certificates). None of them reveals a certificate.
+func (s *server) newMetricsHandler() http.Handler {
+	s.verdicts.duration = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    "qcmesh_verdict_duration_seconds",
+		Help:    "Time from a request's arrival at its coordinator to an acceptance or a refusal.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+	})
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(s.verdicts.duration, statusCollector{s}, collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	probe := func(needsReady bool) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			switch status, err := s.GetStatus(r.Context(), nil); {
+			case err != nil:
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			case needsReady && !status.Ready:
+				http.Error(w, "waiting for "+status.WaitingFor, http.StatusServiceUnavailable)
+			default:
+				fmt.Fprintln(w, "ok")
+			}
+		}
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /healthz", probe(false))
+	mux.Handle("GET /readyz", probe(true))
+	return mux
+}
+
+// statusCollector exports GetStatus. It describes nothing in advance, because
+// that would need the event loop before it runs.
+type statusCollector struct{ server *server }
+
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	status, err := c.server.GetStatus(context.Background(), nil)
+	if err != nil {
+		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	verdicts := prometheus.NewDesc("qcmesh_verdicts_total", "Answers given as coordinator.", []string{"verdict", "reason"}, nil)
+	for reason, verdict := range verdictByReason {
+		count := float64(c.server.verdicts.counts[reason].Load())
+		metrics <- prometheus.MustNewConstMetric(verdicts, prometheus.CounterValue, count, verdict.String(), reason.String())
+	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	flag := map[bool]float64{true: 1}
+	for _, metric := range []struct {
+		name, help string
+		kind       prometheus.ValueType
+		value      float64
+	}{
+		{"ready", "1 if the node has recovered and decides certificates.", gauge, flag[status.Ready]},
+		{"group", "The node's group.", gauge, float64(status.Group)},
+		{"disk_known_stale", "1 if the disk is known to lack acknowledged writes.", gauge, flag[status.KnownStale]},
+		{"split_view", "1 if another node showed a different registry log.", gauge, flag[status.SplitView]},
+		{"evidence_pending", "Proofs of equivocation that are not stored yet.", gauge, float64(status.PendingEvidenceCount)},
+		{"evidence_stored", "Quarantined signers.", gauge, float64(status.StoredEvidenceCount)},
+		{"registry_log_entries", "Size of the registry log.", gauge, float64(status.Checkpoint.Size)},
+		{"disk_free_bytes", "Free space on the data directory's file system.", gauge, float64(status.FreeDiskBytes)},
+		{"disk_used_bytes", "Size of the data directory.", gauge, float64(status.UsedDiskBytes)},
+		{"disk_syncs_total", "Group commits.", counter, float64(status.Usage.SyncCount)},
+		{"peer_messages_sent_total", "Messages sent to other nodes.", counter, float64(status.Usage.SentPeerMessageCount)},
+		{"peer_connections", "Open connections to and from other nodes.", gauge, float64(status.Usage.PeerConnectionCount)},
+		{"client_connections", "Open connections on the API port.", gauge, float64(status.Usage.ClientConnectionCount)},
+		{"tls_certificate_expiry_timestamp_seconds", "Expiry of the node's TLS certificate.", gauge, float64(c.server.config.Credentials.NotAfter().Unix())},
+	} {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("qcmesh_"+metric.name, metric.help, nil, nil), metric.kind, metric.value)
+	}
+}

@@ -1,0 +1,180 @@
+// Package node is a verifier process: the event loop of package eventloop behind
+// the public API, the administrator's API and the metrics endpoint.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/eventloop"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/routing"
+	"github.com/wilhaven/qcmesh/internal/rpc/transport"
+	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+const (
+	// signatureCacheBytes has room for the tables of about 28,000 signers.
+	signatureCacheBytes = 128 << 20
+
+	maxForwardedConnections = 256
+	maxAdminRequestBytes    = 4 << 20
+	maxHeaderBytes          = 16 << 10
+	openRetryDelay          = time.Second
+	idleTimeout             = 5 * time.Minute
+	// readTimeout covers a request's header and body, and writeTimeout the whole
+	// call. Neither applies to VerifyStream.
+	readTimeout  = 10 * time.Second
+	writeTimeout = 2 * callTimeout
+)
+
+// ErrSuperseded is the error of a node that must not be restarted, because
+// another copy of it has taken over.
+var ErrSuperseded = host.ErrSuperseded
+
+type server struct {
+	config       *deployment.NodeConfig
+	layout       topology.Layout
+	loop         *eventloop.Loop
+	forwarder    *routing.Router
+	forwardLimit forwardLimit
+	verdicts     verdictMetrics
+
+	idleConnections       idleConnections
+	httpCallers           httpCallers
+	clientConnectionCount atomic.Int64
+}
+
+// Run runs a verifier until ctx ends.
+func Run(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger) error {
+	return RunWithFileSystem(ctx, config, logger, storage.OSFS{})
+}
+
+// RunWithFileSystem is Run with the data directory on fileSystem.
+func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
+	loopConfig := eventloop.Config{
+		Node: config, FileSystem: fileSystem, Logger: logger,
+		Coordinator: coordinator.Config{
+			Signatures:       signature.NewVerifier(signatureCacheBytes),
+			WorkerCount:      tuneRuntime(config.HostNodeCount),
+			IsOversubscribed: isOversubscribed(config.HostNodeCount),
+		},
+	}
+	for {
+		err := serve(ctx, loopConfig)
+		if !eventloop.IsDiskFault(err) {
+			return err
+		}
+		// The ports are closed meanwhile, so clients fail over at once.
+		logger.Error("cannot open the data directory; retrying", "error", err)
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(openRetryDelay):
+		}
+	}
+}
+
+func serve(ctx context.Context, loopConfig eventloop.Config) error {
+	config, logger := loopConfig.Node, loopConfig.Logger
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	// Listen before the loop runs: a second copy on the same ports must fail
+	// before it can supersede the first.
+	var apiListener, peerListener, metricsListener net.Listener
+	for listener, address := range map[*net.Listener]string{
+		&apiListener: config.Listen.API, &peerListener: config.Listen.Peer, &metricsListener: config.Listen.Metrics,
+	} {
+		var err error
+		if *listener, err = transport.Listen(ctx, address); err != nil {
+			return err
+		}
+		defer (*listener).Close()
+	}
+
+	loop, err := eventloop.New(ctx, loopConfig)
+	if err != nil {
+		return err
+	}
+	defer loop.Close()
+
+	s := &server{config: config, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop}
+	s.forwarder = routing.NewRouter(routing.Config{
+		TLS: config.Credentials.ClientConfig(), MaxConnections: maxForwardedConnections, GetSite: newSiteLookup(loop),
+	})
+	defer s.forwarder.Close()
+
+	errorLog := slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
+	api := s.newAPIServer()
+	api.ErrorLog = errorLog
+	httpListener := newProtocolListener(apiListener, api.TLSConfig.Clone(), func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
+	group.Go(func() error { return ignoreServerClosed(api.Serve(httpListener)) })
+	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
+	go loop.ServePeers(peerListener)
+	group.Go(func() error {
+		defer metrics.Close()
+		defer api.Close()
+		return loop.Run(ctx)
+	})
+	logger.Info("listening", "api", config.Listen.API, "peer", config.Listen.Peer, "metrics", config.Listen.Metrics)
+	return group.Wait()
+}
+
+func ignoreServerClosed(err error) error {
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// newAPIServer serves gRPC and Connect JSON. Its TLS configuration also offers the framed protocol.
+func (s *server) newAPIServer() *http.Server {
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+		// Large responses are mostly keys and signatures, which do not compress.
+		connect.WithCompressMinBytes(math.MaxInt))
+	mux := http.NewServeMux()
+	path, handler := qcmeshv1connect.NewVerifierServiceHandler(s, options, connect.WithReadMaxBytes(routing.MaxRequestBytes))
+	mux.Handle(path, s.authorize(handler, identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
+	path, handler = qcmeshv1connect.NewAdminServiceHandler(s, options, connect.WithReadMaxBytes(maxAdminRequestBytes))
+	mux.Handle(path, s.authorize(handler, identity.RoleAdministrator))
+	mux.Handle("/debug/pprof/", s.authorize(http.HandlerFunc(pprof.Index), identity.RoleAdministrator))
+	mux.Handle("/debug/pprof/profile", s.authorize(http.HandlerFunc(pprof.Profile), identity.RoleAdministrator))
+	mux.Handle("/debug/pprof/trace", s.authorize(http.HandlerFunc(pprof.Trace), identity.RoleAdministrator))
+
+	tlsConfig := s.config.Credentials.ServerConfig()
+	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{routing.Protocol.Name, "h2", "http/1.1"}, true
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	return &http.Server{
+		Handler:        mux,
+		TLSConfig:      tlsConfig,
+		Protocols:      &protocols,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
+		MaxHeaderBytes: maxHeaderBytes,
+		IdleTimeout:    idleTimeout,
+		ConnState:      s.trackConnection,
+	}
+}

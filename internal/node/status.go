@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*qcmeshv1.GetStatusResponse, error) {
+	status, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetStatusResponse, error)) {
+		done(describeVerifier(v), nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if build, ok := debug.ReadBuildInfo(); ok {
+		status.Version = build.Main.Version
+	}
+	stats := s.loop.GetStats()
+	status.FreeDiskBytes, status.UsedDiskBytes = stats.FreeDiskBytes, stats.DiskBytes
+	status.Usage = &qcmeshv1.Usage{
+		SentPeerMessageCount:  stats.SentMessageCount,
+		PeerConnectionCount:   uint32(stats.PeerConnectionCount),
+		ClientConnectionCount: uint32(s.clientConnectionCount.Load()),
+		AcceptCount:           s.verdicts.getCount(certificate.VerdictAccept),
+		RefuseCount:           s.verdicts.getCount(certificate.VerdictRefuse),
+		HoldCount:             s.verdicts.getCount(certificate.VerdictHold),
+		SyncCount:             stats.SyncCount,
+	}
+	measureProcess(status.Usage)
+	return status, nil
+}
+
+func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
+	replica := v.Replica.GetStatus()
+	if err := v.Err(); err != nil {
+		replica.WaitingFor = "a working disk: " + err.Error()
+	}
+	pendingCount, storedCount := v.Log.CountProofs()
+	return &qcmeshv1.GetStatusResponse{
+		NodeId:               v.ID.String(),
+		Ready:                v.Replica.IsServing(),
+		Checkpoint:           convertCheckpoint(v.Registry.Checkpoint()),
+		WaitingFor:           replica.WaitingFor,
+		Mesh:                 v.Genesis.Anchor.Mesh,
+		Group:                uint32(v.Group),
+		Incarnation:          uint64(replica.Incarnation),
+		BootId:               uint64(replica.Boot),
+		KnownStale:           replica.KnownStale,
+		SplitView:            v.Log.GetSplitView() != nil,
+		PendingEvidenceCount: uint32(pendingCount),
+		StoredEvidenceCount:  uint32(storedCount),
+		AddressBookVersion:   v.Log.GetAddressBook().Version,
+		RestoreId:            max(replica.RestoreID, v.Registry.GetRestoreID(v.Group)),
+	}
+}
+
+// measureProcess fills in the figures that the operating system can give.
+func measureProcess(usage *qcmeshv1.Usage) {
+	var resources syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
+		usage.CpuSeconds = time.Duration(resources.Utime.Nano() + resources.Stime.Nano()).Seconds()
+	}
+	if process, err := procfs.Self(); err == nil {
+		if stat, err := process.Stat(); err == nil {
+			usage.ResidentBytes = uint64(stat.ResidentMemory())
+		}
+	}
+}

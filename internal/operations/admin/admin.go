@@ -1,0 +1,155 @@
+// Package admin inspects and changes a running mesh. An Observer reads with any
+// identity; an Admin also holds the authority's keys.
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+// DefaultTimeout is the default of Options.Timeout.
+const DefaultTimeout = 30 * time.Second
+
+// Options control how operations wait.
+type Options struct {
+	// Timeout bounds each step of an operation, with its retries.
+	Timeout time.Duration
+	// ReportProgress receives lines about long operations, possibly concurrently.
+	ReportProgress func(format string, arguments ...any)
+}
+
+// Observer reads a mesh through its public API.
+type Observer struct {
+	Options
+	layout    topology.Layout
+	addresses []topology.Address
+	http      *http.Client
+}
+
+// Admin acts as a mesh's authority.
+type Admin struct {
+	Observer
+	mesh     *deployment.Mesh
+	identity identity.Identity
+}
+
+// Open loads the admin directory of meshDirectory. It contacts no node.
+func Open(meshDirectory string) (*Admin, error) {
+	mesh, err := deployment.LoadMesh(meshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := identity.LoadCredentials(deployment.GetAdminDirectory(meshDirectory))
+	if err != nil {
+		return nil, err
+	}
+	return &Admin{mesh: mesh, identity: credentials.Identity(), Observer: Observer{
+		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
+		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
+		addresses: mesh.AddressBook.Nodes,
+		http:      newHTTPClient(credentials.ClientConfig()),
+	}}, nil
+}
+
+// OpenObserver uses the admin directory if meshDirectory has one. Otherwise it
+// uses the client directory, and asks the mesh for its topology.
+func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*Observer, error) {
+	if deployment.HasAdminDirectory(meshDirectory) {
+		admin, err := Open(meshDirectory)
+		if err != nil {
+			return nil, err
+		}
+		admin.Options = options
+		return &admin.Observer, nil
+	}
+	config, err := client.LoadConfig(deployment.GetClientDirectory(meshDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
+	}
+	observer := &Observer{Options: options, http: newHTTPClient(config.TLS)}
+	for _, endpoint := range config.Endpoints {
+		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
+	}
+	response, err := observer.FetchTopology(ctx)
+	if err != nil {
+		return nil, err
+	}
+	observer.layout, observer.addresses = topology.Layout{Replicas: int(response.Replicas)}, nil
+	for _, node := range response.Nodes {
+		observer.addresses = append(observer.addresses, topology.Address{API: node.Endpoint, Site: node.Site})
+	}
+	return observer, nil
+}
+
+func newHTTPClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true, TLSHandshakeTimeout: DefaultTimeout}}
+}
+
+// Close closes the connections.
+func (o *Observer) Close() error {
+	o.http.CloseIdleConnections()
+	return nil
+}
+
+// CA returns the mesh's certificate authority.
+func (a *Admin) CA() *identity.CA { return a.mesh.CA }
+
+// Mesh returns the mesh's name.
+func (a *Admin) Mesh() string { return a.mesh.Authority.Mesh }
+
+// nodeClient calls one node.
+type nodeClient struct {
+	qcmeshv1connect.VerifierServiceClient
+	qcmeshv1connect.AdminServiceClient
+}
+
+func (o *Observer) getNodeClient(id topology.NodeID) nodeClient {
+	url := "https://" + o.addresses[id].API
+	return nodeClient{qcmeshv1connect.NewVerifierServiceClient(o.http, url), qcmeshv1connect.NewAdminServiceClient(o.http, url)}
+}
+
+func (o *Observer) listGroups() []topology.GroupID {
+	groups := make([]topology.GroupID, len(o.addresses)/o.layout.Replicas)
+	for index := range groups {
+		groups[index] = topology.GroupID(index)
+	}
+	return groups
+}
+
+func listNodeRange(first topology.NodeID, count int) []topology.NodeID {
+	ids := make([]topology.NodeID, count)
+	for offset := range ids {
+		ids[offset] = first + topology.NodeID(offset)
+	}
+	return ids
+}
+
+func (o *Observer) listNodes() []topology.NodeID { return listNodeRange(0, len(o.addresses)) }
+
+func (o *Observer) listOwners(group topology.GroupID) []topology.NodeID {
+	return listNodeRange(o.layout.Owner(group, 0), o.layout.Replicas)
+}
+
+// ParseNodeID parses the ID of a node of this mesh.
+func (o *Observer) ParseNodeID(text string) (topology.NodeID, error) {
+	id, err := topology.ParseNodeID(text)
+	if err == nil && int(id) >= len(o.addresses) {
+		return 0, fmt.Errorf("%s does not exist, expected node-0 to node-%d", id, len(o.addresses)-1)
+	}
+	return id, err
+}
+
+// FetchTopology returns the topology as the first node to answer knows it.
+func (o *Observer) FetchTopology(ctx context.Context) (*qcmeshv1.GetTopologyResponse, error) {
+	return callAny(ctx, o, o.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{})
+}

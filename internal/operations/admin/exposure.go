@@ -1,0 +1,184 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// Exposure lists the possibly accepted releases that relied on one signer.
+type Exposure struct {
+	Signer    string `json:"signer"`
+	PublicKey string `json:"publicKey"`
+	// Incomplete reports that Releases may lack a release, for one of the next two
+	// reasons.
+	Incomplete bool `json:"incomplete"`
+	// IncompleteGroups serve the signer, but no majority of their owners answered.
+	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
+	// IncompleteEpochs include the signer, and were pruned or restored.
+	IncompleteEpochs []EpochName `json:"incompleteEpochs,omitempty"`
+	Releases         []*Release  `json:"releases"`
+}
+
+type releaseID struct {
+	EpochName
+	Round      uint64 `json:"round,string"`
+	HeadDigest string `json:"headDigest"`
+}
+
+// Release is a digest that may have been accepted for a decision key.
+type Release struct {
+	releaseID
+	// RemainingWeight is the weight of the recorded signers, without the signer in
+	// question and without any that has evidence against it.
+	RemainingWeight int `json:"remainingWeight"`
+	Threshold       int `json:"threshold"`
+	// Time and Client come from the earliest mark.
+	Time   time.Time `json:"time"`
+	Client string    `json:"client"`
+
+	signers bitset.Set
+}
+
+// exposureScan joins the marks of all owners.
+type exposureScan struct {
+	admin  *Admin
+	signer certificate.PublicKey
+	epochs map[EpochName]*registry.Epoch
+
+	mutex        sync.Mutex
+	releases     map[releaseID]*Release
+	lastProgress time.Time
+}
+
+// FetchExposure takes the union of the marks of a majority of each group that
+// serves signer, a lineage ID or a base64 public key. An acceptance has marks at
+// a majority, so that union includes it.
+func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, error) {
+	state, err := a.fetchRegistryForGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	signer = ResolveLineageID(state, signer)
+	scan := &exposureScan{admin: a, epochs: map[EpochName]*registry.Epoch{}, releases: map[releaseID]*Release{}, lastProgress: time.Now()}
+	node, found := state.Lineage().FindNode(signer)
+	if found {
+		scan.signer, found = state.Lineage().GetPublicKey(node)
+	}
+	if !found {
+		return nil, fmt.Errorf("signer %q is neither the lineage ID nor the base64 public key of a registered signer", signer)
+	}
+
+	exposure := &Exposure{Signer: signer, PublicKey: scan.signer.String()}
+	var groups []topology.GroupID
+	for _, epoch := range state.Epochs() {
+		if epoch.FindMember(&scan.signer) < 0 {
+			continue
+		}
+		scan.epochs[getEpochName(epoch)], groups = epoch, append(groups, epoch.Stripes...)
+		if epoch.Restored || epoch.IsPruned(0) {
+			exposure.IncompleteEpochs = append(exposure.IncompleteEpochs, getEpochName(epoch))
+		}
+	}
+	slices.Sort(groups)
+	exposure.IncompleteGroups = scan.scanGroups(ctx, slices.Compact(groups))
+	exposure.Incomplete = len(exposure.IncompleteGroups)+len(exposure.IncompleteEpochs) > 0
+	exposure.Releases = scan.listReleases(state)
+	return exposure, ctx.Err()
+}
+
+// scanGroups returns the groups in which fewer than a majority of scans ended.
+func (s *exposureScan) scanGroups(ctx context.Context, groups []topology.GroupID) []topology.GroupID {
+	majority, scanCounts := s.admin.layout.Majority(), map[topology.GroupID]int{}
+	var scans sync.WaitGroup
+	for _, group := range groups {
+		groupContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for _, owner := range s.admin.listOwners(group) {
+			scans.Go(func() {
+				if s.scanOwner(groupContext, owner) != nil {
+					return
+				}
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				if scanCounts[group]++; scanCounts[group] == majority {
+					cancel()
+				}
+			})
+		}
+	}
+	scans.Wait()
+	return slices.DeleteFunc(groups, func(group topology.GroupID) bool { return scanCounts[group] >= majority })
+}
+
+// scanOwner does not retry: a page token is a position on one disk, and after a
+// failure the owner may run on another.
+func (s *exposureScan) scanOwner(ctx context.Context, owner topology.NodeID) error {
+	target, request := s.admin.getNodeClient(owner), &qcmeshv1.ScanMarksRequest{PublicKey: s.signer[:]}
+	for {
+		pageContext, cancel := s.admin.startTimeout(ctx)
+		page, err := target.ScanMarks(pageContext, request)
+		cancel()
+		if err != nil {
+			return err
+		}
+		s.addMarks(page.Marks)
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			return nil
+		}
+	}
+}
+
+func (s *exposureScan) addMarks(marks []*qcmeshv1.KeyMark) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, keyMark := range marks {
+		mark := keyMark.Mark
+		id := releaseID{EpochName{keyMark.Committee, keyMark.Epoch}, keyMark.Round, base64.StdEncoding.EncodeToString(mark.GetHeadDigest())}
+		epoch := s.epochs[id.EpochName]
+		if epoch == nil {
+			continue // registered after the scan started
+		}
+		release, found := s.releases[id]
+		if !found {
+			release = &Release{releaseID: id, Threshold: epoch.Threshold}
+			s.releases[id] = release
+		}
+		if markTime := time.UnixMilli(mark.GetUnixTimeMs()).UTC(); !found || markTime.Before(release.Time) {
+			release.Time, release.Client = markTime, mark.GetClient()
+		}
+		for index, signer := range epoch.Members {
+			if slices.ContainsFunc(mark.GetPublicKeys(), func(key []byte) bool { return slices.Equal(key, signer.PublicKey[:]) }) {
+				release.signers |= bitset.Only(index)
+			}
+		}
+	}
+	if time.Since(s.lastProgress) >= progressInterval {
+		s.lastProgress = time.Now()
+		s.admin.ReportProgress("Scanning: %d releases so far.", len(s.releases))
+	}
+}
+
+func (s *exposureScan) listReleases(state *registry.State) []*Release {
+	releases := make([]*Release, 0, len(s.releases))
+	for _, release := range s.releases {
+		epoch := s.epochs[release.EpochName]
+		eligible := release.signers &^ epoch.Accused &^ bitset.Only(epoch.FindMember(&s.signer))
+		release.RemainingWeight = state.Resolve(epoch).SelectIndependent(eligible).Count()
+		releases = append(releases, release)
+	}
+	slices.SortFunc(releases, func(a, b *Release) int {
+		return cmp.Or(a.compare(b.EpochName), cmp.Compare(a.Round, b.Round), cmp.Compare(a.HeadDigest, b.HeadDigest))
+	})
+	return releases
+}

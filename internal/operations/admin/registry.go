@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// FetchRegistry replays the registry log. The result includes every update that
+// was stored before the call.
+func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
+	state := registry.NewState(a.mesh.Genesis)
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+// syncRegistry appends the entries that state lacks.
+func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
+	for {
+		request := &qcmeshv1.ReadRegistryLogRequest{StartIndex: state.Size()}
+		page, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ReadRegistryLog, request)
+		if err != nil {
+			return fmt.Errorf("read the registry log: %w", err)
+		}
+		for _, entry := range page.Entries {
+			if err := state.Append(entry); err != nil {
+				return fmt.Errorf("decode registry log entry %d: %w", state.Size(), err)
+			}
+		}
+		local, remote := state.Checkpoint(), page.Checkpoint
+		if local.Size < remote.GetSize() && len(page.Entries) > 0 {
+			continue
+		}
+		if !bytes.Equal(local.Head[:], remote.GetHeadHash()) {
+			return fmt.Errorf("the registry log has head %x at size %d, expected %x at size %d", remote.GetHeadHash(), remote.GetSize(), local.Head, local.Size)
+		}
+		return nil
+	}
+}
+
+// Apply validates the whole of update, then applies what is new in it, and
+// returns once that is stored. After any other failure than validation, a part
+// of it may be or become applied; applying it again completes it.
+func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []string, err error) {
+	state, err := a.FetchRegistry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	parts, warnings, err := registryfile.Plan(state, update)
+	if err != nil {
+		return nil, err
+	}
+	for index, part := range parts {
+		signed := a.mesh.Authority.Sign(part)
+		if err := a.appendJournal(state.Size(), index, signed); err != nil {
+			return nil, fmt.Errorf("write the authority's journal: %w", err)
+		}
+		if err := a.sendUpdate(ctx, signed); err != nil {
+			return nil, fmt.Errorf("update part %d of %d is not confirmed (it is safe to run the command again): %w", index+1, len(parts), err)
+		}
+		if len(parts) > 1 {
+			a.ReportProgress("Stored part %d of %d.", index+1, len(parts))
+		}
+	}
+	return warnings, nil
+}
+
+func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {
+	request := &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed}
+	_, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ApplyUpdate, request)
+	return err
+}

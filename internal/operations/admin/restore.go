@@ -1,0 +1,254 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// RestoreOptions select what Restore does. It always includes the groups that
+// wait for a restore, because they would block the barrier of the others.
+type RestoreOptions struct {
+	Groups    []topology.GroupID
+	AllGroups bool
+	// Replaced lists nodes that will never run again on their current disks.
+	Replaced []topology.NodeID
+	// Evidence holds exported proofs that the backup may lack.
+	Evidence []*certificate.Evidence
+	// DryRun checks the preconditions and changes nothing.
+	DryRun bool
+}
+
+// RestoreResult describes a restore.
+type RestoreResult struct {
+	Groups              []topology.GroupID `json:"groups"`
+	ReplayedUpdateCount int                `json:"replayedUpdateCount"`
+	// SealedEpochs lists the sealed epochs that are the latest of their committees.
+	SealedEpochs []EpochName `json:"sealedEpochs"`
+	Warnings     []string    `json:"warnings,omitempty"`
+}
+
+// Restore activates groups that may have lost acknowledged records, after it has
+// sealed every committee epoch that they served. An interrupted Restore leaves
+// the groups on hold, and can run again.
+func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
+	journal, err := a.readJournal()
+	if err != nil {
+		return nil, err
+	}
+	for _, proof := range options.Evidence {
+		if err := CheckEvidence(proof, a.Mesh()); err != nil {
+			return nil, fmt.Errorf("evidence against %s: %w", proof.PublicKey, err)
+		}
+	}
+	statuses := a.fetchStatuses(ctx, a.listNodes())
+	result := &RestoreResult{SealedEpochs: []EpochName{}}
+	if result.Groups, err = a.selectRestoreGroups(statuses, options); err != nil {
+		return nil, err
+	}
+	if err := a.checkRestoreParticipants(statuses, result.Groups, options.Replaced); err != nil {
+		return nil, err
+	}
+	if options.DryRun {
+		return result, nil
+	}
+
+	a.publishAddressBook(ctx) // The backup may predate a topology change.
+	a.ReportProgress("Waiting for the longest registry log to reach every node.")
+	if err := a.waitForLongestLog(ctx, statuses); err != nil {
+		return nil, err
+	}
+	a.ReportProgress("Recovering groups %v from their surviving data.", result.Groups)
+	restores, err := a.beginRestores(ctx, statuses, result.Groups, chooseRestoreID(statuses, journal))
+	if err != nil {
+		return nil, err
+	}
+	a.ReportProgress("Replaying %d journal entries and importing %d proofs.", len(journal), len(options.Evidence))
+	state := registry.NewState(a.mesh.Genesis)
+	if err := a.replayJournal(ctx, state, journal, result); err != nil {
+		return nil, err
+	}
+	if err := a.ImportEvidence(ctx, options.Evidence); err != nil {
+		return nil, err
+	}
+	a.ReportProgress("Sealing the groups' committee epochs.")
+	if err := a.finishRestores(ctx, restores); err != nil {
+		return nil, err
+	}
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return nil, err
+	}
+	result.SealedEpochs = listLatestRestoredEpochs(state)
+	return result, nil
+}
+
+func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptions) ([]topology.GroupID, error) {
+	groups := a.listGroups()
+	for _, group := range options.Groups {
+		if int(group) >= len(groups) {
+			return nil, fmt.Errorf("group %d does not exist, expected 0 to %d", group, len(groups)-1)
+		}
+	}
+	selected := slices.Clone(options.Groups)
+	for _, status := range statuses {
+		if isWaitingForRestore(status.response) {
+			selected = append(selected, a.layout.Group(status.node))
+		}
+	}
+	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return !options.AllGroups && !slices.Contains(selected, group) })
+	if len(groups) == 0 {
+		return nil, errors.New("no running group waits for a restore; start all owners of the restored groups, " +
+			"or name the groups with --group or --all, since nodes cannot detect a rollback of the whole mesh")
+	}
+	return groups, nil
+}
+
+// isWaitingForRestore relies on the node's own diagnosis. Counting known-stale
+// disks would also select a group that is refilling from intact peers.
+func isWaitingForRestore(status *qcmeshv1.GetStatusResponse) bool {
+	return strings.HasPrefix(status.GetWaitingFor(), "`qcmesh restore`")
+}
+
+func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topology.GroupID, replaced []topology.NodeID) error {
+	for _, status := range statuses {
+		switch group := a.layout.Group(status.node); {
+		case status.err == nil:
+		case slices.Contains(groups, group):
+			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s does not answer: %w", group, status.node, status.err)
+		case slices.Contains(groups, topology.RegistryGroup) && !slices.Contains(replaced, status.node):
+			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %[1]s if its disk will never be used again: %w", status.node, status.err)
+		}
+	}
+	if compareCheckpoints(statuses) == SplitView {
+		return errors.New("the registry log has a split view, which a restore cannot resolve")
+	}
+	return nil
+}
+
+// waitForLongestLog waits until the nodes that answered hold the longest log in
+// statuses. Rolled-back acceptors then cannot choose a second entry for an index.
+func (a *Admin) waitForLongestLog(ctx context.Context, statuses []statusReply) error {
+	var nodes []topology.NodeID
+	var longestSize uint64
+	for _, status := range statuses {
+		if status.err == nil {
+			nodes, longestSize = append(nodes, status.node), max(longestSize, status.response.Checkpoint.GetSize())
+		}
+	}
+	return a.waitForNodes(ctx, nodes, func(status *qcmeshv1.GetStatusResponse) error {
+		if status.SplitView {
+			return errors.New("the registry log has a split view")
+		}
+		if size := status.Checkpoint.GetSize(); size < longestSize {
+			return fmt.Errorf("the registry log has %d entries, expected %d", size, longestSize)
+		}
+		return nil
+	})
+}
+
+// chooseRestoreID exceeds every earlier ID even if the clock has gone back.
+// Otherwise an earlier restore in the log would activate the groups unsealed.
+func chooseRestoreID(statuses []statusReply, journal []journalEntry) uint64 {
+	id := uint64(time.Now().UnixNano())
+	for _, status := range statuses {
+		id = max(id, status.response.GetRestoreId()+1)
+	}
+	for _, entry := range journal {
+		for _, restore := range entry.update.Restores {
+			id = max(id, restore.ID+1)
+		}
+	}
+	return id
+}
+
+// beginRestores lets the groups recover. They decide nothing until the registry
+// log holds the returned restores.
+func (a *Admin) beginRestores(ctx context.Context, statuses []statusReply, groups []topology.GroupID, id uint64) ([]registry.Restore, error) {
+	var restores []registry.Restore
+	for _, group := range groups {
+		order := registry.RestoreOrder{Restore: registry.Restore{ID: id, Group: group}}
+		for _, owner := range a.listOwners(group) {
+			order.BootIDs = append(order.BootIDs, statuses[owner].response.BootId)
+		}
+		request := &qcmeshv1.BeginRestoreRequest{SignedOrder: a.mesh.Authority.Sign(&order)}
+		for _, owner := range a.listOwners(group) {
+			if _, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.BeginRestore, request); err != nil {
+				return nil, fmt.Errorf("begin the restore of group %d: %w", group, err)
+			}
+		}
+		restores = append(restores, order.Restore)
+	}
+	return restores, nil
+}
+
+// replayJournal applies the journal's updates that the log lacks. A lost epoch
+// returns sealed: registered again without its records, it could accept a second
+// digest for a key.
+func (a *Admin) replayJournal(ctx context.Context, state *registry.State, journal []journalEntry, result *RestoreResult) error {
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return err
+	}
+	// An earlier restore may have shortened the log and so disordered the names.
+	// An invalid entry is therefore tried again for as long as others succeed.
+	for {
+		var invalid []journalEntry
+		result.Warnings = nil
+		for _, entry := range journal {
+			for index := range entry.update.Committees {
+				entry.update.Committees[index].Restored = true
+			}
+			status, err := state.CheckUpdate(&entry.update)
+			if err != nil {
+				invalid = append(invalid, entry)
+				result.Warnings = append(result.Warnings, fmt.Sprintf("skipped %s: %v", entry.path, err))
+			} else if status == registry.UpdateNew {
+				if err := a.sendUpdate(ctx, a.mesh.Authority.Sign(&entry.update)); err != nil {
+					return fmt.Errorf("replay %s: %w", entry.path, err)
+				}
+				if err := a.syncRegistry(ctx, state); err != nil {
+					return err
+				}
+				result.ReplayedUpdateCount++
+			}
+		}
+		if len(invalid) == len(journal) {
+			return nil
+		}
+		journal = invalid
+	}
+}
+
+func (a *Admin) finishRestores(ctx context.Context, restores []registry.Restore) error {
+	// The last group may have been added but not yet activated.
+	groupCount := int(restores[len(restores)-1].Group) + 1
+	if _, err := a.Apply(ctx, &registry.Update{GroupCount: groupCount, Restores: restores}); err != nil {
+		return err
+	}
+	var owners []topology.NodeID
+	for _, restore := range restores {
+		owners = append(owners, a.listOwners(restore.Group)...)
+	}
+	return a.waitForNodes(ctx, owners, checkReady)
+}
+
+func listLatestRestoredEpochs(state *registry.State) []EpochName {
+	latest := map[string]uint64{}
+	for _, epoch := range state.Epochs() {
+		latest[epoch.Name] = max(latest[epoch.Name], epoch.Number)
+	}
+	names := []EpochName{}
+	for _, epoch := range state.Epochs() {
+		if epoch.Restored && epoch.Number == latest[epoch.Name] {
+			names = append(names, getEpochName(epoch))
+		}
+	}
+	return names
+}

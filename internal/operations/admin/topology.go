@@ -1,0 +1,168 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// GroupState says whether new committee epochs are placed on a group.
+type GroupState string
+
+// Only an active group gets new epochs. An added one waits for ActivateGroups.
+const (
+	GroupAdded   GroupState = "added"
+	GroupActive  GroupState = "active"
+	GroupDrained GroupState = "drained"
+)
+
+// Node is a node and its address.
+type Node struct {
+	ID string `json:"id"`
+	topology.Address
+}
+
+// Group describes a group's role in placement.
+type Group struct {
+	ID    topology.GroupID `json:"id"`
+	State GroupState       `json:"state"`
+	// EpochCount counts the epochs with a stripe here, and OpenEpochCount those of
+	// them that are not entirely sealed.
+	EpochCount     int    `json:"epochCount"`
+	OpenEpochCount int    `json:"openEpochCount"`
+	Nodes          []Node `json:"nodes"`
+}
+
+// Topology describes a mesh's groups.
+type Topology struct {
+	Mesh               string   `json:"mesh"`
+	Replicas           int      `json:"replicas"`
+	AddressBookVersion uint64   `json:"addressBookVersion"`
+	Groups             []Group  `json:"groups"`
+	Warnings           []string `json:"warnings,omitempty"`
+}
+
+// TopologyChange lists the nodes that the operator must now start.
+type TopologyChange struct {
+	Nodes    []Node   `json:"nodes"`
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+func (a *Admin) describeNodes(ids []topology.NodeID) []Node {
+	nodes := make([]Node, len(ids))
+	for index, id := range ids {
+		nodes[index] = Node{ID: id.String(), Address: a.addresses[id]}
+	}
+	return nodes
+}
+
+// DescribeTopology combines the address book with the registry.
+func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
+	state, err := a.fetchRegistryForGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &Topology{
+		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.mesh.AddressBook.Version,
+		Warnings: a.mesh.ListPlacementWarnings(),
+	}
+	for _, id := range a.listGroups() {
+		group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.listOwners(id))}
+		if int(id) >= state.GroupCount() {
+			group.State = GroupAdded
+		} else if state.IsDrained(id) {
+			group.State = GroupDrained
+		}
+		result.Groups = append(result.Groups, group)
+	}
+	for _, epoch := range state.Epochs() {
+		for _, id := range epoch.Stripes {
+			result.Groups[id].EpochCount++
+			if !epoch.IsSealed(registry.AllRounds) {
+				result.Groups[id].OpenEpochCount++
+			}
+		}
+	}
+	return result, nil
+}
+
+// fetchRegistryForGroups also checks that every registered group has addresses.
+func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
+	state, err := a.FetchRegistry(ctx)
+	if groupCount := len(a.listGroups()); err == nil && state.GroupCount() > groupCount {
+		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d", groupCount, state.GroupCount())
+	}
+	return state, err
+}
+
+// AddNodes creates new groups and publishes their addresses. They get no
+// committee epoch until ActivateGroups.
+func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []deployment.Host) (*TopologyChange, error) {
+	return a.changeTopology(ctx, func([]statusReply) ([]topology.NodeID, error) { return a.mesh.AddNodes(nodeCount, hosts) })
+}
+
+// ReplaceNode prepares node id to start on host with an empty disk, and
+// publishes its address. It does not need the registry group.
+func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host deployment.Host) (*TopologyChange, error) {
+	return a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
+		if statuses[id].err == nil {
+			return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
+		}
+		return []topology.NodeID{id}, a.mesh.ReplaceNode(id, host)
+	})
+}
+
+func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) ([]topology.NodeID, error)) (*TopologyChange, error) {
+	statuses := a.fetchStatuses(ctx, a.listNodes())
+	for _, status := range statuses {
+		if version := status.response.GetAddressBookVersion(); version > a.mesh.AddressBook.Version {
+			return nil, fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d",
+				a.mesh.AddressBook.Version, status.node, version)
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	ids, err := change(statuses)
+	if err != nil {
+		return nil, err
+	}
+	a.addresses = a.mesh.AddressBook.Nodes
+	result := &TopologyChange{Nodes: a.describeNodes(ids), Warnings: a.mesh.ListPlacementWarnings()}
+	if a.publishAddressBook(ctx) == 0 {
+		result.Warnings = append(result.Warnings, "no node has received the new addresses; run `qcmesh topology activate` once the mesh runs")
+	}
+	return result, nil
+}
+
+// publishAddressBook returns the number of nodes that have stored the address
+// book. They gossip it to the others.
+func (a *Admin) publishAddressBook(ctx context.Context) (nodeCount int) {
+	request := &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: a.mesh.Authority.Sign(&a.mesh.AddressBook)}
+	for _, result := range callEach(ctx, &a.Observer, a.listNodes(), nodeClient.InstallAddressBook, request) {
+		if result.err == nil {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+// ActivateGroups waits until the added groups are ready, then lets new committee
+// epochs use them, and returns them.
+func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) {
+	a.publishAddressBook(ctx)
+	state, err := a.fetchRegistryForGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.waitForNodes(ctx, a.listNodes()[state.GroupCount()*a.layout.Replicas:], checkReady); err != nil {
+		return nil, fmt.Errorf("every added node must be ready: %w", err)
+	}
+	groups := a.listGroups()
+	_, err = a.Apply(ctx, &registry.Update{GroupCount: len(groups)})
+	return groups[state.GroupCount():], err
+}

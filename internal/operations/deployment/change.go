@@ -1,0 +1,162 @@
+package deployment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// AddNodes writes the directories of nodeCount nodes in new groups, and a new
+// address book. If hosts is empty, it uses the mesh's current hosts.
+func (m *Mesh) AddNodes(nodeCount int, hosts []Host) ([]topology.NodeID, error) {
+	var first topology.NodeID
+	err := m.changeAddressBook(func() error {
+		existing := m.AddressBook.Nodes
+		if len(hosts) == 0 {
+			hosts = listHosts(existing)
+		}
+		for _, host := range hosts {
+			if err := m.checkReachable(host); err != nil {
+				return err
+			}
+		}
+		addresses, err := PlaceNodes(existing, hosts, nodeCount, m.settings.Replicas, m.settings.BasePort)
+		if err != nil {
+			return err
+		}
+		first, m.AddressBook.Nodes = topology.NodeID(len(existing)), addresses
+		return m.createNodes(first)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return m.ListNodes()[first:], nil
+}
+
+func listHosts(addresses []topology.Address) []Host {
+	var hosts []Host
+	for _, address := range addresses {
+		if host := GetHost(address); !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func (m *Mesh) checkReachable(host Host) error {
+	if existing := GetHost(m.AddressBook.Nodes[0]); existing.isLoopback() != host.isLoopback() {
+		return fmt.Errorf("hosts %q and %q cannot be in one mesh, because only one is a loopback address", host.Name, existing.Name)
+	}
+	return nil
+}
+
+// ReplaceNode gives node id a new directory without data, and writes a new
+// address book. An empty host name keeps the address, and an empty site is that
+// of the host if it is known, and otherwise the node's. The previous directory
+// is renamed, never deleted.
+func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
+	return m.changeAddressBook(func() error {
+		address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[id], host)
+		if err != nil {
+			return err
+		}
+		m.AddressBook.Nodes[id] = address
+		directory := GetNodeDirectory(m.Directory, id)
+		err = os.Rename(directory, fmt.Sprintf("%s.replaced-%d", directory, m.AddressBook.Version))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		// A formatted disk would claim that the node never acknowledged a record.
+		return m.writeNode(id)
+	})
+}
+
+func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {
+	host.Name = cmp.Or(host.Name, GetHost(previous).Name)
+	if host.Name == GetHost(previous).Name {
+		previous.Site = cmp.Or(host.Site, previous.Site)
+		return previous, host.validate()
+	}
+	for _, known := range listHosts(m.AddressBook.Nodes) {
+		if known.Name == host.Name {
+			host.Site = cmp.Or(host.Site, known.Site)
+		}
+	}
+	host.Site = cmp.Or(host.Site, previous.Site)
+	address, err := allocateAddress(m.AddressBook.Nodes, host, m.settings.BasePort)
+	return address, cmp.Or(err, m.checkReachable(host))
+}
+
+// changeAddressBook runs change on the next version of the address book, and
+// writes the result to every local directory. A file lock stops two commands
+// from signing different books with one version.
+func (m *Mesh) changeAddressBook(change func() error) error {
+	adminDirectory := GetAdminDirectory(m.Directory)
+	lock := flock.New(filepath.Join(adminDirectory, addressBookFile+".lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	var previous topology.AddressBook
+	if _, err := readAddressBook(adminDirectory, m.Genesis.Anchor, &previous); err != nil {
+		return err
+	}
+	m.AddressBook = topology.AddressBook{Version: previous.Version + 1, Nodes: slices.Clone(previous.Nodes)}
+	if err := change(); err != nil {
+		m.AddressBook = previous
+		return err
+	}
+	if err := atomicfile.SyncDirectory(getNodesDirectory(m.Directory)); err != nil {
+		return err
+	}
+	if err := m.writeAddressBook(adminDirectory); err != nil {
+		return err
+	}
+	if directory := GetClientDirectory(m.Directory); isPresent(directory) {
+		if err := m.writeEndpoints(directory); err != nil {
+			return err
+		}
+	}
+	return runForNodes(m.ListNodes(), func(id topology.NodeID) error {
+		if directory := GetNodeDirectory(m.Directory, id); isPresent(directory) {
+			return m.writeAddressBook(directory)
+		}
+		return nil
+	})
+}
+
+// ListPlacementWarnings names each group that would lose its majority with one
+// host or site, in a mesh that has more than one.
+func (m *Mesh) ListPlacementWarnings() []string {
+	addresses, layout := m.AddressBook.Nodes, topology.Layout{Replicas: m.Genesis.Replicas}
+	if layout.Replicas < minFailureDomainCount {
+		return nil
+	}
+	var warnings []string
+	check := func(kind string, domainCount int, getDomain func(Host) string) {
+		memberCounts := map[string]int{}
+		for index, address := range addresses {
+			id, domain := topology.NodeID(index), getDomain(GetHost(address))
+			if layout.Slot(id) == 0 {
+				clear(memberCounts)
+			}
+			memberCounts[domain]++
+			if domainCount > 1 && memberCounts[domain] == layout.BlockingCount() {
+				warnings = append(warnings, fmt.Sprintf("group %d loses its majority if %s %q fails", layout.Group(id), kind, domain))
+			}
+		}
+	}
+	hosts := listHosts(addresses)
+	check("host", len(hosts), func(host Host) string { return host.Name })
+	check("site", countSites(hosts), func(host Host) string { return host.Site })
+	return warnings
+}

@@ -1,0 +1,49 @@
+package deployment
+
+import (
+	"net/url"
+	"path/filepath"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+)
+
+// IssueClient writes a client directory for a new identity.
+func (m *Mesh) IssueClient(directory, name string) error {
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+		return err
+	}
+	if err := m.issueIdentity(directory, name); err != nil {
+		return err
+	}
+	if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
+		return err
+	}
+	return m.writeEndpoints(directory)
+}
+
+// HasIssuedClient reports whether IssueClient has run for name.
+func (m *Mesh) HasIssuedClient(name string) bool { return isPresent(m.getIssuedMarker(name)) }
+
+func (m *Mesh) getIssuedMarker(name string) string {
+	return filepath.Join(GetAdminDirectory(m.Directory), "issued", url.PathEscape(name))
+}
+
+func (m *Mesh) issueIdentity(directory, name string, hosts ...string) error {
+	credentials, err := m.CA.NewCredentials(identity.FromName(name), hosts...)
+	if err != nil {
+		return err
+	}
+	return credentials.Save(directory)
+}
+
+// ListIdentityDirectories returns the admin, client and node directories that
+// exist in the mesh directory.
+func (m *Mesh) ListIdentityDirectories() []string {
+	directories := []string{GetAdminDirectory(m.Directory), GetClientDirectory(m.Directory)}
+	for _, id := range m.ListNodes() {
+		directories = append(directories, GetNodeDirectory(m.Directory, id))
+	}
+	return slices.DeleteFunc(directories, func(directory string) bool { return !isPresent(directory) })
+}

@@ -1,0 +1,130 @@
+package deployment
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// maxConcurrency bounds per-node work, which mostly waits for fsync or a socket.
+const maxConcurrency = 64
+
+// Mesh is the authority's view of a mesh directory.
+type Mesh struct {
+	Directory   string
+	Genesis     registry.Genesis
+	Authority   authority.Signer
+	CA          *identity.CA
+	AddressBook topology.AddressBook
+	settings    meshSettings
+}
+
+// LoadMesh reads the admin directory of meshDirectory.
+func LoadMesh(meshDirectory string) (*Mesh, error) {
+	directory := GetAdminDirectory(meshDirectory)
+	mesh := &Mesh{Directory: meshDirectory}
+	if err := readSettings(directory, &mesh.settings); err != nil {
+		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
+	}
+	mesh.Genesis = mesh.settings.getGenesis()
+	privateKey, err := identity.ReadPrivateKey[ed25519.PrivateKey](filepath.Join(directory, authorityKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, PrivateKey: privateKey}
+	if mesh.CA, err = identity.LoadCA(directory); err != nil {
+		return nil, err
+	}
+	if _, err := readAddressBook(directory, mesh.Authority.Anchor(), &mesh.AddressBook); err != nil {
+		return nil, err
+	}
+	return mesh, nil
+}
+
+// ReadMeshName returns the name of the mesh in meshDirectory, or DefaultMesh if
+// it has no admin directory.
+func ReadMeshName(meshDirectory string) (string, error) {
+	if !HasAdminDirectory(meshDirectory) {
+		return DefaultMesh, nil
+	}
+	var settings meshSettings
+	err := readSettings(GetAdminDirectory(meshDirectory), &settings)
+	return settings.Mesh, err
+}
+
+// HasAdminDirectory reports whether meshDirectory includes the authority's files.
+func HasAdminDirectory(meshDirectory string) bool {
+	return isPresent(filepath.Join(GetAdminDirectory(meshDirectory), configFile))
+}
+
+func (m *Mesh) writeEndpoints(clientDirectory string) error {
+	var settings clientSettings
+	for _, address := range m.AddressBook.Nodes {
+		settings.Endpoints = append(settings.Endpoints, address.API)
+	}
+	if err := writeSettings(clientDirectory, settings); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(clientDirectory)
+}
+
+func (m *Mesh) writeAddressBook(directory string) error {
+	if err := atomicfile.Write(filepath.Join(directory, addressBookFile), m.Authority.Sign(&m.AddressBook), 0o600); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(directory)
+}
+
+// createNodes writes the directories of the nodes from first on, with formatted
+// data directories. Only a node of a new group may start from a formatted disk.
+func (m *Mesh) createNodes(first topology.NodeID) error {
+	return runForNodes(m.ListNodes()[first:], func(id topology.NodeID) error {
+		if err := m.writeNode(id); err != nil {
+			return err
+		}
+		return storage.Format(GetDataDirectory(m.Directory, id))
+	})
+}
+
+// writeNode writes a node's identity and configuration, but no data directory.
+func (m *Mesh) writeNode(id topology.NodeID) error {
+	directory, address := GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
+	hosts := []string{GetHost(address).Name}
+	if hosts[0] == loopbackHost {
+		hosts = append(hosts, "localhost")
+	}
+	if err := m.issueIdentity(directory, id.String(), hosts...); err != nil {
+		return err
+	}
+	settings := nodeSettings{meshSettings: m.settings, Listen: getListenAddress(address)}
+	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
+}
+
+// ListNodes returns the IDs of all nodes in the address book.
+func (m *Mesh) ListNodes() []topology.NodeID {
+	ids := make([]topology.NodeID, len(m.AddressBook.Nodes))
+	for index := range ids {
+		ids[index] = topology.NodeID(index)
+	}
+	return ids
+}
+
+// runForNodes calls action concurrently for all ids, and returns the first error.
+func runForNodes(ids []topology.NodeID, action func(topology.NodeID) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for _, id := range ids {
+		group.Go(func() error { return action(id) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,154 @@
+package coordinator
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/signature"
+)
+
+// Below minSplitBatchSize, a second worker would cost more than it saves.
+const (
+	minSplitBatchSize = 8
+	maxBatchSize      = 64
+	pipelineDepth     = 2
+)
+
+// checked is the outcome of a certificate's signature checks.
+type checked struct {
+	// members has, for each signature, the signer's member index or -1.
+	members [certificate.MaxSignatures]int8
+	// chosen has, for each member in present, the index of the signature that
+	// carries its status: the first valid one, or else the first.
+	chosen     [certificate.MaxMembers]uint8
+	present    bitset.Set
+	statements record.StatementSet
+}
+
+// batch is the work of one signature worker, with reusable buffers.
+type batch struct {
+	operations []*operation
+	checks     []signature.Check
+	messages   []byte
+	work, done func()
+}
+
+func (c *Coordinator) newBatch() *batch {
+	b := new(batch)
+	b.work = func() { b.check(c.host.Genesis.Anchor.Mesh, c.Signatures) }
+	b.done = func() {
+		for index, o := range b.operations {
+			if following := b.operations[index+1:]; len(following) >= 2 {
+				prefetch.Value(following[1])
+				prefetch.Value(following[0].epoch)
+				prefetch.Value(following[0].Request)
+				prefetch.Slice(following[0].statements.Signatures)
+			}
+			c.beginMerging(o)
+		}
+		clear(b.operations)
+		b.operations = b.operations[:0]
+		c.batches = append(c.batches, b)
+	}
+	return b
+}
+
+// getMinBatchSize returns the queue length from which checks start. It is
+// 1/pipelineDepth of what is in flight. By Little's law this delays a request by
+// at most that fraction of the latency, and it bounds the packets and wake-ups per
+// round trip. Without load nothing waits.
+func (c *Coordinator) getMinBatchSize() int {
+	// Only a merging operation can time out, and those in flight may have later deadlines.
+	if c.host.IsDue(c.admission.earliestDeadline.Add(-resendInterval)) {
+		return 0
+	}
+	if c.IsOversubscribed && c.inFlightCount > 0 {
+		return maxBatchSize // a second small batch would only take CPU from the first
+	}
+	return min(c.inFlightCount/pipelineDepth, 4*maxBatchSize)
+}
+
+// startChecks hands the queued requests to free workers.
+func (c *Coordinator) startChecks() {
+	if c.admission.queuedCount < c.getMinBatchSize() {
+		return
+	}
+	for len(c.batches) > 0 && c.admission.queuedCount > 0 {
+		size := min(max(c.admission.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.admission.queuedCount)
+		b := popLast(&c.batches)
+		for range size {
+			o := c.admission.dequeue()
+			o.accused, o.isInFlight = o.epoch.Accused, true
+			c.inFlightCount++
+			b.operations = append(b.operations, o)
+		}
+		c.host.Environment.Offload(host.WorkCPU, b.work, b.done)
+	}
+}
+
+// check runs off the event loop, and reads only the immutable fields of an
+// epoch. It checks every member's signature, also past the threshold, because
+// each may become evidence. A member with evidence can never count again.
+func (b *batch) check(mesh string, verifier SignatureVerifier) {
+	b.checks, b.messages = b.checks[:0], b.messages[:0]
+	for position, o := range b.operations {
+		if following := b.operations[position+1:]; len(following) >= 3 {
+			prefetch.Value(following[2])
+			prefetch.Value(following[1].Request)
+			prefetch.Value(&following[1].epoch.Members)
+			prefetch.Slice(following[0].Certificate.Signatures)
+			prefetch.Slice(following[0].epoch.Members)
+		}
+		start := len(b.messages)
+		b.messages = certificate.AppendSignedBytes(b.messages, mesh, o.Certificate.Key, o.Certificate.HeadDigest)
+		for index := range o.Certificate.Signatures {
+			entry := &o.Certificate.Signatures[index]
+			o.members[index] = int8(o.epoch.FindMember(&entry.PublicKey))
+			if o.needsCheck(index) {
+				b.checks = append(b.checks, signature.Check{
+					PublicKey: (*[32]byte)(&entry.PublicKey), Message: b.messages[start:], Signature: &entry.Signature,
+				})
+			}
+		}
+	}
+	verifier.VerifyBatch(b.checks)
+	checks := b.checks
+	for _, o := range b.operations {
+		checks = o.collectStatements(checks)
+	}
+	clear(b.checks)
+}
+
+func (o *operation) needsCheck(signatureIndex int) bool {
+	return o.members[signatureIndex] >= 0 && !o.accused.Has(int(o.members[signatureIndex]))
+}
+
+// collectStatements consumes the operation's checks and returns the rest.
+func (o *operation) collectStatements(checks []signature.Check) []signature.Check {
+	var valid bitset.Set
+	for index := range o.Certificate.Signatures {
+		memberIndex := int(o.members[index])
+		if memberIndex >= 0 && !o.present.Has(memberIndex) {
+			o.present |= bitset.Only(memberIndex)
+			o.chosen[memberIndex] = uint8(index)
+		}
+		if o.needsCheck(index) {
+			if checks[0].Valid && !valid.Has(memberIndex) {
+				valid |= bitset.Only(memberIndex)
+				o.chosen[memberIndex] = uint8(index)
+			}
+			checks = checks[1:]
+		}
+	}
+	signatures := slices.Grow(o.statements.Signatures[:0], valid.Count()*ed25519.SignatureSize)
+	for memberIndex := range valid.All() {
+		signatures = append(signatures, o.Certificate.Signatures[o.chosen[memberIndex]].Signature[:]...)
+	}
+	o.statements = record.StatementSet{Digest: o.Certificate.HeadDigest, Members: valid, Signatures: signatures}
+	return checks
+}

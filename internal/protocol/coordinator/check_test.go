@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// stalledEnvironment never completes offloaded work.
+type stalledEnvironment struct{ host.Environment }
+
+func (stalledEnvironment) Offload(host.WorkKind, func(), func()) {}
+
+func TestQueuedRequestStartsBeforeItsDeadline(t *testing.T) {
+	for _, isOversubscribed := range []bool{false, true} {
+		h := &host.Host{Now: time.Unix(1_800_000_000, 0)}
+		h.Environment = stalledEnvironment{}
+		c := New(h, nil, nil, Config{WorkerCount: 2, IsOversubscribed: isOversubscribed})
+		addRequests := func(count int, deadline time.Time) {
+			for range count {
+				permit, _ := c.admission.acquire(storage.Key{Round: uint64(c.admission.openCount)}, "client")
+				c.admission.enqueue(&operation{epoch: new(registry.Epoch), permit: permit, deadline: deadline})
+			}
+			c.startChecks()
+		}
+		addRequests(minSplitBatchSize, h.Now.Add(RequestTimeout))
+		addRequests(1, h.Now.Add(RequestTimeout))
+		deadline := h.Now.Add(RequestTimeout - time.Second) // a WaitTime of 1 s
+		if addRequests(1, deadline); c.admission.queuedCount != 2 {
+			t.Fatalf("IsOversubscribed %t: queuedCount is %d behind a batch, expected 2", isOversubscribed, c.admission.queuedCount)
+		}
+		h.Now = deadline.Add(-time.Millisecond)
+		if c.startChecks(); c.admission.queuedCount != 0 {
+			t.Errorf("IsOversubscribed %t: queuedCount is %d at the deadline, expected 0", isOversubscribed, c.admission.queuedCount)
+		}
+	}
+}

@@ -1,0 +1,254 @@
+// Package coordinator is the request path. A certificate passes admission
+// (admission.go), has its signatures checked once (check.go), and is merged at
+// a majority of its key's owners, whose replies decide it (decide.go).
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
+	"github.com/wilhaven/qcmesh/internal/protocol/replica"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// RequestTimeout is the time after which an undecided request is held.
+const RequestTimeout = 1500 * time.Millisecond
+
+// maxEpochLookups bounds the requests that wait for an unknown epoch. They pass
+// no admission, and must not fill the queue that registry updates also use.
+const maxEpochLookups = registrylog.MaxWaiters / 2
+
+var errTooManyLookups = fmt.Errorf("%w: %d requests already wait for an unknown committee epoch", host.ErrUnavailable, maxEpochLookups)
+
+// Request is one certificate to decide.
+type Request struct {
+	// Certificate must have passed Validate.
+	Certificate certificate.Certificate
+	// Client is the identity of the payment service.
+	Client    string
+	Responder Responder
+	// WaitTime is the part of RequestTimeout that passed before Verify.
+	WaitTime time.Duration
+	// IsOverClientLimit is set before a hold that any request of this client
+	// would get, so its connection can be slowed at no cost to other keys.
+	IsOverClientLimit bool
+	// IsCongested is set before any other result if the client should keep fewer
+	// requests open.
+	IsCongested bool
+}
+
+// Responder receives exactly one call per request, on the event loop. It must
+// not block.
+type Responder interface {
+	// Respond delivers a result that is valid only during the call.
+	Respond(result *certificate.Result)
+	// Redirect reports that this node is not an active owner of the key, which
+	// belongs to group. The request arrived at arrival.
+	Redirect(group topology.GroupID, arrival time.Time)
+}
+
+// SignatureVerifier checks batches of signatures. It is called off the event
+// loop, from several goroutines.
+type SignatureVerifier interface {
+	VerifyBatch(checks []signature.Check)
+}
+
+// Config holds a coordinator's inputs.
+type Config struct {
+	Signatures SignatureVerifier
+	// WorkerCount bounds the batches of signatures that are checked at once.
+	WorkerCount int
+	// IsOversubscribed means that many verifiers share each CPU of this host.
+	IsOversubscribed bool
+}
+
+// Coordinator is the state machine of the request path.
+type Coordinator struct {
+	Config
+	host    *host.Host
+	log     *registrylog.Log
+	replica *replica.Replica
+
+	admission     admission
+	quota         quota
+	inFlightCount int
+	batches       []*batch // idle ones, one per free worker
+	// merging has the operations that have started a merge.
+	merging     []*operation
+	byRequestID map[wire.RequestID]*operation
+	progress    mergeProgress
+	reads       []*read
+	lookupCount int
+	flushedSize uint64
+
+	// These are reused, so that a request allocates nothing.
+	idle, answered []*operation
+	merge          wire.Merge
+	result         certificate.Result
+}
+
+// New returns a coordinator for the keys of owner's group.
+func New(h *host.Host, log *registrylog.Log, owner *replica.Replica, config Config) *Coordinator {
+	c := &Coordinator{
+		Config: config, host: h, log: log, replica: owner,
+		admission:   newAdmission(),
+		quota:       make(quota),
+		byRequestID: make(map[wire.RequestID]*operation),
+	}
+	for range config.WorkerCount {
+		c.batches = append(c.batches, c.newBatch())
+	}
+	return c
+}
+
+// NewHold returns a hold with the retry delay that suits reason.
+func NewHold(reason certificate.Reason) certificate.Result {
+	delay := 100 * time.Millisecond
+	if reason == certificate.ReasonUnknownCommittee {
+		delay = 500 * time.Millisecond
+	}
+	return certificate.Result{Verdict: certificate.VerdictHold, Reason: reason, RetryAfter: delay}
+}
+
+func (c *Coordinator) buildHold(reason certificate.Reason) *certificate.Result {
+	signers := c.result.Signers[:0]
+	c.result = NewHold(reason)
+	c.result.Signers = signers
+	return &c.result
+}
+
+// Verify starts to decide request.
+func (c *Coordinator) Verify(request *Request) {
+	arrival := c.host.Now.Add(-request.WaitTime)
+	if epoch := c.host.Registry.FindEpoch(request.Certificate.Committee, request.Certificate.Epoch); epoch != nil {
+		c.admit(request, epoch, arrival)
+		return
+	}
+	c.syncEpoch(request.Certificate.Key, RequestTimeout-request.WaitTime, func(epoch *registry.Epoch, err error) {
+		switch {
+		case epoch != nil:
+			c.admit(request, epoch, arrival)
+		case errors.Is(err, errTooManyLookups):
+			request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
+		case err != nil:
+			// The epoch may be registered, so the client should try another verifier.
+			request.Responder.Respond(c.buildHold(certificate.ReasonNoMajority))
+		default:
+			request.Responder.Respond(c.buildHold(certificate.ReasonUnknownCommittee))
+		}
+	})
+}
+
+// syncEpoch looks up key's committee epoch after a majority read of the log.
+func (c *Coordinator) syncEpoch(key certificate.Key, timeout time.Duration, done func(*registry.Epoch, error)) {
+	if c.lookupCount >= maxEpochLookups {
+		done(nil, errTooManyLookups)
+		return
+	}
+	c.lookupCount++
+	c.log.SyncWithTimeout(timeout, func(err error) {
+		c.lookupCount--
+		done(c.host.Registry.FindEpoch(key.Committee, key.Epoch), err)
+	})
+}
+
+func (c *Coordinator) admit(request *Request, epoch *registry.Epoch, arrival time.Time) {
+	if c.log.GetSplitView() != nil {
+		request.Responder.Respond(c.buildHold(certificate.ReasonNoMajority))
+		return
+	}
+	if group := epoch.Stripes.Locate(request.Certificate.Key); group != c.host.Group || !c.replica.IsServing() {
+		request.Responder.Redirect(group, arrival)
+		return
+	}
+	key := storage.Key{Space: epoch.ID, Round: request.Certificate.Round}
+	permit, exceeded := c.admission.acquire(key, request.Client)
+	if exceeded != limitNone {
+		request.IsOverClientLimit = exceeded == limitClient
+		request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
+		return
+	}
+	if len(c.idle) == 0 {
+		c.idle = append(c.idle, new(operation))
+	}
+	o := popLast(&c.idle)
+	o.Request, o.epoch, o.permit, o.deadline = request, epoch, permit, arrival.Add(RequestTimeout)
+	c.admission.enqueue(o)
+}
+
+func popLast[T any](values *[]T) T {
+	last := (*values)[len(*values)-1]
+	*values = (*values)[:len(*values)-1]
+	return last
+}
+
+func (c *Coordinator) clearInFlight(o *operation) {
+	if o.isInFlight {
+		o.isInFlight = false
+		c.inFlightCount--
+	}
+}
+
+func (c *Coordinator) finish(o *operation, result *certificate.Result) {
+	c.clearInFlight(o)
+	if o.attempt.id != 0 {
+		delete(c.byRequestID, o.attempt.id)
+		if last := popLast(&c.merging); last != o {
+			last.index, c.merging[o.index] = o.index, last
+		}
+	}
+	o.IsCongested = c.admission.isCongested(o.permit)
+	c.admission.release(o.permit)
+	o.Responder.Respond(result)
+	signatures := o.statements.Signatures
+	*o = operation{}
+	o.statements.Signatures, c.idle = signatures, append(c.idle, o)
+}
+
+// Handle processes a reply to a merge or a read and ignores any other message.
+func (c *Coordinator) Handle(from host.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.MergeReply:
+		c.handleMergeReply(from, m)
+	case *wire.ReadReply:
+		c.handleReadReply(from, m)
+	}
+}
+
+// Flush acts on everything that changed in a batch of events.
+func (c *Coordinator) Flush() {
+	if size := c.host.Registry.Size(); size != c.flushedSize {
+		c.flushedSize = size
+		c.revisitMerges()
+	}
+	c.startChecks()
+}
+
+// Tick handles timeouts.
+func (c *Coordinator) Tick() {
+	c.admission.capacity.adjustLimits(c.host.Now, c.admission.openCount)
+	c.revisitMerges()
+	c.revisitReads()
+}
+
+func (c *Coordinator) revisitMerges() {
+	// Backwards, because finishing an operation moves the last one to its index.
+	for _, o := range slices.Backward(c.merging) {
+		c.revisitMerge(o)
+	}
+}
+
+// HasOpenRequests reports whether an admitted request is still unanswered.
+func (c *Coordinator) HasOpenRequests() bool { return c.admission.openCount > 0 }
+
+// IsBusy reports whether a short timeout is running.
+func (c *Coordinator) IsBusy() bool { return len(c.merging) > 0 || len(c.reads) > 0 }

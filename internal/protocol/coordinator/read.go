@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const maxOpenReads = 1024
+
+// ErrUnknownCommittee reports a read of a committee epoch that is not registered.
+var ErrUnknownCommittee = errors.New("committee epoch is not registered")
+
+// RecordView is the join of a key's record at a majority of its owners.
+type RecordView struct {
+	record.Record
+	Members           []registry.Member
+	Group             topology.GroupID
+	HistoryIncomplete bool
+}
+
+type read struct {
+	request            *wire.Read
+	view               RecordView
+	tally              quorum.Tally
+	nextSend, deadline time.Time
+	done               func(*RecordView, error)
+}
+
+// ReadRecord reads key at a majority of its owners. This node need not be one.
+func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, error)) {
+	h := c.host
+	start := func(epoch *registry.Epoch, err error) {
+		switch {
+		case h.Err() != nil:
+			done(nil, fmt.Errorf("%w: %w", host.ErrUnavailable, h.Err()))
+		case epoch == nil && err != nil:
+			done(nil, err)
+		case epoch == nil:
+			done(nil, fmt.Errorf("%s: %w", key, ErrUnknownCommittee))
+		case len(c.reads) >= maxOpenReads:
+			done(nil, fmt.Errorf("%w: %d reads are already open", host.ErrUnavailable, maxOpenReads))
+		default:
+			r := &read{
+				request:  &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRequestID(), Key: storage.Key{Space: epoch.ID, Round: key.Round}},
+				view:     RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key)},
+				deadline: h.Now.Add(RequestTimeout),
+				done:     done,
+			}
+			c.reads = append(c.reads, r)
+			c.sendRead(r)
+		}
+	}
+	if epoch := h.Registry.FindEpoch(key.Committee, key.Epoch); epoch != nil {
+		start(epoch, nil)
+	} else {
+		c.syncEpoch(key, RequestTimeout, start)
+	}
+}
+
+func (c *Coordinator) sendRead(r *read) {
+	r.nextSend = c.host.Now.Add(resendInterval)
+	c.host.Broadcast(r.view.Group, r.tally.GetValid(), r.request)
+}
+
+func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
+	layout := c.host.Layout
+	index := slices.IndexFunc(c.reads, func(r *read) bool { return r.request.ID == m.ID && r.view.Group == layout.Group(from.Node) })
+	if index < 0 {
+		return
+	}
+	r := c.reads[index]
+	r.tally.Add(layout.Slot(from.Node), &m.Vector)
+	r.view.Join(&m.Record)
+	if r.tally.GetValid().Count() >= layout.Majority() {
+		c.reads = slices.Delete(c.reads, index, index+1)
+		r.view.HistoryIncomplete = isHistoryIncomplete(c.host.FindEpoch(r.request.Key), r.request.Key.Round)
+		r.done(&r.view, nil)
+	}
+}
+
+func (c *Coordinator) revisitReads() {
+	c.reads = slices.DeleteFunc(c.reads, func(r *read) bool {
+		if c.host.IsDue(r.deadline) {
+			r.done(nil, fmt.Errorf("%w: no majority of group %d answered", host.ErrUnavailable, r.view.Group))
+			return true
+		}
+		if c.host.IsDue(r.nextSend) {
+			c.sendRead(r)
+		}
+		return false
+	})
+}

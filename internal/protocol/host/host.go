@@ -1,0 +1,152 @@
+// Package host is what the protocol state machines of one verifier share: its
+// identity and status, and the only ways to reach the disk, the network and the
+// clock. The server supplies real ones and the simulator seeded ones.
+//
+// Everything here, and in the packages built on it, runs on one event loop.
+package host
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// ErrUnavailable is wrapped by the error of a request that may succeed later or
+// at another node.
+var ErrUnavailable = errors.New("unavailable")
+
+// ErrSuperseded stops a node when another copy of it has started. It is
+// permanent for the disk: restarted copies would supersede each other forever.
+var ErrSuperseded = errors.New("another copy of this node has superseded this data directory; " +
+	"to run the node here again, stop the other copy and delete the data directory")
+
+// Peer is the source or destination of a message.
+type Peer struct {
+	Node topology.NodeID
+	// Link names the connection on which a request arrived, so that the reply
+	// reaches the process that asked even if two copies of Node are running.
+	// Zero means the address in the address book.
+	Link uint32
+}
+
+// Environment performs the effects other than storage. No method blocks.
+type Environment interface {
+	// Send transmits message, or drops it.
+	Send(to Peer, message wire.Encoded)
+	// Offload runs work outside the event loop, and then done as an event.
+	Offload(kind WorkKind, work, done func())
+}
+
+// WorkKind tells the environment what offloaded work waits for.
+type WorkKind uint8
+
+// The kinds of offloaded work.
+const (
+	WorkCPU WorkKind = iota
+	WorkDisk
+	// WorkCopy is part of a copy between nodes. It may compute or wait for long, and
+	// no request waits for it.
+	WorkCopy
+)
+
+// Config holds a Host's immutable inputs.
+type Config struct {
+	ID          topology.NodeID
+	Genesis     registry.Genesis
+	Store       Store
+	Environment Environment
+	Random      *rand.Rand
+	Logger      *slog.Logger
+}
+
+// Host is the shared state of one start of a verifier.
+type Host struct {
+	Config
+	Layout   topology.Layout
+	Group    topology.GroupID
+	Slot     int
+	Registry *registry.State
+	// Now is the time of the current event. Only timeouts and audit fields use it.
+	Now time.Time
+	// Active is set once recovery has finished. Until then the node counts in
+	// no majority.
+	Active bool
+	// Vector points to the incarnations that this node has fenced.
+	Vector *quorum.Vector
+
+	err            error
+	lastRequestID  wire.RequestID
+	coder          codec.Coder
+	encoded        []byte
+	durableEnd     storage.Position
+	progressEnd    storage.Position
+	outbox         []envelope
+	outboxMessages wire.Queue
+	continuations  []continuation
+	// Handlers add to loopback while they read delivering.
+	loopback, delivering wire.Queue
+}
+
+// New returns an inactive host with an empty registry.
+func New(config Config, now time.Time) *Host {
+	layout := topology.Layout{Replicas: config.Genesis.Replicas}
+	return &Host{
+		Config:        config,
+		Layout:        layout,
+		Group:         layout.Group(config.ID),
+		Slot:          layout.Slot(config.ID),
+		Registry:      registry.NewState(config.Genesis),
+		Now:           now,
+		lastRequestID: wire.RequestID(config.Random.Uint64() >> 1),
+		durableEnd:    config.Store.GetEnd(),
+	}
+}
+
+// Fail stops the node: it sends and writes nothing more. The first error wins.
+func (h *Host) Fail(err error) {
+	if h.err == nil {
+		h.err, h.Active = err, false
+	}
+}
+
+// Err returns the error that stopped the node, if any.
+func (h *Host) Err() error { return h.err }
+
+// NewRequestID returns a nonzero ID that this node has not used.
+func (h *Host) NewRequestID() wire.RequestID {
+	h.lastRequestID++
+	return h.lastRequestID
+}
+
+// IsDue reports whether deadline has been reached.
+func (h *Host) IsDue(deadline time.Time) bool { return !h.Now.Before(deadline) }
+
+// GetGroupCount returns the number of groups that this node knows to exist. A
+// node of an added group starts before it has the entry that adds the group.
+func (h *Host) GetGroupCount() int { return max(h.Registry.GroupCount(), int(h.Group)+1) }
+
+// GetOwner returns the address-book peer at slot of group.
+func (h *Host) GetOwner(group topology.GroupID, slot int) Peer {
+	return Peer{Node: h.Layout.Owner(group, slot)}
+}
+
+// DependOn returns the dependency on the first size entries of the registry log.
+func (h *Host) DependOn(size uint64) wire.Dependency {
+	return wire.Dependency{Checkpoint: h.Registry.CheckpointAt(size)}
+}
+
+// FindEpoch returns the committee epoch of a record's key, or nil.
+func (h *Host) FindEpoch(key storage.Key) *registry.Epoch {
+	if epochs := h.Registry.Epochs(); int(key.Space) < len(epochs) {
+		return epochs[key.Space]
+	}
+	return nil
+}

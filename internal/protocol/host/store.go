@@ -1,0 +1,131 @@
+package host
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// Store is a key-value log; storage.Store documents the methods. A crash keeps
+// a prefix of the writes, so whatever is durable implies all earlier writes.
+// Only Prefetch, GetCopy, HasStored, ScanSummaries, ReadRecords and
+// GetRelocationEnd may run off the loop.
+type Store interface {
+	GetOrigin() storage.Origin
+	ClearOrigin()
+	Prefetch(key storage.Key)
+	MayHaveChanged(key storage.Key, end storage.Position) bool
+	Get(key storage.Key) ([]byte, error)
+	GetCached(key storage.Key) ([]byte, error)
+	GetCopy(key storage.Key) ([]byte, error)
+	HasStored(key storage.Key, fingerprint uint64) (bool, error)
+	HasStoredRecently(key storage.Key, fingerprint uint64) bool
+	Put(key storage.Key, fingerprint uint64, value []byte) storage.Position
+	Commit()
+	GetEnd() storage.Position
+	ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error)
+	ReadRecords(positions []storage.Position, visit func(key storage.Key, value []byte)) error
+	Prune(throughRound map[uint32]uint64)
+	GetRelocationEnd() storage.Position
+}
+
+// A record's key space is its committee epoch's ID. The highest spaces hold the
+// node's metadata. The values are part of the disk format.
+const (
+	SpaceFormat uint32 = math.MaxUint32 - iota
+	SpaceReplica
+	SpaceAcceptor
+	SpaceAddressBook
+	SpaceRegistryLog // Round is the entry's index
+	SpaceProofs      // Round counts the proofs that this node found
+
+	// FirstMetadataSpace leaves room for later kinds of metadata.
+	FirstMetadataSpace uint32 = math.MaxUint32 - 255
+)
+
+// formatVersion covers the key spaces and the encoding of every stored value.
+const formatVersion format = 1
+
+type format uint32
+
+func (f *format) Code(c *codec.Coder) { codec.Uint(c, f) }
+
+// CheckFormat stamps a new store, and stops the node on an unknown format.
+func (h *Host) CheckFormat() {
+	key, version := storage.Key{Space: SpaceFormat}, formatVersion
+	if !h.Load(key, &version) {
+		h.Put(key, 0, &version)
+	} else if version != formatVersion {
+		h.Fail(fmt.Errorf("stored values have format version %d, this release reads version %d", version, formatVersion))
+	}
+}
+
+// Get returns the bytes at key, or nil. They are valid until the next store
+// access. A read error stops the node.
+func (h *Host) Get(key storage.Key) []byte {
+	data, _ := h.read(key, Store.Get)
+	return data
+}
+
+// GetCached is Get without a wait for the disk. It reports whether it succeeded.
+func (h *Host) GetCached(key storage.Key) (data []byte, isCached bool) {
+	return h.read(key, Store.GetCached)
+}
+
+func (h *Host) read(key storage.Key, get func(Store, storage.Key) ([]byte, error)) ([]byte, bool) {
+	if h.err != nil {
+		return nil, false
+	}
+	data, err := get(h.Store, key)
+	if err != nil && !errors.Is(err, storage.ErrNotCached) {
+		h.Fail(fmt.Errorf("read key %+v: %w", key, err))
+	}
+	return data, err == nil
+}
+
+// Decode decodes bytes that a node stored at key. An error stops the node.
+func (h *Host) Decode(key storage.Key, data []byte, value codec.Value) {
+	if err := h.coder.Decode(data, value); err != nil {
+		h.Fail(fmt.Errorf("decode key %+v: %w", key, err))
+	}
+}
+
+// Load decodes a private copy of the value at key, and reports whether it exists.
+func (h *Host) Load(key storage.Key, value codec.Value) bool {
+	data := h.Get(key)
+	if data != nil {
+		h.Decode(key, bytes.Clone(data), value)
+	}
+	return data != nil && h.err == nil
+}
+
+// Put writes a value that this node may acknowledge.
+func (h *Host) Put(key storage.Key, fingerprint uint64, value codec.Value) {
+	h.PutUnreported(key, fingerprint, value)
+	h.progressEnd = h.Store.GetEnd()
+}
+
+// PutUnreported writes a value without advancing GetProgressEnd. It is for
+// state derived from other nodes' reports: reporting those writes in turn would
+// keep an idle mesh writing forever.
+func (h *Host) PutUnreported(key storage.Key, fingerprint uint64, value codec.Value) {
+	// After a failed read the caller's value may lack what the disk holds.
+	if h.err == nil {
+		h.encoded = h.coder.Append(h.encoded[:0], value)
+		h.Store.Put(key, fingerprint, h.encoded)
+	}
+}
+
+// GetProgressEnd returns the end of the last Put.
+func (h *Host) GetProgressEnd() storage.Position { return h.progressEnd }
+
+// ScanRecords is Store.ScanSummaries without the metadata. It may run off the loop.
+func ScanRecords(store Store, buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
+	summaries, next, err := store.ScanSummaries(buffer, from, to, limit)
+	return slices.DeleteFunc(summaries, func(s storage.Summary) bool { return s.Key.Space >= FirstMetadataSpace }), next, err
+}

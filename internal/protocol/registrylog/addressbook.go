@@ -1,0 +1,61 @@
+package registrylog
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+var addressBookKey = storage.Key{Space: host.SpaceAddressBook}
+
+// addressBook is the newest address book, decoded and as gossiped.
+type addressBook struct {
+	book    *topology.AddressBook
+	message wire.AddressBook
+}
+
+func (l *Log) loadAddressBook(initial authority.Signed) {
+	l.addressBook.book = new(topology.AddressBook)
+	_, err := l.adoptAddressBook(initial)
+	if stored := new(wire.AddressBook); err == nil && l.host.Load(addressBookKey, stored) {
+		_, err = l.adoptAddressBook(stored.Signed)
+	}
+	if err != nil {
+		l.host.Fail(fmt.Errorf("load address book: %w", err))
+	}
+}
+
+func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error) {
+	book := new(topology.AddressBook)
+	if err := l.host.Genesis.Anchor.Open(signed, book); err != nil {
+		return false, err
+	}
+	if l.addressBook.message.Signed != nil && book.Version <= l.addressBook.book.Version {
+		return false, nil
+	}
+	if id, known := int(l.host.ID), l.addressBook.book.Nodes; id < min(len(known), len(book.Nodes)) && known[id].Peer != book.Nodes[id].Peer {
+		// A replaced machine that boots again must not fence its replacement.
+		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, book.Nodes[id].Peer, host.ErrSuperseded))
+	}
+	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}}
+	return true, nil
+}
+
+// InstallAddressBook stores and gossips a signed address book, if it is newer
+// than the current one.
+func (l *Log) InstallAddressBook(signed authority.Signed) error {
+	isNewer, err := l.adoptAddressBook(signed)
+	if isNewer {
+		l.host.Put(addressBookKey, 0, &l.addressBook.message)
+		l.sendToNeighbors(&l.addressBook.message)
+	}
+	return err
+}
+
+// GetAddressBook returns the newest address book, which is immutable.
+func (l *Log) GetAddressBook() *topology.AddressBook { return l.addressBook.book }

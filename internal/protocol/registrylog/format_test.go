@@ -1,0 +1,31 @@
+package registrylog
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// Package simulation tests this package's behaviour.
+
+func TestStoredFormatsNeverChange(t *testing.T) {
+	for expected, value := range map[string]codec.Value{
+		"02abcd": &storedEntry{0xab, 0xcd},
+		"01" + "02030400000000000000" + "05060700000000000000" + "0108": &wire.AcceptorState{
+			Index:    1,
+			Promised: wire.Ballot{Round: 2, Slot: 3, Incarnation: 4},
+			Accepted: wire.Ballot{Round: 5, Slot: 6, Incarnation: 7},
+			Value:    []byte{8},
+		},
+		"09" + "01" + "0161" + "0170" + "016d" + "0173": &topology.AddressBook{
+			Version: 9, Nodes: []topology.Address{{API: "a", Peer: "p", Metrics: "m", Site: "s"}},
+		},
+	} {
+		if actual := hex.EncodeToString(codec.Append(nil, value)); actual != expected {
+			t.Errorf("encoding of %T is %s, expected %s", value, actual, expected)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+// Package registrylog replicates the registry: one hash-chained log of rare
+// facts that every verifier holds in full.
+//
+// The owners of the registry group choose each entry by Multi-Paxos
+// (acceptor.go, proposer.go), and gossip carries it to all nodes (gossip.go).
+// Gossip alone gives no real-time guarantee, so a fact that lowers a weight is
+// only pending until a majority of every affected group holds it; then a marker
+// makes it stored (barrier.go, relay.go). New proofs of equivocation spread ahead
+// of the log (proofs.go).
+package registrylog
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// Log is one node's part in the replication of the registry. It is the only
+// writer of host.Registry.
+type Log struct {
+	host        *host.Host
+	splitView   error
+	pruned      map[uint32]uint64
+	flushedSize uint64
+
+	addressBook addressBook
+	gossip      gossipState
+	proofs      proofPool
+	sync        syncState
+	waiters     []*waiter
+
+	// Used in the registry group only.
+	acceptor wire.AcceptorState
+	proposer proposerState
+	barriers []*barrierState
+	relay    relayState
+}
+
+// storedEntry is a log entry as a stored value.
+type storedEntry []byte
+
+func (e *storedEntry) Code(c *codec.Coder) { c.Bytes((*[]byte)(e)) }
+
+// New loads the log from the store. initialBook is the address book in the
+// node's configuration. An error stops the host.
+func New(h *host.Host, initialBook authority.Signed) *Log {
+	l := &Log{host: h}
+	for entry := storedEntry(nil); h.Load(l.getNextEntryKey(), &entry); {
+		l.applyEntry(entry)
+	}
+	h.Load(acceptorKey, &l.acceptor)
+	l.loadAddressBook(initialBook)
+	l.loadProofs()
+	l.gossip.pushedSize = h.Registry.Size()
+	return l
+}
+
+func (l *Log) getNextEntryKey() storage.Key {
+	return storage.Key{Space: host.SpaceRegistryLog, Round: l.host.Registry.Size()}
+}
+
+// appendEntry stores and applies a chosen entry.
+func (l *Log) appendEntry(data []byte) {
+	key, entry := l.getNextEntryKey(), storedEntry(bytes.Clone(data))
+	l.applyEntry(entry)
+	l.host.Put(key, 0, &entry)
+}
+
+func (l *Log) applyEntry(entry []byte) {
+	// Skipping an entry from a later release could hide evidence, so stop.
+	if err := l.host.Registry.AppendWithVerifiedProofs(entry, l.isProofVerified); err != nil {
+		l.host.Fail(fmt.Errorf("apply registry log entry %d: %w", l.host.Registry.Size(), err))
+	}
+}
+
+// GetSplitView returns an error if another node showed a different log.
+func (l *Log) GetSplitView() error { return l.splitView }
+
+// canVote reports whether this node counts in majorities.
+func (l *Log) canVote() bool { return l.host.Active && l.splitView == nil }
+
+func (l *Log) isAcceptor() bool { return l.host.Group == topology.RegistryGroup && l.canVote() }
+
+// Handle processes a message of this package's protocols and ignores any other.
+func (l *Log) Handle(from host.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Gossip:
+		l.handleGossip(from, m)
+	case *wire.LogPull:
+		l.handlePull(from, m)
+	case *wire.LogEntries:
+		l.handleEntries(from, m)
+	case *wire.Proofs:
+		l.handleProofs(from, m)
+	case *wire.AddressBook:
+		if err := l.InstallAddressBook(m.Signed); err != nil {
+			l.host.Logger.Warn("rejected an address book", "peer", from.Node, "error", err)
+		}
+	case *wire.Proposal:
+		l.handleProposal(from, m)
+	case *wire.Vote:
+		l.handleVote(from, m)
+	case *wire.Sync:
+		l.handleSync(from, m)
+	case *wire.SyncReply:
+		l.handleSyncReply(from, m)
+	case *wire.Barrier:
+		l.handleBarrier(from)
+	case *wire.BarrierReply:
+		l.handleBarrierReply(from, m)
+	case *wire.Relay:
+		l.handleRelay(from, m)
+	case *wire.RelayReply:
+		l.handleRelayReply(from, m)
+	}
+}
+
+// Flush acts on everything that changed in a batch of events.
+func (l *Log) Flush() {
+	l.announceOnce()
+	if size := l.host.Registry.Size(); size != l.flushedSize {
+		l.flushedSize = size
+		l.pushEntries()
+		l.reconcileProofs()
+		l.reconcileBarriers()
+		l.driveBarriers()
+		l.pollWaiters()
+		l.pruneStore()
+	}
+	l.forwardConfirmations()
+	l.pushProofs()
+	l.driveSync()
+	l.driveProposer()
+}
+
+// pruneStore applies a prune only after its barrier. The store never forgets a
+// pruned range, but corruption can erase the entry, and then recovery must find
+// it at a peer. Otherwise the node would endorse anything in that range.
+func (l *Log) pruneStore() {
+	pruned := l.host.Registry.GetPrunedRanges()
+	maps.DeleteFunc(pruned, func(epochID uint32, round uint64) bool {
+		applied, isApplied := l.pruned[epochID]
+		return (!isApplied || applied != round) && !l.isPruneStored(l.host.Registry.Epochs()[epochID], round)
+	})
+	if !maps.Equal(pruned, l.pruned) {
+		l.pruned = pruned
+		// A crash must not leave records deleted and the entry that seals them lost.
+		l.host.RunWhenDurable(func() { l.host.Store.Prune(pruned) })
+	}
+}
+
+func (l *Log) isPruneStored(epoch *registry.Epoch, throughRound uint64) bool {
+	prune := registry.Range{Committee: epoch.Name, Epoch: epoch.Number, ThroughRound: throughRound}
+	status, err := l.host.Registry.CheckUpdate(&registry.Update{Prunes: []registry.Range{prune}})
+	return err == nil && status == registry.UpdateStored
+}
+
+// Tick handles timeouts and periodic work.
+func (l *Log) Tick() {
+	l.tickGossip()
+	l.resendProofs()
+	l.driveBarriers()
+	l.expireWaiters()
+}
+
+// IsBusy reports whether a short timeout is running.
+func (l *Log) IsBusy() bool {
+	isSaved := func(proof *pendingProof) bool { return proof.isSaved }
+	return len(l.waiters) > 0 || slices.ContainsFunc(l.proofs.pending, isSaved) || l.gossip.nextSource != nil ||
+		l.isAcceptor() && (len(l.proofs.pending) > 0 || len(l.barriers) > 0 || l.proposer.request != nil || l.getAcceptor().HasValue())
+}

@@ -1,0 +1,247 @@
+package registrylog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const (
+	proofResendInterval = 250 * time.Millisecond
+	maxProofsPerMessage = 256
+)
+
+// proofPool holds the verified proofs that are not stored yet, one per signer.
+type proofPool struct {
+	pending  []*pendingProof
+	bySigner map[certificate.PublicKey]*pendingProof
+	// savedCount is the number of proofs in the store's proof space.
+	savedCount uint64
+	// reconciledCount is the number of logged proofs that the pool has seen.
+	reconciledCount int
+	hasUnpushed     bool
+	nextResend      time.Time
+}
+
+type pendingProof struct {
+	evidence certificate.Evidence
+	since    time.Time
+	isLogged bool
+	isPushed bool
+	// isSaved makes this node responsible for getting the proof into the log.
+	isSaved bool
+	// submitters first sent the proof to this registry owner. A request probably
+	// waits there, so they get new entries directly.
+	submitters []host.Peer
+}
+
+func (p *pendingProof) Code(c *codec.Coder) { codec.Evidence(&p.evidence, c) }
+
+func (l *Log) getNextProofKey() storage.Key {
+	return storage.Key{Space: host.SpaceProofs, Round: l.proofs.savedCount}
+}
+
+func (l *Log) loadProofs() {
+	l.proofs.bySigner = make(map[certificate.PublicKey]*pendingProof)
+	for saved := new(pendingProof); l.host.Load(l.getNextProofKey(), saved); l.proofs.savedCount++ {
+		if l.host.Registry.FindEvidence(saved.evidence.PublicKey) == nil {
+			l.addProof(&saved.evidence).isSaved = true
+		}
+	}
+}
+
+// addProof returns the pool's proof against evidence's signer, adding evidence
+// if there is none.
+func (l *Log) addProof(evidence *certificate.Evidence) *pendingProof {
+	proof := l.proofs.bySigner[evidence.PublicKey]
+	if proof == nil {
+		proof = &pendingProof{evidence: *evidence, since: l.host.Now}
+		l.proofs.bySigner[evidence.PublicKey] = proof
+		l.proofs.pending = append(l.proofs.pending, proof)
+		l.proofs.hasUnpushed = true
+	}
+	return proof
+}
+
+// SubmitConflicts turns the conflict slots of the record at round into evidence.
+func (l *Log) SubmitConflicts(epoch *registry.Epoch, round uint64, r *record.Record) {
+	key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: round}
+	for index := range (r.GetConflicting() &^ epoch.Accused).All() {
+		statements := r.GetStatements(index)
+		evidence := certificate.NewEvidence(l.host.Genesis.Anchor.Mesh, epoch.Members[index].PublicKey, key, statements[0], statements[1])
+		l.submitProof(&evidence)
+	}
+}
+
+// submitProof saves authentic evidence and sends it to the registry group until
+// the log holds evidence against its signer, also across restarts.
+func (l *Log) submitProof(evidence *certificate.Evidence) {
+	if l.host.Registry.FindEvidence(evidence.PublicKey) != nil {
+		return
+	}
+	if proof := l.proofs.bySigner[evidence.PublicKey]; proof != nil && proof.isSaved {
+		return
+	}
+	// The statements passed the batch verifier, but quarantine is permanent and
+	// every other node will apply this check.
+	if err := l.checkProof(evidence); err != nil {
+		l.host.Logger.Error("a stored conflict does not verify", "key", evidence.Key, "error", err)
+		return
+	}
+	proof := l.addProof(evidence)
+	proof.isSaved = true
+	l.host.Put(l.getNextProofKey(), 0, proof)
+	l.proofs.savedCount++
+	l.proofs.hasUnpushed, l.proofs.nextResend = true, time.Time{}
+	l.host.Logger.Warn("signer equivocated", "publicKey", evidence.PublicKey.String(),
+		"committee", evidence.Committee, "epoch", evidence.Epoch, "round", evidence.Round)
+}
+
+func (l *Log) checkProof(evidence *certificate.Evidence) error {
+	return evidence.VerifyForMesh(l.host.Genesis.Anchor.Mesh)
+}
+
+// isProofVerified compares the whole proof. A match on the signer alone would let
+// an invalid one take effect at some nodes and not at others.
+func (l *Log) isProofVerified(evidence *certificate.Evidence) bool {
+	known := l.proofs.bySigner[evidence.PublicKey]
+	return known != nil && known.evidence == *evidence
+}
+
+func (l *Log) handleProofs(from host.Peer, m *wire.Proofs) {
+	for index := range m.Evidence {
+		evidence := &m.Evidence[index]
+		proof := l.proofs.bySigner[evidence.PublicKey]
+		if proof == nil && l.host.Registry.FindEvidence(evidence.PublicKey) == nil {
+			if err := l.checkProof(evidence); err != nil {
+				l.host.Logger.Warn("rejected evidence", "peer", from.Node, "error", err)
+				return
+			}
+			proof = l.addProof(evidence)
+		}
+		if proof != nil && l.host.Group == topology.RegistryGroup && len(proof.submitters) < l.host.Layout.Replicas {
+			proof.submitters = append(proof.submitters, from)
+		}
+	}
+}
+
+func (l *Log) listSubmitters() []host.Peer {
+	var submitters []host.Peer
+	for _, proof := range l.proofs.pending {
+		for _, submitter := range proof.submitters {
+			if !slices.Contains(submitters, submitter) {
+				submitters = append(submitters, submitter)
+			}
+		}
+	}
+	return submitters
+}
+
+// reconcileProofs updates the pool after the log has grown.
+func (l *Log) reconcileProofs() {
+	logged := l.host.Registry.ListEvidence()
+	for _, evidence := range logged[l.proofs.reconciledCount:] {
+		if !evidence.Stored {
+			l.addProof(&evidence.Evidence).isLogged = true
+		}
+	}
+	l.proofs.reconciledCount = len(logged)
+	l.proofs.pending = slices.DeleteFunc(l.proofs.pending, func(proof *pendingProof) bool {
+		isStored := l.isQuarantined(proof.evidence.PublicKey)
+		if isStored {
+			delete(l.proofs.bySigner, proof.evidence.PublicKey)
+		}
+		return isStored
+	})
+}
+
+func (l *Log) isQuarantined(signer certificate.PublicKey) bool {
+	logged := l.host.Registry.FindEvidence(signer)
+	return logged != nil && logged.Stored
+}
+
+// ListUnloggedProofs returns the known proofs whose signer has none in the log.
+func (l *Log) ListUnloggedProofs() []certificate.Evidence {
+	return l.selectUnlogged(func(*pendingProof) bool { return true })
+}
+
+func (l *Log) selectUnlogged(include func(*pendingProof) bool) []certificate.Evidence {
+	var selected []certificate.Evidence
+	for _, proof := range l.proofs.pending {
+		if !proof.isLogged && include(proof) {
+			selected = append(selected, proof.evidence)
+		}
+	}
+	return selected
+}
+
+func (l *Log) buildProofMessages(include func(*pendingProof) bool) []*wire.Proofs {
+	var messages []*wire.Proofs
+	for chunk := range slices.Chunk(l.selectUnlogged(include), maxProofsPerMessage) {
+		messages = append(messages, &wire.Proofs{Evidence: chunk})
+	}
+	return messages
+}
+
+// pushProofs floods new proofs, so that they take effect even while the
+// registry group is down.
+func (l *Log) pushProofs() {
+	if !l.proofs.hasUnpushed {
+		return
+	}
+	l.proofs.hasUnpushed = false
+	l.resendProofs()
+	isOrigin := slices.ContainsFunc(l.proofs.pending, func(proof *pendingProof) bool { return proof.isSaved && !proof.isPushed })
+	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return !proof.isPushed }) {
+		l.flood(message, isOrigin)
+	}
+	for _, proof := range l.proofs.pending {
+		proof.isPushed = true
+	}
+}
+
+func (l *Log) resendProofs() {
+	if len(l.proofs.pending) == 0 || !l.host.IsDue(l.proofs.nextResend) {
+		return
+	}
+	l.proofs.nextResend = l.host.Now.Add(proofResendInterval)
+	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return proof.isSaved }) {
+		l.host.Broadcast(topology.RegistryGroup, 0, message)
+	}
+}
+
+// GetUnlogged returns the members of epoch with a proof that is not in the log.
+func (l *Log) GetUnlogged(epoch *registry.Epoch) bitset.Set {
+	var members bitset.Set
+	if len(l.proofs.pending) > 0 {
+		for index := range epoch.Members {
+			if l.proofs.bySigner[epoch.Members[index].PublicKey] != nil {
+				members |= bitset.Only(index)
+			}
+		}
+	}
+	return members &^ epoch.Accused
+}
+
+// GetPendingSince returns when this node learned of the pending proof against signer.
+func (l *Log) GetPendingSince(signer certificate.PublicKey) time.Time {
+	if proof := l.proofs.bySigner[signer]; proof != nil {
+		return proof.since
+	}
+	return l.host.Now // logged in the current batch of events
+}
+
+// CountProofs returns the numbers of signers with pending and with stored evidence.
+func (l *Log) CountProofs() (pendingCount, storedCount int) {
+	pendingCount = len(l.proofs.pending)
+	return pendingCount, l.proofs.reconciledCount - (pendingCount - len(l.ListUnloggedProofs()))
+}

@@ -1,0 +1,61 @@
+package registrylog
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// maxRelayLag is how many entries a registry owner may lack and still be used as
+// a relay. Mistaking a slow one for a failed one doubles the requester's packets.
+const maxRelayLag = 2
+
+// relayState is a registry owner's part in another owner's barriers. It asks the
+// owners at its own slot and forwards their replies unchanged, so to the
+// requester a slow relay looks like one slow owner in each group.
+//
+// Each Relay gets at most one reply. Confirmations therefore collect for a round
+// trip, and the requester receives a few packets instead of one per group.
+type relayState struct {
+	requester   host.Peer
+	isRequested bool
+	// confirmations has at most one element per group.
+	confirmations []wire.Confirmation
+}
+
+// canRelay reports whether slot is another registry owner that appears to run.
+// Each one pushes every new entry to all the others.
+func (l *Log) canRelay(slot int) bool {
+	return slot != l.host.Slot && l.gossip.ownerSizes[slot]+maxRelayLag >= l.host.Registry.Size()
+}
+
+func (l *Log) handleRelay(from host.Peer, m *wire.Relay) {
+	if l.splitView == nil && m.StartIndex <= l.host.Registry.Size() {
+		l.relay.requester, l.relay.isRequested = from, true
+		l.askOwners(m.Groups, l.host.Slot, m.StartIndex)
+	}
+}
+
+func (l *Log) queueConfirmation(confirmation wire.Confirmation) {
+	if l.host.Layout.Slot(confirmation.Node) == l.host.Slot {
+		isReplaced := func(queued wire.Confirmation) bool { return queued.Node == confirmation.Node }
+		l.relay.confirmations = append(slices.DeleteFunc(l.relay.confirmations, isReplaced), confirmation)
+	}
+}
+
+func (l *Log) forwardConfirmations() {
+	if r := &l.relay; r.isRequested && len(r.confirmations) > 0 {
+		l.host.Send(r.requester, &wire.RelayReply{Confirmations: r.confirmations})
+		*r = relayState{}
+	}
+}
+
+func (l *Log) handleRelayReply(from host.Peer, m *wire.RelayReply) {
+	for _, confirmation := range m.Confirmations {
+		l.countConfirmation(confirmation)
+	}
+	if slices.ContainsFunc(l.barriers, func(barrier *barrierState) bool { return !barrier.isComplete() }) {
+		l.host.Send(from, &wire.Relay{Dependency: l.host.DependOn(0)})
+	}
+}

@@ -1,0 +1,142 @@
+package registrylog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+)
+
+const (
+	storeTimeout = 10 * time.Second
+	// MaxWaiters bounds the open syncs, updates and imports together.
+	MaxWaiters = 1024
+	// maxSignedUpdateBytes allows for the signature around an update.
+	maxSignedUpdateBytes = registry.MaxUpdateBytes + 1024
+)
+
+// waiter is a caller that waits for a condition on the log.
+type waiter struct {
+	subject  string
+	deadline time.Time
+	poll     func() (isDone bool, err error)
+	done     func(error)
+	// newUpdate is set while the waiter has an update to propose.
+	newUpdate authority.Signed
+}
+
+func (l *Log) addWaiter(w *waiter) {
+	switch isDone, err := w.poll(); {
+	case l.host.Err() != nil:
+		// The driver may discard a failed verifier before the waiter's deadline.
+		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.host.Err()))
+	case l.splitView != nil:
+		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.splitView))
+	case isDone || err != nil:
+		w.done(err)
+	case len(l.waiters) >= MaxWaiters:
+		w.done(fmt.Errorf("%w: %d requests already wait for the registry log", host.ErrUnavailable, MaxWaiters))
+	default:
+		l.waiters = append(l.waiters, w)
+	}
+}
+
+// completeWaiters ends the waiters that check selects. A callback may add one.
+func (l *Log) completeWaiters(check func(*waiter) (bool, error)) {
+	var completions []func()
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+		isDone, err := check(w)
+		if isDone || err != nil {
+			completions = append(completions, func() { w.done(err) })
+		}
+		return isDone || err != nil
+	})
+	for _, complete := range completions {
+		complete()
+	}
+}
+
+func (l *Log) pollWaiters() {
+	l.completeWaiters(func(w *waiter) (bool, error) { return w.poll() })
+}
+
+func (l *Log) expireWaiters() {
+	l.completeWaiters(func(w *waiter) (bool, error) {
+		if l.host.IsDue(w.deadline) {
+			return true, fmt.Errorf("%w: timed out waiting for %s", host.ErrUnavailable, w.subject)
+		}
+		return false, nil
+	})
+}
+
+func (l *Log) findNewUpdate() authority.Signed {
+	for _, w := range l.waiters {
+		if w.newUpdate != nil {
+			return w.newUpdate
+		}
+	}
+	return nil
+}
+
+// ApplyUpdate proposes a signed update and calls done once it is stored. An
+// error that does not wrap host.ErrUnavailable means that it is invalid.
+func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
+	update := new(registry.Update)
+	if len(signed) > maxSignedUpdateBytes {
+		done(fmt.Errorf("signedUpdate has %d bytes, at most %d are allowed", len(signed), maxSignedUpdateBytes))
+		return
+	}
+	if err := l.host.Genesis.Anchor.Open(signed, update); err != nil {
+		done(err)
+		return
+	}
+	if !l.isAcceptor() {
+		done(fmt.Errorf("%w: %s is not an active owner of the registry group", host.ErrUnavailable, l.host.ID))
+		return
+	}
+	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
+	w.poll = func() (bool, error) {
+		status, err := l.host.Registry.CheckUpdate(update)
+		if w.newUpdate = nil; status == registry.UpdateNew {
+			w.newUpdate = signed
+		}
+		return status == registry.UpdateStored, err
+	}
+	if _, err := w.poll(); err == nil {
+		l.addWaiter(w)
+		return
+	}
+	// The update may rely on an entry that has not reached this owner yet.
+	l.Sync(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		l.addWaiter(w)
+	})
+}
+
+// ImportEvidence verifies proofs from outside the mesh and calls done once all
+// their signers are quarantined. If one is invalid, none is imported.
+func (l *Log) ImportEvidence(proofs []certificate.Evidence, done func(error)) {
+	for index := range proofs {
+		if err := l.checkProof(&proofs[index]); err != nil {
+			done(fmt.Errorf("evidence[%d]: %w", index, err))
+			return
+		}
+	}
+	for index := range proofs {
+		l.submitProof(&proofs[index])
+	}
+	isPending := func(proof certificate.Evidence) bool { return !l.isQuarantined(proof.PublicKey) }
+	l.addWaiter(&waiter{
+		subject:  "the evidence to be stored",
+		deadline: l.host.Now.Add(storeTimeout),
+		poll:     func() (bool, error) { return !slices.ContainsFunc(proofs, isPending), nil },
+		done:     done,
+	})
+}

@@ -1,0 +1,92 @@
+package registrylog
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+const (
+	syncTimeout = time.Second
+	// Rounds start once per syncInterval on average, in bursts of maxSyncBurst.
+	// That bounds the load that requests for unregistered committees can put on
+	// the registry group, and does not delay the pages of one listing.
+	syncInterval = 50 * time.Millisecond
+	maxSyncBurst = 32
+)
+
+// syncState coalesces majority reads of the log's size into numbered rounds.
+type syncState struct {
+	requestedRound, startedRound, finishedRound uint64
+	// requestedUntil is at least the deadline of every caller.
+	requestedUntil      time.Time
+	nextStart, nextSend time.Time
+
+	request *wire.Sync
+	tally   quorum.Tally
+	// size bounds the entries that were chosen before the round started.
+	size uint64
+}
+
+// Sync calls done once the local log holds every entry that was chosen before
+// this call, or with host.ErrUnavailable.
+func (l *Log) Sync(done func(error)) { l.SyncWithTimeout(syncTimeout, done) }
+
+// SyncWithTimeout is Sync, and fails after the lesser of timeout and syncTimeout.
+func (l *Log) SyncWithTimeout(timeout time.Duration, done func(error)) {
+	// A round that has already started may miss an entry chosen since.
+	round := l.sync.startedRound + 1
+	l.sync.requestedRound, l.sync.requestedUntil = round, l.host.Now.Add(syncTimeout)
+	l.addWaiter(&waiter{
+		subject:  "a majority of the registry group",
+		deadline: l.host.Now.Add(min(timeout, syncTimeout)),
+		poll:     func() (bool, error) { return l.sync.finishedRound >= round, nil },
+		done:     done,
+	})
+}
+
+func (l *Log) driveSync() {
+	h, s := l.host, &l.sync
+	if s.requestedRound == s.finishedRound {
+		return
+	}
+	if h.IsDue(s.requestedUntil) {
+		s.request = nil
+		return
+	}
+	if s.request != nil && s.tally.GetValid().Count() >= h.Layout.Majority() && h.Registry.Size() >= s.size {
+		s.request, s.finishedRound = nil, s.startedRound
+		l.pollWaiters()
+	}
+	if s.request == nil && s.requestedRound > s.startedRound && h.IsDue(s.nextStart) {
+		s.startedRound++
+		s.request, s.tally, s.size = &wire.Sync{ID: h.NewRequestID()}, quorum.Tally{}, 0
+		credit := min(h.Now.Sub(s.nextStart), (maxSyncBurst-1)*syncInterval)
+		s.nextStart, s.nextSend = h.Now.Add(syncInterval-credit), h.Now
+	}
+	if s.request != nil && h.IsDue(s.nextSend) {
+		// Ask every owner again: a new reply also brings an awaited entry.
+		s.nextSend = h.Now.Add(resendInterval)
+		h.Broadcast(topology.RegistryGroup, 0, s.request)
+	}
+}
+
+func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
+	if h := l.host; l.isAcceptor() {
+		h.SendWhenDurable(from, &wire.SyncReply{
+			Dependency: h.DependOn(h.Registry.Size()), ID: m.ID, Vector: *h.Vector, HasValue: l.getAcceptor().HasValue(),
+		})
+	}
+}
+
+func (l *Log) handleSyncReply(from host.Peer, m *wire.SyncReply) {
+	if s := &l.sync; s.request != nil && m.ID == s.request.ID {
+		s.tally.Add(l.host.Layout.Slot(from.Node), &m.Vector)
+		if m.HasValue {
+			s.size = max(s.size, m.Checkpoint.Size+1)
+		}
+	}
+}

@@ -1,0 +1,284 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
+	"github.com/wilhaven/qcmesh/internal/base/reuse"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const (
+	// antiEntropyDelay lets merges in flight arrive before records are compared.
+	antiEntropyDelay = 100 * time.Millisecond
+	// A peer reads one fetch while the previous one crosses the network.
+	maxOpenFetches   = 2
+	prefetchDistance = 8
+	// Keys that another copy fetches are postponed in runs, of this fraction of a fetch.
+	postponedRunsPerFetch = 16
+)
+
+// source is the progress of a copy from one peer's log. Recovery and
+// anti-entropy use the same copy: scan the peer's summaries from the cursor,
+// compare fingerprints, and fetch the records that differ. Its cost follows
+// what is missing, and its fixed target lets it end under continuous writes.
+//
+// The copies from several peers fetch disjoint keys at the same time, so each
+// record crosses the network once. See journal/growing-history.md.
+type source struct {
+	isCopying bool
+	startTime time.Time
+	// scanned becomes the stored cursor only on reaching target. Before that it
+	// may have passed a record whose replacement lies ahead, which the peer
+	// could lose by a rollback.
+	scanned, target wire.Cursor
+	// unchecked are the summaries between scanned and next that have been
+	// neither matched nor requested, in log order.
+	unchecked []storage.Summary
+	next      wire.Cursor
+	// isBlocked means that unchecked waits for another copy's fetch of its first key.
+	isBlocked bool
+	// isComparing means that the last scan's reply is being compared off the loop.
+	isComparing bool
+	// spare is the buffer of the last comparison.
+	spare []storage.Summary
+
+	// The next scan runs while the previous one's records are fetched.
+	scan    copyRequest
+	fetches [maxOpenFetches]copyRequest
+	pacer   pacer
+}
+
+// updateScanned moves scanned to the first record that may not be joined yet.
+func (s *source) updateScanned() {
+	if s.scanned = s.next; len(s.unchecked) > 0 {
+		s.scanned.Position = s.unchecked[0].Position
+	}
+	for _, request := range s.fetches {
+		if fetch, isOpen := request.message.(*wire.Fetch); isOpen {
+			s.scanned.Position = min(s.scanned.Position, fetch.Positions[0])
+		}
+	}
+}
+
+func (s *source) hasOpenFetch() bool {
+	return slices.ContainsFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.message != nil })
+}
+
+// copyRequest is a request to a source. It is open while message is not nil.
+type copyRequest struct {
+	message          wire.Message
+	id               wire.RequestID
+	sentAt, resendAt time.Time
+	// keys are those of a fetch, which other copies do not request meanwhile.
+	keys map[keyHash]struct{}
+}
+
+// keyHash stands for a key in a map, where it is several times faster. A collision
+// only postpones a comparison.
+type keyHash uint64
+
+func hashKey(key storage.Key) keyHash { return keyHash(key.Round ^ uint64(key.Space)<<32) }
+
+func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
+	cursor := r.state.Cursors[slot]
+	return cursor.Boot == end.Boot && cursor.Position >= end.Position
+}
+
+// startCopy starts, at startTime, to join a peer's log up to target.
+func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
+	s := &r.sources[slot]
+	switch {
+	case r.hasCopied(slot, target):
+	case s.target.Boot == target.Boot:
+		// The peer has not restarted, so an interrupted copy can continue.
+		s.isCopying, s.startTime, s.target.Position = true, startTime, max(s.target.Position, target.Position)
+	default:
+		cursor := r.state.Cursors[slot]
+		*s = source{isCopying: true, scanned: cursor, next: cursor, target: target, startTime: startTime}
+	}
+}
+
+func (r *Replica) driveCopies() {
+	h := r.host
+	for slot := range h.Layout.Replicas {
+		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() {
+			for index := range s.fetches {
+				if index == 0 || !h.Active {
+					r.advanceFetch(slot, s, &s.fetches[index])
+				}
+			}
+			r.advanceScan(slot, s)
+		}
+	}
+}
+
+func (r *Replica) advanceFetch(slot int, s *source, request *copyRequest) {
+	if request.message != nil || s.isBlocked && r.isFetching(s.unchecked[0].Key) {
+		return
+	}
+	s.updateScanned()
+	differing := r.takeDifferingSummaries(s)
+	s.isBlocked = len(differing) == 0 && len(s.unchecked) > 0
+	if len(differing) == 0 {
+		return
+	}
+	fetch := &wire.Fetch{ID: r.host.NewRequestID(), Boot: s.target.Boot, Positions: make([]storage.Position, len(differing))}
+	*request = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
+	for index, summary := range differing {
+		fetch.Positions[index], request.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
+	}
+	r.sendCopyRequest(slot, request)
+}
+
+// advanceScan requests more summaries, or ends the copy once all are joined.
+func (r *Replica) advanceScan(slot int, s *source) {
+	switch {
+	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= s.pacer.getScanCount():
+	case s.next.Boot != s.target.Boot || s.next.Position < s.target.Position:
+		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.pacer.getScanCount())}
+		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: r.host.Now}
+		r.sendCopyRequest(slot, &s.scan)
+	case !s.hasOpenFetch() && len(s.unchecked) == 0:
+		s.isCopying, s.scanned, s.unchecked = false, s.next, nil
+		r.state.Cursors[slot], r.hasUnsavedState = s.scanned, true
+	}
+}
+
+func (r *Replica) isFetching(key storage.Key) bool {
+	for slot := range r.host.Layout.Replicas {
+		for index := range maxOpenFetches {
+			if _, found := r.sources[slot].fetches[index].keys[hashKey(key)]; found {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// takeDifferingSummaries consumes s.unchecked until it has a full fetch. A key
+// that another copy is fetching stays there, to be compared after that fetch.
+func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
+	limit := s.pacer.getFetchCount()
+	if r.host.Active {
+		limit = minFetchCount // requests wait while a fetch is joined
+	}
+	var differing []storage.Summary
+	kept, rest := s.unchecked[:0], s.unchecked
+	for len(rest) > 0 && len(differing) < limit {
+		r.host.Store.Prefetch(rest[min(prefetchDistance, len(rest)-1)].Key)
+		count := 1
+		switch {
+		case !r.needsRecord(rest[0]):
+		case r.isFetching(rest[0].Key):
+			// The logs have a similar order, so that fetch probably has the next keys too.
+			count = min(limit/postponedRunsPerFetch, len(rest))
+			kept = append(kept, rest[:count]...)
+		default:
+			differing = append(differing, rest[0])
+		}
+		rest = rest[count:]
+	}
+	s.unchecked = append(kept, rest...)
+	return differing
+}
+
+// needsRecord repeats the comparison of removeStored for what was stored since.
+func (r *Replica) needsRecord(summary storage.Summary) bool {
+	if epoch := r.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
+		return false
+	}
+	return !r.host.Store.HasStoredRecently(summary.Key, summary.Fingerprint)
+}
+
+func (r *Replica) sendCopyRequest(slot int, request *copyRequest) {
+	h := r.host
+	request.resendAt = h.Now.Add(r.sources[slot].pacer.getResendInterval())
+	h.Send(h.GetOwner(h.Group, slot), request.message)
+}
+
+func (r *Replica) expireCopies() {
+	for slot := range r.host.Layout.Replicas {
+		s := &r.sources[slot]
+		for _, request := range [1 + maxOpenFetches]*copyRequest{&s.scan, &s.fetches[0], &s.fetches[1]} {
+			switch {
+			case request.message == nil:
+			case r.host.IsDue(request.sentAt.Add(copyTimeout)):
+				*s = source{scanned: s.scanned, next: s.scanned, target: s.target}
+			case r.host.IsDue(request.resendAt):
+				request.keys = nil // a slow peer must not block the other copies
+				r.sendCopyRequest(slot, request)
+			}
+		}
+	}
+}
+
+// acceptReply closes request and returns true if header answers it.
+func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now time.Time) bool {
+	if request.message == nil || header.ID != request.id {
+		return false
+	}
+	request.message, request.keys = nil, nil
+	s.pacer.observeReply(now.Sub(request.sentAt))
+	s.target.Position = max(s.target.Position, header.RelocationEnd)
+	return true
+}
+
+// handleScanReply drops the summaries that match a stored record. It does so off
+// the event loop, because looking up an old key reads the disk. Records only
+// grow, so a match stays joined.
+func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
+	h, s := r.host, &r.sources[slot]
+	if !s.acceptReply(&s.scan, &m.CopyHeader, h.Now) {
+		return
+	}
+	s.isComparing = true
+	reply, isActive := *m, h.Active
+	reply.Summaries, s.spare = append(reuse.Trim(s.spare[:0], len(m.Summaries)), m.Summaries...), nil
+	h.Environment.Offload(host.WorkCopy, func() {
+		reply.Summaries = removeStored(h.Store, reply.Summaries, isActive)
+	}, func() {
+		if s.scan.id == reply.ID {
+			s.isComparing, s.isBlocked, s.spare = false, false, reply.Summaries
+			s.unchecked = append(s.unchecked, reply.Summaries...)
+			s.next = wire.Cursor{Boot: s.target.Boot, Position: reply.Next}
+		}
+	})
+}
+
+// removeStored filters summaries in place. If warmsCache is set, it also reads the
+// records that differ, so that their join will not wait for the disk.
+func removeStored(store host.Store, summaries []storage.Summary, warmsCache bool) []storage.Summary {
+	differing := summaries[:0]
+	for index, summary := range summaries {
+		store.Prefetch(summaries[min(index+prefetchDistance, len(summaries)-1)].Key)
+		// After an error, the join repeats the lookup and reports it.
+		if isStored, err := store.HasStored(summary.Key, summary.Fingerprint); err != nil || !isStored {
+			if differing = append(differing, summary); warmsCache {
+				_, _ = store.GetCopy(summary.Key)
+			}
+		}
+	}
+	return differing
+}
+
+func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
+	s := &r.sources[slot]
+	index := slices.IndexFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.id == m.ID })
+	if index < 0 || !s.acceptReply(&s.fetches[index], &m.CopyHeader, r.host.Now) {
+		return
+	}
+	var copied record.Record
+	for index, stored := range m.Records {
+		following := &m.Records[min(index+2, len(m.Records)-1)]
+		r.host.Store.Prefetch(following.Key)
+		prefetch.Slice(following.Value)
+		if r.host.Decode(stored.Key, stored.Value, &copied); r.host.Err() == nil {
+			r.joinCopiedRecord(stored.Key, &copied)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const (
+	// reportInterval bounds the rollback that witnesses can miss.
+	reportInterval = 250 * time.Millisecond
+	// An unchanged report is repeated to one peer and one witness at a time.
+	repeatInterval = time.Second
+)
+
+// reporter sends this node's progress to its peers and to its witnesses, the
+// owners of the next group. Witnesses remember it when the whole group is
+// restored from a backup; peers also use it to start anti-entropy.
+type reporter struct {
+	reportedEnd            storage.Position
+	nextReport, nextRepeat time.Time
+	turn                   int
+}
+
+func (r *Replica) getWitnessGroup() (group topology.GroupID, exists bool) {
+	count := r.host.GetGroupCount()
+	return (r.host.Group + 1) % topology.GroupID(count), count > 1
+}
+
+func (r *Replica) sendReports() {
+	h, reporter := r.host, &r.reporter
+	if !h.IsDue(reporter.nextReport) {
+		return
+	}
+	reporter.nextReport = h.Now.Add(reportInterval)
+	if r.hasUnsavedState {
+		r.hasUnsavedState = false
+		h.PutUnreported(stateKey, 0, &r.state)
+	}
+	hasChanged := h.GetProgressEnd() != reporter.reportedEnd
+	if !h.Active || !hasChanged && !h.IsDue(reporter.nextRepeat) {
+		return
+	}
+	reporter.reportedEnd, reporter.nextRepeat = h.GetProgressEnd(), h.Now.Add(repeatInterval)
+	reporter.turn++
+	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.boot, Position: reporter.reportedEnd}}
+	witnessGroup, hasWitnesses := r.getWitnessGroup()
+	// Recipients are chosen round-robin. A cold start queries a majority of the witnesses,
+	// so a majority must get each change; without witnesses every peer does.
+	replicas, peerCount, witnessCount := h.Layout.Replicas, 1, 1
+	switch {
+	case !hasWitnesses && hasChanged:
+		peerCount, witnessCount = replicas, 0
+	case !hasWitnesses:
+		witnessCount = 0
+	case hasChanged:
+		witnessCount = h.Layout.Majority()
+	}
+	for offset := range min(peerCount, replicas-1) {
+		h.SendWhenDurable(h.GetOwner(h.Group, (h.Slot+1+(reporter.turn+offset)%(replicas-1))%replicas), report)
+	}
+	for offset := range witnessCount {
+		h.SendWhenDurable(h.GetOwner(witnessGroup, (reporter.turn+replicas-offset)%replicas), report)
+	}
+}
+
+func (r *Replica) handleReport(from host.Peer, m *wire.Report) {
+	h := r.host
+	r.joinObservations(wire.Observation{Node: from.Node, Progress: wire.Progress{Incarnation: m.Incarnation, Position: m.End.Position}})
+	if h.Layout.Group(from.Node) != h.Group {
+		return
+	}
+	switch slot := h.Layout.Slot(from.Node); {
+	case m.Incarnation < h.Vector[slot]:
+		h.Send(from, &wire.Superseded{Vector: *h.Vector})
+	case h.Active && !r.sources[slot].isCopying:
+		r.startCopy(slot, m.End, h.Now.Add(antiEntropyDelay))
+	}
+}
+
+func (r *Replica) findObservation(node topology.NodeID) int {
+	return slices.IndexFunc(r.state.Observations, func(o wire.Observation) bool { return o.Node == node })
+}
+
+// getObserved returns the latest progress that node is known to have reported.
+func (r *Replica) getObserved(node topology.NodeID) wire.Progress {
+	if index := r.findObservation(node); index >= 0 {
+		return r.state.Observations[index].Progress
+	}
+	return wire.Progress{}
+}
+
+func (r *Replica) joinObservations(observations ...wire.Observation) {
+	for _, observation := range observations {
+		switch index := r.findObservation(observation.Node); {
+		case index < 0:
+			r.state.Observations = append(r.state.Observations, observation)
+		case r.state.Observations[index].Progress.IsBefore(observation.Progress):
+			r.state.Observations[index] = observation
+		default:
+			continue
+		}
+		r.hasUnsavedState = true
+	}
+}
+
+func (r *Replica) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
+	reply := &wire.WitnessReply{ID: m.ID}
+	for _, observation := range r.state.Observations {
+		if r.host.Layout.Group(observation.Node) == r.host.Layout.Group(from.Node) {
+			reply.Observations = append(reply.Observations, observation)
+		}
+	}
+	r.host.Send(from, reply)
+}
+
+func (r *Replica) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
+	if r.state.Recovering && m.ID == r.recovery.id {
+		r.joinObservations(m.Observations...)
+		r.recovery.witnesses |= 1 << r.host.Layout.Slot(from.Node)
+	}
+}

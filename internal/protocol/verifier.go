@@ -1,0 +1,163 @@
+// Package protocol assembles the protocol state machines into one node. It has
+// no goroutine, clock or I/O of its own, so the server and the simulator run
+// the same code.
+//
+// A driver processes events in batches:
+//
+//	v.SetTime(now)
+//	for each event: v.HandleMessage, v.HandleDurable, an offload's done function, or a request
+//	v.Flush()
+//
+// and runs an empty batch at v.GetNextTick(). Once v.Err() is not nil, the
+// verifier only redirects new requests and times out the open ones.
+package protocol
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
+	"github.com/wilhaven/qcmesh/internal/protocol/replica"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+const (
+	busyTickInterval = 25 * time.Millisecond
+	// requestTickInterval is the resolution of the coordinator's resends and deadlines.
+	requestTickInterval = 100 * time.Millisecond
+	idleTickInterval    = 250 * time.Millisecond
+
+	maxDeferredMessages = 4096
+	deferralTimeout     = 2 * time.Second
+)
+
+// Config holds everything that one start of a verifier needs.
+type Config struct {
+	Host           host.Config
+	Coordinator    coordinator.Config
+	AddressBook    authority.Signed
+	FingerprintKey record.FingerprintKey
+}
+
+// Verifier is one start of a node.
+type Verifier struct {
+	*host.Host
+	Log         *registrylog.Log
+	Replica     *replica.Replica
+	Coordinator *coordinator.Coordinator
+
+	decoder  wire.Decoder
+	lastTick time.Time
+	// deferred has the messages whose dependency is still being pulled.
+	deferred     []deferredMessage
+	deferredSize uint64
+}
+
+type deferredMessage struct {
+	from     host.Peer
+	message  wire.Encoded
+	deadline time.Time
+}
+
+// New loads a verifier from its store and starts recovery. The caller must
+// Flush it and check Err.
+func New(config Config, now time.Time) *Verifier {
+	v := &Verifier{Host: host.New(config.Host, now), lastTick: now}
+	v.CheckFormat()
+	v.Log = registrylog.New(v.Host, config.AddressBook)
+	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
+	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
+	return v
+}
+
+// SetTime sets the time of the following events.
+func (v *Verifier) SetTime(now time.Time) { v.Now = now }
+
+// HandleMessages is HandleMessage for each of messages, with the memory of the
+// following ones prefetched.
+func (v *Verifier) HandleMessages(from host.Peer, messages *wire.Queue) {
+	for index, count := 0, messages.Len(); index < count; index++ {
+		if index+2 < count {
+			prefetch.Slice(messages.At(index + 2))
+		}
+		if index+1 < count {
+			v.Replica.Prefetch(messages.At(index + 1))
+		}
+		v.HandleMessage(from, messages.At(index))
+	}
+}
+
+// HandleMessage processes a message from an authenticated node.
+func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
+	if v.Err() != nil {
+		return
+	}
+	message, err := v.decoder.Decode(encoded)
+	if err != nil {
+		v.Logger.Warn("dropped a message", "peer", from.Node, "error", err)
+		return
+	}
+	if dependent, ok := message.(wire.Dependent); ok && !v.Log.Observe(from, dependent.GetDependency()) {
+		if len(v.deferred) < maxDeferredMessages {
+			v.deferred = append(v.deferred, deferredMessage{from, bytes.Clone(encoded), v.Now.Add(deferralTimeout)})
+		}
+		return
+	}
+	v.Coordinator.Handle(from, message)
+	v.Replica.Handle(from, message)
+	v.Log.Handle(from, message)
+}
+
+// Flush ends a batch of events: it handles timeouts, starts the work that the
+// events made possible, and commits their writes as one group.
+func (v *Verifier) Flush() {
+	if v.IsDue(v.GetNextTick()) {
+		v.lastTick = v.Now
+		v.deferred = slices.DeleteFunc(v.deferred, func(d deferredMessage) bool { return v.IsDue(d.deadline) })
+		v.Log.Tick()
+		v.Replica.Tick()
+		v.Coordinator.Tick()
+	}
+	for isPending := true; isPending; {
+		v.DeliverLoopback(v.HandleMessages)
+		v.resumeDeferred()
+		if v.Err() == nil {
+			v.Log.Flush()
+			v.Replica.Flush()
+		}
+		v.Coordinator.Flush()
+		isPending = v.DeliverLoopback(v.HandleMessages)
+	}
+	if v.Err() == nil {
+		v.Store.Commit()
+	}
+}
+
+func (v *Verifier) resumeDeferred() {
+	size := v.Registry.Size()
+	if size == v.deferredSize {
+		return
+	}
+	deferred := v.deferred
+	v.deferred, v.deferredSize = nil, size
+	for _, d := range deferred {
+		v.HandleMessage(d.from, d.message)
+	}
+}
+
+// GetNextTick returns when Flush must run if no event arrives first.
+func (v *Verifier) GetNextTick() time.Time {
+	switch {
+	case v.Replica.IsBusy() || v.Log.IsBusy():
+		return v.lastTick.Add(busyTickInterval)
+	case v.Coordinator.IsBusy():
+		return v.lastTick.Add(requestTickInterval)
+	}
+	return v.lastTick.Add(idleTickInterval)
+}

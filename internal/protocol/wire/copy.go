@@ -1,0 +1,122 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// BootID is a random name for one start of a node.
+type BootID uint64
+
+// Cursor is a position in a node's write-ahead log. A node that restarts from
+// an old disk reuses positions, so the cursor also names the start that it read.
+type Cursor struct {
+	Boot     BootID
+	Position storage.Position
+}
+
+func (cursor *Cursor) Code(c *codec.Coder) {
+	codec.Uint64(c, &cursor.Boot)
+	codec.Uint(c, &cursor.Position)
+}
+
+// Scan asks for summaries of the records between two cursors. Only the start
+// named by To answers.
+type Scan struct {
+	ID       RequestID
+	From, To Cursor
+	// Limit is the most summaries that the reply may have.
+	Limit uint32
+}
+
+func (*Scan) Kind() Kind { return kindScan }
+
+func (m *Scan) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	m.From.Code(c)
+	m.To.Code(c)
+	codec.Uint(c, &m.Limit)
+}
+
+// CopyHeader is common to the replies of a copy. It depends on the sender's
+// whole registry log, which names the keys and justifies any pruned gap.
+type CopyHeader struct {
+	Dependency
+	ID RequestID
+	// RelocationEnd is how far the copy must read to find the records that
+	// pruning moved to the end of the log.
+	RelocationEnd storage.Position
+}
+
+func (h *CopyHeader) Code(c *codec.Coder) {
+	h.Checkpoint.Code(c)
+	h.ID.Code(c)
+	codec.Uint(c, &h.RelocationEnd)
+}
+
+// ScanReply answers a Scan up to position Next.
+type ScanReply struct {
+	CopyHeader
+	Summaries []storage.Summary
+	Next      storage.Position
+}
+
+func (*ScanReply) Kind() Kind { return kindScanReply }
+
+// summarySize is that of: space (4) | round (8) | fingerprint (8) | position (8).
+// Every record is summarized 20 times in a group of five, too often for varints.
+const summarySize = 28
+
+func (m *ScanReply) Code(c *codec.Coder) {
+	m.CopyHeader.Code(c)
+	order := binary.LittleEndian
+	codec.FixedSlice(c, &m.Summaries, summarySize, func(s *storage.Summary, data []byte) {
+		order.PutUint32(data, s.Key.Space)
+		order.PutUint64(data[4:], s.Key.Round)
+		order.PutUint64(data[12:], s.Fingerprint)
+		order.PutUint64(data[20:], uint64(s.Position))
+	}, func(s *storage.Summary, data []byte) {
+		s.Key = storage.Key{Space: order.Uint32(data), Round: order.Uint64(data[4:])}
+		s.Fingerprint, s.Position = order.Uint64(data[12:]), storage.Position(order.Uint64(data[20:]))
+	})
+	codec.Uint(c, &m.Next)
+}
+
+// Fetch asks the start named by Boot for the records at some scanned positions.
+type Fetch struct {
+	ID        RequestID
+	Boot      BootID
+	Positions []storage.Position
+}
+
+func (*Fetch) Kind() Kind { return kindFetch }
+
+func (m *Fetch) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint64(c, &m.Boot)
+	codec.Slice(c, &m.Positions, func(position *storage.Position, c *codec.Coder) { codec.Uint(c, position) })
+}
+
+// StoredRecord is an encoded record with its key.
+type StoredRecord struct {
+	Key   storage.Key
+	Value []byte
+}
+
+// FetchReply answers a Fetch.
+type FetchReply struct {
+	CopyHeader
+	Records []StoredRecord
+}
+
+func (*FetchReply) Kind() Kind { return kindFetchReply }
+
+func (m *FetchReply) Code(c *codec.Coder) {
+	m.CopyHeader.Code(c)
+	codec.Slice(c, &m.Records, func(stored *StoredRecord, c *codec.Coder) {
+		codeKey(&stored.Key, c)
+		c.Bytes(&stored.Value)
+	})
+}

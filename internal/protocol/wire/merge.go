@@ -1,0 +1,114 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+func codeKey(key *storage.Key, c *codec.Coder) {
+	codec.Uint(c, &key.Space)
+	codec.Uint(c, &key.Round)
+}
+
+// Merge asks an owner to store a certificate's statements and endorse it. It
+// depends on the committee epoch's version at the coordinator.
+type Merge struct {
+	Dependency
+	ID         RequestID
+	Key        storage.Key
+	Statements record.StatementSet
+	// Unlogged are members whom the coordinator will not count.
+	Unlogged bitset.Set
+	// Conflicts are statements from earlier replies that a refusal relies on.
+	Conflicts []record.StatementSet
+	Client    string
+}
+
+func (*Merge) Kind() Kind { return kindMerge }
+
+func (m *Merge) Code(c *codec.Coder) {
+	codeKey(&m.Key, c) // first, for PeekMergeKey
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	m.Statements.Code(c)
+	codec.Uint(c, &m.Unlogged)
+	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
+	c.String(&m.Client)
+}
+
+// PeekMergeKey returns the key of message, if it is a Merge. It validates nothing,
+// so the result is only a hint.
+func PeekMergeKey(message Encoded) (key storage.Key, isMerge bool) {
+	if len(message) == 0 || Kind(message[0]) != kindMerge {
+		return key, false
+	}
+	space, length := binary.Uvarint(message[1:])
+	round, _ := binary.Uvarint(message[1+max(length, 0):])
+	return storage.Key{Space: uint32(space), Round: round}, true
+}
+
+// MergeReply reports an owner's durable state after a Merge. It depends on the
+// committee epoch's version at the owner, unless the Merge had that version.
+type MergeReply struct {
+	Dependency
+	ID RequestID
+	// RepeatCount is the number of IDs after ID that get the same reply.
+	RepeatCount uint8
+	Vector      quorum.Vector
+	// Endorsed also implies a mark for the merged digest.
+	Endorsed bool
+	// Conflicts prove each conflict slot whose member has no logged evidence.
+	Conflicts []record.StatementSet
+	// Marks are the marked digests, except the one that Endorsed implies.
+	Marks []certificate.Digest
+}
+
+func (*MergeReply) Kind() Kind { return kindMergeReply }
+
+func (m *MergeReply) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	codec.Uint(c, &m.RepeatCount)
+	m.Vector.Code(c)
+	c.Bool(&m.Endorsed)
+	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
+	codec.Slice(c, &m.Marks, codec.Digest)
+}
+
+// Read asks an owner for a key's whole record. Any node may send it.
+type Read struct {
+	Dependency
+	ID  RequestID
+	Key storage.Key
+}
+
+func (*Read) Kind() Kind { return kindRead }
+
+func (m *Read) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	codeKey(&m.Key, c)
+}
+
+// ReadReply answers a Read.
+type ReadReply struct {
+	Dependency
+	ID     RequestID
+	Vector quorum.Vector
+	Record record.Record
+}
+
+func (*ReadReply) Kind() Kind { return kindReadReply }
+
+func (m *ReadReply) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	m.Vector.Code(c)
+	m.Record.Code(c)
+}

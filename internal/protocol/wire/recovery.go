@@ -1,0 +1,161 @@
+package wire
+
+import (
+	"cmp"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// Progress measures how recent a disk is: the last incarnation that was active
+// on it, and the log position that this incarnation reached.
+type Progress struct {
+	Incarnation quorum.Incarnation
+	Position    storage.Position
+}
+
+// IsBefore orders progress values of one node.
+func (p Progress) IsBefore(other Progress) bool {
+	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Position, other.Position)) < 0
+}
+
+func (p *Progress) Code(c *codec.Coder) {
+	codec.Uint64(c, &p.Incarnation)
+	codec.Uint(c, &p.Position)
+}
+
+// Observation is the latest progress that a node is known to have reported.
+type Observation struct {
+	Node     topology.NodeID
+	Progress Progress
+}
+
+func (o *Observation) Code(c *codec.Coder) {
+	codec.Uint(c, &o.Node)
+	o.Progress.Code(c)
+}
+
+// GroupState is the part of an owner's state, besides records and the registry
+// log, that a recovering peer joins into its own.
+type GroupState struct {
+	// Fenced is the vector of the discard rule.
+	Fenced quorum.Vector
+	// Reserved serves only to choose incarnations.
+	Reserved     quorum.Vector
+	Observations []Observation
+	// RestoreID is the group's latest restore order. The group decides nothing
+	// until the registry log holds that restore's seals.
+	RestoreID uint64
+}
+
+func (s *GroupState) Code(c *codec.Coder) {
+	s.Fenced.Code(c)
+	s.Reserved.Code(c)
+	codec.Slice(c, &s.Observations, (*Observation).Code)
+	codec.Uint(c, &s.RestoreID)
+}
+
+// Reserve asks a peer to remember an incarnation without fencing older ones.
+type Reserve struct {
+	ID          RequestID
+	Incarnation quorum.Incarnation
+}
+
+func (*Reserve) Kind() Kind { return kindReserve }
+
+func (m *Reserve) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint64(c, &m.Incarnation)
+}
+
+// ReserveReply answers a Reserve, which succeeded if State.Reserved names its
+// incarnation. The other fields describe the sender.
+type ReserveReply struct {
+	ID          RequestID
+	Incarnation quorum.Incarnation
+	State       GroupState
+	Active      bool
+	// KnownStale and DiskProgress matter only if the sender is not active.
+	KnownStale   bool
+	DiskProgress Progress
+}
+
+func (*ReserveReply) Kind() Kind { return kindReserveReply }
+
+func (m *ReserveReply) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Uint64(c, &m.Incarnation)
+	m.State.Code(c)
+	c.Bool(&m.Active)
+	c.Bool(&m.KnownStale)
+	m.DiskProgress.Code(c)
+}
+
+// Fence asks a peer to supersede the sender's earlier incarnations.
+type Fence struct{ Reserve }
+
+func (*Fence) Kind() Kind { return kindFence }
+
+// FenceReply is a peer's state at the moment of a Fence. It depends on the
+// peer's whole registry log, and End locates its records.
+type FenceReply struct {
+	Dependency
+	ID          RequestID
+	Incarnation quorum.Incarnation
+	State       GroupState
+	Acceptor    AcceptorState
+	End         Cursor
+}
+
+func (*FenceReply) Kind() Kind { return kindFenceReply }
+
+func (m *FenceReply) Code(c *codec.Coder) {
+	m.Checkpoint.Code(c)
+	m.ID.Code(c)
+	codec.Uint64(c, &m.Incarnation)
+	m.State.Code(c)
+	m.Acceptor.Code(c)
+	m.End.Code(c)
+}
+
+// WitnessQuery asks a witness what it has observed of the sender's group.
+type WitnessQuery struct{ ID RequestID }
+
+func (*WitnessQuery) Kind() Kind { return kindWitnessQuery }
+
+func (m *WitnessQuery) Code(c *codec.Coder) { m.ID.Code(c) }
+
+// WitnessReply answers a WitnessQuery.
+type WitnessReply struct {
+	ID           RequestID
+	Observations []Observation
+}
+
+func (*WitnessReply) Kind() Kind { return kindWitnessReply }
+
+func (m *WitnessReply) Code(c *codec.Coder) {
+	m.ID.Code(c)
+	codec.Slice(c, &m.Observations, (*Observation).Code)
+}
+
+// Report tells peers and witnesses how far an active node's log is durable.
+type Report struct {
+	Incarnation quorum.Incarnation
+	End         Cursor
+}
+
+func (*Report) Kind() Kind { return kindReport }
+
+func (m *Report) Code(c *codec.Coder) {
+	codec.Uint64(c, &m.Incarnation)
+	m.End.Code(c)
+}
+
+// Superseded answers the Report of an incarnation that a peer has fenced.
+type Superseded struct{ Vector quorum.Vector }
+
+func (*Superseded) Kind() Kind { return kindSuperseded }
+
+func (m *Superseded) Code(c *codec.Coder) { m.Vector.Code(c) }

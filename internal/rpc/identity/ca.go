@@ -1,0 +1,149 @@
+package identity
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+)
+
+const (
+	// DefaultValidity is the lifetime of a certificate that a CA issues.
+	DefaultValidity = 365 * 24 * time.Hour
+	caValidity      = 20 * DefaultValidity
+	// maxClockSkew backdates certificates for hosts whose clocks are behind.
+	maxClockSkew = 24 * time.Hour
+)
+
+// CA is the certificate authority of one mesh. It is safe for concurrent use.
+type CA struct {
+	certificate *x509.Certificate
+	key         *ecdsa.PrivateKey
+	validity    time.Duration
+}
+
+// NewCA creates a self-signed certificate authority.
+func NewCA() (*CA, error) {
+	key, err := generateKey()
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		// A unique subject lets one trust store hold the CAs of several meshes.
+		Subject:               pkix.Name{CommonName: "qcmesh CA " + rand.Text()},
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}
+	issuer := CA{certificate: template, key: key, validity: caValidity}
+	certificate, err := issuer.signCertificate(template, key.Public())
+	if err != nil {
+		return nil, err
+	}
+	return &CA{certificate: certificate, key: key, validity: DefaultValidity}, nil
+}
+
+// LoadCA reads the files that Save wrote.
+func LoadCA(directory string) (*CA, error) {
+	certificate, err := readCertificate(filepath.Join(directory, caFile))
+	if err != nil {
+		return nil, err
+	}
+	key, err := ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, caKeyFile))
+	if err != nil {
+		return nil, err
+	}
+	return &CA{certificate: certificate, key: key, validity: DefaultValidity}, nil
+}
+
+// Save writes ca.pem and ca-key.pem. It never replaces a key.
+func (ca *CA) Save(directory string) error {
+	if err := WritePrivateKey(filepath.Join(directory, caKeyFile), ca.key); err != nil {
+		return err
+	}
+	return writeCertificate(filepath.Join(directory, caFile), ca.certificate)
+}
+
+// WithValidity returns a copy of ca that issues certificates with that lifetime.
+func (ca *CA) WithValidity(validity time.Duration) *CA {
+	return &CA{certificate: ca.certificate, key: ca.key, validity: validity}
+}
+
+// NewCredentials issues a key and a certificate in memory. A node's certificate
+// is also a server certificate for hosts.
+func (ca *CA) NewCredentials(subject Identity, hosts ...string) (*Credentials, error) {
+	if err := subject.Validate(); err != nil {
+		return nil, err
+	}
+	key, err := generateKey()
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{subject.Role.String()}},
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		BasicConstraintsValid: true,
+	}
+	if subject.Role == RoleNode {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	leaf, err := ca.signCertificate(template, key.Public())
+	if err != nil {
+		return nil, err
+	}
+	return newCredentials(ca.certificate, &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf})
+}
+
+// Renew atomically replaces cert.pem in directory with a certificate for the
+// same subject, hosts and key, and returns it. It does not need key.pem.
+func (ca *CA) Renew(directory string) (*x509.Certificate, error) {
+	path := filepath.Join(directory, certificateFile)
+	template, err := readCertificate(path)
+	if err != nil {
+		return nil, err
+	}
+	if template.IsCA || template.CheckSignatureFrom(ca.certificate) != nil {
+		return nil, fmt.Errorf("%s is not an identity that this mesh's CA issued", path)
+	}
+	renewed, err := ca.signCertificate(template, template.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeCertificate(path, renewed); err != nil {
+		return nil, err
+	}
+	return renewed, atomicfile.SyncDirectory(directory)
+}
+
+func (ca *CA) signCertificate(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-maxClockSkew), now.Add(ca.validity)
+	template.SerialNumber = nil // CreateCertificate generates a random one.
+	der, err := x509.CreateCertificate(rand.Reader, template, ca.certificate, publicKey, ca.key)
+	if err != nil {
+		return nil, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
+	}
+	return x509.ParseCertificate(der)
+}
+
+func generateKey() (*ecdsa.PrivateKey, error) {
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}

@@ -1,0 +1,87 @@
+// Package identity issues and loads the X.509 certificates with which clients,
+// nodes and administrators authenticate over TLS 1.3.
+//
+// A certificate's subject holds the name as its common name and the role as its
+// organizational unit. Keys are ECDSA P-256; journal/tls-key-type.md says why.
+package identity
+
+import (
+	"crypto/x509"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// Role determines which methods an identity may call. The zero value is no role.
+type Role uint8
+
+// The roles of a mesh.
+const (
+	RoleClient Role = iota + 1
+	RoleNode
+	RoleAdministrator
+)
+
+var roleNames = []string{"client", "node", "administrator"}
+
+func (r Role) String() string {
+	if r == 0 || int(r) > len(roleNames) {
+		return fmt.Sprintf("unknown(%d)", uint8(r))
+	}
+	return roleNames[r-1]
+}
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(text string) (Role, error) {
+	index := slices.Index(roleNames, text)
+	if index < 0 {
+		return 0, fmt.Errorf("role %q is invalid, expected one of %s", text, strings.Join(roleNames, ", "))
+	}
+	return Role(index + 1), nil
+}
+
+// Identity is the subject of a certificate.
+type Identity struct {
+	Role Role
+	Name string
+}
+
+// FromName returns the only identity that may have name. A revocation lists
+// names, so the roles have disjoint ones: node-N for nodes, administrator and
+// administrator/NAME for administrators, and all others for clients.
+func FromName(name string) Identity {
+	if _, err := topology.ParseNodeID(name); err == nil {
+		return Identity{Role: RoleNode, Name: name}
+	}
+	if prefix, _, _ := strings.Cut(name, "/"); prefix == RoleAdministrator.String() {
+		return Identity{Role: RoleAdministrator, Name: name}
+	}
+	return Identity{Role: RoleClient, Name: name}
+}
+
+// Validate checks that the name is well formed and belongs to the role.
+func (i Identity) Validate() error {
+	if err := certificate.ValidateName("identity name", i.Name); err != nil {
+		return err
+	}
+	if expected := FromName(i.Name).Role; i.Role != expected {
+		return fmt.Errorf("identity name %q has role %s, expected %s", i.Name, i.Role, expected)
+	}
+	return nil
+}
+
+// FromCertificate returns the subject of leaf, which the caller has verified.
+func FromCertificate(leaf *x509.Certificate) (Identity, error) {
+	role, err := ParseRole(strings.Join(leaf.Subject.OrganizationalUnit, ","))
+	if err != nil {
+		return Identity{}, fmt.Errorf("certificate %q: %w", leaf.Subject.CommonName, err)
+	}
+	subject := Identity{Role: role, Name: leaf.Subject.CommonName}
+	if err := subject.Validate(); err != nil {
+		return Identity{}, err
+	}
+	return subject, nil
+}

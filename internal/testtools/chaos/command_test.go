@@ -1,0 +1,23 @@
+package chaos_test
+
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/chaos"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+func TestMain(m *testing.M) { meshtest.Main(m) }
+
+func TestShortRunKeepsEveryPromise(t *testing.T) {
+	var report chaos.Report
+	meshtest.RunCommand(t, 0, "chaos", "--json", "--nodes=10", "--duration=8s", "--rate=100", "--seed=1").DecodeJSON(&report)
+	if report.AcceptedCount != 800 || len(report.Faults) == 0 || report.ConflictToStored.Count == 0 {
+		t.Errorf("expected 800 acceptances, faults and stored evidence:\n%s", &report)
+	}
+}
+
+func TestInvalidSettingsAreNamed(t *testing.T) {
+	meshtest.RunCommand(t, 2, "chaos", "--nodes=1000").RequireText("node count is 1000")
+	meshtest.RunCommand(t, 2, "chaos", "--duration=0s").RequireText("duration is 0s")
+}

@@ -1,0 +1,140 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	nodeprocess "github.com/wilhaven/qcmesh/internal/node"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// NodeCommand is the subcommand that must call RunNode with its only argument.
+const NodeCommand = "chaos-node"
+
+// The files of a machine's directory. A disk fault lasts while its marker exists.
+const (
+	settingsFile      = "settings.json"
+	dataSubdirectory  = "data"
+	slowDiskMarker    = "slow-disk"
+	fullDiskMarker    = "full-disk"
+	failingSyncMarker = "failing-sync"
+)
+
+const maxDiskDelay = 150 * time.Millisecond
+
+// machineSettings replaces parts of a node's configuration.
+type machineSettings struct {
+	MeshDirectory string
+	ID            topology.NodeID
+	Listen        topology.Address
+	// AddressBook lists this machine's own relays.
+	AddressBook authority.Signed
+}
+
+// RunNode runs the production server on the machine in directory: behind relays,
+// and on a file system that obeys the fault markers.
+func RunNode(ctx context.Context, directory string, logger *slog.Logger) error {
+	content, err := os.ReadFile(filepath.Join(directory, settingsFile))
+	if err != nil {
+		return err
+	}
+	var settings machineSettings
+	if err := json.Unmarshal(content, &settings); err != nil {
+		return err
+	}
+	config, err := deployment.LoadNodeConfig(settings.MeshDirectory, settings.ID)
+	if err != nil {
+		return err
+	}
+	config.Listen, config.SignedAddressBook = settings.Listen, settings.AddressBook
+	config.DataDirectory = filepath.Join(directory, dataSubdirectory)
+	if err := config.Genesis.Anchor.Open(settings.AddressBook, &config.AddressBook); err != nil {
+		return err
+	}
+	return nodeprocess.RunWithFileSystem(ctx, config, logger, faultyFS{markerDirectory: directory})
+}
+
+type faultyFS struct {
+	storage.OSFS
+	markerDirectory string
+}
+
+func (f faultyFS) Create(path string) (storage.File, error) { return f.wrapFile(f.OSFS.Create(path)) }
+func (f faultyFS) Open(path string) (storage.File, error)   { return f.wrapFile(f.OSFS.Open(path)) }
+
+func (f faultyFS) wrapFile(file storage.File, err error) (storage.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return faultyFile{file, file, f}, nil
+}
+
+func (f faultyFS) OpenDirect(path string) (storage.WritableFile, error) {
+	file, err := f.OSFS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	direct, err := f.OSFS.OpenDirect(path)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return faultyDirectFile{faultyFile{file, direct, f}}, nil
+}
+
+type faultyDirectFile struct{ faultyFile }
+
+// Sync writes half of the batches that fail. Recovery must tolerate a batch that was
+// written, and only a lost one exposes an acknowledgement despite the error.
+func (f faultyDirectFile) Sync() error {
+	if !f.fileSystem.hasMarker(failingSyncMarker) {
+		return f.writer.Sync()
+	}
+	if rand.N(2) == 0 {
+		return errors.Join(syscall.EIO, f.writer.Sync())
+	}
+	return syscall.EIO
+}
+
+func (f faultyDirectFile) Close() error { return errors.Join(f.writer.Close(), f.File.Close()) }
+
+func (f faultyFS) hasMarker(name string) bool {
+	_, err := os.Stat(filepath.Join(f.markerDirectory, name))
+	return err == nil
+}
+
+type faultyFile struct {
+	storage.File
+	// writer is File, or a direct handle on the same file. A torn write always uses File.
+	writer     storage.WritableFile
+	fileSystem faultyFS
+}
+
+// WriteAt waits before it writes, so a kill on a slow disk loses the write, as a
+// power loss would. A slow Sync would leave it in the page cache.
+func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if f.fileSystem.hasMarker(slowDiskMarker) {
+		time.Sleep(rand.N(maxDiskDelay))
+	}
+	if f.fileSystem.hasMarker(fullDiskMarker) {
+		count, _ := f.File.WriteAt(data[:len(data)/2], offset)
+		return count, syscall.ENOSPC
+	}
+	return f.writer.WriteAt(data, offset)
+}
+
+func (f faultyFile) Sync() error {
+	if f.fileSystem.hasMarker(failingSyncMarker) {
+		return syscall.EIO
+	}
+	return f.writer.Sync()
+}

@@ -1,0 +1,182 @@
+package history
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+)
+
+const (
+	formatLine         = "qcmesh/history/v1\n"
+	operationsPerBlock = 4096
+	maxBlockBytes      = 1 << 20
+)
+
+type block []Operation
+
+func (b *block) Code(c *codec.Coder) { codec.Slice(c, (*[]Operation)(b), codeOperation) }
+
+func codeOperation(o *Operation, c *codec.Coder) {
+	sendLag, responseTime := o.Start-o.Scheduled, o.End-o.Start
+	codec.Uint(c, &o.Scheduled)
+	codec.Uint(c, &sendLag)
+	codec.Uint(c, &responseTime)
+	if c.IsDecoding() {
+		o.Start = o.Scheduled + sendLag
+		o.End = o.Start + responseTime
+	}
+	codec.Uint(c, &o.Round)
+	codec.Uint(c, &o.Committee)
+	codec.Uint(c, &o.Digest)
+	codec.Uint(c, &o.Valid)
+	codec.Uint(c, &o.Forged)
+	codec.Uint(c, &o.Group)
+	codec.Uint(c, &o.Verifier)
+	codec.Uint(c, &o.Kind)
+	codec.Uint(c, &o.Verdict)
+	codec.Uint(c, &o.Reason)
+	codec.Uint(c, &o.Weight)
+	codec.Uint(c, &o.Threshold)
+	c.Bool(&o.HistoryIncomplete)
+	codec.Uint(c, &o.Counted)
+	codec.Uint(c, &o.SharedLineage)
+	codec.Uint(c, &o.Quarantined)
+	codec.Uint(c, &o.EvidencePending)
+	codec.Uint(c, &o.InvalidSignature)
+	codec.Uint(c, &o.PossiblyAccepted)
+}
+
+// Write writes the history in the file format.
+func (h *History) Write(output io.Writer) error {
+	header, err := json.Marshal(h)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintf(output, "%s%s\n", formatLine, header); err != nil {
+		return err
+	}
+	buffer := make([]byte, 4)
+	for operations := range slices.Chunk(block(h.Operations), operationsPerBlock) {
+		buffer = codec.Append(buffer[:4], &operations)
+		binary.BigEndian.PutUint32(buffer, uint32(len(buffer)-4))
+		if _, err := output.Write(buffer); err != nil {
+			return err
+		}
+	}
+	return binary.Write(output, binary.BigEndian, uint32(0))
+}
+
+// WriteFile replaces the file at path with the history.
+func (h *History) WriteFile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(h.Write(file), file.Close())
+}
+
+// ReadFile reads and validates the history at path.
+func ReadFile(path string) (*History, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	history, err := Read(file)
+	if err != nil {
+		return nil, fmt.Errorf("history %s: %w", path, err)
+	}
+	return history, nil
+}
+
+// Read is the inverse of Write. It rejects truncated input.
+func Read(input io.Reader) (*History, error) {
+	reader := bufio.NewReader(input)
+	if line, _ := reader.ReadSlice('\n'); string(line) != formatLine {
+		return nil, fmt.Errorf("the first line is %.40q, expected %q", line, formatLine)
+	}
+	history := new(History)
+	header, err := reader.ReadBytes('\n')
+	if err == nil {
+		err = json.Unmarshal(header, history)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("header: %w", err)
+	}
+	if err := history.readOperations(reader); err != nil {
+		return nil, fmt.Errorf("block after %d operations: %w", len(history.Operations), err)
+	}
+	if _, err := reader.ReadByte(); err == nil {
+		return nil, errors.New("data follows the last block, expected one history per file")
+	}
+	if err := history.validate(); err != nil {
+		return nil, err
+	}
+	return history, nil
+}
+
+func (h *History) readOperations(reader io.Reader) error {
+	var buffer []byte
+	var operations block
+	for {
+		var length uint32
+		if err := binary.Read(reader, binary.BigEndian, &length); err != nil || length == 0 {
+			return err
+		}
+		if length > maxBlockBytes {
+			return fmt.Errorf("length is %d, expected at most %d", length, maxBlockBytes)
+		}
+		buffer = slices.Grow(buffer[:0], int(length))[:length]
+		if _, err := io.ReadFull(reader, buffer); err != nil {
+			return err
+		}
+		if err := codec.Decode(buffer, &operations); err != nil {
+			return err
+		}
+		h.Operations = append(h.Operations, operations...)
+	}
+}
+
+// validate checks every value that the checker uses as an index or a divisor.
+func (h *History) validate() error {
+	if h.Replicas < 1 {
+		return fmt.Errorf("the replica count is %d, expected at least 1", h.Replicas)
+	}
+	if h.ShardIndex < 0 || h.ShardIndex >= h.ShardCount {
+		return fmt.Errorf("the shard index is %d, expected 0 to %d", h.ShardIndex, h.ShardCount-1)
+	}
+	isUndeclared := func(index int) bool { return index < 0 || index >= len(h.Lineage) }
+	for _, declaration := range h.Lineage {
+		if length := len(declaration.PublicKey); length != 0 && length != len(certificate.PublicKey{}) {
+			return fmt.Errorf("lineage ID %q has a public key of %d bytes, expected 32", declaration.ID, length)
+		}
+		if slices.ContainsFunc(declaration.Parents, isUndeclared) {
+			return fmt.Errorf("lineage ID %q has an undeclared parent among %v", declaration.ID, declaration.Parents)
+		}
+	}
+	for _, committee := range h.Committees {
+		if len(committee.Members) > certificate.MaxMembers || slices.ContainsFunc(committee.Members, isUndeclared) {
+			return fmt.Errorf("committee %q has members %v, expected at most %d declared signers",
+				committee.Name, committee.Members, certificate.MaxMembers)
+		}
+	}
+	for index := range h.Operations {
+		o := &h.Operations[index]
+		if int(o.Committee) >= len(h.Committees) || o.Kind >= kindCount {
+			return fmt.Errorf("operation %d has an unknown committee (%d) or kind (%d)", index, o.Committee, o.Kind)
+		}
+		members := o.Valid | o.Forged | o.getEligible() | o.getAccused() | o.InvalidSignature
+		if count := len(h.Committees[o.Committee].Members); members>>count != 0 {
+			return fmt.Errorf("operation %d names members %s of a committee of %d", index, members, count)
+		}
+	}
+	return nil
+}

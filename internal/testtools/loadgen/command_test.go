@@ -1,0 +1,73 @@
+package loadgen_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+func TestMain(m *testing.M) { meshtest.Main(m) }
+
+func runLoad(t *testing.T, mesh *meshtest.Mesh, expectedCount int, arguments ...string) (report history.Report) {
+	t.Helper()
+	common := []string{"load", "--directory", mesh.Directory, "--json", "--rate=200", "--duration=1s", "--warm-up=50ms",
+		"--committees=20", "--signers=100", "--clients=4", "--conflict-rate=4"}
+	meshtest.RunCommand(t, 0, append(common, arguments...)...).DecodeJSON(&report)
+	if report.AcceptedCount != expectedCount || report.UnresolvedCount != 0 {
+		t.Errorf("expected %d accepted and no unresolved requests:\n%s", expectedCount, &report)
+	}
+	return report
+}
+
+func TestSpraysOnOneMesh(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	runSpray := func(arguments ...string) map[string]history.Figures {
+		return runLoad(t, mesh, 200, append(arguments, "--spray-count=200", "--spray-at=0s")...).Kinds
+	}
+	if kinds := runSpray("--spray=conflicting"); kinds["spray"].AcceptedCount > 1 || kinds["spray"].RefusedCount == 0 {
+		t.Errorf("conflicting spray: %+v, expected refusals and at most one acceptance", kinds["spray"])
+	}
+	if kinds := runSpray("--spray=forged"); kinds["spray"].AcceptedCount != 0 || kinds["afterSpray"].AcceptedCount != 1 {
+		t.Errorf("forged spray: %+v, expected an acceptance only after it", kinds)
+	}
+	mesh.KillNodes(4)
+	if kinds := runSpray("--spray=replayed", "--retry-without-backoff"); kinds["spray"].AcceptedCount == 0 {
+		t.Errorf("replayed spray: %+v, expected acceptances", kinds["spray"])
+	}
+}
+
+func TestCheckMergesShardsAndFailsOnViolation(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	paths := []string{filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "history")}
+	startAt := fmt.Sprint(time.Now().Unix() + 10)
+	var shards sync.WaitGroup
+	for index, path := range paths {
+		shards.Go(func() {
+			t.Run("shard", func(t *testing.T) {
+				runLoad(t, mesh, 100, "--shard", fmt.Sprintf("%d/2", index), "--start-at", startAt, "--history", path)
+			})
+		})
+	}
+	shards.Wait()
+	var report history.Report
+	meshtest.RunCommand(t, 0, "check", "--json", "--affected-nodes=node-7", paths[0], paths[1]).DecodeJSON(&report)
+	if report.AcceptedCount != 200 || report.Affected.Count == 0 || report.Kinds["conflict"].RefusedCount == 0 {
+		t.Errorf("expected 200 acceptances, affected requests and refused conflicts:\n%s", &report)
+	}
+
+	recorded, err := history.ReadFile(paths[1])
+	meshtest.RequireNoError(t, err)
+	index := slices.IndexFunc(recorded.Operations, func(o history.Operation) bool { return o.IsRefused() })
+	recorded.Operations[index].Verdict = certificate.VerdictAccept
+	meshtest.RequireNoError(t, recorded.WriteFile(paths[1]))
+	meshtest.RunCommand(t, 1, "check", paths[0], paths[1]).RequireText("VIOLATION false-acceptance")
+}

@@ -1,0 +1,134 @@
+package loadgen
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const (
+	// controlTimeout bounds one call to one verifier, which may be paused.
+	controlTimeout      = 3 * time.Second
+	registrationTimeout = 10 * time.Minute
+	pollInterval        = 200 * time.Millisecond
+	// connectConcurrency is the number of clients that open connections at once.
+	connectConcurrency = 8
+)
+
+// Prepare signs a workload, registers it on the running mesh of meshDirectory,
+// and connects its clients. Shard 0 registers; the others wait for it.
+func Prepare(ctx context.Context, meshDirectory string, config Config, progress io.Writer) (*Run, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	administrator, err := admin.Open(meshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer administrator.Close()
+	clientConfig, err := client.LoadConfig(deployment.GetClientDirectory(meshDirectory))
+	if err != nil {
+		return nil, err
+	}
+	run := &Run{progress: progress, endpoints: clientConfig.Endpoints}
+	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
+	if run.Workload, err = NewWorkload(administrator.Mesh(), config); err != nil {
+		return nil, err
+	}
+	if run.control, err = client.New(clientConfig); err != nil {
+		return nil, err
+	}
+	if err = run.registerPopulation(ctx, administrator); err == nil {
+		err = run.connectClients(ctx, administrator.CA())
+	}
+	if err != nil {
+		run.Close()
+		return nil, err
+	}
+	return run, nil
+}
+
+func (r *Run) registerPopulation(ctx context.Context, administrator *admin.Admin) error {
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	if !r.config.StartAt.IsZero() {
+		ctx, cancel = context.WithDeadline(ctx, r.config.StartAt)
+		defer cancel()
+	}
+	if r.config.ShardIndex == 0 {
+		fmt.Fprintf(r.progress, "Registering %d committees and %d lineage IDs\n", len(r.History.Committees), len(r.History.Lineage))
+		// The warnings are about the clone committees, which lack a quorum on purpose.
+		if _, err := administrator.Apply(ctx, r.BuildUpdate()); err != nil {
+			return fmt.Errorf("register the committees before the start: %w", err)
+		}
+	}
+	for {
+		err := r.tryEndpoints(ctx, r.fetchTopology)
+		if err == nil {
+			r.waitForRegistryGossip(ctx)
+			return nil
+		}
+		if SleepUntil(ctx, time.Now().Add(pollInterval)) != nil {
+			return fmt.Errorf("wait for the committees of shard 0, which must have the same flags: %w", err)
+		}
+	}
+}
+
+// fetchTopology fails unless the verifier knows the placement of every committee.
+func (r *Run) fetchTopology(ctx context.Context, endpoint string) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	response, err := r.control.Service(endpoint).GetTopology(ctx, &qcmeshv1.GetTopologyRequest{})
+	if err != nil {
+		return err
+	}
+	placements := make(map[string]topology.Stripes)
+	for _, placement := range response.Placements {
+		for _, group := range placement.Groups {
+			placements[placement.Committee] = append(placements[placement.Committee], topology.GroupID(group))
+		}
+	}
+	r.stripes = make([]topology.Stripes, len(r.History.Committees))
+	for index, committee := range r.History.Committees {
+		if r.stripes[index] = placements[committee.Name]; r.stripes[index] == nil {
+			return fmt.Errorf("%s does not know committee %q", endpoint, committee.Name)
+		}
+	}
+	r.History.Replicas, r.History.GroupCount = int(response.Replicas), len(response.Nodes)/int(response.Replicas)
+	return nil
+}
+
+func (r *Run) connectClients(ctx context.Context, authority *identity.CA) error {
+	for index := range max(1, r.config.computeShare(r.config.ClientCount)) {
+		name := fmt.Sprintf("load-%s-%d-%d", r.History.RunID, r.config.ShardIndex, index)
+		credentials, err := authority.NewCredentials(identity.Identity{Role: identity.RoleClient, Name: name})
+		if err != nil {
+			return err
+		}
+		r.clients = append(r.clients, r.control.WithIdentity(credentials.ClientConfig()))
+	}
+	fmt.Fprintf(r.progress, "Connecting %d clients to %d groups\n", len(r.clients), r.History.GroupCount)
+	var connectors errgroup.Group
+	connectors.SetLimit(connectConcurrency)
+	for _, c := range r.clients {
+		connectors.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
+			defer cancel()
+			return c.Connect(ctx)
+		})
+	}
+	if err := connectors.Wait(); err != nil {
+		fmt.Fprintf(r.progress, "Warning: not every connection is open: %v\n", err)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,131 @@
+package loadgen
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
+)
+
+var errNoMesh = errors.New("no mesh")
+
+func newTestWorkload(t testing.TB, adjust func(*Config)) *Workload {
+	t.Helper()
+	config := DefaultConfig()
+	config.Rate, config.Duration, config.WarmUp = 1000, 200*time.Millisecond, 10*time.Millisecond
+	config.CommitteeCount, config.SignerCount, config.ConflictRate = 10, 60, 40
+	config.SprayCount, config.SprayAt = 20, 0
+	adjust(&config)
+	workload, err := NewWorkload("test", config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return workload
+}
+
+func TestHistoryDescribesTheSentCertificates(t *testing.T) {
+	for _, spray := range []SprayKind{SprayConflicting, SprayForged, SprayReplayed} {
+		t.Run(string(spray), func(t *testing.T) {
+			t.Parallel()
+			w := newTestWorkload(t, func(c *Config) { c.Spray = spray })
+			signers := w.History.IndexSigners()
+			err := w.SendTimed(t.Context(), time.Now(), func(call *Call) {
+				defer call.Done(nil, errNoMesh)
+				operation, byValidity := call.Operation, make(map[bool]history.Members)
+				message := certificate.AppendSignedBytes(nil, "test", call.Certificate.Key, call.Certificate.HeadDigest)
+				for _, s := range call.Certificate.Signatures {
+					member := slices.Index(w.History.Committees[operation.Committee].Members, signers[s.PublicKey])
+					byValidity[ed25519.Verify(s.PublicKey[:], message, s.Signature[:])] |= 1 << member
+				}
+				if byValidity[true] != operation.Valid || byValidity[false] != operation.Forged || operation.Start < operation.Scheduled {
+					t.Errorf("operation %+v was early, or differs from the members by validity %v", operation, byValidity)
+				}
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if report := history.Summarize([]*history.History{w.History}, nil); report.Count != 200 || report.Kinds["spray"].Count != 20 {
+				t.Errorf("expected 200 new and 20 sprayed certificates:\n%s", report)
+			}
+		})
+	}
+}
+
+func TestNewCertificatesSurviveAllEquivocations(t *testing.T) {
+	for _, committeeCount := range []int{1, 150} {
+		w := newTestWorkload(t, func(c *Config) { c.CommitteeCount, c.EquivocatorCommitteeCount = committeeCount, 100 })
+		population := population{Population: w.History.Population}
+		for _, r := range w.timed {
+			honest := r.valid & population.findHonestMembers(int(w.subjects[r.subject].committee))
+			if r.kind == history.KindNew && honest.Count() < threshold {
+				t.Fatalf("request %+v has only the honest members %s", r, honest)
+			}
+		}
+		committeeCounts := make([]int, len(population.Lineage))
+		for _, committee := range population.Committees {
+			for index, signer := range committee.Members {
+				if slices.Index(committee.Members, signer) != index {
+					t.Fatalf("committee %v repeats a member", committee)
+				}
+				if population.Lineage[signer].Equivocator {
+					committeeCounts[signer]++
+				}
+			}
+		}
+		if count := slices.Max(committeeCounts); count != 101 {
+			t.Errorf("an equivocator belongs to %d committees, expected its own and 100 more", count)
+		}
+	}
+}
+
+func TestShardsShareThePopulationAndSplitTheKeys(t *testing.T) {
+	var shards []*Workload
+	keys := make(map[certificate.Key]bool)
+	for index := range 3 {
+		w := newTestWorkload(t, func(c *Config) { c.ShardIndex, c.ShardCount, c.StartAt = index, 3, time.Unix(2e9, 0) })
+		if shards = append(shards, w); !reflect.DeepEqual(w.BuildUpdate(), shards[0].BuildUpdate()) {
+			t.Fatalf("shards 0 and %d have different populations", index)
+		}
+		for _, r := range w.timed {
+			if s := w.subjects[r.subject]; r.kind == history.KindNew {
+				keys[w.History.GetKey(s.committee, s.round)] = true
+			}
+		}
+	}
+	if len(keys) != 200 {
+		t.Errorf("the shards use %d distinct keys for new certificates, expected 200", len(keys))
+	}
+}
+
+func TestSeedFixesTheScheduleButNotTheKeys(t *testing.T) {
+	first, second := newTestWorkload(t, func(*Config) {}), newTestWorkload(t, func(*Config) {})
+	if !slices.Equal(first.timed, second.timed) {
+		t.Error("the schedules differ")
+	}
+	signer := first.History.Committees[0].Members[0]
+	if first.History.Committees[0].Name == second.History.Committees[0].Name || first.keys[signer].publicKey == second.keys[signer].publicKey {
+		t.Error("the second run reuses a committee name or a key")
+	}
+}
+
+func TestValidateNamesTheSetting(t *testing.T) {
+	for expected, adjust := range map[string]func(*Config){
+		"rate is 0":         func(c *Config) { c.Rate = 0 },
+		"signer count is 3": func(c *Config) { c.SignerCount = 3 },
+		"--start-at":        func(c *Config) { c.ShardCount = 2 },
+		`spray is "big"`:    func(c *Config) { c.Spray = "big" },
+		"count per shard":   func(c *Config) { c.Rate, c.Duration = 1e6, time.Hour },
+	} {
+		config := DefaultConfig()
+		adjust(&config)
+		if err := config.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected it to contain %q", err, expected)
+		}
+	}
+}

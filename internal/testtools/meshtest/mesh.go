@@ -1,0 +1,181 @@
+package meshtest
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+)
+
+const logTailBytes = 800
+
+// Mesh is a running mesh with groups of five. Its methods end the test on failure.
+type Mesh struct {
+	*deployment.Supervisor
+	t testing.TB
+}
+
+// StartMesh returns a ready mesh that lasts until the test ends. A failed test
+// prints the end of each node's log.
+func StartMesh(t testing.TB, nodeCount int) *Mesh {
+	t.Helper()
+	executable := GetExecutable(t)
+	temporary, err := deployment.StartTemporaryMesh(NewContext(t), executable, deployment.Options{NodeCount: nodeCount})
+	RequireNoError(t, err)
+	t.Cleanup(func() {
+		for _, process := range temporary.ListProcesses() {
+			if t.Failed() {
+				content, _ := os.ReadFile(process.LogPath)
+				t.Logf("log of %s:\n%s", process.ID, content[max(0, len(content)-logTailBytes):])
+			}
+		}
+		RequireNoError(t, temporary.Close())
+	})
+	return &Mesh{Supervisor: &temporary.Supervisor, t: t}
+}
+
+// NewContext returns a context that ends after Timeout, or with the test.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// ListOwners returns the nodes of groups.
+func ListOwners(groups ...topology.GroupID) []topology.NodeID {
+	layout := topology.Layout{Replicas: deployment.DefaultReplicas}
+	var owners []topology.NodeID
+	for _, group := range groups {
+		for slot := range layout.Replicas {
+			owners = append(owners, layout.Owner(group, slot))
+		}
+	}
+	return owners
+}
+
+// RunCommand is the package's RunCommand with --directory set to the mesh.
+func (m *Mesh) RunCommand(expectedStatus int, arguments ...string) Output {
+	m.t.Helper()
+	return RunCommand(m.t, expectedStatus, append([]string{"--directory", m.Directory}, arguments...)...)
+}
+
+// OpenClient returns a new client, and the API endpoints in node order.
+func (m *Mesh) OpenClient() (*client.Client, []string) {
+	m.t.Helper()
+	return OpenClient(m.t, deployment.GetClientDirectory(m.Directory))
+}
+
+// OpenClient is Mesh.OpenClient for the identity in clientDirectory.
+func OpenClient(t testing.TB, clientDirectory string) (*client.Client, []string) {
+	t.Helper()
+	config, err := client.LoadConfig(clientDirectory)
+	RequireNoError(t, err)
+	opened, err := client.New(config)
+	RequireNoError(t, err)
+	t.Cleanup(func() { _ = opened.Close() })
+	return opened, config.Endpoints
+}
+
+// OpenAdmin returns a new administrator.
+func (m *Mesh) OpenAdmin() *admin.Admin {
+	m.t.Helper()
+	opened, err := admin.Open(m.Directory)
+	RequireNoError(m.t, err)
+	opened.Timeout = Timeout
+	m.t.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+// ApplyUpdate returns once update is stored.
+func (m *Mesh) ApplyUpdate(update *registry.Update) {
+	m.t.Helper()
+	_, err := m.OpenAdmin().Apply(m.t.Context(), update)
+	RequireNoError(m.t, err)
+}
+
+// RegisterCommittee registers epoch 1 of a committee of new, independent signers.
+func (m *Mesh) RegisterCommittee(name string) *demo.Committee {
+	m.t.Helper()
+	committee := demo.NewCommittee(deployment.DefaultMesh, name)
+	m.ApplyUpdate(committee.BuildUpdate())
+	return committee
+}
+
+// SignFirst returns a quorum certificate signed by members 0 to 6.
+func SignFirst(committee *demo.Committee, round uint64) *certificate.Certificate {
+	return committee.SignRelease(round, "first", 0, demo.Threshold)
+}
+
+// SignConflict returns one for another digest, signed by members 4 to 10.
+func SignConflict(committee *demo.Committee, round uint64) *certificate.Certificate {
+	return committee.SignRelease(round, "conflict", demo.MemberCount-demo.Threshold, demo.MemberCount)
+}
+
+// FindRound returns the lowest round of committee that group owns.
+func (m *Mesh) FindRound(committee *demo.Committee, group topology.GroupID) uint64 {
+	m.t.Helper()
+	state, err := m.OpenAdmin().FetchRegistry(m.t.Context())
+	RequireNoError(m.t, err)
+	stripes := state.FindEpoch(committee.Name, committee.Epoch).Stripes
+	for round := range uint64(1000) {
+		if stripes.Locate(certificate.Key{Committee: committee.Name, Epoch: committee.Epoch, Round: round}) == group {
+			return round
+		}
+	}
+	m.t.Fatalf("committee %q is on groups %v, expected one to be %d", committee.Name, stripes, group)
+	return 0
+}
+
+// RequireReason verifies signed, retrying holds, and checks the result's reason.
+func (m *Mesh) RequireReason(signed *certificate.Certificate, expected certificate.Reason) *certificate.Result {
+	m.t.Helper()
+	verifier, _ := m.OpenClient()
+	result, err := verifier.Verify(NewContext(m.t), signed)
+	RequireNoError(m.t, err)
+	if result.Reason != expected {
+		m.t.Fatalf("%s: reason is %s, expected %s: %+v", signed.Key, result.Reason, expected, result)
+	}
+	return result
+}
+
+// KillNodes sends SIGKILL to the nodes and waits for their exits.
+func (m *Mesh) KillNodes(ids ...topology.NodeID) {
+	for _, id := range ids {
+		m.GetProcess(id).Kill()
+	}
+}
+
+// StartNodes starts stopped nodes and waits until they are ready.
+func (m *Mesh) StartNodes(ids ...topology.NodeID) {
+	m.t.Helper()
+	RequireNoError(m.t, m.Start(ids...))
+	RequireNoError(m.t, m.WaitUntilReady(NewContext(m.t), ids...))
+}
+
+// BackUpDisks kills the nodes, copies their data and makes them ready again. The
+// returned function kills them and starts them from the copies, without waiting.
+func (m *Mesh) BackUpDisks(ids ...topology.NodeID) (rollBack func()) {
+	m.t.Helper()
+	backupDirectory := m.t.TempDir()
+	m.KillNodes(ids...)
+	for _, id := range ids {
+		RequireNoError(m.t, deployment.ReplaceDirectory(filepath.Join(backupDirectory, id.String()), deployment.GetDataDirectory(m.Directory, id)))
+	}
+	m.StartNodes(ids...)
+	return func() {
+		m.t.Helper()
+		m.KillNodes(ids...)
+		for _, id := range ids {
+			RequireNoError(m.t, deployment.ReplaceDirectory(deployment.GetDataDirectory(m.Directory, id), filepath.Join(backupDirectory, id.String())))
+		}
+		RequireNoError(m.t, m.Start(ids...))
+	}
+}

@@ -1,0 +1,190 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+func (k *checker) observeUpdate(update *registry.Update) {
+	if !slices.Contains(k.unstored, update) {
+		k.unstored = append(k.unstored, update)
+		k.updateFacts()
+	}
+}
+
+// observeLog checks that p's registry log agrees with every log seen so far.
+func (k *checker) observeLog(p *process) {
+	local := p.verifier.Registry
+	if size := min(local.Size(), k.log.Size()); local.CheckpointAt(size) != k.log.CheckpointAt(size) {
+		reportViolation("log agreement", "%s has another registry log of size %d", p, size)
+	}
+	if err := p.verifier.Log.GetSplitView(); err != nil {
+		reportViolation("log agreement", "%s reported a %v", p, err)
+	}
+	if count := len(local.ListEvidence()); local.Size() == k.log.Size() && count != len(k.log.ListEvidence()) {
+		reportViolation("P4", "%s derived %d proofs from the registry log, expected %d", p, count, len(k.log.ListEvidence()))
+	}
+	if local.Size() <= k.log.Size() {
+		return
+	}
+	for k.log.Size() < local.Size() {
+		k.appendEntry(local.GetEntry(k.log.Size()))
+	}
+	k.updateFacts()
+	for group := range topology.GroupID(k.mesh.getGroupCount()) {
+		k.checkLogDurability(group)
+	}
+}
+
+func (k *checker) appendEntry(entry []byte) {
+	before := k.log.GetPendingBarriers()
+	if err := k.log.Append(entry); err != nil {
+		reportViolation("log agreement", "%v", err)
+	}
+	after := k.log.GetPendingBarriers()
+	for _, barrier := range before {
+		if !slices.ContainsFunc(after, func(pending registry.Barrier) bool { return pending.ID == barrier.ID }) {
+			k.storedBarriers = append(k.storedBarriers, barrier)
+		}
+	}
+}
+
+func (k *checker) updateFacts() {
+	k.unstored = slices.DeleteFunc(k.unstored, func(update *registry.Update) bool {
+		status, err := k.log.CheckUpdate(update)
+		if err == nil && status != registry.UpdateNew {
+			k.logged.addUpdate(update)
+		}
+		if status == registry.UpdateStored {
+			k.stored.addUpdate(update)
+		}
+		return status == registry.UpdateStored
+	})
+	for _, evidence := range k.log.ListEvidence() {
+		signer := findSignerByKey(evidence.PublicKey)
+		if k.getHistory(evidence.Key).equivocators&signer == 0 {
+			reportViolation("evidence", "signer %d is accused, but signed one digest for %s", signer.First(), evidence.Key)
+		}
+		if k.logged.accused |= signer; evidence.Stored {
+			k.stored.accused |= signer
+		}
+	}
+}
+
+// hasMajority reports whether W voters of group match. The durability checks use
+// it to find a majority that could contradict a promise, which is far more
+// frequent than a request that happens to reach exactly that majority.
+func (k *checker) hasMajority(group topology.GroupID, matches func(*process) bool) bool {
+	return k.mesh.countOwners(group, func(owner *node) bool {
+		voter := owner.findVoter()
+		return voter != nil && matches(voter)
+	}) >= k.mesh.layout.Majority()
+}
+
+func (k *checker) checkDurability(group topology.GroupID) {
+	k.checkLogDurability(group)
+	for _, history := range k.histories {
+		if history.accepted != nil && history.accepted.process.node.group == group {
+			k.checkMarkDurability(history)
+		}
+	}
+}
+
+func (k *checker) checkMarkDurability(history *keyHistory) {
+	accepted := history.accepted
+	if !k.mayLackHistory(history.key) && k.hasMajority(k.locateKey(history.key), func(p *process) bool {
+		return p.verifier.Replica.IsServing() && !hasMark(k.loadDurableRecord(p.disk, history.key), accepted.digest)
+	}) {
+		reportViolation("mark durability", "a majority of active owners has no durable mark for the accepted %s", accepted.submission)
+	}
+}
+
+func (k *checker) checkLogDurability(group topology.GroupID) {
+	for _, barrier := range k.storedBarriers {
+		if slices.Contains(barrier.Groups, group) && k.hasMajority(group, func(p *process) bool { return p.verifier.Registry.Size() < barrier.Size }) {
+			reportViolation("the barrier", "entry %d is stored, but a majority of group %d is active without it", barrier.Size-1, group)
+		}
+	}
+	if size := k.log.Size(); group == topology.RegistryGroup && size > 0 && k.hasMajority(group, func(p *process) bool {
+		register := p.verifier.Log.GetAcceptorState()
+		return register.Index < size-1 || register.Index == size-1 && !bytes.Equal(register.Value, k.log.GetEntry(size-1))
+	}) {
+		reportViolation("log durability", "entry %d is chosen, but a majority of the acceptors is active without it", size-1)
+	}
+}
+
+func (k *checker) loadDurableRecord(d *disk, key certificate.Key) *record.Record {
+	loaded := new(record.Record)
+	if stored := d.findRecord(storage.Key{Space: k.findEpoch(key).ID, Round: key.Round}); stored != nil {
+		if err := codec.Decode(stored.value, loaded); err != nil {
+			reportViolation("the disk format", "record of %s: %v", key, err)
+		}
+	}
+	return loaded
+}
+
+// checkSettled returns nil if each node has one serving process and no
+// background work remains.
+func (k *checker) checkSettled() error {
+	for _, n := range k.mesh.nodes {
+		if len(n.disks) > 1 {
+			return fmt.Errorf("%s has two copies", n.id)
+		}
+		if p := n.findVoter(); p == nil || !p.verifier.Replica.IsServing() {
+			return fmt.Errorf("%s waits for %s", n.id, n.findProcess(0).verifier.Replica.GetStatus().WaitingFor)
+		}
+		if n.findVoter().failingOffloadCount > 0 {
+			return fmt.Errorf("%s has yet to learn the outcome of a read from a failing disk", n.id)
+		}
+		log := n.findVoter().verifier.Log
+		if register := log.GetAcceptorState(); register.HasValue() || len(log.ListUnloggedProofs()) > 0 {
+			return fmt.Errorf("%s has a proposal or a proof that is not in the log", n.id)
+		}
+	}
+	if pending := k.log.GetPendingBarriers(); len(pending) > 0 {
+		return fmt.Errorf("barrier %d is pending", pending[0].ID)
+	}
+	for _, history := range k.histories {
+		if err := k.checkRecordSettled(history.key); err != nil {
+			return err
+		}
+	}
+	return k.checkLogsEqual()
+}
+
+func (k *checker) checkLogsEqual() error {
+	for _, n := range k.mesh.nodes {
+		if size := n.findProcess(0).verifier.Registry.Size(); size != k.log.Size() {
+			return fmt.Errorf("%s has %d of %d registry log entries", n.id, size, k.log.Size())
+		}
+	}
+	return nil
+}
+
+// checkRecordSettled requires that all owners have the same record and that its
+// conflicts are stored evidence, even if each statement reached only one owner.
+func (k *checker) checkRecordSettled(key certificate.Key) error {
+	epoch := k.findEpoch(key)
+	if epoch == nil || epoch.IsPruned(key.Round) {
+		return nil
+	}
+	owners := k.mesh.getOwners(k.locateKey(key))
+	first := k.loadDurableRecord(owners[0].current, key)
+	for _, owner := range owners[1:] {
+		if other := k.loadDurableRecord(owner.current, key); first.Join(other) || other.Join(first) {
+			return fmt.Errorf("%s and %s have different records for %s", owners[0].id, owner.id, key)
+		}
+	}
+	if missing := first.GetConflicting() &^ epoch.Quarantined; missing != 0 {
+		return fmt.Errorf("member %d has a conflict for %s, but is not quarantined", missing.First(), key)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+)
+
+// facts is a naive model of the registry, which shares no decision code with
+// the verifier. Its lineage has one level: signers and their parents. A copy is
+// a snapshot, because updates only grows.
+type facts struct {
+	accused signerSet
+	updates []*registry.Update
+	related [signerCount]signerSet
+}
+
+func (f *facts) addUpdate(update *registry.Update) {
+	if slices.Contains(f.updates, update) {
+		return
+	}
+	f.updates = append(f.updates, update)
+	// Each update of buildParentUpdate has its own parent.
+	var siblings signerSet
+	for _, declaration := range update.Lineage {
+		if len(declaration.Parents) > 0 {
+			siblings |= findSignerByID(declaration.ID)
+		}
+	}
+	for index := range siblings.All() {
+		f.related[index] |= siblings
+	}
+}
+
+// computeWeight returns the size of the largest subset without related signers.
+func (f *facts) computeWeight(candidates signerSet) int {
+	if candidates &^= f.accused; candidates == 0 {
+		return 0
+	}
+	first := candidates.First()
+	rest := candidates &^ bitset.Only(first)
+	if rest&f.related[first] == 0 {
+		return 1 + f.computeWeight(rest)
+	}
+	return max(f.computeWeight(rest), 1+f.computeWeight(rest&^f.related[first]))
+}
+
+// getThreshold returns 0 if key's committee epoch is not registered.
+func (f *facts) getThreshold(key certificate.Key) int {
+	for _, update := range f.updates {
+		for _, committee := range update.Committees {
+			if committee.Name == key.Committee && committee.Epoch == key.Epoch {
+				return committee.Threshold
+			}
+		}
+	}
+	return 0
+}
+
+func (f *facts) isSealed(key certificate.Key) bool {
+	return slices.ContainsFunc(f.updates, func(update *registry.Update) bool {
+		return slices.ContainsFunc(update.Seals, func(seal registry.Range) bool {
+			return seal.Committee == key.Committee && seal.Epoch == key.Epoch && key.Round <= seal.ThroughRound
+		})
+	})
+}
+
+// keyHistory is everything that clients sent and got for one decision key.
+type keyHistory struct {
+	key   certificate.Key
+	calls []*call
+	// firstDigests has the first digest of each signer in signed.
+	firstDigests         [signerCount]certificate.Digest
+	signed, equivocators signerSet
+	accepted             *call
+	refused              []*call
+}
+
+func (h *keyHistory) addCall(c *call) {
+	h.calls = append(h.calls, c)
+	for index := range c.valid.All() {
+		if !h.signed.Has(index) {
+			h.firstDigests[index] = c.digest
+		} else if h.firstDigests[index] != c.digest {
+			h.equivocators |= bitset.Only(index)
+		}
+	}
+	h.signed |= c.valid
+}
+
+// promises is what a request for one key must observe, because it was stored or
+// answered before the request began.
+type promises struct {
+	stored   facts
+	accepted *call
+	refused  []*call
+}

@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+var emptyImage = image{origin: storage.OriginEmpty}
+
+// disk is one data directory of a node.
+type disk struct {
+	image
+	process *process // nil while none runs
+}
+
+// node is one identity. It has two disks while it is duplicated.
+type node struct {
+	mesh  *mesh
+	id    topology.NodeID
+	group topology.GroupID
+	disks []*disk
+	// current is the disk on which incarnation, the node's highest, finished
+	// recovery. It is nil once that disk is lost.
+	current     *disk
+	incarnation quorum.Incarnation
+	// backups has every image that was ever durable, oldest first.
+	backups []image
+	// routes has one bit per sending node: the copy that the address leads it to.
+	routes uint64
+}
+
+func (n *node) addDisk(content image) *disk {
+	n.disks = append(n.disks, &disk{image: content})
+	return n.disks[len(n.disks)-1]
+}
+
+// removeDisk discards d. An empty disk replaces the node's last one.
+func (n *node) removeDisk(d *disk) {
+	n.disks = slices.DeleteFunc(slices.Clone(n.disks), func(other *disk) bool { return other == d })
+	if n.current == d {
+		n.current = nil
+	}
+	if len(n.disks) == 0 {
+		n.addDisk(emptyImage)
+	}
+}
+
+// replaceDisk crashes the node and leaves it with one disk that holds content.
+func (n *node) replaceDisk(content image) {
+	n.crash()
+	n.mesh.logf("%s gets a disk with end %d and origin %d", n.id, content.end, content.origin)
+	n.disks, n.current = nil, nil
+	n.addDisk(content)
+}
+
+// duplicate starts a second process from content, and returns it.
+func (n *node) duplicate(content image) *process {
+	n.mesh.logf("%s is duplicated", n.id)
+	return startProcess(n, n.addDisk(content))
+}
+
+// start runs a process on each disk that has none.
+func (n *node) start() {
+	for _, d := range n.disks {
+		if d.process == nil {
+			startProcess(n, d)
+		}
+	}
+}
+
+func (n *node) crash() {
+	for _, d := range n.disks {
+		if d.process != nil {
+			d.process.crash()
+		}
+	}
+}
+
+func (n *node) restartProcess() {
+	n.crash()
+	n.start()
+}
+
+// isStale reports whether the node counts toward its group's bound: it has lost
+// its current disk, or another of its disks has yet to recover. A superseded copy
+// that still runs counts only in a group of two, where one peer holds its fence.
+func (n *node) isStale() bool {
+	return n.current == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
+		return d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
+	})
+}
+
+func (m *mesh) countStale(group topology.GroupID) int { return m.countOwners(group, (*node).isStale) }
+
+func (m *mesh) countOwners(group topology.GroupID, matches func(*node) bool) int {
+	count := 0
+	for _, owner := range m.getOwners(group) {
+		if matches(owner) {
+			count++
+		}
+	}
+	return count
+}
+
+// findVoter returns the active process on the current disk, or nil.
+func (n *node) findVoter() *process {
+	if d := n.current; d != nil && d.process != nil && d.process.hasRecovered && d.process.verifier.Active {
+		return d.process
+	}
+	return nil
+}
+
+// findProcess returns a running process, or nil. Of two, choice selects one.
+func (n *node) findProcess(choice uint64) *process {
+	for offset := range n.disks {
+		if p := n.disks[(int(choice&1)+offset)%len(n.disks)].process; p != nil {
+			return p
+		}
+	}
+	return nil
+}

@@ -1,0 +1,236 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const (
+	maxClockOffset = 48 * time.Hour
+	// maxExitDelay is how long a failed verifier may still receive events.
+	maxExitDelay     = 50 * time.Millisecond
+	maxStepsPerEvent = 100_000
+)
+
+// process is one start of a verifier. It drives the event loop and implements
+// host.Environment.
+type process struct {
+	mesh     *mesh
+	node     *node
+	disk     *disk
+	store    *store
+	verifier *protocol.Verifier
+	link     uint32
+	// clockBase is the process's time at simulated time zero.
+	clockBase time.Time
+	// tickTime is the time of the scheduled tick, or 0.
+	tickTime time.Duration
+
+	// stepCount counts the calls of store.GetEnd in the current event.
+	stepCount int
+	isPaused  bool
+	backlog   []func()
+	// failingOffloadCount counts the unfinished offloads that ran while reads failed.
+	failingOffloadCount int
+
+	// activationEnd is the end of the log when the verifier became active, or 0.
+	activationEnd storage.Position
+	// hasRecovered is set once the log is durable up to activationEnd.
+	hasRecovered bool
+	// hadDuplicate is set if the node had a second disk during this process.
+	hadDuplicate bool
+	isExiting    bool
+	// mergeReplyEvents has, by slot, the last event that delivered a merge reply.
+	mergeReplyEvents [topology.MaxReplicas]uint64
+}
+
+func startProcess(n *node, d *disk) *process {
+	m := n.mesh
+	p := &process{mesh: m, node: n, disk: d, clockBase: time.Unix(1_800_000_000, 0).Add(m.drawDuration(maxClockOffset))}
+	m.processes = append(m.processes, p)
+	d.process, p.link, p.store = p, uint32(len(m.processes)), openStore(p)
+	for _, other := range n.disks {
+		if len(n.disks) > 1 && other.process != nil {
+			other.process.hadDuplicate = true
+		}
+	}
+	m.logf("%s starts", p)
+	p.verifier = protocol.New(protocol.Config{
+		Host: host.Config{
+			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p,
+			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
+		},
+		Coordinator: coordinator.Config{Signatures: cachingVerifier{}, WorkerCount: 2},
+		AddressBook: addressBook,
+	}, p.getTime())
+	p.runEvent(func() {})
+	return p
+}
+
+func (p *process) String() string { return fmt.Sprintf("%s#%d", p.node.id, p.link) }
+
+func (p *process) getTime() time.Time { return p.clockBase.Add(p.mesh.now) }
+
+func (p *process) isRunning() bool { return p.disk.process == p }
+
+// schedule calls run after delay, unless the process has stopped by then.
+func (p *process) schedule(delay time.Duration, run func()) {
+	p.mesh.schedule(delay, func() {
+		if p.isRunning() {
+			run()
+		}
+	})
+}
+
+// runEvent runs handle on the event loop.
+func (p *process) runEvent(handle func()) {
+	if p.isPaused {
+		p.backlog = append(p.backlog, handle)
+		return
+	}
+	m, v := p.mesh, p.verifier
+	p.stepCount = 0
+	v.SetTime(p.getTime())
+	handle()
+	v.Flush()
+	m.checker.observeLog(p)
+	if v.Active && p.activationEnd == 0 {
+		p.activationEnd = p.store.end
+	}
+	if v.Err() != nil && !p.isExiting {
+		p.beginExit(v.Err())
+	}
+	p.scheduleTick()
+	if m.drawBool(m.batchRate) {
+		p.pause(m.drawDuration(m.maxNetworkDelay))
+	}
+}
+
+func (p *process) scheduleTick() {
+	tickTime := max(p.verifier.GetNextTick().Sub(p.clockBase), p.mesh.now)
+	if p.tickTime != 0 && p.tickTime <= tickTime {
+		return
+	}
+	p.tickTime = tickTime
+	p.schedule(tickTime-p.mesh.now, func() {
+		if p.tickTime == tickTime {
+			p.tickTime = 0
+			p.runEvent(func() {})
+		}
+	})
+}
+
+// pause stops the event loop for duration. Its events then run as one batch.
+func (p *process) pause(duration time.Duration) {
+	if p.isPaused {
+		return
+	}
+	p.isPaused = true
+	p.schedule(duration, func() {
+		backlog := p.backlog
+		if p.isPaused, p.backlog = false, nil; len(backlog) == 0 {
+			return
+		}
+		p.runEvent(func() {
+			for _, handle := range backlog {
+				handle()
+			}
+		})
+	})
+}
+
+// handleSync records that synced is on the disk and tells the verifier.
+func (p *process) handleSync(synced image) {
+	p.disk.image = synced
+	p.node.backups = append(p.node.backups, synced)
+	p.detectRecovery()
+	p.runEvent(func() { p.verifier.HandleDurable(synced.end) })
+}
+
+func (p *process) detectRecovery() {
+	if p.hasRecovered || p.activationEnd == 0 || p.disk.end < p.activationEnd {
+		return
+	}
+	m, n, incarnation := p.mesh, p.node, p.verifier.Vector[p.verifier.Slot]
+	m.logf("%s has recovered as incarnation %d", p, incarnation)
+	activeCount := m.countOwners(n.group, func(owner *node) bool { return owner != n && owner.findVoter() != nil })
+	m.markIf(coldStart, n.isStale() && activeCount < m.layout.RecoveryQuorum())
+	m.markIf(twoActiveCopies, n.findVoter() != nil)
+	p.hasRecovered = true
+	if incarnation > n.incarnation || n.current == nil && !p.hadDuplicate {
+		n.current, n.incarnation = p.disk, incarnation
+	}
+	m.checker.checkDurability(n.group)
+}
+
+// beginExit acts as the supervisor of a verifier that has stopped with err.
+func (p *process) beginExit(err error) {
+	m := p.mesh
+	m.logf("%s fails: %v", p, err)
+	isSuperseded := errors.Is(err, host.ErrSuperseded)
+	switch {
+	case isSuperseded && p.activationEnd != 0 && !p.hadDuplicate:
+		reportViolation("fencing", "%s was superseded, although it was the only copy", p)
+	case isSuperseded:
+		m.mark(supersededCopy)
+	case errors.Is(err, errInjected):
+		m.mark(failedDisk)
+	default:
+		reportViolation("progress", "%s stopped: %v", p, err)
+	}
+	p.isExiting = true
+	p.schedule(m.drawDuration(maxExitDelay), func() {
+		p.crash()
+		p.node.start()
+	})
+}
+
+// crash stops the process. The disk of a superseded copy is discarded, because
+// restarting it would add a stale disk outside the fault generator's bound.
+func (p *process) crash() {
+	m, n := p.mesh, p.node
+	m.logf("%s stops", p)
+	m.markIf(crashDuringRecovery, !p.hasRecovered)
+	p.store.crash()
+	p.disk.process = nil
+	if errors.Is(p.verifier.Err(), host.ErrSuperseded) || p.hasRecovered && p.disk != n.current {
+		n.removeDisk(p.disk)
+	}
+}
+
+// Send implements host.Environment.
+func (p *process) Send(to host.Peer, message wire.Encoded) {
+	if p.activationEnd == 0 {
+		if decoded := p.mesh.network.decodeMessage(p, message); findAcknowledgementVector(decoded) != nil {
+			reportViolation("P5", "%s sent %T before it recovered", p, decoded)
+		}
+	}
+	p.mesh.network.send(p, to, message)
+}
+
+// Offload implements host.Environment.
+func (p *process) Offload(_ host.WorkKind, work, done func()) {
+	m := p.mesh
+	p.schedule(m.drawDuration(m.maxOffloadDelay), func() {
+		work()
+		finish := done
+		if p.store.isReadFailing {
+			p.failingOffloadCount++
+			finish = func() {
+				p.failingOffloadCount--
+				done()
+			}
+		}
+		p.schedule(m.drawDuration(m.maxOffloadDelay), func() { p.runEvent(finish) })
+	})
+}

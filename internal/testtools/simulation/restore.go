@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+const (
+	// restoreSigners are outside the random workload, so none is quarantined.
+	restoreSigners = (1<<signerCount - 1) &^ workloadSigners
+	// witnessDelay is enough for an owner's progress to reach its witnesses.
+	witnessDelay = time.Second
+)
+
+// runRestore takes a settled mesh beyond the bound on stale disks: W or more owners
+// of group restart from backups that lack an acceptance. The group must hold until
+// the authority restores it, and then serve new epochs only.
+func (m *mesh) runRestore(group topology.GroupID) {
+	owners := m.getOwners(group)[:drawElement(m.random, m.layout.Majority(), m.layout.Replicas, m.layout.Replicas)]
+	backups := make([]image, len(owners))
+	for slot, owner := range owners {
+		backups[slot] = owner.drawBackup()
+	}
+	lost := m.acceptInNewEpoch(group, 1)
+	m.runFor(witnessDelay)
+	for slot, owner := range owners {
+		owner.replaceDisk(backups[slot])
+		owner.start()
+	}
+	m.runFor(witnessDelay)
+	m.runUntil(func() error {
+		for _, owner := range owners {
+			if owner.findVoter() != nil {
+				reportViolation("P5", "%s recovered although %d disks of its group are stale", owner.id, len(owners))
+			}
+			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore") {
+				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", owner.id, status.WaitingFor)
+			}
+		}
+		return m.checker.checkLogsEqual()
+	})
+
+	restore := registry.Restore{ID: 1, Group: group}
+	m.orderRestore(restore)
+	if m.drawBool(0.5) {
+		// The order must outlive the processes that received it.
+		for _, owner := range owners {
+			owner.restartProcess()
+		}
+		m.waitForRecovery(owners...)
+	}
+	conflicting := lost
+	conflicting.digest = buildDigest(1)
+	if early := m.drawProcess(group).submit(conflicting); m.waitForResult(early).Verdict != certificate.VerdictHold {
+		reportViolation("restore", "%s answered %s before its epochs were sealed", early.process, early.result.Verdict)
+	}
+	m.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
+	m.waitUntilSettled()
+	if result := m.decideAll(conflicting)[0].result; result.Reason != certificate.ReasonSealed || !result.HistoryIncomplete {
+		reportViolation("restore", "an old key got %+v, expected a sealed key with an incomplete history", result)
+	}
+	m.acceptInNewEpoch(group, 2)
+	m.waitUntilSettled()
+	m.mark(restoredGroup)
+	m.markIf(restoredRegistryGroup, group == topology.RegistryGroup)
+}
+
+// orderRestore returns once the owners have recovered from their stale disks.
+func (m *mesh) orderRestore(restore registry.Restore) {
+	owners, order := m.getOwners(restore.Group), &registry.RestoreOrder{Restore: restore}
+	for _, owner := range owners {
+		order.BootIDs = append(order.BootIDs, uint64(owner.findProcess(0).verifier.Replica.GetStatus().Boot))
+	}
+	signed := meshAuthority.Sign(order)
+	for _, owner := range owners {
+		p := owner.findProcess(0)
+		p.runEvent(func() {
+			if err := p.verifier.Replica.BeginRestore(signed); err != nil {
+				reportViolation("restore", "%s rejected the order: %v", p, err)
+			}
+		})
+	}
+	m.waitForRecovery(owners...)
+}
+
+func (m *mesh) waitForRecovery(nodes ...*node) {
+	m.runUntil(func() error {
+		for _, n := range nodes {
+			if n.isStale() || n.findVoter() == nil {
+				return fmt.Errorf("%s has not recovered", n.id)
+			}
+		}
+		return nil
+	})
+}
+
+func (m *mesh) waitForResult(c *call) *certificate.Result {
+	m.runUntil(func() error {
+		if c.result == nil {
+			return errUnanswered
+		}
+		return nil
+	})
+	return c.result
+}
+
+// acceptInNewEpoch registers an epoch and has group accept a certificate in it.
+func (m *mesh) acceptInNewEpoch(group topology.GroupID, epoch uint64) submission {
+	definition := registry.Committee{Name: "restore", Epoch: epoch, Threshold: restoreSigners.Count()}
+	m.applyUpdate(buildCommitteeUpdate(definition, restoreSigners))
+	s := submission{key: certificate.Key{Committee: definition.Name, Epoch: epoch}, valid: restoreSigners}
+	for m.checker.locateKey(s.key) != group {
+		s.key.Round++
+	}
+	// The checker rejects a refusal.
+	m.decideAll(s)
+	m.waitUntilSettled()
+	return s
+}

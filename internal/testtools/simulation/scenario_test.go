@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+)
+
+const (
+	scenarioSeedCount = 3
+	// shortWait is many round trips of a healthy mesh, and less than any resend interval.
+	shortWait = 30 * time.Millisecond
+	// longWait is several resend intervals, and less than a request's timeout.
+	longWait = time.Second
+)
+
+// Scenarios use one committee: signers 1 to 11 with a threshold of 7.
+var (
+	scenarioKey  = certificate.Key{Committee: "payments", Epoch: 1, Round: 5}
+	certificateX = submission{key: scenarioKey, digest: buildDigest(1), valid: selectSigners(1, 7)}
+	certificateY = submission{key: scenarioKey, digest: buildDigest(2), valid: selectSigners(5, 11)}
+)
+
+// scenario is a mesh whose faults a test directs. The checker still sees every
+// event, so a scenario asserts only what it adds to the general promises.
+type scenario struct {
+	*mesh
+	t *testing.T
+}
+
+func selectSigners(first, last int) signerSet { return 1<<(last+1) - 1<<first }
+
+func buildScenarioEpoch(epoch uint64) *registry.Update {
+	return buildCommitteeUpdate(registry.Committee{Name: scenarioKey.Committee, Epoch: epoch, Threshold: 7}, selectSigners(1, 11))
+}
+
+// buildPruneUpdate seals and prunes the scenario's epoch through round.
+func buildPruneUpdate(round uint64) *registry.Update {
+	ranges := []registry.Range{{Committee: scenarioKey.Committee, Epoch: scenarioKey.Epoch, ThroughRound: round}}
+	return &registry.Update{Seals: ranges, Prunes: ranges}
+}
+
+// runScenario runs script on a settled mesh, once for each of a few seeds.
+func runScenario(t *testing.T, replicas, groupCount int, script func(*scenario)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
+		s := &scenario{newMesh(meshConfig{replicas: replicas, groupCount: groupCount}, rand.New(rand.NewPCG(seed, 0)), nil), t}
+		if *isReplay {
+			s.trace = os.Stdout
+		}
+		if err := catchViolation(func() {
+			s.waitUntilSettled()
+			s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch))
+			s.runFor(longWait)
+			script(s)
+			s.repairMesh()
+		}); err != nil {
+			t.Fatalf("-seed %d -replay: %v", seed, err)
+		}
+	}
+}
+
+func (s *scenario) repairMesh() {
+	s.stopFaults()
+	s.waitUntilSettled()
+}
+
+func (s *scenario) getKeyOwners() []*node { return s.getOwners(s.checker.locateKey(scenarioKey)) }
+
+// getProcess returns the older process of a duplicated node.
+func (n *node) getProcess() *process { return n.findProcess(0) }
+
+func (n *node) restartFrom(content image) {
+	n.replaceDisk(content)
+	n.start()
+}
+
+type predicate = func(*packet) bool
+
+func matchSender(nodes ...*node) predicate {
+	return func(p *packet) bool { return slices.Contains(nodes, p.from.node) }
+}
+
+func matchReceiver(nodes ...*node) predicate {
+	return func(p *packet) bool { return slices.Contains(nodes, p.from.mesh.nodes[p.to.Node]) }
+}
+
+func matchAll(predicates []predicate) predicate {
+	return func(p *packet) bool {
+		return !slices.ContainsFunc(predicates, func(matches predicate) bool { return !matches(p) })
+	}
+}
+
+func (s *scenario) dropPackets(predicates ...predicate) *filter {
+	return s.network.dropPackets(matchAll(predicates))
+}
+
+func (s *scenario) holdPackets(predicates ...predicate) *filter {
+	return s.network.holdPackets(matchAll(predicates))
+}
+
+// releasePackets removes f and lets what it held take effect.
+func (s *scenario) releasePackets(f *filter) {
+	s.t.Helper()
+	if len(f.held) == 0 {
+		s.t.Fatal("the filter held no packet, so the scenario did not reach its situation")
+	}
+	s.network.removeFilter(f)
+	s.runFor(shortWait)
+}
+
+// isolateNodes separates nodes from all others, in both directions.
+func (s *scenario) isolateNodes(nodes ...*node) *filter {
+	return s.dropPackets(func(p *packet) bool { return matchSender(nodes...)(p) != matchReceiver(nodes...)(p) })
+}
+
+func (s *scenario) expectVerdict(c *call, expected certificate.Verdict) *certificate.Result {
+	s.t.Helper()
+	result := s.waitForResult(c)
+	if result.Verdict != expected {
+		s.t.Fatalf("%s answered %s with %+v, expected %s", c.process, c.submission, result, expected)
+	}
+	return result
+}
+
+// expectRefusalOfY also requires that the refusal lists X. It may list Y too, if
+// an owner that lacked X endorsed it.
+func (s *scenario) expectRefusalOfY(p *process) (listed []certificate.Digest) {
+	s.t.Helper()
+	listed = s.expectVerdict(p.submit(certificateY), certificate.VerdictRefuse).PossiblyAcceptedDigests
+	if !slices.Contains(listed, certificateX.digest) {
+		s.t.Fatalf("possiblyAcceptedDigests is %v, expected it to contain %v", listed, certificateX.digest)
+	}
+	return listed
+}
+
+// expectQuarantined requires one stored proof per expected signer at every node.
+func (s *scenario) expectQuarantined(expected signerSet) {
+	s.t.Helper()
+	s.waitUntilSettled()
+	for _, n := range s.nodes {
+		var actual signerSet
+		proofs := n.getProcess().verifier.Registry.ListEvidence()
+		for _, proof := range proofs {
+			if proof.Stored {
+				actual |= findSignerByKey(proof.PublicKey)
+			}
+		}
+		if actual != expected || len(proofs) != expected.Count() {
+			s.t.Fatalf("%s has %d proofs that quarantine %012b, expected %012b", n.id, len(proofs), actual, expected)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// Outcome is the result of one schedule.
+type Outcome struct {
+	// Err describes the violation or panic that ended the schedule, if any.
+	Err        error
+	Coverage   Coverage
+	EventCount uint64
+}
+
+// RunSchedule runs the random schedule of seed: requests under faults, and then
+// a repaired mesh that must settle and decide every certificate. If trace is not
+// nil, it receives one line per event. Schedules may run concurrently.
+func RunSchedule(seed uint64, trace io.Writer) Outcome {
+	random := rand.New(rand.NewPCG(seed, seed))
+	config := meshConfig{replicas: drawElement(random, 3, 5), groupCount: drawElement(random, 1, 1, 2, 2, 3)}
+	if random.IntN(16) == 0 {
+		config.replicas = drawElement(random, 1, 2, 4, 7)
+	}
+	if config.groupCount > 1 && random.IntN(8) == 0 {
+		config.addedGroupCount = 1
+	}
+	m := newMesh(config, random, trace)
+	m.logf("%+v", config)
+	err := catchViolation(m.runSchedule)
+	return Outcome{Err: err, Coverage: m.coverage, EventCount: m.eventCount}
+}
+
+func catchViolation(run func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case *violation:
+			err = cause
+		default:
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	run()
+	return nil
+}
+
+func (m *mesh) runSchedule() {
+	w := &workload{mesh: m}
+	isStartHealthy := m.drawBool(0.95)
+	for range 1 + m.random.IntN(2) {
+		if c := w.addCommittee(); isStartHealthy {
+			m.waitUntilSettled()
+			m.applyUpdate(c.update)
+		}
+	}
+
+	const ms = time.Millisecond
+	duration := drawElement(m.random, 50*ms, 200*ms, 200*ms, 600*ms, 600*ms, 1500*ms, 4000*ms)
+	startFaults(m, duration)
+	w.start(duration)
+	m.runFor(duration)
+
+	m.stopFaults()
+	accused := m.checker.logged.accused
+	m.waitUntilSettled()
+	m.markIf(evidenceAfterFaults, m.checker.logged.accused != accused)
+	w.finishUpdates()
+	m.decideAll(w.submissions...)
+	m.waitUntilSettled()
+	m.compareVerdicts(w.submissions)
+
+	if m.genesis.GroupCount == m.getGroupCount() && m.getGroupCount() > 1 && m.drawBool(0.1) {
+		m.runRestore(topology.GroupID(m.random.IntN(m.getGroupCount())))
+		m.compareVerdicts(w.submissions)
+	}
+}
+
+func (m *mesh) waitUntilSettled() { m.runUntil(m.checker.checkSettled) }
+
+// finishUpdates applies the updates that the faults interrupted.
+func (w *workload) finishUpdates() {
+	for _, c := range w.committees {
+		w.applyUpdate(c.update)
+	}
+	for _, update := range slices.Clone(w.checker.unstored) {
+		w.applyUpdate(update)
+	}
+}
+
+// compareVerdicts asks two random owners of a settled mesh for each certificate.
+func (m *mesh) compareVerdicts(submissions []submission) {
+	calls := m.decideAll(slices.Concat(submissions, submissions)...)
+	for index, s := range submissions {
+		first, second := calls[index], calls[index+len(submissions)]
+		if first.result.Verdict != second.result.Verdict || !slices.Equal(first.result.Signers, second.result.Signers) {
+			reportViolation("P4", "for %s, %s answered %+v and %s answered %+v", s, first.process, first.result, second.process, second.result)
+		}
+	}
+}
