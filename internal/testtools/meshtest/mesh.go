@@ -30,16 +30,27 @@ func StartMesh(t testing.TB, nodeCount int) *Mesh {
 	executable := GetExecutable(t)
 	temporary, err := deployment.StartTemporaryMesh(NewContext(t), executable, deployment.Options{NodeCount: nodeCount})
 	RequireNoError(t, err)
+	t.Cleanup(func() { RequireNoError(t, temporary.Close()) })
+	return superviseMesh(t, &temporary.Supervisor)
+}
+
+// OpenMesh is StartMesh for an existing mesh directory. It starts no node.
+func OpenMesh(t testing.TB, meshDirectory string) *Mesh {
+	t.Helper()
+	return superviseMesh(t, &deployment.Supervisor{Executable: GetExecutable(t), Directory: meshDirectory})
+}
+
+func superviseMesh(t testing.TB, supervisor *deployment.Supervisor) *Mesh {
 	t.Cleanup(func() {
-		for _, process := range temporary.ListProcesses() {
+		for _, process := range supervisor.ListProcesses() {
 			if t.Failed() {
 				content, _ := os.ReadFile(process.LogPath)
 				t.Logf("log of %s:\n%s", process.ID, content[max(0, len(content)-logTailBytes):])
 			}
 		}
-		RequireNoError(t, temporary.Close())
+		supervisor.StopAll()
 	})
-	return &Mesh{Supervisor: &temporary.Supervisor, t: t}
+	return &Mesh{Supervisor: supervisor, t: t}
 }
 
 // NewContext returns a context that ends after Timeout, or with the test.

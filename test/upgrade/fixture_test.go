@@ -1,0 +1,137 @@
+// Package upgrade tests that the current build opens the mesh directories that
+// commit bbf142f wrote. testdata/make-fixtures.sh describes their contents.
+package upgrade
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+const (
+	exitSuccess = 0
+	exitError   = 2
+)
+
+func TestMain(m *testing.M) { meshtest.Main(m) }
+
+// fixture is an extracted archive, and its mesh.
+type fixture struct {
+	*meshtest.Mesh
+	t         *testing.T
+	directory string
+}
+
+// openFixture extracts an archive and moves its mesh to free ports. It starts no node.
+func openFixture(t *testing.T, archiveName string) *fixture {
+	t.Helper()
+	directory := t.TempDir()
+	meshtest.RequireNoError(t, extractArchive(filepath.Join("testdata", archiveName), directory))
+	meshDirectory := filepath.Join(directory, "mesh")
+	moveToFreePorts(t, meshDirectory)
+	return &fixture{meshtest.OpenMesh(t, meshDirectory), t, directory}
+}
+
+func (f *fixture) getPath(elements ...string) string {
+	return filepath.Join(f.directory, filepath.Join(elements...))
+}
+
+// readCertificate returns the certificate "first" or "conflict" of a round.
+func (f *fixture) readCertificate(committee string, round int, message string) *certificate.Certificate {
+	f.t.Helper()
+	signed, err := messagefile.ReadCertificate(f.getPath("certificates", fmt.Sprintf("%s-%d-%s.json", committee, round, message)))
+	meshtest.RequireNoError(f.t, err)
+	return signed
+}
+
+func extractArchive(archivePath, outputDirectory string) error {
+	file, err := os.Open(archivePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decompressed, err := gzip.NewReader(file)
+	if err != nil {
+		return err
+	}
+	for archive := tar.NewReader(decompressed); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		path, info := filepath.Join(outputDirectory, header.Name), header.FileInfo()
+		if info.IsDir() {
+			err = os.Mkdir(path, info.Mode().Perm())
+		} else {
+			content, readErr := io.ReadAll(archive)
+			err = errors.Join(readErr, os.WriteFile(path, content, info.Mode().Perm()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// moveToFreePorts signs the next address book, which has the same hosts and
+// reserved ports, and edits the configuration files. It changes no data directory.
+func moveToFreePorts(t *testing.T, meshDirectory string) {
+	t.Helper()
+	mesh, err := deployment.LoadMesh(meshDirectory)
+	meshtest.RequireNoError(t, err)
+	// The second half of the ports is for nodes that a test adds or replaces.
+	ports, err := deployment.ReservePorts(2 * len(mesh.AddressBook.Nodes))
+	meshtest.RequireNoError(t, err)
+	t.Cleanup(ports.Release)
+
+	var endpoints []string
+	for _, id := range mesh.ListNodes() {
+		address := &mesh.AddressBook.Nodes[id]
+		host := deployment.GetHost(*address).Name
+		for offset, endpoint := range []*string{&address.API, &address.Peer, &address.Metrics} {
+			*endpoint = fmt.Sprintf("%s:%d", host, ports.BasePort+int(id)*deployment.PortsPerNode+offset)
+		}
+		endpoints = append(endpoints, address.API)
+	}
+	mesh.AddressBook.Version++
+	signedBook := mesh.Authority.Sign(&mesh.AddressBook)
+	updateDirectory := func(directory string, fields map[string]any) {
+		meshtest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "address-book.bin"), signedBook, 0o600))
+		setConfigFields(t, directory, fields)
+	}
+	updateDirectory(deployment.GetAdminDirectory(meshDirectory), map[string]any{"basePort": ports.BasePort})
+	for id, address := range mesh.AddressBook.Nodes {
+		updateDirectory(deployment.GetNodeDirectory(meshDirectory, topology.NodeID(id)), map[string]any{"basePort": ports.BasePort, "listen": address})
+	}
+	for _, directory := range []string{"client", "../identities/valid", "../identities/revoked"} {
+		setConfigFields(t, filepath.Join(meshDirectory, directory), map[string]any{"endpoints": endpoints})
+	}
+}
+
+// setConfigFields keeps the other fields, and so the released format of the file.
+func setConfigFields(t *testing.T, directory string, fields map[string]any) {
+	t.Helper()
+	path := filepath.Join(directory, "config.json")
+	content, err := os.ReadFile(path)
+	meshtest.RequireNoError(t, err)
+	var config map[string]any
+	meshtest.RequireNoError(t, json.Unmarshal(content, &config))
+	for name, value := range fields {
+		config[name] = value
+	}
+	content, err = json.Marshal(config)
+	meshtest.RequireNoError(t, errors.Join(err, os.WriteFile(path, content, 0o600)))
+}
