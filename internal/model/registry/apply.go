@@ -59,7 +59,9 @@ func (s *State) applyChange(c *change) {
 		// the earlier barrier may still be pending.
 		for _, epoch := range s.epochs {
 			if slices.Contains(epoch.Stripes, restore.Group) {
-				epoch.Restored = true
+				if !slices.Contains(epoch.RestoredGroups, restore.Group) {
+					epoch.RestoredGroups = append(epoch.RestoredGroups, restore.Group)
+				}
 				closeRounds(epoch, closedRounds{sealed: newRoundPrefix(AllRounds)})
 			}
 		}
@@ -96,7 +98,6 @@ func (s *State) registerEpoch(committee *Committee, memberNodes []lineage.Node) 
 		Threshold:            committee.Threshold,
 		Members:              make([]Member, len(committee.Members)),
 		Version:              s.Size(),
-		Restored:             committee.Restored,
 		requestedStripeCount: committee.getStripeCount(),
 	}
 	epoch.Stripes = s.placeStripes(epoch.ID, epoch.requestedStripeCount)
@@ -111,7 +112,7 @@ func (s *State) registerEpoch(committee *Committee, memberNodes []lineage.Node) 
 	if committee.Restored {
 		// No barrier is needed: whoever knows the epoch knows that it is sealed.
 		s.extendClosedRounds(epoch, closedRounds{sealed: newRoundPrefix(AllRounds)})
-		epoch.stored = epoch.logged
+		epoch.stored, epoch.RestoredGroups = epoch.logged, slices.Clip(epoch.Stripes)
 	}
 	s.epochs = append(s.epochs, epoch)
 	setMapEntry(&s.epochsByKey, epochKey{epoch.Name, epoch.Number}, epoch)

@@ -103,7 +103,7 @@ func TestRestoreSealsTheEpochsOfItsGroupOnce(t *testing.T) {
 	log.Apply(restore, defineCommittee("later", 4, "a"), restore)
 	checkBarriers(t, log, buildBarrier(1, 4, eur))
 	for _, epoch := range []*registry.Epoch{eur, usd, log.FindEpoch("later", 1)} {
-		checkEqual(t, epoch.Name+" Restored", epoch.Restored, epoch == eur)
+		checkEqual(t, epoch.Name+" Restored", epoch.IsRestored(), epoch == eur)
 		checkEqual(t, epoch.Name+" IsSealed", epoch.IsSealed(registry.AllRounds), epoch == eur)
 	}
 	for _, expected := range []registry.UpdateStatus{registry.UpdatePending, registry.UpdateStored} {
@@ -120,7 +120,7 @@ func TestRestoredCommitteeIsSealedOnlyIfItIsNew(t *testing.T) {
 		update.Committees[0].Restored = true
 		log.Apply(update, defineCommittee(name, 1, "a", "b", "c"))
 		epoch := log.FindEpoch(name, 1)
-		checkEqual(t, name+" Restored", epoch.Restored, isNew)
+		checkEqual(t, name+" Restored", epoch.IsRestored(), isNew)
 		checkEqual(t, name+" IsSealed", epoch.IsSealed(registry.AllRounds), isNew)
 	}
 	checkEqual(t, "seal status", log.GetStatus(&registry.Update{Seals: buildRanges("lost", 3)}), registry.UpdateStored)

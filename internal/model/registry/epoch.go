@@ -3,6 +3,7 @@ package registry
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -36,8 +37,8 @@ type Epoch struct {
 	Accused bitset.Set
 	// Quarantined is the subset of Accused whose evidence is stored.
 	Quarantined bitset.Set
-	// Restored reports that records of the epoch may have been lost.
-	Restored bool
+	// RestoredGroups lists the stripes that may have lost records of the epoch.
+	RestoredGroups []topology.GroupID
 
 	requestedStripeCount int
 	logged, stored       closedRounds
@@ -62,6 +63,16 @@ func (e *Epoch) IsSealed(round uint64) bool { return e.logged.sealed.contains(ro
 
 // IsPruned reports whether the log holds a prune that covers round.
 func (e *Epoch) IsPruned(round uint64) bool { return e.logged.pruned.contains(round) }
+
+// IsRestored reports whether any stripe may have lost records of the epoch.
+func (e *Epoch) IsRestored() bool { return len(e.RestoredGroups) > 0 }
+
+// MayLackHistory reports whether the record at round was pruned, or may have been
+// lost because its group was restored.
+func (e *Epoch) MayLackHistory(round uint64) bool {
+	key := certificate.Key{Committee: e.Name, Epoch: e.Number, Round: round}
+	return e.IsPruned(round) || slices.Contains(e.RestoredGroups, e.Stripes.Locate(key))
+}
 
 // GetLastSealedRound returns the highest sealed round, or false if there is none.
 func (e *Epoch) GetLastSealedRound() (uint64, bool) { return e.logged.sealed.last, e.IsSealed(0) }

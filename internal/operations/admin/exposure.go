@@ -86,7 +86,7 @@ func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, er
 			continue
 		}
 		scan.epochs[getEpochName(epoch)], groups = epoch, append(groups, epoch.Stripes...)
-		if epoch.Restored || epoch.IsPruned(0) {
+		if epoch.IsRestored() || epoch.IsPruned(0) {
 			exposure.IncompleteEpochs = append(exposure.IncompleteEpochs, getEpochName(epoch))
 		}
 	}

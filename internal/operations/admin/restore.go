@@ -246,7 +246,7 @@ func listLatestRestoredEpochs(state *registry.State) []EpochName {
 	}
 	names := []EpochName{}
 	for _, epoch := range state.Epochs() {
-		if epoch.Restored && epoch.Number == latest[epoch.Name] {
+		if epoch.IsRestored() && epoch.Number == latest[epoch.Name] {
 			names = append(names, getEpochName(epoch))
 		}
 	}

@@ -40,6 +40,8 @@ type operation struct {
 	accused bitset.Set
 	// isInFlight lasts from then until a majority has replied.
 	isInFlight bool
+	// isLoading means that the first attempt waits for a read of the key's record.
+	isLoading bool
 	checked
 
 	attempt attempt
@@ -76,30 +78,35 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 }
 
 func (c *Coordinator) beginMerging(o *operation) {
-	if c.isOverQuota(o) {
-		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
-		return
-	}
 	o.index, c.merging = len(c.merging), append(c.merging, o)
-	c.startAttempt(o)
-}
-
-// isOverQuota charges the signers of a certificate that would create a record
-// without being accepted. One signer with allowance left admits all of it.
-// A key that only a disk read could find counts as new.
-func (c *Coordinator) isOverQuota(o *operation) bool {
 	facts := c.getFacts(o)
 	if facts.Valid == 0 || verdict.Evaluate(&facts).Counted.Count() >= o.epoch.Threshold {
-		return false
+		c.startAttempt(o)
+		return
 	}
-	if stored, _ := c.host.GetCached(o.permit.key); stored != nil {
-		return false
+	// The quota applies only to a new key, since a known one may yield evidence.
+	id := c.host.NewRequestID()
+	o.attempt.id, o.isLoading = id, true
+	c.replica.FindRecordLater(o.permit.key, func(exists bool) {
+		if o.attempt.id != id {
+			return // the request has timed out
+		}
+		o.isLoading = false
+		if exists || c.consumeQuota(o) {
+			c.startAttempt(o)
+		} else {
+			c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+		}
+	})
+}
+
+// consumeQuota charges the signers of a certificate that would create a record
+// without being accepted. One signer with allowance left admits all of it.
+func (c *Coordinator) consumeQuota(o *operation) (isAdmitted bool) {
+	for index := range o.statements.Members.All() {
+		isAdmitted = c.quota.consume(o.epoch.Members[index].PublicKey, c.host.Now) || isAdmitted
 	}
-	isOver := true
-	for index := range facts.Valid.All() {
-		isOver = !c.quota.consume(o.epoch.Members[index].PublicKey, c.host.Now) && isOver
-	}
-	return isOver
+	return isAdmitted
 }
 
 func (c *Coordinator) startAttempt(o *operation) {
@@ -159,6 +166,7 @@ func (c *Coordinator) prefetchAnswered(following []*operation) {
 }
 
 func (c *Coordinator) addReply(o *operation, slot int, m *wire.MergeReply) {
+	c.log.JoinProofs(c.host.Layout.Owner(c.host.Group, slot), m.Proofs)
 	reported := record.Record{Sets: m.Conflicts}
 	if len(m.Conflicts) > 0 && o.conflicts.Join(&record.Record{Sets: reported.CopyStatements(bitset.Every)}) {
 		c.log.SubmitConflicts(o.epoch, o.Certificate.Round, &o.conflicts)
@@ -176,12 +184,14 @@ func (c *Coordinator) addReply(o *operation, slot int, m *wire.MergeReply) {
 }
 
 func (c *Coordinator) revisitMerge(o *operation) {
-	c.decide(o)
+	if !o.isLoading {
+		c.decide(o)
+	}
 	switch {
 	case o.isFinished():
 	case c.host.IsDue(o.deadline):
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
-	case c.host.IsDue(o.attempt.nextSend):
+	case !o.isLoading && c.host.IsDue(o.attempt.nextSend):
 		c.sendAttempt(o, c.progress.getBehind(o.attempt.id, c.host.Now))
 	}
 }
@@ -279,12 +289,8 @@ func (o *operation) reportHistory(result *certificate.Result) {
 	}
 	slices.SortFunc(o.marks, func(a, b certificate.Digest) int { return bytes.Compare(a[:], b[:]) })
 	result.PossiblyAcceptedDigests = slices.Compact(o.marks)
-	result.HistoryIncomplete = isHistoryIncomplete(o.epoch, o.Certificate.Round)
+	result.HistoryIncomplete = o.epoch.MayLackHistory(o.Certificate.Round)
 	if result.Reason == certificate.ReasonBelowThreshold && slices.Contains(result.PossiblyAcceptedDigests, o.Certificate.HeadDigest) {
 		result.Reason = certificate.ReasonQuorumLost
 	}
-}
-
-func isHistoryIncomplete(epoch *registry.Epoch, round uint64) bool {
-	return epoch.Restored || epoch.IsPruned(round)
 }

@@ -84,7 +84,7 @@ func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
 	r.view.Join(&m.Record)
 	if r.tally.GetValid().Count() >= layout.Majority() {
 		c.reads = slices.Delete(c.reads, index, index+1)
-		r.view.HistoryIncomplete = isHistoryIncomplete(c.host.FindEpoch(r.request.Key), r.request.Key.Round)
+		r.view.HistoryIncomplete = c.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
 		r.done(&r.view, nil)
 	}
 }

@@ -174,7 +174,7 @@ func (l *Log) Tick() {
 
 // IsBusy reports whether a short timeout is running.
 func (l *Log) IsBusy() bool {
-	isSaved := func(proof *pendingProof) bool { return proof.isSaved }
-	return len(l.waiters) > 0 || slices.ContainsFunc(l.proofs.pending, isSaved) || l.gossip.nextSource != nil ||
+	isOwn := func(proof *pendingProof) bool { return proof.isOwn }
+	return len(l.waiters) > 0 || slices.ContainsFunc(l.proofs.pending, isOwn) || l.gossip.nextSource != nil ||
 		l.isAcceptor() && (len(l.proofs.pending) > 0 || len(l.barriers) > 0 || l.proposer.request != nil || l.getAcceptor().HasValue())
 }

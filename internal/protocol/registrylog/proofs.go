@@ -37,8 +37,8 @@ type pendingProof struct {
 	since    time.Time
 	isLogged bool
 	isPushed bool
-	// isSaved makes this node responsible for getting the proof into the log.
-	isSaved bool
+	// isOwn makes this node responsible for getting the proof into the log.
+	isOwn bool
 	// submitters first sent the proof to this registry owner. A request probably
 	// waits there, so they get new entries directly.
 	submitters []host.Peer
@@ -54,7 +54,7 @@ func (l *Log) loadProofs() {
 	l.proofs.bySigner = make(map[certificate.PublicKey]*pendingProof)
 	for saved := new(pendingProof); l.host.Load(l.getNextProofKey(), saved); l.proofs.savedCount++ {
 		if l.host.Registry.FindEvidence(saved.evidence.PublicKey) == nil {
-			l.addProof(&saved.evidence).isSaved = true
+			l.addProof(&saved.evidence).isOwn = true
 		}
 	}
 }
@@ -88,22 +88,50 @@ func (l *Log) submitProof(evidence *certificate.Evidence) {
 	if l.host.Registry.FindEvidence(evidence.PublicKey) != nil {
 		return
 	}
-	if proof := l.proofs.bySigner[evidence.PublicKey]; proof != nil && proof.isSaved {
-		return
-	}
 	// The statements passed the batch verifier, but quarantine is permanent and
-	// every other node will apply this check.
-	if err := l.checkProof(evidence); err != nil {
+	// every other node will apply the check in saveProof.
+	proof, err := l.saveProof(evidence)
+	if err != nil {
 		l.host.Logger.Error("a stored conflict does not verify", "key", evidence.Key, "error", err)
 		return
 	}
-	proof := l.addProof(evidence)
-	proof.isSaved = true
-	l.host.Put(l.getNextProofKey(), 0, proof)
-	l.proofs.savedCount++
+	if proof.isOwn {
+		return
+	}
+	proof.isOwn = true
 	l.proofs.hasUnpushed, l.proofs.nextResend = true, time.Time{}
 	l.host.Logger.Warn("signer equivocated", "publicKey", evidence.PublicKey.String(),
 		"committee", evidence.Committee, "epoch", evidence.Epoch, "round", evidence.Round)
+}
+
+// saveProof returns the pool's proof against evidence's signer. If there is none,
+// it verifies evidence and writes it to the store, so that a restart cannot make
+// this node count a signer that it has excluded.
+func (l *Log) saveProof(evidence *certificate.Evidence) (*pendingProof, error) {
+	if known := l.proofs.bySigner[evidence.PublicKey]; known != nil {
+		return known, nil
+	}
+	if err := l.checkProof(evidence); err != nil {
+		return nil, err
+	}
+	proof := l.addProof(evidence)
+	l.host.Put(l.getNextProofKey(), 0, proof)
+	l.proofs.savedCount++
+	return proof, nil
+}
+
+// JoinProofs saves the proofs from another node whose signers have no evidence
+// in the log. It stops at the first invalid one.
+func (l *Log) JoinProofs(source topology.NodeID, proofs []certificate.Evidence) {
+	for index := range proofs {
+		if l.host.Registry.FindEvidence(proofs[index].PublicKey) != nil {
+			continue
+		}
+		if _, err := l.saveProof(&proofs[index]); err != nil {
+			l.host.Logger.Warn("rejected evidence", "peer", source, "error", err)
+			return
+		}
+	}
 }
 
 func (l *Log) checkProof(evidence *certificate.Evidence) error {
@@ -118,16 +146,9 @@ func (l *Log) isProofVerified(evidence *certificate.Evidence) bool {
 }
 
 func (l *Log) handleProofs(from host.Peer, m *wire.Proofs) {
+	l.JoinProofs(from.Node, m.Evidence)
 	for index := range m.Evidence {
-		evidence := &m.Evidence[index]
-		proof := l.proofs.bySigner[evidence.PublicKey]
-		if proof == nil && l.host.Registry.FindEvidence(evidence.PublicKey) == nil {
-			if err := l.checkProof(evidence); err != nil {
-				l.host.Logger.Warn("rejected evidence", "peer", from.Node, "error", err)
-				return
-			}
-			proof = l.addProof(evidence)
-		}
+		proof := l.proofs.bySigner[m.Evidence[index].PublicKey]
 		if proof != nil && l.host.Group == topology.RegistryGroup && len(proof.submitters) < l.host.Layout.Replicas {
 			proof.submitters = append(proof.submitters, from)
 		}
@@ -200,7 +221,7 @@ func (l *Log) pushProofs() {
 	}
 	l.proofs.hasUnpushed = false
 	l.resendProofs()
-	isOrigin := slices.ContainsFunc(l.proofs.pending, func(proof *pendingProof) bool { return proof.isSaved && !proof.isPushed })
+	isOrigin := slices.ContainsFunc(l.proofs.pending, func(proof *pendingProof) bool { return proof.isOwn && !proof.isPushed })
 	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return !proof.isPushed }) {
 		l.flood(message, isOrigin)
 	}
@@ -214,7 +235,7 @@ func (l *Log) resendProofs() {
 		return
 	}
 	l.proofs.nextResend = l.host.Now.Add(proofResendInterval)
-	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return proof.isSaved }) {
+	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return proof.isOwn }) {
 		l.host.Broadcast(topology.RegistryGroup, 0, message)
 	}
 }
@@ -230,6 +251,15 @@ func (l *Log) GetUnlogged(epoch *registry.Epoch) bitset.Set {
 		}
 	}
 	return members &^ epoch.Accused
+}
+
+// ListMemberProofs returns the proofs against members, a subset of GetUnlogged(epoch).
+func (l *Log) ListMemberProofs(epoch *registry.Epoch, members bitset.Set) []certificate.Evidence {
+	var proofs []certificate.Evidence
+	for index := range members.All() {
+		proofs = append(proofs, l.proofs.bySigner[epoch.Members[index].PublicKey].evidence)
+	}
+	return proofs
 }
 
 // GetPendingSince returns when this node learned of the pending proof against signer.

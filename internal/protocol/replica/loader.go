@@ -49,6 +49,12 @@ func (r *Replica) loadRecordLater(key storage.Key, done func(*record.Record)) {
 	}
 }
 
+// FindRecordLater tells done in a later event whether a record exists at key. If
+// the disk is overloaded or fails, done is never called.
+func (r *Replica) FindRecordLater(key storage.Key, done func(exists bool)) {
+	r.loadRecordLater(key, func(stored *record.Record) { done(len(stored.Sets) > 0) })
+}
+
 func (r *Replica) startLoads() {
 	for l := &r.loader; len(l.queue) > 0 && l.workerCount < maxLoadWorkers; {
 		size := min(len(l.queue), maxLoadBatchSize)

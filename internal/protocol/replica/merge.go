@@ -62,7 +62,7 @@ func (r *Replica) answerMerge(from host.Peer, epoch *registry.Epoch, m *wire.Mer
 	if !epoch.IsPruned(m.Key.Round) {
 		r.joinMerge(epoch, m, stored, reply)
 	}
-	if reply.Endorsed && len(reply.Marks) == 0 && len(reply.Conflicts) == 0 {
+	if reply.Endorsed && len(reply.Marks) == 0 && len(reply.Conflicts) == 0 && len(reply.Proofs) == 0 {
 		r.addEndorsement(from, m.ID)
 		return
 	}
@@ -108,6 +108,9 @@ func (r *Replica) joinMerge(epoch *registry.Epoch, m *wire.Merge, stored *record
 	changed := stored.Join(&record.Record{Sets: m.Conflicts})
 	changed = stored.JoinSet(&m.Statements) || changed
 
+	unlogged := r.log.GetUnlogged(epoch)
+	reply.Proofs = r.log.ListMemberProofs(epoch, unlogged&m.Statements.Members&^m.Unlogged)
+
 	// A coordinator that lacks an entry about this epoch will merge again.
 	reply.Endorsed = m.Checkpoint.Size == epoch.Version && verdict.Evaluate(&verdict.Facts{
 		Epoch:       epoch,
@@ -115,7 +118,7 @@ func (r *Replica) joinMerge(epoch *registry.Epoch, m *wire.Merge, stored *record
 		Round:       m.Key.Round,
 		Valid:       m.Statements.Members,
 		Conflicting: stored.GetConflicting(),
-		Unlogged:    m.Unlogged,
+		Unlogged:    m.Unlogged | unlogged,
 	}).Verdict == certificate.VerdictAccept
 
 	for _, mark := range stored.Marks {

@@ -248,6 +248,7 @@ func (r *Replica) handleFence(from host.Peer, slot int, m *wire.Fence) {
 		Incarnation: r.recovery.incarnation,
 		State:       r.state.GroupState,
 		Acceptor:    r.log.GetAcceptorState(),
+		Proofs:      r.log.ListUnloggedProofs(),
 		End:         wire.Cursor{Boot: r.boot, Position: h.Store.GetEnd()},
 	})
 }
@@ -264,6 +265,7 @@ func (r *Replica) handleFenceReply(slot int, m *wire.FenceReply) {
 		return
 	}
 	r.log.JoinAcceptorState(&m.Acceptor)
+	r.log.JoinProofs(r.host.Layout.Owner(r.host.Group, slot), m.Proofs)
 	a.fenced |= bitset.Only(slot)
 	a.ends[slot] = m.End
 	r.startCopy(slot, m.End, r.host.Now)

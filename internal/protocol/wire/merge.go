@@ -67,6 +67,8 @@ type MergeReply struct {
 	Conflicts []record.StatementSet
 	// Marks are the marked digests, except the one that Endorsed implies.
 	Marks []certificate.Digest
+	// Proofs are the owner's unlogged proofs against signers whom the Merge counted.
+	Proofs []certificate.Evidence
 }
 
 func (*MergeReply) Kind() Kind { return kindMergeReply }
@@ -79,6 +81,7 @@ func (m *MergeReply) Code(c *codec.Coder) {
 	c.Bool(&m.Endorsed)
 	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
 	codec.Slice(c, &m.Marks, codec.Digest)
+	codec.Slice(c, &m.Proofs, codec.Evidence)
 }
 
 // Read asks an owner for a key's whole record. Any node may send it.

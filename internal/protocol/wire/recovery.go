@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -106,7 +107,9 @@ type FenceReply struct {
 	Incarnation quorum.Incarnation
 	State       GroupState
 	Acceptor    AcceptorState
-	End         Cursor
+	// Proofs are the peer's proofs that are not in its registry log.
+	Proofs []certificate.Evidence
+	End    Cursor
 }
 
 func (*FenceReply) Kind() Kind { return kindFenceReply }
@@ -117,6 +120,7 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Incarnation)
 	m.State.Code(c)
 	m.Acceptor.Code(c)
+	codec.Slice(c, &m.Proofs, codec.Evidence)
 	m.End.Code(c)
 }
 

@@ -55,7 +55,7 @@ func (k *checker) locateKey(key certificate.Key) topology.GroupID {
 // mayLackHistory reports whether key's record may have been pruned or lost in a restore.
 func (k *checker) mayLackHistory(key certificate.Key) bool {
 	epoch := k.findEpoch(key)
-	return epoch.Restored || epoch.IsPruned(key.Round)
+	return slices.Contains(epoch.RestoredGroups, k.locateKey(key)) || epoch.IsPruned(key.Round)
 }
 
 func (k *checker) observeCall(c *call) {
@@ -154,7 +154,7 @@ func (k *checker) checkRefusal(c *call, history *keyHistory) {
 	isJustified := k.logged.computeWeight(c.valid&^history.equivocators) < k.logged.getThreshold(c.key)
 	if c.result.Reason == certificate.ReasonSealed {
 		k.mesh.mark(sealedKey)
-		isJustified = k.logged.isSealed(c.key) || k.findEpoch(c.key).Restored
+		isJustified = k.logged.isSealed(c.key) || k.findEpoch(c.key).IsRestored()
 	}
 	if !isJustified {
 		reportViolation("the verdict rule", "%s refused %s as %s", c.process, c.submission, c.result.Reason)
