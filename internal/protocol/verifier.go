@@ -20,6 +20,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
@@ -43,6 +44,8 @@ type Config struct {
 	Coordinator    coordinator.Config
 	AddressBook    authority.Signed
 	FingerprintKey record.FingerprintKey
+	// KeyGeneration is that of the node's TLS key.
+	KeyGeneration topology.KeyGeneration
 }
 
 // Verifier is one start of a node.
@@ -52,8 +55,9 @@ type Verifier struct {
 	Replica     *replica.Replica
 	Coordinator *coordinator.Coordinator
 
-	decoder  wire.Decoder
-	lastTick time.Time
+	keyGeneration topology.KeyGeneration
+	decoder       wire.Decoder
+	lastTick      time.Time
 	// deferred has the messages whose dependency is still being pulled.
 	deferred     []deferredMessage
 	deferredSize uint64
@@ -68,9 +72,10 @@ type deferredMessage struct {
 // New loads a verifier from its store and starts recovery. The caller must
 // Flush it and check Err.
 func New(config Config, now time.Time) *Verifier {
-	v := &Verifier{Host: host.New(config.Host, now), lastTick: now}
+	v := &Verifier{Host: host.New(config.Host, now), keyGeneration: config.KeyGeneration, lastTick: now}
 	v.CheckFormat()
 	v.Log = registrylog.New(v.Host, config.AddressBook)
+	v.stopIfRevoked()
 	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
 	return v
@@ -117,6 +122,7 @@ func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
 // Flush ends a batch of events: it handles timeouts, starts the work that the
 // events made possible, and commits their writes as one group.
 func (v *Verifier) Flush() {
+	v.stopIfRevoked()
 	if v.IsDue(v.GetNextTick()) {
 		v.lastTick = v.Now
 		v.deferred = slices.DeleteFunc(v.deferred, func(d deferredMessage) bool { return v.IsDue(d.deadline) })

@@ -32,6 +32,13 @@ type Document interface {
 	SigningDomain() string
 }
 
+// Migrating is a Document whose previous format Open also accepts.
+type Migrating interface {
+	Document
+	// AsPreviousFormat returns a view of the same value with the previous domain and layout.
+	AsPreviousFormat() Document
+}
+
 // Signed is an encoded document with its signature.
 type Signed = []byte
 
@@ -65,6 +72,11 @@ func (a Anchor) Open(signed Signed, document Document) error {
 		body := signed[ed25519.SignatureSize:]
 		if signature.Verify((*[32]byte)(&a.PublicKey), buildMessage(a.Mesh, document, body), (*[64]byte)(signed)) {
 			return codec.Decode(body, document)
+		}
+	}
+	if migrating, ok := document.(Migrating); ok {
+		if err := a.Open(signed, migrating.AsPreviousFormat()); !errors.Is(err, ErrSignature) {
+			return err
 		}
 	}
 	return fmt.Errorf("%s for mesh %q: %w", document.SigningDomain(), a.Mesh, ErrSignature)

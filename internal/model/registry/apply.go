@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // applyChange applies a validated change, and so cannot fail. Facts that are
@@ -19,6 +20,9 @@ func (s *State) applyChange(c *change) {
 		if !s.isRevoked[name] {
 			setMapEntry(&s.isRevoked, name, true)
 			s.revocations = append(s.revocations, name)
+			if node, err := topology.ParseNodeID(name); err == nil {
+				s.revokedNodes = append(s.revokedNodes, node)
+			}
 		}
 	}
 

@@ -35,6 +35,7 @@ type State struct {
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence
 	revocations      []string
+	revokedNodes     []topology.NodeID
 	isRevoked        map[string]bool
 
 	lastBarrierID uint64
@@ -143,6 +144,11 @@ func (s *State) FindSignerID(publicKey certificate.PublicKey) (string, bool) {
 		return s.graph.GetID(node), true
 	}
 	return "", false
+}
+
+// IsNodeRevoked reports whether the log revokes the name of node.
+func (s *State) IsNodeRevoked(node topology.NodeID) bool {
+	return slices.Contains(s.revokedNodes, node)
 }
 
 // Revocations returns the revoked identity names in log order.

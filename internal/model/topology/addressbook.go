@@ -1,30 +1,60 @@
 package topology
 
-import "github.com/wilhaven/qcmesh/internal/base/codec"
+import (
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+)
 
-// Address says where a node listens. Each endpoint has the form host:port.
+// Address says where a node listens, and with which keys. Each endpoint has the form host:port.
 type Address struct {
-	API     string `json:"api"`
-	Peer    string `json:"peer"`
-	Metrics string `json:"metrics"`
-	Site    string `json:"site,omitempty"`
+	API     string   `json:"api"`
+	Peer    string   `json:"peer"`
+	Metrics string   `json:"metrics"`
+	Site    string   `json:"site,omitempty"`
+	Keys    KeyState `json:"keys,omitzero"`
 }
 
 // AddressBook lists every node's address, indexed by NodeID. The highest
 // version that the authority signed wins. It lives outside the registry log so
-// that a registry owner can be replaced while its group is down.
+// that a registry owner can be revoked or replaced while its group is down.
 type AddressBook struct {
 	Version uint64    `json:"version"`
 	Nodes   []Address `json:"nodes"`
 }
 
 // SigningDomain implements authority.Document.
-func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v1" }
+func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v2" }
+
+// AsPreviousFormat implements authority.Migrating.
+func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV1)(b) }
+
+// GetKeys returns the key state of node, which is zero if the book lacks the node.
+func (b *AddressBook) GetKeys(node NodeID) KeyState {
+	if int(node) >= len(b.Nodes) {
+		return KeyState{}
+	}
+	return b.Nodes[node].Keys
+}
 
 // Code implements codec.Value.
 func (b *AddressBook) Code(c *codec.Coder) {
+	(*addressBookV1)(b).Code(c)
+	for index := range b.Nodes {
+		b.Nodes[index].Keys.Code(c)
+	}
+}
+
+// addressBookV1 is the format without key states.
+type addressBookV1 AddressBook
+
+func (*addressBookV1) SigningDomain() string { return "qcmesh/address-book/v1" }
+
+func (b *addressBookV1) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Version)
 	codec.Slice(c, &b.Nodes, func(address *Address, c *codec.Coder) {
+		if c.IsDecoding() {
+			*address = Address{}
+		}
 		c.String(&address.API)
 		c.String(&address.Peer)
 		c.String(&address.Metrics)

@@ -17,6 +17,7 @@ type publishedState struct {
 	addressBook atomic.Pointer[topology.AddressBook]
 	store       atomic.Pointer[storage.Store]
 	revoked     sync.Map // identity name to struct{}
+	nodeKeys    identity.NodeRevocations
 	// revokedCount is the number of the registry's revocations in revoked.
 	revokedCount int
 }
@@ -27,14 +28,19 @@ func (l *Loop) publish() {
 		p.store.Store(l.store)
 		p.revokedCount = 0
 	}
-	if book := l.verifier.Log.GetAddressBook(); book != p.addressBook.Load() {
-		p.addressBook.Store(book)
-		l.network.closeMovedLinks(book)
+	book, names := l.verifier.Log.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]
+	if book == p.addressBook.Load() && len(names) == 0 {
+		return
 	}
-	for _, name := range l.verifier.Registry.Revocations()[p.revokedCount:] {
+	for _, name := range names {
 		p.revoked.Store(name, struct{}{})
-		p.revokedCount++
 	}
+	p.revokedCount += len(names)
+	for node := range topology.NodeID(len(book.Nodes)) {
+		p.nodeKeys.RevokeBelow(node.String(), l.verifier.Log.GetKeys(node).MinGeneration)
+	}
+	p.addressBook.Store(book)
+	l.network.closeMovedLinks(book)
 }
 
 // GetAddressBook returns the newest address book, which is immutable.
@@ -47,6 +53,9 @@ func (l *Loop) CheckRevocation(name string) error {
 	}
 	return nil
 }
+
+// GetNodeRevocations returns the revoked node keys, which the loop keeps current.
+func (l *Loop) GetNodeRevocations() *identity.NodeRevocations { return &l.published.nodeKeys }
 
 // GetPeerIdentity returns the identity at the other end of a TLS connection.
 func GetPeerIdentity(state *tls.ConnectionState) (identity.Identity, error) {

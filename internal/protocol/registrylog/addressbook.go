@@ -38,8 +38,10 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 	if l.addressBook.message.Signed != nil && book.Version <= l.addressBook.book.Version {
 		return false, nil
 	}
-	if id, known := int(l.host.ID), l.addressBook.book.Nodes; id < min(len(known), len(book.Nodes)) && known[id].Peer != book.Nodes[id].Peer {
-		// A replaced machine that boots again must not fence its replacement.
+	id, known := int(l.host.ID), l.addressBook.book.Nodes
+	if id < min(len(known), len(book.Nodes)) && known[id].Peer != book.Nodes[id].Peer && book.Nodes[id].Keys.MinGeneration == 0 {
+		// The first release replaced a node without revoking its key. The old
+		// machine must not fence its replacement when it boots again.
 		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, book.Nodes[id].Peer, host.ErrSuperseded))
 	}
 	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}}

@@ -12,6 +12,9 @@ import (
 // Package simulation tests this package's behaviour.
 
 func TestStoredFormatsNeverChange(t *testing.T) {
+	book := &topology.AddressBook{Version: 9, Nodes: []topology.Address{
+		{API: "a", Peer: "p", Metrics: "m", Site: "s", Keys: topology.KeyState{MinGeneration: 7, MayStillRun: true}},
+	}}
 	for expected, value := range map[string]codec.Value{
 		"02abcd": &storedEntry{0xab, 0xcd},
 		"01" + "02030400000000000000" + "05060700000000000000" + "0108": &wire.AcceptorState{
@@ -20,9 +23,8 @@ func TestStoredFormatsNeverChange(t *testing.T) {
 			Accepted: wire.Ballot{Round: 5, Slot: 6, Incarnation: 7},
 			Value:    []byte{8},
 		},
-		"09" + "01" + "0161" + "0170" + "016d" + "0173": &topology.AddressBook{
-			Version: 9, Nodes: []topology.Address{{API: "a", Peer: "p", Metrics: "m", Site: "s"}},
-		},
+		"09" + "01" + "0161" + "0170" + "016d" + "0173":            book.AsPreviousFormat(),
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001": book,
 	} {
 		if actual := hex.EncodeToString(codec.Append(nil, value)); actual != expected {
 			t.Errorf("encoding of %T is %s, expected %s", value, actual, expected)

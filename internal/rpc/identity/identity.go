@@ -2,13 +2,16 @@
 // nodes and administrators authenticate over TLS 1.3.
 //
 // A certificate's subject holds the name as its common name and the role as its
-// organizational unit. Keys are ECDSA P-256; journal/tls-key-type.md says why.
+// organizational unit. That of a replacement node has the key generation as its
+// serial number attribute. Keys are ECDSA P-256; journal/tls-key-type.md says why.
 package identity
 
 import (
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -47,6 +50,8 @@ func ParseRole(text string) (Role, error) {
 type Identity struct {
 	Role Role
 	Name string
+	// KeyGeneration is 0 unless the identity is a replacement node.
+	KeyGeneration topology.KeyGeneration
 }
 
 // FromName returns the only identity that may have name. A revocation lists
@@ -73,6 +78,15 @@ func (i Identity) Validate() error {
 	return nil
 }
 
+// buildSubject is the inverse of FromCertificate.
+func (i Identity) buildSubject() pkix.Name {
+	name := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{i.Role.String()}}
+	if i.KeyGeneration != 0 {
+		name.SerialNumber = strconv.FormatUint(uint64(i.KeyGeneration), 10)
+	}
+	return name
+}
+
 // FromCertificate returns the subject of leaf, which the caller has verified.
 func FromCertificate(leaf *x509.Certificate) (Identity, error) {
 	role, err := ParseRole(strings.Join(leaf.Subject.OrganizationalUnit, ","))
@@ -80,6 +94,13 @@ func FromCertificate(leaf *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate %q: %w", leaf.Subject.CommonName, err)
 	}
 	subject := Identity{Role: role, Name: leaf.Subject.CommonName}
+	if text := leaf.Subject.SerialNumber; text != "" && role == RoleNode {
+		generation, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return Identity{}, fmt.Errorf("certificate %q: key generation: %w", subject.Name, err)
+		}
+		subject.KeyGeneration = topology.KeyGeneration(generation)
+	}
 	if err := subject.Validate(); err != nil {
 		return Identity{}, err
 	}

@@ -47,7 +47,7 @@ func TestHandshake(t *testing.T) {
 
 	for name, role := range map[string]Role{"bank-7": RoleClient, "node-01": RoleClient, "node-1": RoleNode, "administrator/2": RoleAdministrator} {
 		state := requireValue(runHandshake(listener, node.ServerConfig(), issueCredentials(ca, name).ClientConfig()))
-		if actual := requireValue(FromCertificate(state.PeerCertificates[0])); actual != (Identity{role, name}) {
+		if actual := requireValue(FromCertificate(state.PeerCertificates[0])); actual != (Identity{Role: role, Name: name}) {
 			t.Errorf("identity is %v, expected %s %s", actual, role, name)
 		}
 	}
@@ -70,7 +70,7 @@ func TestHandshake(t *testing.T) {
 
 func TestRolesHaveDisjointNames(t *testing.T) {
 	ca := requireValue(NewCA())
-	for _, subject := range []Identity{{RoleClient, "node-3"}, {RoleClient, "administrator"}, {RoleNode, "bank-7"}, {RoleAdministrator, "bank-7"}, {RoleClient, "a\nb"}, {0, "a"}} {
+	for _, subject := range []Identity{{Role: RoleClient, Name: "node-3"}, {Role: RoleClient, Name: "administrator"}, {Role: RoleNode, Name: "bank-7"}, {Role: RoleAdministrator, Name: "bank-7"}, {Role: RoleClient, Name: "a\nb"}, {Role: 0, Name: "a"}} {
 		if _, err := ca.NewCredentials(subject); err == nil {
 			t.Errorf("issued %v, expected an error", subject)
 		}

@@ -1377,13 +1377,17 @@ func (x *GetTopologyRequest) GetPlacementOffset() uint32 {
 }
 
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Endpoint      string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Group         uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Endpoint string                 `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Group    uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Site     string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	// Distrust a certificate of this node whose key generation is lower: it is
+	// revoked or replaced. The generation is the subject's serialNumber
+	// attribute, or 0 without one. Keep the highest value that any node reported.
+	MinKeyGeneration uint64 `protobuf:"varint,5,opt,name=min_key_generation,json=minKeyGeneration,proto3" json:"min_key_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1442,6 +1446,13 @@ func (x *Node) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Node) GetMinKeyGeneration() uint64 {
+	if x != nil {
+		return x.MinKeyGeneration
+	}
+	return 0
 }
 
 // Placement maps a committee epoch to its groups. A key belongs to
@@ -1695,8 +1706,14 @@ type GetStatusResponse struct {
 	Version             string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
 	Usage               *Usage `protobuf:"bytes,17,opt,name=usage,proto3" json:"usage,omitempty"`
 	StoredEvidenceCount uint32 `protobuf:"varint,18,opt,name=stored_evidence_count,json=storedEvidenceCount,proto3" json:"stored_evidence_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The name of the protocol between nodes. Empty means qcmesh-peer/3.
+	PeerProtocol string `protobuf:"bytes,30,opt,name=peer_protocol,json=peerProtocol,proto3" json:"peer_protocol,omitempty"`
+	// The generation of this node's TLS key.
+	KeyGeneration uint64 `protobuf:"varint,31,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	// The nodes that have a revoked key, as far as this node knows.
+	KeyRevocations []*KeyRevocation `protobuf:"bytes,32,rep,name=key_revocations,json=keyRevocations,proto3" json:"key_revocations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1855,6 +1872,88 @@ func (x *GetStatusResponse) GetStoredEvidenceCount() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetPeerProtocol() string {
+	if x != nil {
+		return x.PeerProtocol
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetKeyGeneration() uint64 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetKeyRevocations() []*KeyRevocation {
+	if x != nil {
+		return x.KeyRevocations
+	}
+	return nil
+}
+
+type KeyRevocation struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	NodeId           string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	MinKeyGeneration uint64                 `protobuf:"varint,2,opt,name=min_key_generation,json=minKeyGeneration,proto3" json:"min_key_generation,omitempty"`
+	// Every key of the node is revoked.
+	AwaitsReplacement bool `protobuf:"varint,3,opt,name=awaits_replacement,json=awaitsReplacement,proto3" json:"awaits_replacement,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *KeyRevocation) Reset() {
+	*x = KeyRevocation{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRevocation) ProtoMessage() {}
+
+func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
+func (*KeyRevocation) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *KeyRevocation) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *KeyRevocation) GetMinKeyGeneration() uint64 {
+	if x != nil {
+		return x.MinKeyGeneration
+	}
+	return 0
+}
+
+func (x *KeyRevocation) GetAwaitsReplacement() bool {
+	if x != nil {
+		return x.AwaitsReplacement
+	}
+	return false
+}
+
 // Usage holds a process's resource use. Counts are totals since its start.
 type Usage struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -1874,7 +1973,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1985,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1998,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -2063,12 +2162,13 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x05marks\x18\x04 \x03(\v2\x0f.qcmesh.v1.MarkR\x05marks\x12-\n" +
 	"\x12history_incomplete\x18\x05 \x01(\bR\x11historyIncomplete\"?\n" +
 	"\x12GetTopologyRequest\x12)\n" +
-	"\x10placement_offset\x18\x01 \x01(\rR\x0fplacementOffset\"\\\n" +
+	"\x10placement_offset\x18\x01 \x01(\rR\x0fplacementOffset\"\x8a\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site\"W\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site\x12,\n" +
+	"\x12min_key_generation\x18\x05 \x01(\x04R\x10minKeyGeneration\"W\n" +
 	"\tPlacement\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2085,7 +2185,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x8c\x05\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x9b\x06\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2111,7 +2211,14 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"restore_id\x18\x0f \x01(\x04R\trestoreId\x12\x18\n" +
 	"\aversion\x18\x10 \x01(\tR\aversion\x12&\n" +
 	"\x05usage\x18\x11 \x01(\v2\x10.qcmesh.v1.UsageR\x05usage\x122\n" +
-	"\x15stored_evidence_count\x18\x12 \x01(\rR\x13storedEvidenceCount\"\xf6\x02\n" +
+	"\x15stored_evidence_count\x18\x12 \x01(\rR\x13storedEvidenceCount\x12#\n" +
+	"\rpeer_protocol\x18\x1e \x01(\tR\fpeerProtocol\x12%\n" +
+	"\x0ekey_generation\x18\x1f \x01(\x04R\rkeyGeneration\x12A\n" +
+	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\"\x85\x01\n" +
+	"\rKeyRevocation\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12,\n" +
+	"\x12min_key_generation\x18\x02 \x01(\x04R\x10minKeyGeneration\x12-\n" +
+	"\x12awaits_replacement\x18\x03 \x01(\bR\x11awaitsReplacement\"\xf6\x02\n" +
 	"\x05Usage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12%\n" +
@@ -2174,7 +2281,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                 // 0: qcmesh.v1.Verdict
 	(Reason)(0),                  // 1: qcmesh.v1.Reason
@@ -2203,7 +2310,8 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),     // 24: qcmesh.v1.GetStatusRequest
 	(*Checkpoint)(nil),           // 25: qcmesh.v1.Checkpoint
 	(*GetStatusResponse)(nil),    // 26: qcmesh.v1.GetStatusResponse
-	(*Usage)(nil),                // 27: qcmesh.v1.Usage
+	(*KeyRevocation)(nil),        // 27: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                // 28: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -2223,24 +2331,25 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	21, // 14: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
 	22, // 15: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
 	25, // 16: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	27, // 17: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	7,  // 18: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	9,  // 19: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	14, // 20: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	16, // 21: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	20, // 22: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	24, // 23: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 24: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	10, // 25: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	15, // 26: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	19, // 27: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	23, // 28: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	26, // 29: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	24, // [24:30] is the sub-list for method output_type
-	18, // [18:24] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	28, // 17: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	27, // 18: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	7,  // 19: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	9,  // 20: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	14, // 21: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	16, // 22: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	20, // 23: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	24, // 24: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 25: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	10, // 26: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	15, // 27: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	19, // 28: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	23, // 29: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	26, // 30: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	25, // [25:31] is the sub-list for method output_type
+	19, // [19:25] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -2258,7 +2367,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,30 @@
+package topology
+
+import "github.com/wilhaven/qcmesh/internal/base/codec"
+
+// KeyGeneration orders the TLS keys of one node ID, and is written into their
+// certificates. A node's first key has generation 0. A replacement's key has the
+// version of the address book that introduced it. Renewal keeps the generation.
+type KeyGeneration uint64
+
+// KeyState says which of a node's TLS keys are revoked. It names a minimum and
+// not the current key, so a holder of an old address book accepts a replacement.
+type KeyState struct {
+	// MinGeneration revokes every key of a lower generation.
+	MinGeneration KeyGeneration `json:"minGeneration"`
+	// AwaitsReplacement is set while the node has only revoked keys.
+	AwaitsReplacement bool `json:"awaitsReplacement"`
+	// MayStillRun is set until the operator confirms that every machine with a
+	// revoked key is off.
+	MayStillRun bool `json:"mayStillRun"`
+}
+
+// IsRevoked reports whether the node's key of that generation is revoked.
+func (s KeyState) IsRevoked(generation KeyGeneration) bool { return generation < s.MinGeneration }
+
+// Code implements codec.Value.
+func (s *KeyState) Code(c *codec.Coder) {
+	codec.Uint(c, &s.MinGeneration)
+	c.Bool(&s.AwaitsReplacement)
+	c.Bool(&s.MayStillRun)
+}
