@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 
+	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/rpc/routing"
 )
 
@@ -46,7 +47,7 @@ func (l *protocolListener) acceptConnections() {
 
 // dispatchConnection also leaves a failed handshake to http.Server, which reports it.
 func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
-	ctx, cancel := context.WithTimeout(l.ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(l.ctx, api.ReadTimeout)
 	defer cancel()
 	if conn.HandshakeContext(ctx) == nil && conn.ConnectionState().NegotiatedProtocol == routing.Protocol.Name {
 		go l.serveFrames(conn)

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
@@ -36,13 +36,7 @@ const (
 
 	maxForwardedConnections = 256
 	maxAdminRequestBytes    = 4 << 20
-	maxHeaderBytes          = 16 << 10
 	openRetryDelay          = time.Second
-	idleTimeout             = 5 * time.Minute
-	// readTimeout covers a request's header and body, and writeTimeout the whole
-	// call. Neither applies to VerifyStream.
-	readTimeout  = 10 * time.Second
-	writeTimeout = 2 * callTimeout
 )
 
 // ErrSuperseded is the error of a node that must not be restarted, because
@@ -50,6 +44,7 @@ const (
 var ErrSuperseded = host.ErrSuperseded
 
 type server struct {
+	api.Verifier
 	config       *deployment.NodeConfig
 	layout       topology.Layout
 	loop         *eventloop.Loop
@@ -58,7 +53,7 @@ type server struct {
 	verdicts     verdictMetrics
 
 	idleConnections       idleConnections
-	httpCallers           httpCallers
+	httpCallers           api.Callers
 	clientConnectionCount atomic.Int64
 }
 
@@ -117,22 +112,22 @@ func serve(ctx context.Context, loopConfig eventloop.Config) error {
 	defer loop.Close()
 
 	s := &server{config: config, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop}
+	s.Backend = httpBackend{s}
 	s.forwarder = routing.NewRouter(routing.Config{
 		TLS: config.Credentials.ClientConfig(), MaxConnections: maxForwardedConnections, GetSite: newSiteLookup(loop),
 	})
 	defer s.forwarder.Close()
 
 	errorLog := slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
-	metrics := &http.Server{Handler: s.newMetricsHandler(), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, ErrorLog: errorLog}
-	api := s.newAPIServer()
-	api.ErrorLog = errorLog
-	httpListener := newProtocolListener(apiListener, api.TLSConfig.Clone(), func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
-	group.Go(func() error { return ignoreServerClosed(api.Serve(httpListener)) })
+	metrics, apiServer := api.NewServer(s.newMetricsHandler()), s.newAPIServer()
+	metrics.ErrorLog, apiServer.ErrorLog = errorLog, errorLog
+	httpListener := newProtocolListener(apiListener, apiServer.TLSConfig.Clone(), func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
+	group.Go(func() error { return ignoreServerClosed(apiServer.Serve(httpListener)) })
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
 	go loop.ServePeers(peerListener)
 	group.Go(func() error {
 		defer metrics.Close()
-		defer api.Close()
+		defer apiServer.Close()
 		return loop.Run(ctx)
 	})
 	logger.Info("listening", "api", config.Listen.API, "peer", config.Listen.Peer, "metrics", config.Listen.Metrics)
@@ -148,14 +143,9 @@ func ignoreServerClosed(err error) error {
 
 // newAPIServer serves gRPC and Connect JSON. Its TLS configuration also offers the framed protocol.
 func (s *server) newAPIServer() *http.Server {
-	options := connect.WithHandlerOptions(
-		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		// Large responses are mostly keys and signatures, which do not compress.
-		connect.WithCompressMinBytes(math.MaxInt))
 	mux := http.NewServeMux()
-	path, handler := qcmeshv1connect.NewVerifierServiceHandler(s, options, connect.WithReadMaxBytes(routing.MaxRequestBytes))
-	mux.Handle(path, s.authorize(handler, identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
-	path, handler = qcmeshv1connect.NewAdminServiceHandler(s, options, connect.WithReadMaxBytes(maxAdminRequestBytes))
+	mux.Handle("/", s.authorize(api.NewHandler(s, qcmeshv1connect.AdminServiceName), identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
+	path, handler := qcmeshv1connect.NewAdminServiceHandler(s, api.HandlerOptions, connect.WithReadMaxBytes(maxAdminRequestBytes))
 	mux.Handle(path, s.authorize(handler, identity.RoleAdministrator))
 	mux.Handle("/debug/pprof/", s.authorize(http.HandlerFunc(pprof.Index), identity.RoleAdministrator))
 	mux.Handle("/debug/pprof/profile", s.authorize(http.HandlerFunc(pprof.Profile), identity.RoleAdministrator))
@@ -163,18 +153,8 @@ func (s *server) newAPIServer() *http.Server {
 
 	tlsConfig := s.config.Credentials.ServerConfig()
 	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{routing.Protocol.Name, "h2", "http/1.1"}, true
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	return &http.Server{
-		Handler:        mux,
-		TLSConfig:      tlsConfig,
-		Protocols:      &protocols,
-		ReadTimeout:    readTimeout,
-		WriteTimeout:   writeTimeout,
-		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
-		MaxHeaderBytes: maxHeaderBytes,
-		IdleTimeout:    idleTimeout,
-		ConnState:      s.trackConnection,
-	}
+	httpServer := api.NewServer(mux)
+	httpServer.Protocols.SetHTTP2(true)
+	httpServer.TLSConfig, httpServer.ConnState = tlsConfig, s.trackConnection
+	return httpServer
 }

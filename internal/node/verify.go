@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -9,11 +8,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
-	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/routing"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // forwardTimeout leaves an owner its full time, within the promised 2 s.
@@ -107,62 +105,31 @@ func newSiteLookup(loop *eventloop.Loop) func(endpoint string) string {
 	}
 }
 
-// channelSink is the sink of an HTTP request.
-type channelSink struct {
-	caller *httpCaller
-	slot   callSlot
-	// deliveries has room for every result that the sink can receive.
-	deliveries chan delivery
+// httpBackend decides the certificates that arrive as gRPC or JSON.
+type httpBackend struct{ server *server }
+
+func (b httpBackend) CheckCaller(caller *api.Caller) error {
+	return b.server.loop.CheckRevocation(caller.Name)
 }
 
-func newChannelSink(ctx context.Context, capacity int) *channelSink {
-	slot, _ := ctx.Value(slotKey{}).(callSlot) // a stream has none
-	return &channelSink{caller: getCaller(ctx), slot: slot, deliveries: make(chan delivery, capacity)}
+func (b httpBackend) Submit(request *api.Request) {
+	v := b.server.newVerification(request.Caller.Name, httpSink{request}, time.Now())
+	v.Certificate = *request.Certificate
+	v.WaitTime, v.releaseSlot = request.Slot.WaitTime, request.Slot.Release
+	b.server.loop.Verify(&v.Request)
 }
 
-type delivery struct {
-	id     uint64
-	result *certificate.Result
-	err    error
-}
+// httpSink is the sink of one certificate that arrived as gRPC or JSON.
+type httpSink struct{ request *api.Request }
 
-func (c *channelSink) deliver(id uint64, result *certificate.Result) {
-	c.deliveries <- delivery{id: id, result: result}
-}
+func (h httpSink) deliver(_ uint64, result *certificate.Result) { h.request.Respond(result) }
 
-func (c *channelSink) deliverOnLoop(v *verification, result *certificate.Result) {
+func (h httpSink) deliverOnLoop(v *verification, result *certificate.Result) {
 	copied := *result
 	copied.Signers = slices.Clone(result.Signers)
-	if id := v.id; v.IsOverClientLimit {
-		time.AfterFunc(time.Until(c.caller.scheduleHold(v.receivedAt)), func() { c.deliver(id, &copied) })
+	if v.IsOverClientLimit {
+		time.AfterFunc(time.Until(h.request.Caller.ScheduleHold(v.receivedAt)), func() { h.request.Respond(&copied) })
 	} else {
-		c.deliver(id, &copied)
-	}
-}
-
-// submit delivers exactly one outcome for message to results.
-func (s *server) submit(id uint64, message *qcmeshv1.Certificate, results *channelSink) {
-	converted, err := apiconvert.CertificateFromProto(message)
-	if err != nil {
-		results.deliveries <- delivery{id: id, err: err}
-		return
-	}
-	v := s.newVerification(results.caller.name, results, time.Now())
-	v.id, v.Certificate = id, *converted
-	v.WaitTime, v.releaseSlot = results.slot.waitTime, results.slot.release
-	s.loop.Verify(&v.Request)
-}
-
-func (s *server) Verify(ctx context.Context, request *qcmeshv1.VerifyRequest) (*qcmeshv1.VerifyResponse, error) {
-	results := newChannelSink(ctx, 1)
-	s.submit(0, request.Certificate, results)
-	select {
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case outcome := <-results.deliveries:
-		if outcome.err != nil {
-			return nil, newArgumentError(outcome.err)
-		}
-		return apiconvert.ResultToProto(outcome.result), nil
+		h.request.Respond(&copied)
 	}
 }

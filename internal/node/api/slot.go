@@ -1,4 +1,4 @@
-package node
+package api
 
 import (
 	"sync"
@@ -15,14 +15,14 @@ const (
 
 type slotKey struct{}
 
-// callSlot is a Verify call's share of maxRunningCalls.
-type callSlot struct {
-	waitTime time.Duration
-	// release may be called more than once.
-	release func()
+// Slot is a Verify call's share of maxRunningCalls.
+type Slot struct {
+	WaitTime time.Duration
+	// Release may be called more than once.
+	Release func()
 }
 
-func (c *httpCaller) acquireSlot() callSlot {
+func (c *Caller) acquireSlot() Slot {
 	var waitTime time.Duration
 	select {
 	case c.runningCalls <- struct{}{}:
@@ -32,8 +32,8 @@ func (c *httpCaller) acquireSlot() callSlot {
 		case c.runningCalls <- struct{}{}:
 			waitTime = min(time.Since(start), maxSlotWait)
 		case <-time.After(maxSlotWait):
-			return callSlot{maxSlotWait, func() {}}
+			return Slot{maxSlotWait, func() {}}
 		}
 	}
-	return callSlot{waitTime, sync.OnceFunc(func() { <-c.runningCalls })}
+	return Slot{waitTime, sync.OnceFunc(func() { <-c.runningCalls })}
 }

@@ -1,4 +1,4 @@
-package node
+package api
 
 import (
 	"testing"
@@ -6,10 +6,10 @@ import (
 )
 
 func TestHoldsArePacedPerIdentityWithinTheMaximumDelay(t *testing.T) {
-	var callers httpCallers
+	var callers Callers
 	requireDelay := func(name string, receivedAt time.Time, expected time.Duration) {
 		t.Helper()
-		if delay := callers.getCaller(name).scheduleHold(receivedAt).Sub(receivedAt); delay != expected {
+		if delay := callers.GetCaller(name).ScheduleHold(receivedAt).Sub(receivedAt); delay != expected {
 			t.Fatalf("hold of identity %q has delay %s, expected %s", name, delay, expected)
 		}
 	}

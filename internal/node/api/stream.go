@@ -1,4 +1,4 @@
-package node
+package api
 
 import (
 	"bufio"
@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 const (
@@ -24,6 +26,12 @@ const (
 )
 
 type verifyStream = connect.BidiStream[qcmeshv1.VerifyStreamRequest, qcmeshv1.VerifyStreamResponse]
+
+// isStreamProcedure reports whether the call at path may stay open without a time limit.
+func isStreamProcedure(path string) bool {
+	return path == qcmeshv1connect.VerifierServiceVerifyStreamProcedure || path == healthWatchProcedure ||
+		strings.HasPrefix(path, reflectionPathPrefix)
+}
 
 // streamWriter lets several responses share a flush, which Connect requests after
 // each one. Only the goroutine that sends may use it.
@@ -59,7 +67,8 @@ func prepareStream(w http.ResponseWriter, r *http.Request) (http.ResponseWriter,
 	return writer, r
 }
 
-func (s *server) VerifyStream(ctx context.Context, stream *verifyStream) error {
+// VerifyStream implements the method of qcmesh.v1.VerifierService.
+func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error {
 	// unanswered has one element per request, so results can never fill.
 	results, unanswered := newChannelSink(ctx, maxStreamRequests+1), make(chan struct{}, maxStreamRequests)
 	ctx, cancel := context.WithCancel(ctx)
@@ -77,12 +86,12 @@ func (s *server) VerifyStream(ctx context.Context, stream *verifyStream) error {
 		} else if err != nil {
 			return err
 		}
-		if err := s.loop.CheckRevocation(results.caller.name); err != nil {
+		if err := v.Backend.CheckCaller(results.caller); err != nil {
 			return connect.NewError(connect.CodePermissionDenied, err)
 		}
 		select {
 		case unanswered <- struct{}{}:
-			s.submit(request.RequestId, request.Certificate, results)
+			results.submit(v.Backend, request.RequestId, request.Certificate)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -109,7 +118,7 @@ func sendResults(ctx context.Context, stream *verifyStream, results <-chan deliv
 func (d delivery) buildStreamResponse() *qcmeshv1.VerifyStreamResponse {
 	response := &qcmeshv1.VerifyStreamResponse{RequestId: d.id}
 	if d.err != nil {
-		failure := &qcmeshv1.RequestError{Code: connect.CodeInvalidArgument.String(), Message: d.err.Error()}
+		failure := &qcmeshv1.RequestError{Code: d.err.Code().String(), Message: d.err.Message()}
 		response.Outcome = &qcmeshv1.VerifyStreamResponse_Error{Error: failure}
 	} else {
 		response.Outcome = &qcmeshv1.VerifyStreamResponse_Response{Response: apiconvert.ResultToProto(d.result)}

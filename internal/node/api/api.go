@@ -1,0 +1,90 @@
+// Package api serves qcmesh.v1.VerifierService as gRPC and JSON, together with the
+// standard health and reflection services. Verifiers and gateways both use it, so
+// they have the same validation, errors and limits.
+package api
+
+import (
+	"bytes"
+	"math"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/routing"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+const (
+	// ReadTimeout covers a request's header and body, and writeTimeout the whole
+	// call. Neither applies to a stream.
+	ReadTimeout    = 10 * time.Second
+	writeTimeout   = 30 * time.Second
+	idleTimeout    = 5 * time.Minute
+	maxHeaderBytes = 16 << 10
+
+	// reflectionPathPrefix matches both versions of the reflection service.
+	reflectionPathPrefix = "/grpc.reflection."
+)
+
+// HandlerOptions apply to every service.
+var HandlerOptions = connect.WithHandlerOptions(
+	connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+	// Large responses are mostly keys and signatures, which do not compress.
+	connect.WithCompressMinBytes(math.MaxInt))
+
+// NewHandler serves service, health and reflection. Reflection also lists
+// otherServiceNames. Requests must reach the handler through Caller.Serve.
+func NewHandler(service qcmeshv1connect.VerifierServiceHandler, otherServiceNames ...string) http.Handler {
+	options := connect.WithHandlerOptions(HandlerOptions, connect.WithReadMaxBytes(routing.MaxRequestBytes))
+	serviceNames := append([]string{qcmeshv1connect.VerifierServiceName, grpchealth.HealthV1ServiceName}, otherServiceNames...)
+	reflector := grpcreflect.NewStaticReflector(serviceNames...)
+	mux := http.NewServeMux()
+	mux.Handle(qcmeshv1connect.NewVerifierServiceHandler(service, options))
+	mux.Handle(grpchealth.NewHandler(&healthChecker{service, serviceNames}, options))
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	return mux
+}
+
+// NewServer returns an HTTP/1.1 server with the API's timeouts. The caller adds
+// HTTP/2, with or without TLS, to its Protocols.
+func NewServer(handler http.Handler) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	return &http.Server{
+		Handler:        handler,
+		Protocols:      &protocols,
+		ReadTimeout:    ReadTimeout,
+		WriteTimeout:   writeTimeout,
+		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
+		MaxHeaderBytes: maxHeaderBytes,
+		IdleTimeout:    idleTimeout,
+	}
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+// WriteError rejects a request, in the request's own protocol.
+func WriteError(w http.ResponseWriter, r *http.Request, code connect.Code, err error) {
+	_ = errorWriter.Write(w, r, connect.NewError(code, err)) // fails only if the client has gone
+}
+
+// strictJSON is protobuf JSON under the content subtype that it holds. Unlike
+// Connect's default it rejects unknown fields, since a misspelled "round" would
+// otherwise mean round 0, and it writes zero values such as a weight of 0.
+type strictJSON string
+
+func (c strictJSON) Name() string { return string(c) }
+
+func (strictJSON) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (strictJSON) Unmarshal(data []byte, message any) error {
+	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), message.(proto.Message))
+}
