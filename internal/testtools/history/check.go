@@ -34,6 +34,8 @@ const (
 	RuleMissedEquivocation Rule = "missed-equivocation"
 	RuleMissingDigest      Rule = "missing-possibly-accepted"
 	RuleImpossibleDigest   Rule = "false-possibly-accepted"
+	RuleIgnoredSeal        Rule = "ignored-seal"
+	RuleHistoryIncomplete  Rule = "wrong-history-incomplete"
 )
 
 // Violation is one breach of a rule.
@@ -84,9 +86,11 @@ type checker struct {
 	// partitions holds every event, sorted by key and then by start. All events
 	// of a key are in one partition.
 	partitions [][]event
+	// hasUnrecordedRestore allows any key to be sealed.
+	hasUnrecordedRestore bool
 
 	mutex    sync.Mutex
-	findings Findings
+	findings *Findings
 	// By signer. The first pass writes these under mutex; later ones only read.
 	equivocatedSince []earliest // a second digest was sent
 	storedSince      []earliest // a response showed the evidence as stored
@@ -114,27 +118,32 @@ func validateShards(histories []*History) error {
 	return nil
 }
 
-func newChecker(histories []*History, clockSkew time.Duration) *checker {
+// newChecker returns a checker that adds to findings.
+func newChecker(histories []*History, clockSkew time.Duration, findings *Findings) *checker {
 	c := &checker{
-		Population:       &histories[0].Population,
-		histories:        histories,
-		clockSkew:        clockSkew,
-		equivocatedSince: make([]earliest, len(histories[0].Lineage)),
-		storedSince:      make([]earliest, len(histories[0].Lineage)),
+		findings:             findings,
+		Population:           &histories[0].Population,
+		histories:            histories,
+		clockSkew:            clockSkew,
+		hasUnrecordedRestore: hasUnrecordedRestore(histories),
+		equivocatedSince:     make([]earliest, len(histories[0].Lineage)),
+		storedSince:          make([]earliest, len(histories[0].Lineage)),
 	}
 	for _, committee := range c.Committees {
 		c.relations = append(c.relations, findRelations(c.Lineage, committee))
 	}
+	operationCount := 0
 	for _, history := range histories {
-		c.findings.OperationCount += len(history.Operations)
+		operationCount += len(history.Operations)
 	}
-	c.partitionEvents()
+	findings.OperationCount += operationCount
+	c.partitionEvents(operationCount)
 	return c
 }
 
-func (c *checker) partitionEvents() {
+func (c *checker) partitionEvents(operationCount int) {
 	const partitionSize = 4096 // so that a sort stays in the processor's cache
-	c.partitions = make([][]event, c.findings.OperationCount/partitionSize+1)
+	c.partitions = make([][]event, operationCount/partitionSize+1)
 	for source, history := range c.histories {
 		for index := range history.Operations {
 			operation := &history.Operations[index]
@@ -171,13 +180,14 @@ func (c *checker) visitKeys(visit func(events []event)) {
 	})
 }
 
-func (c *checker) checkRules() Findings {
+func (c *checker) checkRules() {
 	c.visitKeys(c.collectEvidence)
 	c.checkListings()
 	c.visitKeys(func(events []event) {
 		for _, event := range events {
 			c.checkAccusations(event)
 			if event.IsDecided() {
+				c.checkSeals(event)
 				c.checkVerdict(event)
 				c.checkQuarantine(event)
 				c.checkMajority(event)
@@ -188,7 +198,6 @@ func (c *checker) checkRules() Findings {
 	slices.SortFunc(c.findings.Violations, func(a, b Violation) int {
 		return cmp.Or(cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Message, b.Message))
 	})
-	return c.findings
 }
 
 // subtract returns a - b as the clocks show it.

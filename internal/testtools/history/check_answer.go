@@ -1,7 +1,5 @@
 package history
 
-import "github.com/wilhaven/qcmesh/certificate"
-
 func (c *checker) hasQuorum(committee uint32, members Members) bool {
 	return c.relations[committee].computeWeight(members) >= c.Committees[committee].Threshold
 }
@@ -9,17 +7,13 @@ func (c *checker) hasQuorum(committee uint32, members Members) bool {
 // checkVerdict recomputes a decided answer from the certificate and from the
 // evidence that the answer itself cites. Other rules check that evidence.
 func (c *checker) checkVerdict(e event) {
-	// A run seals nothing, but an operator's restore does.
-	if e.IsRefused() && e.Reason == certificate.ReasonSealed && e.HistoryIncomplete {
-		return
-	}
 	related, threshold := c.relations[e.Committee], c.Committees[e.Committee].Threshold
 	eligible := e.Valid &^ e.getAccused()
 	weight := related.computeWeight(eligible)
 	switch {
 	case e.IsAccepted() && weight < threshold:
 		c.reportEvent(RuleFalseAcceptance, e, "eligible members %s weigh %d, below the threshold of %d", eligible, weight, threshold)
-	case e.IsRefused() && weight >= threshold:
+	case e.IsRefused() && !e.isSealed() && weight >= threshold:
 		c.reportEvent(RuleFalseRefusal, e, "eligible members %s weigh %d, and the threshold is %d", eligible, weight, threshold)
 	case int(e.Weight) != weight || int(e.Threshold) != threshold:
 		c.reportEvent(RuleSameVerdict, e, "weight is %d of %d, expected %d of %d", e.Weight, e.Threshold, weight, threshold)

@@ -63,12 +63,13 @@ func (c *checker) checkRefusalsAreFinal(events []event, digest DigestID) {
 // checkStatements checks that no member is eligible for two digests. A decided
 // answer implies that a majority stored its eligible statements, and majorities
 // intersect, so one of any two requests meets the other's statement even if they
-// are concurrent. If neither does, an owner has lost a statement.
+// are concurrent. If neither does, an owner has lost a statement. A refusal
+// for a seal relies on no statement, so owners need not store those.
 func (c *checker) checkStatements(events []event) {
 	var recorded Members
 	var digests [certificate.MaxMembers]DigestID
 	for _, e := range events {
-		if !e.IsDecided() || e.HistoryIncomplete {
+		if !e.IsDecided() || e.isSealed() {
 			continue
 		}
 		var missed Members

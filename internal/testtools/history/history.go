@@ -40,7 +40,11 @@ type History struct {
 	Population
 	Listings []Listing
 	Outages  []Outage
-	Usage    []NodeUsage
+	// Seals is complete if RecordsSeals is set. Otherwise an operator may have run
+	// a restore that the history does not know.
+	Seals        []Seal `json:",omitempty"`
+	RecordsSeals bool   `json:",omitempty"`
+	Usage        []NodeUsage
 	// GeneratorCPU is the CPU time of the generator process in the timed part.
 	GeneratorCPU time.Duration
 	Operations   []Operation `json:"-"`

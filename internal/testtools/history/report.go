@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -57,11 +58,30 @@ func Check(histories []*History, options Options) (*Report, error) {
 		return nil, fmt.Errorf("clock skew is %v, expected at least 0", options.ClockSkew)
 	}
 	report := Summarize(histories, options.AffectedNodes)
-	checker := newChecker(histories, options.ClockSkew)
-	report.Findings = checker.checkRules()
-	delays, unconfirmedCount := checker.measureEvidence()
-	report.ConflictToStored, report.UnconfirmedEquivocatorCount = ComputeDistribution(delays), unconfirmedCount
+	report.addFindings([][]*History{histories}, options.ClockSkew)
 	return report, nil
+}
+
+// CheckStages is Check for one or more consecutive runs of one process. Each stage
+// has a population of its own, and all have the same Origin and TimedStart.
+func CheckStages(stages []*History) *Report {
+	report := Summarize(stages, nil)
+	report.MissingShardCount = 0
+	report.addFindings(slices.Collect(slices.Chunk(stages, 1)), 0)
+	return report
+}
+
+// addFindings checks the shards of each run.
+func (r *Report) addFindings(runs [][]*History, clockSkew time.Duration) {
+	var allDelays []time.Duration
+	for _, shards := range runs {
+		checker := newChecker(shards, clockSkew, &r.Findings)
+		checker.checkRules()
+		delays, unconfirmedCount := checker.measureEvidence()
+		allDelays = append(allDelays, delays...)
+		r.UnconfirmedEquivocatorCount += unconfirmedCount
+	}
+	r.ConflictToStored = ComputeDistribution(allDelays)
 }
 
 // Summarize computes the figures of one or more shards, and checks no rule.
