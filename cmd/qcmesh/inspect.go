@@ -35,8 +35,11 @@ func printRecord(w io.Writer, record *qcmeshv1.GetRecordResponse) {
 	}
 	fmt.Fprintf(w, "Marks (possibly accepted digests): %d\n", len(record.Marks))
 	for _, mark := range record.Marks {
-		fmt.Fprintf(w, "  digest %s\t%d signers\t%s\tclient %q\n",
-			formatBase64(mark.HeadDigest), len(mark.PublicKeys), time.UnixMilli(mark.UnixTimeMs).UTC().Format(time.RFC3339), mark.Client)
+		audit := "another client"
+		if mark.Client != "" {
+			audit = fmt.Sprintf("%s\tclient %q", time.UnixMilli(mark.UnixTimeMs).UTC().Format(time.RFC3339), mark.Client)
+		}
+		fmt.Fprintf(w, "  digest %s\t%d signers\t%s\n", formatBase64(mark.HeadDigest), len(mark.PublicKeys), audit)
 	}
 	if record.HistoryIncomplete {
 		fmt.Fprintln(w, historyIncompleteNotice)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/node"
 )
 
@@ -27,6 +29,9 @@ const (
 )
 
 const defaultDirectory = "./qcmesh-data"
+
+// logFlushTimeout bounds the time for which a blocked standard error delays a node's exit.
+const logFlushTimeout = 2 * time.Second
 
 // statusError selects the exit status. If err is nil, nothing more is printed.
 type statusError struct {
@@ -93,10 +98,20 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A later signal ends a command that is blocked, for example on standard input.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
-	err := newRootCommand().ExecuteContext(ctx)
+	root := newRootCommand()
+	err := root.ExecuteContext(ctx)
 	stop()
+	status := reportError(root.ErrOrStderr(), err)
+	if logWriter, isQueued := root.ErrOrStderr().(*logging.Writer); isQueued {
+		logWriter.Flush(logFlushTimeout)
+	}
+	os.Exit(status)
+}
+
+// reportError prints the result of a command if it is an error, and returns the exit status.
+func reportError(w io.Writer, err error) int {
 	if err == nil {
-		return
+		return 0
 	}
 	status := exitError
 	if selected, ok := errors.AsType[*statusError](err); ok {
@@ -105,7 +120,7 @@ func main() {
 		status = exitSuperseded
 	}
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "qcmesh:", err)
+		fmt.Fprintln(w, "qcmesh:", err)
 	}
-	os.Exit(status)
+	return status
 }

@@ -3,9 +3,12 @@ package main
 import (
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
@@ -31,7 +34,11 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: logLevel}))
+			// By default a write to a closed standard error ends the process.
+			signal.Ignore(syscall.SIGPIPE)
+			logWriter := logging.NewWriter(os.Stderr)
+			command.Root().SetErr(logWriter)
+			logger := logging.NewLogger(logWriter, logLevel)
 			return node.Run(command.Context(), config, logger)
 		},
 	}

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -98,11 +99,16 @@ func readPrivateKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(content); block != nil {
+	content = bytes.TrimPrefix(content, []byte("\uFEFF"))
+	var keys []ed25519.PrivateKey
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(ed25519.PrivateKey); ok {
-			return key, nil
+			keys = append(keys, key)
 		}
 	}
-	return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM", path)
+	if len(keys) != 1 {
+		return nil, fmt.Errorf("%s has %d Ed25519 private keys in PKCS #8 PEM, expected one", path, len(keys))
+	}
+	return keys[0], nil
 }

@@ -14,6 +14,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
@@ -68,7 +69,7 @@ type Mark struct {
 	Digest certificate.Digest
 	// Members are the signers of the endorsed certificates.
 	Members bitset.Set
-	// UnixMilli and Client describe one endorsement, for audit only.
+	// UnixMilli and Client describe the earliest endorsement, for audit only.
 	UnixMilli uint64
 	Client    string
 }
@@ -126,7 +127,10 @@ func (r *Record) JoinSet(set *StatementSet) bool {
 	return true
 }
 
-// JoinMark adds mark and reports whether the record changed.
+// JoinMark adds mark and reports whether the record changed. The audit fields become
+// the lesser of both marks', so the result does not depend on the order of joins.
+// They do not count as a change: each owner stamps its own time, so a copy between
+// owners would otherwise rewrite nearly every record.
 func (r *Record) JoinMark(mark *Mark) bool {
 	index, found := slices.BinarySearchFunc(r.Marks, mark.Digest, func(m Mark, digest certificate.Digest) int {
 		return bytes.Compare(m.Digest[:], digest[:])
@@ -135,8 +139,12 @@ func (r *Record) JoinMark(mark *Mark) bool {
 		r.Marks = slices.Insert(r.Marks, index, *mark)
 		return true
 	}
-	added := mark.Members &^ r.Marks[index].Members
-	r.Marks[index].Members |= added
+	stored := &r.Marks[index]
+	if cmp.Or(cmp.Compare(mark.UnixMilli, stored.UnixMilli), cmp.Compare(mark.Client, stored.Client)) < 0 {
+		stored.UnixMilli, stored.Client = mark.UnixMilli, mark.Client
+	}
+	added := mark.Members &^ stored.Members
+	stored.Members |= added
 	return added != 0
 }
 
@@ -184,7 +192,7 @@ func (r *Record) GetStatements(memberIndex int) []certificate.Statement {
 type FingerprintKey = [16]byte
 
 // ComputeFingerprint returns a value that is equal for two records when joining
-// them would change neither. It ignores what Join ignores: signature bytes,
+// them would change neither. It ignores what Join does not report: signature bytes,
 // audit fields, and which two digests prove a conflict.
 func (r *Record) ComputeFingerprint(key *FingerprintKey) uint64 {
 	conflicting := r.GetConflicting()

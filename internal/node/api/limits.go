@@ -57,6 +57,9 @@ type Caller struct {
 
 type callerKey struct{}
 
+// GetCaller returns the caller of a request that passed through Caller.Serve.
+func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
+
 // Serve passes a request to next, unless the caller has too many open requests.
 func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request) {
 	open, isStream := &c.calls, isStreamProcedure(r.URL.Path)

@@ -56,7 +56,7 @@ type channelSink struct {
 
 func newChannelSink(ctx context.Context, capacity int) *channelSink {
 	slot, _ := ctx.Value(slotKey{}).(Slot) // a stream has none
-	return &channelSink{caller: ctx.Value(callerKey{}).(*Caller), slot: slot, deliveries: make(chan delivery, capacity)}
+	return &channelSink{caller: GetCaller(ctx), slot: slot, deliveries: make(chan delivery, capacity)}
 }
 
 // submit causes exactly one delivery for message.

@@ -20,7 +20,7 @@ const (
 	// DefaultValidity is the lifetime of a certificate that a CA issues.
 	DefaultValidity = 365 * 24 * time.Hour
 	caValidity      = 20 * DefaultValidity
-	// maxClockSkew backdates certificates for hosts whose clocks are behind.
+	// maxClockSkew backdates the CA's certificate for hosts whose clocks are behind.
 	maxClockSkew = 24 * time.Hour
 )
 
@@ -40,6 +40,7 @@ func NewCA() (*CA, error) {
 	template := &x509.Certificate{
 		// A unique subject lets one trust store hold the CAs of several meshes.
 		Subject:               pkix.Name{CommonName: "qcmesh CA " + rand.Text()},
+		NotBefore:             time.Now().Add(-maxClockSkew),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
@@ -55,7 +56,7 @@ func NewCA() (*CA, error) {
 
 // LoadCA reads the files that Save wrote.
 func LoadCA(directory string) (*CA, error) {
-	certificate, err := readCertificate(filepath.Join(directory, caFile))
+	certificate, err := readAuthority(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -114,13 +115,14 @@ func (ca *CA) NewCredentials(subject Identity, hosts ...string) (*Credentials, e
 
 // Renew atomically replaces cert.pem in directory with a certificate for the
 // same subject, hosts and key, and returns it. It does not need key.pem.
+// With DefaultValidity the expiry never moves earlier, even if the clock is behind.
 func (ca *CA) Renew(directory string) (*x509.Certificate, error) {
 	path := filepath.Join(directory, certificateFile)
-	template, err := readCertificate(path)
+	template, err := readLeaf(directory)
 	if err != nil {
 		return nil, err
 	}
-	if template.IsCA || template.CheckSignatureFrom(ca.certificate) != nil {
+	if template.CheckSignatureFrom(ca.certificate) != nil {
 		return nil, fmt.Errorf("%s is not an identity that this mesh's CA issued", path)
 	}
 	renewed, err := ca.signCertificate(template, template.PublicKey)
@@ -133,9 +135,18 @@ func (ca *CA) Renew(directory string) (*x509.Certificate, error) {
 	return renewed, atomicfile.SyncDirectory(directory)
 }
 
+// signCertificate makes template valid from the CA's own start. A start relative to
+// the current time would lie in the future if this machine's clock is ahead.
 func (ca *CA) signCertificate(template *x509.Certificate, publicKey crypto.PublicKey) (*x509.Certificate, error) {
 	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-maxClockSkew), now.Add(ca.validity)
+	if now.Before(ca.certificate.NotBefore) {
+		return nil, fmt.Errorf("this machine's clock shows %s, but the CA is valid from %s; correct the clock",
+			formatTime(now), formatTime(ca.certificate.NotBefore))
+	}
+	template.NotBefore = ca.certificate.NotBefore
+	if expiry := now.Add(ca.validity); ca.validity != DefaultValidity || expiry.After(template.NotAfter) {
+		template.NotAfter = expiry
+	}
 	template.SerialNumber = nil // CreateCertificate generates a random one.
 	der, err := x509.CreateCertificate(rand.Reader, template, ca.certificate, publicKey, ca.key)
 	if err != nil {

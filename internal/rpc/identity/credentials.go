@@ -1,10 +1,10 @@
 package identity
 
 import (
+	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -19,9 +19,11 @@ type Credentials struct {
 	roots     *x509.CertPool
 	directory string // empty if the credentials exist only in memory
 
-	mutex      sync.Mutex
-	keyPair    *tls.Certificate
-	loadedFile fs.FileInfo // of cert.pem, from before keyPair was read
+	mutex   sync.Mutex
+	keyPair *tls.Certificate
+	// requiredHosts are the addresses at which others dial this identity.
+	requiredHosts []string
+	lastReload    reload
 }
 
 func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate) (*Credentials, error) {
@@ -34,14 +36,10 @@ func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate) (*Credential
 	return &Credentials{identity: subject, ca: ca, roots: roots, keyPair: keyPair}, nil
 }
 
-// LoadCredentials reads ca.pem, cert.pem and key.pem. Once cert.pem changes,
-// the next handshake reads it and key.pem again.
+// LoadCredentials reads ca.pem, cert.pem and key.pem. The credentials adopt later
+// versions of those files if they are usable; see Check.
 func LoadCredentials(directory string) (*Credentials, error) {
-	ca, err := readCertificate(filepath.Join(directory, caFile))
-	if err != nil {
-		return nil, err
-	}
-	keyPair, err := loadKeyPair(directory)
+	ca, keyPair, err := readFiles(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -53,12 +51,29 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	return credentials, nil
 }
 
-func loadKeyPair(directory string) (*tls.Certificate, error) {
-	keyPair, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFile), filepath.Join(directory, keyFile))
+// readFiles checks that the three files belong together. It ignores their validity
+// periods, so that an administrator whose certificate has expired can still renew it.
+func readFiles(directory string) (*x509.Certificate, *tls.Certificate, error) {
+	ca, err := readAuthority(directory)
 	if err != nil {
-		return nil, fmt.Errorf("load identity from %s: %w", directory, err)
+		return nil, nil, err
 	}
-	return &keyPair, nil
+	leaf, err := readLeaf(directory)
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err := ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, keyFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	path, name := filepath.Join(directory, certificateFile), leaf.Subject.CommonName
+	if leaf.CheckSignatureFrom(ca) != nil {
+		return nil, nil, fmt.Errorf("%s: the certificate of %q was not issued by the CA in %s", path, name, caFile)
+	}
+	if !key.PublicKey.Equal(leaf.PublicKey) {
+		return nil, nil, fmt.Errorf("%s: the certificate of %q does not match the private key in %s", path, name, keyFile)
+	}
+	return ca, &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}, nil
 }
 
 // Save creates directory if needed and writes the files that LoadCredentials
@@ -113,24 +128,4 @@ func verifyNodeRole(state tls.ConnectionState) error {
 		return fmt.Errorf("server %q has role %s, expected %s", server.Name, server.Role, RoleNode)
 	}
 	return err
-}
-
-// getKeyPair returns the newest usable key pair. Files that are missing, partly
-// copied or issued to another identity leave the previous pair in use.
-func (c *Credentials) getKeyPair() *tls.Certificate {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.directory == "" {
-		return c.keyPair
-	}
-	file, err := os.Stat(filepath.Join(c.directory, certificateFile))
-	if err != nil || os.SameFile(file, c.loadedFile) && file.ModTime().Equal(c.loadedFile.ModTime()) {
-		return c.keyPair
-	}
-	if keyPair, err := loadKeyPair(c.directory); err == nil {
-		if subject, err := FromCertificate(keyPair.Leaf); err == nil && subject == c.identity {
-			c.keyPair, c.loadedFile = keyPair, file
-		}
-	}
-	return c.keyPair
 }

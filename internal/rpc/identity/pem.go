@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
@@ -36,9 +39,9 @@ func WritePrivateKey(path string, key crypto.PrivateKey) error {
 	return errors.Join(pem.Encode(file, &pem.Block{Type: keyBlockType, Bytes: der}), file.Sync(), file.Close())
 }
 
-// ReadPrivateKey reads a PKCS #8 PEM file that holds a key of type K.
+// ReadPrivateKey reads a PEM file that holds one unencrypted key of type K, as PKCS #8 or SEC 1.
 func ReadPrivateKey[K crypto.Signer](path string) (K, error) {
-	parsed, err := readPEM(path, keyBlockType, x509.ParsePKCS8PrivateKey)
+	parsed, err := readPEM(path, keyBlockType, parsePrivateKey)
 	key, ok := parsed.(K)
 	if err == nil && !ok {
 		err = fmt.Errorf("%s: key has type %T, expected %T", path, parsed, key)
@@ -46,25 +49,95 @@ func ReadPrivateKey[K crypto.Signer](path string) (K, error) {
 	return key, err
 }
 
-func readCertificate(path string) (*x509.Certificate, error) {
-	return readPEM(path, certificateBlockType, x509.ParseCertificate)
+func parsePrivateKey(der []byte) (any, error) {
+	if key, err := x509.ParseECPrivateKey(der); err == nil {
+		return key, nil
+	}
+	return x509.ParsePKCS8PrivateKey(der)
+}
+
+// readAuthority returns the certificate in ca.pem.
+func readAuthority(directory string) (*x509.Certificate, error) {
+	return readPEM(filepath.Join(directory, caFile), certificateBlockType, x509.ParseCertificate)
+}
+
+// readLeaf returns the identity's certificate in cert.pem, which may also hold the CA's.
+func readLeaf(directory string) (*x509.Certificate, error) {
+	path := filepath.Join(directory, certificateFile)
+	certificates, err := readAllPEM(path, certificateBlockType, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	leaves := slices.DeleteFunc(certificates, func(certificate *x509.Certificate) bool { return certificate.IsCA })
+	if len(leaves) != 1 {
+		return nil, fmt.Errorf("%s: found %d certificates that are not a CA's, expected one", path, len(leaves))
+	}
+	return leaves[0], nil
 }
 
 func writeCertificate(path string, certificate *x509.Certificate) error {
 	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw}), 0o644)
 }
 
+// readPEM parses the only block of blockType in path.
 func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {
-	content, err := textfile.Read(path)
+	values, err := readAllPEM(path, blockType, parse)
 	if err != nil {
 		return value, err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil || block.Type != blockType {
-		return value, fmt.Errorf("%s: expected a PEM block of type %q", path, blockType)
+	if len(values) > 1 {
+		return value, fmt.Errorf("%s: found %d PEM blocks of type %q, expected one", path, len(values), blockType)
 	}
-	if value, err = parse(block.Bytes); err != nil {
-		return value, fmt.Errorf("%s: %w", path, err)
+	return values[0], nil
+}
+
+// readAllPEM parses the one or more distinct blocks of blockType in path. It skips text
+// and blocks of other types, so a bundle of a certificate and its key serves as either file.
+func readAllPEM[T any](path, blockType string, parse func([]byte) (T, error)) ([]T, error) {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
 	}
-	return value, nil
+	blocks, err := decodeBlocks(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var values []T
+	var types []string
+	isParsed := make(map[string]bool)
+	for _, block := range blocks {
+		types = append(types, block.Type)
+		// OpenSSL labels a SEC 1 key "EC PRIVATE KEY".
+		if strings.TrimPrefix(block.Type, "EC ") != blockType || isParsed[string(block.Bytes)] {
+			continue
+		}
+		value, err := parse(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		values, isParsed[string(block.Bytes)] = append(values, value), true
+	}
+	if len(values) == 0 {
+		return nil, fmt.Errorf("%s: expected a PEM block of type %q, found %q", path, blockType, types)
+	}
+	return values, nil
+}
+
+// decodeBlocks returns all PEM blocks. It fails on a damaged one, which pem.Decode would skip.
+func decodeBlocks(content []byte) ([]*pem.Block, error) {
+	// Concatenated files can have a byte order mark, or no line break, before a block.
+	const beginMarker = "-----BEGIN "
+	var blocks []*pem.Block
+	for index, text := range strings.Split(string(content), beginMarker)[1:] {
+		var normalized strings.Builder
+		for line := range strings.Lines(beginMarker + text) {
+			normalized.WriteString(strings.Trim(line, " \t\r\n\uFEFF") + "\n")
+		}
+		block, _ := pem.Decode([]byte(normalized.String()))
+		if block == nil {
+			return nil, fmt.Errorf("PEM block %d is truncated or damaged", index+1)
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks, nil
 }

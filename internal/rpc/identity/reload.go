@@ -1,0 +1,114 @@
+package identity
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// reloadInterval is how long a reload's result is reused while cert.pem is unchanged.
+// The result can still change, with key.pem, ca.pem or the time.
+const reloadInterval = time.Second
+
+// reload is the result of one reading of a directory's files.
+type reload struct {
+	time time.Time
+	file fs.FileInfo // of cert.pem, from before the reading; nil if it was missing
+	err  error
+}
+
+// Condition reports what is wrong with credentials. Both errors are nil if nothing is.
+type Condition struct {
+	// InUse says why other processes reject the certificate that handshakes present.
+	InUse error
+	// Files says why the files on disk were not adopted. A restart would load them.
+	Files error
+}
+
+// RequireHosts declares the hosts at which others dial this identity. A certificate
+// is usable only if it is valid for all of them.
+func (c *Credentials) RequireHosts(hosts ...string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requiredHosts, c.lastReload = hosts, reload{}
+}
+
+// Check adopts the files on disk if they are usable, and reports the credentials' condition.
+func (c *Credentials) Check() Condition {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reloadIfDue()
+	return Condition{InUse: c.checkLeaf(c.keyPair.Leaf), Files: c.lastReload.err}
+}
+
+// getKeyPair returns the newest usable key pair.
+func (c *Credentials) getKeyPair() *tls.Certificate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.reloadIfDue()
+	return c.keyPair
+}
+
+func (c *Credentials) reloadIfDue() {
+	if c.directory == "" {
+		return
+	}
+	// If the file is missing, adoptFiles reports that.
+	file, _ := os.Stat(filepath.Join(c.directory, certificateFile))
+	if time.Since(c.lastReload.time) >= reloadInterval || !isSameVersion(file, c.lastReload.file) {
+		c.lastReload = reload{time: time.Now(), file: file, err: c.adoptFiles()}
+	}
+}
+
+func isSameVersion(a, b fs.FileInfo) bool {
+	return os.SameFile(a, b) && a.ModTime().Equal(b.ModTime()) && a.Size() == b.Size()
+}
+
+// adoptFiles leaves the previous key pair in use if it returns an error.
+func (c *Credentials) adoptFiles() error {
+	ca, keyPair, err := readFiles(c.directory)
+	if err != nil {
+		return err
+	}
+	if !ca.Equal(c.ca) {
+		return fmt.Errorf("%s: the CA is %q, expected %q", filepath.Join(c.directory, caFile), ca.Subject.CommonName, c.ca.Subject.CommonName)
+	}
+	if err := c.checkLeaf(keyPair.Leaf); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(c.directory, certificateFile), err)
+	}
+	c.keyPair = keyPair
+	return nil
+}
+
+// checkLeaf makes the checks that the other end of a handshake would make now.
+// The caller has verified that the CA signed leaf.
+func (c *Credentials) checkLeaf(leaf *x509.Certificate) error {
+	subject, err := FromCertificate(leaf)
+	if err != nil {
+		return err
+	}
+	if subject != c.identity {
+		return fmt.Errorf("the certificate is for %q, expected %q", subject.Name, c.identity.Name)
+	}
+	now := time.Now()
+	for _, certificate := range []*x509.Certificate{leaf, c.ca} {
+		// The messages omit the current time, so that an unchanged fault has an unchanged text.
+		if name := certificate.Subject.CommonName; now.Before(certificate.NotBefore) {
+			return fmt.Errorf("by this machine's clock, the certificate of %q is not valid until %s", name, formatTime(certificate.NotBefore))
+		} else if now.After(certificate.NotAfter) {
+			return fmt.Errorf("by this machine's clock, the certificate of %q expired at %s", name, formatTime(certificate.NotAfter))
+		}
+	}
+	for _, host := range c.requiredHosts {
+		if err := leaf.VerifyHostname(host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339) }

@@ -1,0 +1,119 @@
+package identity
+
+import (
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error is %v, expected one that contains %q", err, expected)
+	}
+}
+
+// saveNode returns the directory of a new node-0 of ca.
+func saveNode(t *testing.T, ca *CA) string {
+	directory := t.TempDir()
+	requireNoError(t, issueCredentials(ca, "node-0").Save(directory))
+	return directory
+}
+
+func TestUnusableCertificateIsReportedAndNotAdopted(t *testing.T) {
+	ca, otherCA := requireValue(NewCA()), requireValue(NewCA())
+	for expected, modify := range map[string]func(template *x509.Certificate, issuer **CA){
+		"is not valid until":             func(c *x509.Certificate, _ **CA) { c.NotBefore = time.Now().Add(time.Hour) },
+		"expired at":                     func(c *x509.Certificate, _ **CA) { c.NotAfter = time.Now().Add(-time.Hour) },
+		"was not issued by the CA":       func(_ *x509.Certificate, issuer **CA) { *issuer = otherCA },
+		`is for "node-1"`:                func(c *x509.Certificate, _ **CA) { c.RawSubject, c.Subject.CommonName = nil, "node-1" },
+		testHost:                         func(c *x509.Certificate, _ **CA) { c.IPAddresses = nil },
+		"does not match the private key": func(c *x509.Certificate, _ **CA) { c.PublicKey = requireValue(generateKey()).Public() },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			directory := saveNode(t, ca)
+			credentials := requireValue(LoadCredentials(directory))
+			credentials.RequireHosts(testHost)
+			original, path := credentials.getKeyPair().Leaf, filepath.Join(directory, certificateFile)
+			template, issuer := *original, ca
+			modify(&template, &issuer)
+			der := requireValue(x509.CreateCertificate(rand.Reader, &template, issuer.certificate, template.PublicKey, issuer.key))
+			requireNoError(t, writeCertificate(path, &x509.Certificate{Raw: der}))
+
+			condition := credentials.Check()
+			requireErrorText(t, condition.Files, expected)
+			if condition.InUse != nil || !credentials.getKeyPair().Leaf.Equal(original) {
+				t.Fatalf("the unusable certificate was adopted: %+v", condition)
+			}
+			requireNoError(t, writeCertificate(path, original))
+			requireNoError(t, credentials.Check().Files)
+		})
+	}
+}
+
+func TestExpiredCertificateInUseIsReported(t *testing.T) {
+	directory := saveNode(t, requireValue(NewCA()).WithValidity(-time.Minute))
+	requireErrorText(t, requireValue(LoadCredentials(directory)).Check().InUse, "expired at")
+}
+
+func TestRenewalNeverNarrowsTheValidityPeriod(t *testing.T) {
+	ca := requireValue(NewCA())
+	// To a machine whose clock is a year behind, the certificate lasts two more years.
+	directory := saveNode(t, ca.WithValidity(2*DefaultValidity))
+	// To a machine whose clock is a year ahead, the CA is a year old.
+	ca.certificate.NotBefore = ca.certificate.NotBefore.Add(-DefaultValidity)
+	original := requireValue(readLeaf(directory))
+	renewed := requireValue(ca.Renew(directory))
+	if !renewed.NotBefore.Equal(ca.certificate.NotBefore) || !renewed.NotAfter.Equal(original.NotAfter) {
+		t.Errorf("validity is %v to %v, expected %v to %v", renewed.NotBefore, renewed.NotAfter, ca.certificate.NotBefore, original.NotAfter)
+	}
+	ca.certificate.NotBefore = time.Now().Add(time.Hour)
+	_, err := ca.Renew(directory)
+	requireErrorText(t, err, "correct the clock")
+}
+
+func TestEveryPEMFileIsReadAlike(t *testing.T) {
+	ca := requireValue(NewCA())
+	source, other := saveNode(t, ca), saveNode(t, requireValue(NewCA()))
+	readText := func(directory, name string) string {
+		return string(requireValue(os.ReadFile(filepath.Join(directory, name))))
+	}
+	loadWith := func(name, content string) error {
+		directory := t.TempDir()
+		requireNoError(t, os.CopyFS(directory, os.DirFS(source)))
+		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+		_, err := LoadCredentials(directory)
+		return err
+	}
+	const unrelated = "-----BEGIN EC PARAMETERS-----\nAAAA\n-----END EC PARAMETERS-----"
+	for _, name := range []string{caFile, certificateFile, keyFile} {
+		clean := readText(source, name)
+		for _, content := range []string{
+			"\uFEFF" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll("\n"+clean, "\n", "\n  "),
+			"Bag Attributes\n" + clean, unrelated + clean, unrelated + "\uFEFF" + clean, clean + clean,
+		} {
+			requireNoError(t, loadWith(name, content))
+		}
+		requireErrorText(t, loadWith(name, clean+readText(other, name)), "found 2")
+		requireErrorText(t, loadWith(name, clean[:100]+"\n"+clean), "block 1 is truncated")
+		requireErrorText(t, loadWith(name, unrelated), `found ["EC PARAMETERS"]`)
+	}
+	bundle := readText(source, caFile) + readText(source, certificateFile) + readText(source, keyFile)
+	requireNoError(t, loadWith(certificateFile, bundle))
+	requireNoError(t, loadWith(keyFile, bundle))
+	sec1 := requireValue(x509.MarshalECPrivateKey(requireValue(ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(source, keyFile)))))
+	requireNoError(t, loadWith(keyFile, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}))))
+}
