@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/endpoint"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/rpc/routing"
@@ -65,6 +66,10 @@ func LoadConfig(directory string) (Config, error) {
 	if err := json.Unmarshal(data, &config); err != nil {
 		return config, fmt.Errorf("%s: %w", path, err)
 	}
+	// A program may set Endpoints itself after LoadConfig, so New rejects an empty list.
+	if err := endpoint.ValidateList(config.Endpoints); err != nil && len(config.Endpoints) > 0 {
+		return config, fmt.Errorf("%s: %w", path, err)
+	}
 	credentials, err := identity.LoadCredentials(directory)
 	if err != nil {
 		return config, err
@@ -87,6 +92,9 @@ type Client struct {
 func New(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 || config.TLS == nil {
 		return nil, errors.New("config needs TLS and at least one element in Endpoints")
+	}
+	if err := endpoint.ValidateList(config.Endpoints); err != nil {
+		return nil, err
 	}
 	return newClient(newTopologyCache(config.Endpoints), config.TLS), nil
 }

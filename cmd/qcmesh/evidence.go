@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -45,21 +47,44 @@ func newEvidenceListCommand(global *globalOptions) *cobra.Command {
 func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write proofs as JSON, for \"evidence verify\" and \"restore\"", Args: cobra.NoArgs}
 	signer := command.Flags().String("signer", "", signerFlagUsage+" (default all)")
-	outputPath := command.Flags().String("output", "", "`file` for the proofs (default standard output)")
+	outputPath := command.Flags().String("output", "", "`file` for the proofs, which keeps those that it has (default standard output)")
 	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
 		list, err := mesh.FetchEvidence(ctx)
 		if err != nil {
 			return err
 		}
 		if *signer == "" {
-			return writeJSON(*outputPath, list)
+			return exportEvidence(*outputPath, list)
 		}
 		for _, proof := range list.Evidence {
 			if proof.Id == *signer || formatBase64(proof.PublicKey) == *signer {
-				return writeJSON(*outputPath, &qcmeshv1.ListEvidenceResponse{Evidence: []*qcmeshv1.Evidence{proof}})
+				return exportEvidence(*outputPath, &qcmeshv1.ListEvidenceResponse{Evidence: []*qcmeshv1.Evidence{proof}})
 			}
 		}
 		return fmt.Errorf("there is no evidence against signer %q", *signer)
+	})
+}
+
+// exportEvidence writes list, and the proofs that the file at path already has.
+func exportEvidence(path string, list *qcmeshv1.ListEvidenceResponse) error {
+	if path == "" {
+		return writeJSON(os.Stdout, list)
+	}
+	return outputfile.WithLock(path, func() error {
+		if err := messagefile.EvidenceFormat.Check(path); err != nil {
+			return err
+		}
+		if outputfile.HasContent(path) {
+			missing, err := messagefile.ListMissingEvidence(path, list.Evidence)
+			if err != nil {
+				return err
+			}
+			if len(missing) > 0 {
+				printProgress("Kept %d proofs that %s has and this export lacks.", len(missing), path)
+			}
+			list.Evidence = append(list.Evidence, missing...)
+		}
+		return writeJSONOutput(path, messagefile.EvidenceFormat, list)
 	})
 }
 

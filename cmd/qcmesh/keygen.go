@@ -2,8 +2,10 @@ package main
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
@@ -39,7 +42,9 @@ func newKeygenCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := identity.WritePrivateKey(outputPath, privateKey); err != nil {
+			if err := identity.WritePrivateKey(outputPath, privateKey); errors.Is(err, fs.ErrExist) {
+				return describeExistingKey(outputPath, err)
+			} else if err != nil {
 				return err
 			}
 			// The public key may be registered as soon as it is printed.
@@ -60,4 +65,17 @@ func newKeygenCommand(global *globalOptions) *cobra.Command {
 	command.Flags().StringVar(&declaration.ID, "id", "", "print a registry line that declares the key under this lineage ID")
 	command.Flags().StringSliceVar(&declaration.Parents, "parent", nil, "lineage `IDs` of the parents in that line")
 	return command
+}
+
+// describeExistingKey adds the public key to err, because the command that wrote
+// the file may have been interrupted before it printed the key.
+func describeExistingKey(path string, err error) error {
+	if !outputfile.HasContent(path) {
+		return err
+	}
+	key, readErr := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+	if readErr != nil {
+		return err
+	}
+	return fmt.Errorf("%w, and holds the key with public key %s; use that key, or choose another --output", err, certificate.PublicKey(key.Public().(ed25519.PublicKey)))
 }

@@ -25,16 +25,14 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 		Use:   "load",
 		Short: "Send open-loop load to a running test mesh and check every answer",
 		Long: "Register new committees on a running mesh, send open-loop load, and check every answer.\n" +
-			"Anyone can derive their signers' keys from the lineage IDs, so never use a production mesh.\n" +
+			"Their signers' keys are derived from the authority's key in the admin directory.\n" +
 			"The committees, their records and their evidence stay in the mesh. Exit status 1 means a violation.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if historyPath != "" { // fail before the run if the path is not writable
-				file, err := os.OpenFile(historyPath, os.O_WRONLY|os.O_CREATE, 0o666)
-				if err != nil {
+				if err := history.FileFormat.Check(historyPath); err != nil {
 					return err
 				}
-				file.Close()
 			}
 			run, err := loadgen.Prepare(command.Context(), global.directory, config, os.Stderr)
 			if err != nil {
@@ -56,7 +54,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 	}
 	addLoadFlags(command, &config)
 	addAffectedNodesFlag(command, &options)
-	command.Flags().StringVar(&historyPath, "history", "", "write the history to this `file`")
+	command.Flags().StringVar(&historyPath, "history", "", "write the history to this `file`; replaces only a history")
 	command.Flags().BoolVar(&isAudited, "audit", false, "afterwards ask about every certificate again, to find acceptances that a fault erased")
 	return command
 }

@@ -10,13 +10,15 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 )
 
 // printResult writes a command's result to standard output: value with --json,
 // and otherwise what printText writes, with tab-separated columns aligned.
 func (g *globalOptions) printResult(value any, printText func(w io.Writer)) error {
 	if g.json {
-		return writeJSON("", value)
+		return writeJSON(os.Stdout, value)
 	}
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -61,15 +63,19 @@ func (g *globalOptions) printAnswer(isSuccess bool, failureStatus int, value any
 	return &statusError{status: failureStatus}
 }
 
-// writeJSON writes value to the file at path or, if path is empty, to standard output.
-func writeJSON(path string, value any) error {
+func writeJSON(output io.Writer, value any) error {
 	content, err := formatJSON(value)
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = output.Write(content)
 	}
-	if path != "" {
-		return os.WriteFile(path, content, 0o644)
-	}
-	_, err = os.Stdout.Write(content)
 	return err
+}
+
+// writeJSONOutput writes value to the file at path or, if path is empty, to
+// standard output. It replaces only a file that has format.
+func writeJSONOutput(path string, format outputfile.Format, value any) error {
+	if path == "" {
+		return writeJSON(os.Stdout, value)
+	}
+	return format.Write(path, func(output io.Writer) error { return writeJSON(output, value) })
 }

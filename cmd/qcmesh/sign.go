@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
@@ -37,15 +39,11 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 					return err
 				}
 			}
-			signed, err := options.buildCertificate(command)
-			if err != nil {
-				return err
+			sign := func() error { return options.writeCertificate(command, keyPaths) }
+			if options.outputPath != "" && filepath.Clean(options.outputPath) == filepath.Clean(options.certificatePath) {
+				return outputfile.WithLock(options.outputPath, sign)
 			}
-			if err := addSignatures(signed, options.mesh, keyPaths); err != nil {
-				return err
-			}
-			printProgress("Signed digest %s for mesh %q, %s.", signed.HeadDigest, options.mesh, signed.Key)
-			return writeJSON(options.outputPath, apiconvert.CertificateToProto(signed))
+			return sign()
 		},
 	}
 	addKeyFlags(command, &options.key)
@@ -55,13 +53,28 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 	flags.StringVar(&options.message, "message", "", "sign the SHA-256 digest of this `text`")
 	flags.StringVar(&options.payloadPath, "payload", "", "sign the SHA-256 digest of this `file`")
 	flags.StringVar(&options.certificatePath, "certificate", "", "add signatures to the certificate in this `file`")
-	flags.StringVar(&options.outputPath, "output", "", "`file` for the certificate (default standard output)")
+	flags.StringVar(&options.outputPath, "output", "", "`file` for the certificate; replaces only a certificate (default standard output)")
 	command.MarkFlagsRequiredTogether(keyFlagNames...)
 	for _, alternatives := range [][]string{{"committee", "certificate"}, {"digest", "message", "payload", "certificate"}} {
 		command.MarkFlagsOneRequired(alternatives...)
 		command.MarkFlagsMutuallyExclusive(alternatives...)
 	}
 	return command
+}
+
+func (o *signOptions) writeCertificate(command *cobra.Command, keyPaths []string) error {
+	signed, err := o.buildCertificate(command)
+	if err != nil {
+		return err
+	}
+	if err := addSignatures(signed, o.mesh, keyPaths); err != nil {
+		return err
+	}
+	if err := writeJSONOutput(o.outputPath, messagefile.CertificateFormat, apiconvert.CertificateToProto(signed)); err != nil {
+		return err
+	}
+	printProgress("Signed digest %s for mesh %q, %s.", signed.HeadDigest, o.mesh, signed.Key)
+	return nil
 }
 
 func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Certificate, error) {

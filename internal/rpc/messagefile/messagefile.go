@@ -67,6 +67,12 @@ func (d document) parseCertificate() (*certificate.Certificate, error) {
 }
 
 func (d document) parseEvidence() ([]*certificate.Evidence, error) {
+	_, proofs, err := d.parseEvidenceMessages()
+	return proofs, err
+}
+
+// parseEvidenceMessages also returns each proof as the file has it.
+func (d document) parseEvidenceMessages() ([]*qcmeshv1.Evidence, []*certificate.Evidence, error) {
 	list := &qcmeshv1.ListEvidenceResponse{Evidence: []*qcmeshv1.Evidence{{}}}
 	message, isList := proto.Message(list.Evidence[0]), gjson.GetBytes(d.content, "evidence").Exists()
 	if isList {
@@ -74,7 +80,7 @@ func (d document) parseEvidence() ([]*certificate.Evidence, error) {
 	}
 	err := d.unmarshal(message)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	proofs := make([]*certificate.Evidence, len(list.Evidence))
 	for index, element := range list.Evidence {
@@ -83,10 +89,10 @@ func (d document) parseEvidence() ([]*certificate.Evidence, error) {
 			prefix = fmt.Sprintf("evidence[%d].", index)
 		}
 		if proofs[index], err = apiconvert.EvidenceFromProto(element); err != nil {
-			return nil, d.locateFieldError(prefix, err)
+			return nil, nil, d.locateFieldError(prefix, err)
 		}
 	}
-	return proofs, nil
+	return list.Evidence, proofs, nil
 }
 
 // positionPattern matches a protojson error, which has no structured position.

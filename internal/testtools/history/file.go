@@ -12,6 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 )
 
 const (
@@ -74,14 +75,21 @@ func (h *History) Write(output io.Writer) error {
 	return binary.Write(output, binary.BigEndian, uint32(0))
 }
 
-// WriteFile replaces the file at path with the history.
-func (h *History) WriteFile(path string) error {
-	file, err := os.Create(path)
+// FileFormat recognizes a history by its first line.
+var FileFormat = outputfile.Format{Name: "a history", Recognize: func(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(h.Write(file), file.Close())
-}
+	defer file.Close()
+	if line, _ := bufio.NewReader(file).ReadSlice('\n'); string(line) != formatLine {
+		return fmt.Errorf("the first line is not %q", formatLine)
+	}
+	return nil
+}}
+
+// WriteFile writes the history to path. It replaces only another history.
+func (h *History) WriteFile(path string) error { return FileFormat.Write(path, h.Write) }
 
 // ReadFile reads and validates the history at path.
 func ReadFile(path string) (*History, error) {

@@ -42,7 +42,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	}
 	run := &Run{progress: progress, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
-	if run.Workload, err = NewWorkload(administrator.Mesh(), config); err != nil {
+	if run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config); err != nil {
 		return nil, err
 	}
 	if run.control, err = client.New(clientConfig); err != nil {

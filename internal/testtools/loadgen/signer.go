@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha512"
 
@@ -13,15 +14,17 @@ import (
 // nonceBatchSize is the number of nonce points that share one field inversion.
 const nonceBatchSize = 512
 
-// disposableKey is the key of a signer that exists for one load run. It protects
-// nothing: anyone can derive it from the signer's lineage ID.
+// disposableKey is the key of a signer that exists for one load run.
 type disposableKey struct {
 	secret    edwards25519.Scalar
 	publicKey certificate.PublicKey
 }
 
-func deriveKey(lineageID string) (key disposableKey) {
-	reduceScalar(&key.secret, sha512.Sum512([]byte(lineageID)))
+// deriveKey gives all shards that know secret the same key for a lineage ID.
+func deriveKey(secret []byte, lineageID string) (key disposableKey) {
+	mac := hmac.New(sha512.New, secret)
+	mac.Write([]byte(lineageID))
+	reduceScalar(&key.secret, [64]byte(mac.Sum(nil)))
 	key.publicKey = certificate.PublicKey(new(edwards25519.Point).ScalarBaseMult(&key.secret).Bytes())
 	return key
 }
@@ -32,32 +35,19 @@ func reduceScalar(scalar *edwards25519.Scalar, wide [64]byte) {
 	}
 }
 
-// sequentialSigner makes valid, distinct Ed25519 signatures with the nonces r,
-// r+1, r+2 and so on, so each R costs a point addition instead of a scalar
-// multiplication. A verifier does the same work as for any other signature.
-//
-// Two signatures with related nonces REVEAL THE PRIVATE KEY. That is harmless
-// only for a disposableKey, so this type accepts no other key and must stay
-// unexported.
-type sequentialSigner struct {
-	nonce, one edwards25519.Scalar
-	nextPoint  edwards25519.Point // R of the first nonce after the batch
-	batch      [nonceBatchSize][32]byte
-	usedCount  int
-	hashInput  []byte
+// batchSigner makes Ed25519 signatures with random nonces, whose points it
+// encodes in batches. Related nonces would be cheaper, but any client can read
+// signatures with GetRecord, and could then compute the keys.
+type batchSigner struct {
+	nonces    [nonceBatchSize]edwards25519.Scalar
+	batch     [nonceBatchSize][32]byte
+	usedCount int
+	hashInput []byte
 }
 
-func newSequentialSigner() *sequentialSigner {
-	s := &sequentialSigner{usedCount: nonceBatchSize}
-	var entropy [64]byte
-	rand.Read(entropy[:])
-	reduceScalar(&s.nonce, entropy)
-	reduceScalar(&s.one, [64]byte{1})
-	s.nextPoint.ScalarBaseMult(&s.nonce)
-	return s
-}
+func newBatchSigner() *batchSigner { return &batchSigner{usedCount: nonceBatchSize} }
 
-func (s *sequentialSigner) signMessage(signature *certificate.SignatureBytes, key *disposableKey, message []byte) {
+func (s *batchSigner) signMessage(signature *certificate.SignatureBytes, key *disposableKey, message []byte) {
 	if s.usedCount == nonceBatchSize {
 		s.fillBatch()
 	}
@@ -66,20 +56,23 @@ func (s *sequentialSigner) signMessage(signature *certificate.SignatureBytes, ke
 	var scalar edwards25519.Scalar
 	reduceScalar(&scalar, sha512.Sum512(s.hashInput))
 	copy(signature[:32], encodedR)
-	copy(signature[32:], scalar.MultiplyAdd(&scalar, &key.secret, &s.nonce).Bytes())
-	s.nonce.Add(&s.nonce, &s.one)
+	copy(signature[32:], scalar.MultiplyAdd(&scalar, &key.secret, &s.nonces[s.usedCount]).Bytes())
 	s.usedCount++
 }
 
 // fillBatch encodes the next nonce points, with Montgomery's batch inversion.
-func (s *sequentialSigner) fillBatch() {
+func (s *batchSigner) fillBatch() {
 	var xs, ys, zs, prefixProducts [nonceBatchSize]field.Element
-	generator, product := edwards25519.NewGeneratorPoint(), new(field.Element).One()
+	var entropy [64 * nonceBatchSize]byte
+	rand.Read(entropy[:])
+	table, product := getBaseTable(), new(field.Element).One()
 	for index := range nonceBatchSize {
-		x, y, z, _ := s.nextPoint.ExtendedCoordinates()
+		var point edwards25519.Point
+		reduceScalar(&s.nonces[index], [64]byte(entropy[64*index:]))
+		table.multiplyBase(&point, &s.nonces[index])
+		x, y, z, _ := point.ExtendedCoordinates()
 		xs[index], ys[index], zs[index], prefixProducts[index] = *x, *y, *z, *product
 		product.Multiply(product, z)
-		s.nextPoint.Add(&s.nextPoint, generator)
 	}
 	inverse := new(field.Element).Invert(product)
 	for index := nonceBatchSize - 1; index >= 0; index-- {

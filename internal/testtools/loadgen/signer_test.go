@@ -7,8 +7,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 )
 
-func TestSequentialSignaturesAreValidAndDistinct(t *testing.T) {
-	signer, keys := newSequentialSigner(), []disposableKey{deriveKey("a"), deriveKey("b")}
+func TestBatchSignaturesAreValidAndDistinct(t *testing.T) {
+	signer, keys := newBatchSigner(), []disposableKey{deriveKey(nil, "a"), deriveKey(nil, "b")}
 	noncePoints := make(map[[32]byte]bool)
 	for index := range 2*nonceBatchSize + 1 {
 		var signature certificate.SignatureBytes
@@ -25,8 +25,8 @@ func TestSequentialSignaturesAreValidAndDistinct(t *testing.T) {
 
 func BenchmarkSign(b *testing.B) {
 	message := make([]byte, 100)
-	b.Run("sequential", func(b *testing.B) {
-		signer, key, signature := newSequentialSigner(), deriveKey("a"), new(certificate.SignatureBytes)
+	b.Run("batch", func(b *testing.B) {
+		signer, key, signature := newBatchSigner(), deriveKey(nil, "a"), new(certificate.SignatureBytes)
 		for b.Loop() {
 			signer.signMessage(signature, &key, message)
 		}
@@ -37,4 +37,10 @@ func BenchmarkSign(b *testing.B) {
 			ed25519.Sign(key, message)
 		}
 	})
+}
+
+func TestKeysDependOnTheSecret(t *testing.T) {
+	if deriveKey([]byte("x"), "a") != deriveKey([]byte("x"), "a") || deriveKey([]byte("x"), "a") == deriveKey([]byte("y"), "a") {
+		t.Error("expected equal keys exactly for equal secrets")
+	}
 }

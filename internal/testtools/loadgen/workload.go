@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -27,8 +28,14 @@ type Workload struct {
 	signatures               []certificate.SignatureBytes
 }
 
-// NewWorkload generates and signs the requests of config for the named mesh.
+// NewWorkload generates and signs the requests of config for the named mesh, with
+// random keys.
 func NewWorkload(mesh string, config Config) (*Workload, error) {
+	return newWorkloadWithSecret(mesh, []byte(cryptorand.Text()), config)
+}
+
+// newWorkloadWithSecret derives the signers' keys from secret.
+func newWorkloadWithSecret(mesh string, secret []byte, config Config) (*Workload, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
@@ -37,12 +44,12 @@ func NewWorkload(mesh string, config Config) (*Workload, error) {
 		Origin: time.Now(), Duration: config.Duration,
 	}}
 	w.planRequests()
-	w.deriveKeys()
+	w.deriveKeys(secret)
 	w.signSubjects()
 	return w, nil
 }
 
-// chooseRunID returns the value from which all keys and names follow. Shards
+// chooseRunID returns the value from which all names follow. Shards
 // agree on it, without a message, exactly if their settings are the same.
 func chooseRunID(config *Config) string {
 	source := fmt.Append(nil, rand.Uint64())
@@ -86,12 +93,12 @@ func (w *Workload) planRequests() {
 	w.History.Operations = operations[:0]
 }
 
-func (w *Workload) deriveKeys() {
+func (w *Workload) deriveKeys(secret []byte) {
 	w.keys = make([]disposableKey, len(w.History.Lineage))
 	parallel.ProcessRanges(len(w.keys), func(start, end int) {
 		for index := start; index < end; index++ {
 			if declaration := &w.History.Lineage[index]; declaration.PublicKey != nil {
-				w.keys[index] = deriveKey(declaration.ID)
+				w.keys[index] = deriveKey(secret, declaration.ID)
 				copy(declaration.PublicKey, w.keys[index].publicKey[:])
 			}
 		}
@@ -106,7 +113,7 @@ func (w *Workload) signSubjects() {
 	}
 	w.signatures = make([]certificate.SignatureBytes, signatureCount)
 	parallel.ProcessRanges(len(w.subjects), func(start, end int) {
-		signer := newSequentialSigner()
+		signer := newBatchSigner()
 		var message []byte
 		for _, s := range w.subjects[start:end] {
 			message = certificate.AppendSignedBytes(message[:0], w.History.Mesh,

@@ -22,7 +22,7 @@ func newTestWorkload(t testing.TB, adjust func(*Config)) *Workload {
 	config.CommitteeCount, config.SignerCount, config.ConflictRate = 10, 60, 40
 	config.SprayCount, config.SprayAt = 20, 0
 	adjust(&config)
-	workload, err := NewWorkload("test", config)
+	workload, err := newWorkloadWithSecret("test", []byte("secret"), config)
 	if err != nil {
 		t.Fatal(err)
 	}

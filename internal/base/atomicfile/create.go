@@ -1,0 +1,44 @@
+package atomicfile
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+)
+
+// Create is Write for a file that must not exist: otherwise its error wraps
+// fs.ErrExist. A crash never leaves a partial file at path.
+func Create(path string, content []byte, mode fs.FileMode) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil {
+		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
+	}
+	return nil
+}
+
+// WithDirectoryLock runs action while it excludes other processes that call
+// WithDirectoryLock for directory. It creates no file.
+func WithDirectoryLock(directory string, action func() error) error {
+	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	// NFS reports EBADF, because it locks only files that are open for writing.
+	if err := lock.Lock(); err != nil && !errors.Is(err, syscall.EBADF) {
+		return err
+	}
+	defer lock.Close()
+	return action()
+}
