@@ -66,6 +66,6 @@ func TestReplacedMachineThatBootsAgainLeavesItsReplacementRunning(t *testing.T) 
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1", "--host", "127.0.0.2")
 	mesh.StartNodes(1)
 
-	meshtest.RunCommand(t, 78, "node", "--directory", oldMachine, "--id", "node-1").RequireText("node-1 has moved to 127.0.0.2:")
+	meshtest.RunCommand(t, exitSuperseded, "node", "--directory", oldMachine, "--id", "node-1").RequireText("node-1 has moved to 127.0.0.2:")
 	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
 }

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"bufio"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -145,27 +144,6 @@ func TestUpRunsEachHostFromNodeDirectoriesAlone(t *testing.T) {
 		meshtest.RequireEqual(t, "node count of a host", len(hosts[index].readPIDs(t)), expected)
 	}
 	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, directory), 5)
-}
-
-func TestSupersededNodeExitsWithStatus78OnEveryStart(t *testing.T) {
-	t.Parallel()
-	mesh, copyDirectory := meshtest.StartMesh(t, 5), t.TempDir()
-	original, nodeDirectory := mesh.GetProcess(4), deployment.GetNodeDirectory(copyDirectory, 4)
-	original.Pause()
-	meshtest.RequireNoError(t, deployment.ReplaceDirectory(nodeDirectory, deployment.GetNodeDirectory(mesh.Directory, 4)))
-	configPath := filepath.Join(nodeDirectory, "config.json")
-	config, err := os.ReadFile(configPath)
-	meshtest.RequireNoError(t, err)
-	meshtest.RequireNoError(t, os.WriteFile(configPath, []byte(strings.ReplaceAll(string(config), "127.0.0.1", "127.0.0.2")), 0o600))
-	duplicate, err := deployment.StartProcess(mesh.Executable, copyDirectory, 4)
-	meshtest.RequireNoError(t, err)
-	defer duplicate.Kill()
-	meshtest.RequireNoError(t, duplicate.WaitUntilReady(meshtest.NewContext(t)))
-
-	original.Signal(syscall.SIGCONT)
-	defer context.AfterFunc(meshtest.NewContext(t), original.Kill)()
-	meshtest.RequireEqual(t, "exit status", original.Wait().ExitCode(), exitSuperseded)
-	mesh.RunCommand(exitSuperseded, "node", "--id", "node-4").RequireText("superseded")
 }
 
 func TestInitRejectsInvalidOptionsAndNeverOverwrites(t *testing.T) {

@@ -39,33 +39,44 @@ func (m *testMesh) copyNode(node topology.NodeID, meshDirectory string) string {
 	return formatEndpoint(0)
 }
 
-func TestSupersededCopyOfANodeExitsAndStaysDown(t *testing.T) {
+func TestStrayCopiesExitAndLeaveTheNodesRunning(t *testing.T) {
 	t.Parallel()
-	mesh, copyDirectory := startMesh(t, 5), t.TempDir()
+	mesh, copyDirectory, owners := startMesh(t, 5), t.TempDir(), meshtest.ListOwners(0)
 	committee := mesh.RegisterCommittee("eur")
-	mesh.KillNodes(2)
-	copyEndpoint := mesh.copyNode(2, copyDirectory)
-	mesh.StartNodes(2)
-	// A second start on the same ports fails before it can supersede the first.
+	mesh.KillNodes(owners...)
+	for _, id := range owners {
+		mesh.copyNode(id, copyDirectory)
+	}
+	mesh.StartNodes(owners...)
+	// A second start on the same ports fails before it sends anything.
 	mesh.RunCommand(exitError, "node", "--id", "node-2").RequireText("address already in use")
 	mesh.requireDecision(2, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 
-	duplicate, err := deployment.StartProcess(mesh.Executable, copyDirectory, 2)
-	meshtest.RequireNoError(t, err)
-	t.Cleanup(duplicate.Kill)
-	meshtest.RequireNoError(t, duplicate.WaitUntilReady(meshtest.NewContext(t)))
-	mesh.endpoints = []string{2: copyEndpoint}
-	mesh.requireConflictRefused(2, committee, 1)
+	var strays []*deployment.Process
+	for _, id := range owners {
+		stray, err := deployment.StartProcess(mesh.Executable, copyDirectory, id)
+		meshtest.RequireNoError(t, err)
+		t.Cleanup(stray.Kill)
+		strays = append(strays, stray)
+	}
+	for _, stray := range strays {
+		requireSupersededExit(t, stray)
+	}
+	meshtest.RunCommand(t, exitSuperseded, "node", "--directory", copyDirectory, "--id", "node-2").
+		RequireText("another process is active at the address of node-2", "superseded")
 
+	mesh.RunCommand(0, "status").RequireText("5 of 5 ready")
+	mesh.KillNodes(0, 1)
+	mesh.requireConflictRefused(2, committee, 1)
+}
+
+func requireSupersededExit(t *testing.T, process *deployment.Process) {
+	t.Helper()
 	meshtest.WaitUntil(t, func() error {
-		if !mesh.GetProcess(2).HasExited() {
+		if !process.HasExited() {
 			return errors.New("the superseded process still runs")
 		}
 		return nil
 	})
-	meshtest.RequireEqual(t, "exit status", mesh.GetProcess(2).Wait().ExitCode(), exitSuperseded)
-	mesh.RunCommand(exitSuperseded, "node", "--id", "node-2").RequireText("superseded")
-
-	mesh.KillNodes(0, 1)
-	mesh.requireDecision(2, committee.SignRelease(2, "release", 0, 11), certificate.ReasonQuorumMet, 8)
+	meshtest.RequireEqual(t, "exit status", process.Wait().ExitCode(), exitSuperseded)
 }

@@ -50,6 +50,8 @@ type Loop struct {
 	reopenAt  time.Time
 	unflushed []*transport.Conn
 	cpuWork   []offload
+	// isStoreSetAside keeps a repeated reopen from moving the new store too.
+	isStoreSetAside bool
 }
 
 type offload struct{ work, done func() }
@@ -71,6 +73,13 @@ func IsDiskFault(err error) bool {
 
 // open replaces the verifier with a new start from the disk.
 func (l *Loop) open() error {
+	setAsideDirectory, err := finishSetAside(l.FileSystem, l.Node.DataDirectory, time.Now())
+	if err != nil {
+		return err
+	}
+	if setAsideDirectory != "" {
+		l.Logger.Warn("moved the obsolete store; the node will not read it again", "directory", setAsideDirectory)
+	}
 	var started *protocol.Verifier // set before any event can run
 	store, err := storage.Open(l.Node.DataDirectory, storage.Options{
 		FS:        l.FileSystem,
@@ -97,7 +106,7 @@ func (l *Loop) open() error {
 	if err := started.Err(); err != nil {
 		return errors.Join(err, store.Close())
 	}
-	l.store, l.verifier = store, started
+	l.store, l.verifier, l.isStoreSetAside = store, started, false
 	l.publish()
 	return nil
 }
@@ -203,22 +212,34 @@ func (l *Loop) recoverFromFailure() error {
 		return cause
 	}
 	now := time.Now()
-	if l.reopenAt.IsZero() {
+	if l.reopenAt.IsZero() && !errors.Is(cause, host.ErrObsoleteDisk) {
 		l.Logger.Error("storage failed; acknowledging nothing until it works again", "error", cause)
 		l.reopenAt = now.Add(reopenDelay)
 	}
 	if now.Before(l.reopenAt) || l.verifier.Coordinator.HasOpenRequests() {
 		return nil
 	}
-	l.closeStore()
 	l.reopenAt = time.Time{}
-	if err := l.open(); errors.Is(err, host.ErrSuperseded) {
+	if err := l.reopen(cause); errors.Is(err, host.ErrSuperseded) {
 		return err
 	} else if err != nil {
 		l.Logger.Error("cannot open the data directory; retrying", "error", err)
 		l.reopenAt = now.Add(reopenDelay)
 	}
 	return nil
+}
+
+// reopen replaces the verifier that stopped with cause.
+func (l *Loop) reopen(cause error) error {
+	l.closeStore()
+	if errors.Is(cause, host.ErrObsoleteDisk) && !l.isStoreSetAside {
+		l.Logger.Warn("setting the store aside, and refilling the data directory from peers", "reason", cause)
+		if err := beginSetAside(l.FileSystem, l.Node.DataDirectory); err != nil {
+			return err
+		}
+		l.isStoreSetAside = true
+	}
+	return l.open()
 }
 
 func (l *Loop) closeStore() {

@@ -46,8 +46,8 @@ func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	journal, err := admin.readJournal()
-	if actual := chooseRestoreID(nil, journal); actual != futureID+1 {
-		t.Fatalf("restore ID is %d with error %v, expected %d", actual, err, futureID+1)
+	if actual := chooseRestoreID(nil, journal); actual != futureID+registry.MinRestoreIDStep {
+		t.Fatalf("restore ID is %d with error %v, expected %d", actual, err, futureID+registry.MinRestoreIDStep)
 	}
 	if err := os.Truncate(journal[0].path, 70); err != nil {
 		t.Fatal(err)

@@ -154,16 +154,17 @@ func (a *Admin) waitForLongestLog(ctx context.Context, statuses []statusReply) e
 	})
 }
 
-// chooseRestoreID exceeds every earlier ID even if the clock has gone back.
+// chooseRestoreID exceeds every earlier ID by registry.MinRestoreIDStep, even if
+// the clock has gone back.
 // Otherwise an earlier restore in the log would activate the groups unsealed.
 func chooseRestoreID(statuses []statusReply, journal []journalEntry) uint64 {
 	id := uint64(time.Now().UnixNano())
 	for _, status := range statuses {
-		id = max(id, status.response.GetRestoreId()+1)
+		id = max(id, status.response.GetRestoreId()+registry.MinRestoreIDStep)
 	}
 	for _, entry := range journal {
 		for _, restore := range entry.update.Restores {
-			id = max(id, restore.ID+1)
+			id = max(id, restore.ID+registry.MinRestoreIDStep)
 		}
 	}
 	return id

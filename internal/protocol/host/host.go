@@ -23,10 +23,13 @@ import (
 // at another node.
 var ErrUnavailable = errors.New("unavailable")
 
-// ErrSuperseded stops a node when another copy of it has started. It is
-// permanent for the disk: restarted copies would supersede each other forever.
-var ErrSuperseded = errors.New("another copy of this node has superseded this data directory; " +
-	"to run the node here again, stop the other copy and delete the data directory")
+// ErrSuperseded ends a process when another copy of its node has taken over.
+var ErrSuperseded = errors.New("another copy of this node has superseded this process; " +
+	"if this copy is the right one, stop the other and start this one again with its data directory unchanged")
+
+// ErrObsoleteDisk stops a node whose registry log was abandoned by a restore. The
+// caller sets the store aside and starts the node again from an empty one.
+var ErrObsoleteDisk = errors.New("the data directory has registry entries that a later restore abandoned")
 
 // Peer is the source or destination of a message.
 type Peer struct {

@@ -31,6 +31,14 @@ type continuation struct {
 // method of Host retains a message.
 func (h *Host) Send(to Peer, message wire.Message) { h.transmit(to, h.encode(message)) }
 
+// SendToOwnAddress transmits message over the network to the process that listens
+// at this node's address in the address book, which may be another copy of it.
+func (h *Host) SendToOwnAddress(message wire.Message) {
+	if h.err == nil {
+		h.Environment.Send(Peer{Node: h.ID}, h.encode(message))
+	}
+}
+
 func (h *Host) encode(message wire.Message) wire.Encoded {
 	h.encoded = wire.Append(&h.coder, h.encoded[:0], message)
 	return h.encoded

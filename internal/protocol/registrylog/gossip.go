@@ -2,7 +2,6 @@ package registrylog
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"time"
 
@@ -146,8 +145,7 @@ func (l *Log) Observe(from host.Peer, checkpoint *registry.Checkpoint) bool {
 	if checkpoint.Size <= h.Registry.Size() {
 		local := h.Registry.CheckpointAt(checkpoint.Size)
 		if local != *checkpoint {
-			l.reportSplitView(fmt.Errorf("at registry log size %d, %s has head %x and this node has %x",
-				local.Size, from.Node, checkpoint.Head, local.Head))
+			h.Send(from, l.buildFork(local.Size, false))
 		}
 		return local == *checkpoint
 	}
@@ -170,18 +168,13 @@ func (l *Log) resumePull() {
 	}
 }
 
-func (l *Log) reportSplitView(err error) {
-	if l.splitView == nil {
-		l.splitView = fmt.Errorf("split view: %w", err)
-		l.host.Logger.Error("holding all traffic", "error", l.splitView)
-	}
-}
-
 func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
 	if m.AddressBookVersion < l.addressBook.book.Version {
 		l.host.Send(from, &l.addressBook.message)
 	}
-	if l.Observe(from, &m.Checkpoint) && m.Checkpoint.Size < l.host.Registry.Size() {
+	// A replacement gets its recovery replies only after this node has its address.
+	lacksAddressBook := m.AddressBookVersion > l.addressBook.book.Version
+	if l.Observe(from, &m.Checkpoint) && m.Checkpoint.Size < l.host.Registry.Size() || lacksAddressBook {
 		l.host.Send(from, l.buildGossip())
 	}
 }
@@ -232,7 +225,7 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 			l.appendEntry(entry)
 			l.gossip.pullDeadline = time.Time{}
 		case index < state.Size() && !bytes.Equal(entry, state.GetEntry(index)):
-			l.reportSplitView(fmt.Errorf("%s has a different registry log entry at index %d", from.Node, index))
+			l.host.Send(from, l.buildFork(index+1, false))
 			return
 		}
 	}

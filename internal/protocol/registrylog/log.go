@@ -34,6 +34,7 @@ type Log struct {
 
 	addressBook addressBook
 	gossip      gossipState
+	fork        forkState
 	proofs      proofPool
 	sync        syncState
 	waiters     []*waiter
@@ -82,9 +83,6 @@ func (l *Log) applyEntry(entry []byte) {
 	}
 }
 
-// GetSplitView returns an error if another node showed a different log.
-func (l *Log) GetSplitView() error { return l.splitView }
-
 // canVote reports whether this node counts in majorities.
 func (l *Log) canVote() bool { return l.host.Active && l.splitView == nil }
 
@@ -99,6 +97,8 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 		l.handlePull(from, m)
 	case *wire.LogEntries:
 		l.handleEntries(from, m)
+	case *wire.Fork:
+		l.handleFork(from, m)
 	case *wire.Proofs:
 		l.handleProofs(from, m)
 	case *wire.AddressBook:

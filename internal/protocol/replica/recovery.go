@@ -58,13 +58,19 @@ type attempt struct {
 // this node is known. What earlier attempts copied is kept.
 func (r *Replica) startAttempt() {
 	h, s := r.host, &r.state
-	highest := max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.getObserved(h.ID).Incarnation)
+	highest := r.getHighestIncarnation()
 	if r.recovery.incarnation == 0 || highest > r.recovery.incarnation {
 		r.recovery.incarnation = highest.Next(h.Random.Uint32())
 		s.Reserved[h.Slot] = r.recovery.incarnation
 		r.saveState()
 	}
 	r.recovery.attempt = attempt{id: h.NewRequestID()}
+}
+
+// getHighestIncarnation returns the value that a new incarnation of this node must exceed.
+func (r *Replica) getHighestIncarnation() quorum.Incarnation {
+	h, s := r.host, &r.state
+	return max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.getObserved(h.ID).Incarnation, r.getIncarnationFloor())
 }
 
 func (r *Replica) driveRecovery() {
@@ -93,7 +99,7 @@ func (r *Replica) driveRecovery() {
 
 func (r *Replica) isAttemptObsolete() bool {
 	h, s, a := r.host, &r.state, &r.recovery
-	if max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.getObserved(h.ID).Incarnation) > a.incarnation {
+	if r.getHighestIncarnation() > a.incarnation {
 		return true
 	}
 	if !a.isFencing {
@@ -192,7 +198,7 @@ func (r *Replica) activate() {
 	h, s := r.host, &r.state
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
-	s.Recovering, s.KnownStale = false, false
+	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0
 	r.saveState()
 	// Every reply waits for this write, so the node need not wait for it here.
 	h.Active = h.Err() == nil
@@ -209,7 +215,7 @@ func (r *Replica) raiseIncarnation(element *quorum.Incarnation, incarnation quor
 
 func (r *Replica) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 	r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)
-	r.host.SendWhenDurable(from, &wire.ReserveReply{
+	r.host.SendWhenDurable(getAddressedPeer(from), &wire.ReserveReply{
 		ID:           m.ID,
 		Incarnation:  r.recovery.incarnation,
 		State:        r.state.GroupState,
@@ -224,6 +230,7 @@ func (r *Replica) handleReserveReply(slot int, m *wire.ReserveReply) {
 	if !r.state.Recovering || m.ID != a.id {
 		return
 	}
+	r.addressCheck.postponeProbe(h.Now)
 	if a.isFencing {
 		if m.Active && !a.peers.Has(slot) && a.spareDeadline.IsZero() {
 			// A peer set cannot grow: all its reservations must precede its fences.
@@ -285,8 +292,8 @@ func (r *Replica) describeRecovery() string {
 	case a.isFencing:
 		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied())
 	case missing != 0:
-		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)",
-			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing))
+		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
+			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress())
 	case hasWitnesses && a.witnesses.Count() < h.Layout.Majority():
 		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^a.witnesses))
 	}

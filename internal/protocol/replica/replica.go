@@ -5,14 +5,9 @@
 package replica
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
@@ -35,7 +30,6 @@ type state struct {
 	Progress   wire.Progress
 	Recovering bool
 	KnownStale bool
-	Superseded bool
 	// Boots has the log position at each start, oldest first.
 	Boots []wire.Cursor
 	// Cursors says, by slot, how much of each peer's log has been joined.
@@ -47,7 +41,7 @@ func (s *state) Code(c *codec.Coder) {
 	s.Progress.Code(c)
 	c.Bool(&s.Recovering)
 	c.Bool(&s.KnownStale)
-	c.Bool(&s.Superseded)
+	c.Bool(new(bool)) // unused: earlier releases set it to disable a superseded disk
 	codec.Slice(c, &s.Boots, (*wire.Cursor).Code)
 	for slot := range s.Cursors {
 		s.Cursors[slot].Code(c)
@@ -72,6 +66,7 @@ type Replica struct {
 	recovery     recovery
 	sources      [topology.MaxReplicas]source
 	reporter     reporter
+	addressCheck addressCheck
 	// By slot, how many of a peer's copy requests are being read from disk.
 	servedScanCounts, servedFetchCounts [topology.MaxReplicas]int
 	// sentSummaries has, by slot, a buffer that belongs to the scan being served.
@@ -84,10 +79,6 @@ func New(h *host.Host, log *registrylog.Log, fingerprintKey record.FingerprintKe
 	s := &r.state
 	h.Load(stateKey, s)
 	h.Vector = &s.Fenced
-	if s.Superseded {
-		h.Fail(host.ErrSuperseded)
-		return r
-	}
 	start := h.GetDurableEnd()
 	if !s.Recovering {
 		s.Recovering, s.Progress.Position = true, start
@@ -115,15 +106,8 @@ func (r *Replica) IsServing() bool {
 	return r.host.Active && r.log.GetSplitView() == nil && !r.isRestoreUnsealed()
 }
 
-func (r *Replica) isRestoreUnsealed() bool {
-	return r.state.RestoreID != 0 && r.host.Registry.GetRestoreID(r.host.Group) < r.state.RestoreID
-}
-
 // Handle processes a message of this package's protocols and ignores any other.
 func (r *Replica) Handle(from host.Peer, message wire.Message) {
-	if r.state.Superseded {
-		return
-	}
 	switch m := message.(type) {
 	case *wire.Read:
 		r.handleRead(from, m)
@@ -153,7 +137,11 @@ func (r *Replica) handleGroupMessage(from host.Peer, slot int, message wire.Mess
 	case *wire.FenceReply:
 		r.handleFenceReply(slot, m)
 	case *wire.Superseded:
-		r.handleSuperseded(m)
+		r.handleSuperseded(from, m)
+	case *wire.AddressProbe:
+		r.handleAddressProbe(from, m)
+	case *wire.AddressInUse:
+		r.handleAddressInUse(from, m)
 	case *wire.Scan:
 		r.handleScan(from, slot, m)
 	case *wire.ScanReply:
@@ -162,14 +150,6 @@ func (r *Replica) handleGroupMessage(from host.Peer, slot int, message wire.Mess
 		r.handleFetch(from, slot, m)
 	case *wire.FetchReply:
 		r.handleFetchReply(slot, m)
-	}
-}
-
-func (r *Replica) handleSuperseded(m *wire.Superseded) {
-	if h := r.host; h.Active && m.Vector[h.Slot] > h.Vector[h.Slot] {
-		h.Active, r.state.Superseded = false, true
-		r.saveState()
-		h.RunWhenDurable(func() { h.Fail(host.ErrSuperseded) })
 	}
 }
 
@@ -187,28 +167,11 @@ func (r *Replica) Flush() {
 func (r *Replica) Tick() {
 	r.expireCopies()
 	r.sendReports()
+	r.probeOwnAddress()
 }
 
 // IsBusy reports whether a short timeout is running.
 func (r *Replica) IsBusy() bool { return r.state.Recovering }
-
-// BeginRestore obeys the authority's order to recover from the surviving disks
-// however stale they are. The order names the running processes, so it cannot
-// be replayed after a later loss.
-func (r *Replica) BeginRestore(signed authority.Signed) error {
-	var order registry.RestoreOrder
-	if err := r.host.Genesis.Anchor.Open(signed, &order); err != nil {
-		return err
-	}
-	if order.Group != r.host.Group || !slices.Contains(order.BootIDs, uint64(r.boot)) {
-		return fmt.Errorf("restore order is for group %d and boot IDs %v, but this node has group %d and boot ID %d",
-			order.Group, order.BootIDs, r.host.Group, r.boot)
-	}
-	r.recovery.restoreID = max(r.recovery.restoreID, order.ID)
-	r.state.RestoreID = max(r.state.RestoreID, order.ID)
-	r.saveState()
-	return nil
-}
 
 // Status describes a replica to operators.
 type Status struct {
@@ -224,8 +187,6 @@ type Status struct {
 func (r *Replica) GetStatus() Status {
 	status := Status{Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.state.KnownStale, RestoreID: r.state.RestoreID}
 	switch {
-	case r.state.Superseded:
-		status.WaitingFor = "nothing: another copy has superseded it"
 	case r.log.GetSplitView() != nil:
 		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()
 	case r.state.Recovering:

@@ -75,9 +75,11 @@ func (r *Replica) handleReport(from host.Peer, m *wire.Report) {
 		return
 	}
 	switch slot := h.Layout.Slot(from.Node); {
+	case !h.Active:
+		// This node's vector comes from a disk that no recovery has checked.
 	case m.Incarnation < h.Vector[slot]:
 		h.Send(from, &wire.Superseded{Vector: *h.Vector})
-	case h.Active && !r.sources[slot].isCopying:
+	case !r.sources[slot].isCopying:
 		r.startCopy(slot, m.End, h.Now.Add(antiEntropyDelay))
 	}
 }
@@ -115,7 +117,7 @@ func (r *Replica) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
 			reply.Observations = append(reply.Observations, observation)
 		}
 	}
-	r.host.Send(from, reply)
+	r.host.Send(getAddressedPeer(from), reply)
 }
 
 func (r *Replica) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {

@@ -56,6 +56,9 @@ const (
 	kindBarrierReply
 	kindRelay
 	kindRelayReply
+	kindFork
+	kindAddressProbe
+	kindAddressInUse
 )
 
 var constructors = [...]func() Message{
@@ -88,6 +91,9 @@ var constructors = [...]func() Message{
 	kindBarrierReply: construct[BarrierReply],
 	kindRelay:        construct[Relay],
 	kindRelayReply:   construct[RelayReply],
+	kindFork:         construct[Fork],
+	kindAddressProbe: construct[AddressProbe],
+	kindAddressInUse: construct[AddressInUse],
 }
 
 func construct[T any, P interface {

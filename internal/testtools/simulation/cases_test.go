@@ -196,8 +196,10 @@ func TestTwoCopiesOfNodeAcceptAtMostOnce(t *testing.T) {
 		if first.isRunning() || !second.isRunning() {
 			t.Errorf("the copies are running: %t and %t, expected only the second", first.isRunning(), second.isRunning())
 		}
-		if restarted := n.duplicate(first.disk.image); restarted.verifier.Err() == nil {
-			t.Error("the superseded disk started again")
+		// A supervisor that ignores the exit status must not make the copies alternate.
+		n.startStray(first.disk.image)
+		if s.waitUntilSettled(); !second.isRunning() {
+			t.Error("a restart of the superseded disk stopped the second copy")
 		}
 	})
 }

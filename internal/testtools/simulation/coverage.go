@@ -32,6 +32,11 @@ const (
 	evidenceAfterFaults
 	restoredGroup
 	restoredRegistryGroup
+	restoredMesh
+	abandonedBackup
+	obsoleteDisk
+	strayCopy
+	replacedMachine
 	situationCount
 )
 
@@ -63,6 +68,11 @@ var situationNames = [situationCount]string{
 	evidenceAfterFaults:     "evidence was logged after the faults, without a request",
 	restoredGroup:           "a group was restored from a backup",
 	restoredRegistryGroup:   "the registry group was restored from a backup",
+	restoredMesh:            "the whole mesh was rolled back and restored",
+	abandonedBackup:         "a node started from a backup that a restore had abandoned",
+	obsoleteDisk:            "a disk with abandoned registry entries was set aside",
+	strayCopy:               "a stray copy of a node ran",
+	replacedMachine:         "a node moved to a new machine",
 }
 
 func (s Situation) String() string { return situationNames[s] }

@@ -29,6 +29,8 @@ var faultKinds = []func(*faultGenerator, *process){
 	(*faultGenerator).eraseDisk,
 	(*faultGenerator).corruptDisk,
 	(*faultGenerator).duplicateDisk,
+	(*faultGenerator).startStrays,
+	(*faultGenerator).replaceMachine,
 	(*faultGenerator).blockSync,
 	(*faultGenerator).failDisk,
 	(*faultGenerator).partitionNetwork,
@@ -61,6 +63,9 @@ func startFaults(m *mesh, duration time.Duration) {
 	}
 	for range 2 + m.random.IntN(5) {
 		g.mix = append(g.mix, drawElement(m.random, faultKinds...))
+	}
+	if m.restores.abandonedLog != nil {
+		g.mix = append(g.mix, (*faultGenerator).startAbandonedBackup)
 	}
 	for range m.random.IntN(3) {
 		g.filterLinks(nil)
@@ -95,6 +100,7 @@ func (m *mesh) stopFaults() {
 		}
 	}
 	for _, n := range m.nodes {
+		n.repairRoutes()
 		n.start()
 	}
 }
@@ -112,7 +118,7 @@ func (g *faultGenerator) drawTarget() *process {
 }
 
 func (g *faultGenerator) injectFault(p *process) {
-	if p != nil && p.isRunning() {
+	if p != nil && p.isRunning() && !p.disk.isStray() {
 		drawElement(g.random, g.mix...)(g, p)
 		staleCount := g.countStale(p.node.group)
 		g.markIf(maximumStaleDisks, staleCount > 0 && staleCount == g.layout.Majority()-1)
@@ -170,6 +176,9 @@ func (g *faultGenerator) eraseDisk(p *process) { g.replaceDisk(p.node, emptyImag
 
 // corruptDisk leaves what salvage would: any subset of the records.
 func (g *faultGenerator) corruptDisk(p *process) {
+	if g.hasAbandonedEntries(&p.disk.image) {
+		return // outside the fault model: the damage could erase the only sign of the fork
+	}
 	salvaged, lossRate := p.disk.image, drawElement(g.random, 0.1, 0.5)
 	salvaged.origin = storage.OriginSalvaged
 	salvaged.records = slices.DeleteFunc(slices.Clone(salvaged.records), func(logRecord) bool { return g.drawBool(lossRate) })
@@ -178,12 +187,12 @@ func (g *faultGenerator) corruptDisk(p *process) {
 
 func (g *faultGenerator) duplicateDisk(p *process) {
 	n := p.node
-	n.routes = drawElement(g.random, 0, ^uint64(0), g.random.Uint64())
 	if len(n.disks) == 1 && g.canBecomeStale(n) {
 		n.duplicate(n.drawBackup())
 		// The superseded copy keeps running for as long as nobody tells it.
 		g.addFilter(func(p *packet) bool { return p.to.Node == n.id && hasType[*wire.Superseded](p) })
 	}
+	n.routes = drawElement(g.random, 0, ^uint64(0), ^uint64(0), g.random.Uint64())
 }
 
 func (g *faultGenerator) blockSync(p *process) {

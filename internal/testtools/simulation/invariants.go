@@ -23,10 +23,13 @@ func (k *checker) observeUpdate(update *registry.Update) {
 // observeLog checks that p's registry log agrees with every log seen so far.
 func (k *checker) observeLog(p *process) {
 	local := p.verifier.Registry
+	if k.mesh.hasAbandonedLog(p) {
+		return
+	}
 	if size := min(local.Size(), k.log.Size()); local.CheckpointAt(size) != k.log.CheckpointAt(size) {
 		reportViolation("log agreement", "%s has another registry log of size %d", p, size)
 	}
-	if err := p.verifier.Log.GetSplitView(); err != nil {
+	if err := p.verifier.Log.GetSplitView(); err != nil && (p.verifier.Active || k.mesh.restores.abandonedLog == nil) {
 		reportViolation("log agreement", "%s reported a %v", p, err)
 	}
 	if count := len(local.ListEvidence()); local.Size() == k.log.Size() && count != len(k.log.ListEvidence()) {
@@ -148,6 +151,9 @@ func (k *checker) checkSettled() error {
 		if register := log.GetAcceptorState(); register.HasValue() || len(log.ListUnloggedProofs()) > 0 {
 			return fmt.Errorf("%s has a proposal or a proof that is not in the log", n.id)
 		}
+	}
+	if err := k.mesh.checkStraysExited(); err != nil {
+		return err
 	}
 	if pending := k.log.GetPendingBarriers(); len(pending) > 0 {
 		return fmt.Errorf("barrier %d is pending", pending[0].ID)

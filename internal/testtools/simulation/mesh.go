@@ -94,6 +94,10 @@ type mesh struct {
 	coverage Coverage
 	trace    io.Writer // nil unless a seed is replayed
 
+	// addressBook is the authority's latest.
+	addressBook topology.AddressBook
+	restores    restoreHistory
+
 	// processes has every process ever started, indexed by its link minus 1.
 	processes []*process
 
@@ -116,9 +120,11 @@ func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 	}
 	m.network.mesh, m.checker = m, newChecker(m)
 	for id := range topology.NodeID(config.replicas * config.groupCount) {
-		n := &node{mesh: m, id: id, group: m.layout.Group(id)}
+		m.nodes = append(m.nodes, &node{mesh: m, id: id, group: m.layout.Group(id)})
+	}
+	m.placeAllNodes()
+	for _, n := range m.nodes {
 		n.current = n.addDisk(image{})
-		m.nodes = append(m.nodes, n)
 		n.start()
 	}
 	return m

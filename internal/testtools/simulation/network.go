@@ -110,7 +110,7 @@ func (n *network) transmit(p *packet) {
 // started after it was sent. A link leads to one process only.
 func (n *network) deliver(p *packet) {
 	m, destination := n.mesh, n.mesh.nodes[p.to.Node]
-	receiver := destination.findProcess(destination.routes >> p.from.node.id)
+	receiver := destination.findAddressedProcess(p.from)
 	if p.to.Link != 0 {
 		receiver = m.processes[p.to.Link-1]
 	}

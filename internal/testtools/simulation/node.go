@@ -13,6 +13,7 @@ var emptyImage = image{origin: storage.OriginEmpty}
 // disk is one data directory of a node.
 type disk struct {
 	image
+	placement
 	process *process // nil while none runs
 }
 
@@ -21,6 +22,8 @@ type node struct {
 	mesh  *mesh
 	id    topology.NodeID
 	group topology.GroupID
+	// placement is that of the node's current machine.
+	placement
 	disks []*disk
 	// current is the disk on which incarnation, the node's highest, finished
 	// recovery. It is nil once that disk is lost.
@@ -33,7 +36,7 @@ type node struct {
 }
 
 func (n *node) addDisk(content image) *disk {
-	n.disks = append(n.disks, &disk{image: content})
+	n.disks = append(n.disks, &disk{image: content, placement: n.placement})
 	return n.disks[len(n.disks)-1]
 }
 
@@ -56,8 +59,10 @@ func (n *node) replaceDisk(content image) {
 	n.addDisk(content)
 }
 
-// duplicate starts a second process from content, and returns it.
+// duplicate starts a second process from content, which takes over the node's
+// address, and returns it.
 func (n *node) duplicate(content image) *process {
+	n.routes = ^uint64(0)
 	n.mesh.logf("%s is duplicated", n.id)
 	return startProcess(n, n.addDisk(content))
 }
@@ -85,11 +90,12 @@ func (n *node) restartProcess() {
 }
 
 // isStale reports whether the node counts toward its group's bound: it has lost
-// its current disk, or another of its disks has yet to recover. A superseded copy
+// its current disk, a replaced machine still has one, or another of its disks has
+// yet to recover. A superseded copy
 // that still runs counts only in a group of two, where one peer holds its fence.
 func (n *node) isStale() bool {
 	return n.current == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
-		return d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
+		return d.address != n.address || d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
 	})
 }
 

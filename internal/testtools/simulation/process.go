@@ -71,7 +71,7 @@ func startProcess(n *node, d *disk) *process {
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
 		Coordinator: coordinator.Config{Signatures: cachingVerifier{}, WorkerCount: 2},
-		AddressBook: addressBook,
+		AddressBook: d.addressBook,
 	}, p.getTime())
 	p.runEvent(func() {})
 	return p
@@ -104,6 +104,9 @@ func (p *process) runEvent(handle func()) {
 	handle()
 	v.Flush()
 	m.checker.observeLog(p)
+	if v.Active && p.disk.isStray() {
+		reportViolation("fencing", "the stray copy %s became active", p)
+	}
 	if v.Active && p.activationEnd == 0 {
 		p.activationEnd = p.store.end
 	}
@@ -152,7 +155,9 @@ func (p *process) pause(duration time.Duration) {
 // handleSync records that synced is on the disk and tells the verifier.
 func (p *process) handleSync(synced image) {
 	p.disk.image = synced
-	p.node.backups = append(p.node.backups, synced)
+	if !p.disk.isStray() {
+		p.node.backups = append(p.node.backups, synced)
+	}
 	p.detectRecovery()
 	p.runEvent(func() { p.verifier.HandleDurable(synced.end) })
 }
@@ -183,6 +188,8 @@ func (p *process) beginExit(err error) {
 		reportViolation("fencing", "%s was superseded, although it was the only copy", p)
 	case isSuperseded:
 		m.mark(supersededCopy)
+	case errors.Is(err, host.ErrObsoleteDisk):
+		m.checkObsoleteDisk(p)
 	case errors.Is(err, errInjected):
 		m.mark(failedDisk)
 	default:
@@ -195,15 +202,21 @@ func (p *process) beginExit(err error) {
 	})
 }
 
-// crash stops the process. The disk of a superseded copy is discarded, because
-// restarting it would add a stale disk outside the fault generator's bound.
+// crash stops the process. A superseded copy starts again if its disk is still the
+// current one. Any other is discarded, because restarting it would add a stale
+// disk outside the fault generator's bound.
 func (p *process) crash() {
 	m, n := p.mesh, p.node
 	m.logf("%s stops", p)
 	m.markIf(crashDuringRecovery, !p.hasRecovered)
 	p.store.crash()
 	p.disk.process = nil
-	if errors.Is(p.verifier.Err(), host.ErrSuperseded) || p.hasRecovered && p.disk != n.current {
+	switch isSuperseded := errors.Is(p.verifier.Err(), host.ErrSuperseded); {
+	case p.disk.isStray():
+	case errors.Is(p.verifier.Err(), host.ErrObsoleteDisk):
+		p.disk.image = emptyImage
+	case isSuperseded && p.disk.address != n.address,
+		(isSuperseded || p.hasRecovered) && p.disk != n.current:
 		n.removeDisk(p.disk)
 	}
 }

@@ -26,7 +26,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	for slot, owner := range owners {
 		backups[slot] = owner.drawBackup()
 	}
-	lost := m.acceptInNewEpoch(group, 1)
+	lost := m.acceptInNewEpoch(group)
 	m.runFor(witnessDelay)
 	for slot, owner := range owners {
 		owner.replaceDisk(backups[slot])
@@ -45,7 +45,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 		return m.checker.checkLogsEqual()
 	})
 
-	restore := registry.Restore{ID: 1, Group: group}
+	restore := registry.Restore{ID: m.restores.chooseID(), Group: group}
 	m.orderRestore(restore)
 	if m.drawBool(0.5) {
 		// The order must outlive the processes that received it.
@@ -64,7 +64,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	if result := m.decideAll(conflicting)[0].result; result.Reason != certificate.ReasonSealed || !result.HistoryIncomplete {
 		reportViolation("restore", "an old key got %+v, expected a sealed key with an incomplete history", result)
 	}
-	m.acceptInNewEpoch(group, 2)
+	m.acceptInNewEpoch(group)
 	m.waitUntilSettled()
 	m.mark(restoredGroup)
 	m.markIf(restoredRegistryGroup, group == topology.RegistryGroup)
@@ -110,7 +110,9 @@ func (m *mesh) waitForResult(c *call) *certificate.Result {
 }
 
 // acceptInNewEpoch registers an epoch and has group accept a certificate in it.
-func (m *mesh) acceptInNewEpoch(group topology.GroupID, epoch uint64) submission {
+func (m *mesh) acceptInNewEpoch(group topology.GroupID) submission {
+	m.restores.lastEpoch++
+	epoch := m.restores.lastEpoch
 	definition := registry.Committee{Name: "restore", Epoch: epoch, Threshold: restoreSigners.Count()}
 	m.applyUpdate(buildCommitteeUpdate(definition, restoreSigners))
 	s := submission{key: certificate.Key{Committee: definition.Name, Epoch: epoch}, valid: restoreSigners}

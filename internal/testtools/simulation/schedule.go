@@ -20,7 +20,8 @@ type Outcome struct {
 }
 
 // RunSchedule runs the random schedule of seed: requests under faults, and then
-// a repaired mesh that must settle and decide every certificate. If trace is not
+// a repaired mesh that must settle and decide every certificate. Some schedules
+// then restore a group or the mesh, and repeat both phases. If trace is not
 // nil, it receives one line per event. Schedules may run concurrently.
 func RunSchedule(seed uint64, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(seed, seed))
@@ -61,7 +62,25 @@ func (m *mesh) runSchedule() {
 		}
 	}
 
+	w.runFaults()
+	if m.genesis.GroupCount < m.getGroupCount() || !m.drawBool(0.2) {
+		return
+	}
+	if m.getGroupCount() > 1 && m.drawBool(0.5) {
+		m.runRestore(topology.GroupID(m.random.IntN(m.getGroupCount())))
+	} else {
+		m.runMeshRestore()
+	}
+	m.compareVerdicts(w.submissions)
+	// The restore has sealed old epochs, and left backups from before it.
+	m.applyUpdate(w.addCommittee().update)
+	w.runFaults()
+}
+
+// runFaults sends requests under faults, then repairs the mesh and checks its verdicts.
+func (w *workload) runFaults() {
 	const ms = time.Millisecond
+	m := w.mesh
 	duration := drawElement(m.random, 50*ms, 200*ms, 200*ms, 600*ms, 600*ms, 1500*ms, 4000*ms)
 	startFaults(m, duration)
 	w.start(duration)
@@ -75,11 +94,6 @@ func (m *mesh) runSchedule() {
 	m.decideAll(w.submissions...)
 	m.waitUntilSettled()
 	m.compareVerdicts(w.submissions)
-
-	if m.genesis.GroupCount == m.getGroupCount() && m.getGroupCount() > 1 && m.drawBool(0.1) {
-		m.runRestore(topology.GroupID(m.random.IntN(m.getGroupCount())))
-		m.compareVerdicts(w.submissions)
-	}
 }
 
 func (m *mesh) waitUntilSettled() { m.runUntil(m.checker.checkSettled) }

@@ -12,7 +12,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
@@ -24,7 +23,6 @@ const (
 // All runs use the same keys, so they can share the results of Ed25519 operations.
 var (
 	meshAuthority = authority.Signer{Mesh: meshName, PrivateKey: derivePrivateKey("authority")}
-	addressBook   = meshAuthority.Sign(&topology.AddressBook{Version: 1})
 	signers       = deriveSigners()
 
 	statementCache    cache[statementID, certificate.Signature]

@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+var addressBookCache cache[string, authority.Signed]
+
+// placement says where a copy of a node runs.
+type placement struct {
+	// address is the copy's listening address. It is empty for a stray copy.
+	address string
+	// addressBook is the one in the copy's configuration.
+	addressBook authority.Signed
+}
+
+func (p *placement) isStray() bool { return p.address == "" }
+
+// placeNodes gives each of ids a new address, in a new version of the address book.
+func (m *mesh) placeNodes(ids ...topology.NodeID) authority.Signed {
+	book := &m.addressBook
+	book.Version++
+	for _, id := range ids {
+		book.Nodes[id].Peer = fmt.Sprintf("%s.version-%d", id, book.Version)
+	}
+	signed := addressBookCache.getValue(string(codec.Append(nil, book)), func() authority.Signed { return meshAuthority.Sign(book) })
+	for _, id := range ids {
+		m.nodes[id].placement = placement{book.Nodes[id].Peer, signed}
+	}
+	return signed
+}
+
+func (m *mesh) placeAllNodes() {
+	m.addressBook.Nodes = make([]topology.Address, len(m.nodes))
+	ids := make([]topology.NodeID, len(m.nodes))
+	for index, n := range m.nodes {
+		ids[index] = n.id
+	}
+	m.placeNodes(ids...)
+}
+
+// findAddressedProcess returns the process that sender's address book leads to, or nil.
+func (n *node) findAddressedProcess(sender *process) *process {
+	address, choice := sender.verifier.Log.GetAddressBook().Nodes[n.id].Peer, int(n.routes>>sender.node.id&1)
+	for offset := range n.disks {
+		if d := n.disks[(choice+offset)%len(n.disks)]; d.process != nil && d.address == address {
+			return d.process
+		}
+	}
+	return nil
+}
+
+// repairRoutes makes the node's address lead all senders to the same copy.
+func (n *node) repairRoutes() {
+	if n.routes != ^uint64(0) && n.routes != 0 {
+		n.routes = -(n.routes & 1)
+	}
+}
+
+// startStray starts a copy of the node from content, at an address that no address
+// book has. It does not count as a stale disk: any number of them must be harmless.
+func (n *node) startStray(content image) *process {
+	n.mesh.logf("%s gets a stray copy", n.id)
+	n.mesh.mark(strayCopy)
+	return startProcess(n, &disk{image: content, placement: placement{addressBook: n.addressBook}})
+}
+
+func (m *mesh) checkStraysExited() error {
+	index := slices.IndexFunc(m.processes, func(p *process) bool { return p.disk.isStray() && p.isRunning() })
+	if index >= 0 {
+		return fmt.Errorf("the stray copy %s still runs", m.processes[index])
+	}
+	return nil
+}
+
+// startStrays runs stray copies of one node, of its group or of the whole mesh.
+func (g *faultGenerator) startStrays(p *process) {
+	if g.layout.Replicas == 1 {
+		return // a copy without peers or witnesses has nobody to ask
+	}
+	for _, n := range drawElement(g.random, []*node{p.node}, g.getOwners(p.node.group), g.nodes) {
+		stray := n.startStray(drawElement(g.random, image{}, n.drawBackup()))
+		stray.schedule(g.drawDuration(4*g.maxFaultDuration), stray.crash)
+	}
+}
+
+// replaceMachine is `topology replace`: the node gets a new address and an empty
+// disk. The old machine may start again, and few nodes may learn the address.
+func (g *faultGenerator) replaceMachine(p *process) {
+	n := p.node
+	if len(n.disks) > 1 || !g.canBecomeStale(n) {
+		return
+	}
+	g.mark(replacedMachine)
+	oldMachine := n.disks[0]
+	signed := g.placeNodes(n.id)
+	n.replaceDisk(emptyImage)
+	if g.drawBool(0.5) {
+		n.disks = append(n.disks, oldMachine)
+	}
+	g.scheduleStart(n)
+	informedRate := drawElement(g.random, 0, 0.5, 1)
+	for _, other := range g.nodes {
+		if informed := other.findProcess(0); informed != nil && g.drawBool(informedRate) {
+			informed.runEvent(func() {
+				if err := informed.verifier.Log.InstallAddressBook(signed); err != nil {
+					reportViolation("the address book", "%s rejected version %d: %v", informed, g.addressBook.Version, err)
+				}
+			})
+		}
+	}
+}
