@@ -53,12 +53,17 @@ func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintln(w)
 	for _, group := range status.Groups {
 		for _, node := range group.Nodes {
-			if node.Error != "" {
+			if node.Revoked {
+				fmt.Fprintf(w, "%s at %s does not count: %s\n", node.ID, node.Endpoint, node.Error)
+			} else if node.Error != "" {
 				fmt.Fprintf(w, "%s at %s does not answer: %s\n", node.ID, node.Endpoint, node.Error)
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
 			}
 		}
+	}
+	if status.ProtocolMismatch != "" {
+		fmt.Fprintf(w, "Version mismatch: %s.\n", status.ProtocolMismatch)
 	}
 	fmt.Fprintf(w, "Nodes:\t%d of %d ready\n", status.ReadyCount, status.NodeCount)
 	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)

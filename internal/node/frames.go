@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -28,6 +29,7 @@ const (
 type frameSession struct {
 	server    *server
 	caller    identity.Identity
+	leaf      *x509.Certificate
 	conn      *transport.Conn
 	shedCount atomic.Int64
 
@@ -48,7 +50,7 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	defer s.trackConnection(conn, http.StateClosed)
 	if caller, err := eventloop.GetPeerIdentity(new(conn.ConnectionState())); err == nil {
 		s.idleConnections.addConnection(caller.Name, conn)
-		session := &frameSession{server: s, caller: caller, conn: transport.NewConn(routing.Protocol)}
+		session := &frameSession{server: s, caller: caller, leaf: conn.ConnectionState().PeerCertificates[0], conn: transport.NewConn(routing.Protocol)}
 		session.conn.Serve(ctx, conn, session)
 	}
 }
@@ -56,6 +58,10 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 func (f *frameSession) HandleFrame(payload []byte) error {
 	if len(f.received) == 0 {
 		f.receivedAt = time.Now()
+		// The connection's timer misses a step of the wall clock.
+		if err := identity.CheckExpiry(f.leaf, f.receivedAt); err != nil {
+			return err
+		}
 	}
 	v := f.server.newVerification(f.caller.Name, f, f.receivedAt)
 	f.request.Certificate = &v.Certificate
@@ -78,8 +84,14 @@ func (f *frameSession) checkRequest() error {
 	if f.request.Client != "" && f.caller.Role != identity.RoleNode {
 		return fmt.Errorf("identity %q is not a node, so it cannot forward", f.caller.Name)
 	}
-	if err := f.server.loop.CheckRevocation(f.caller.Name); err != nil {
+	if err := f.server.loop.CheckCaller(f.caller); err != nil {
 		return err
+	}
+	// A forwarding node that started from an old disk may not know the revocation yet.
+	if f.request.Client != "" && identity.FromName(f.request.Client).Role != identity.RoleNode {
+		if err := f.server.loop.CheckRevocation(f.request.Client); err != nil {
+			return err
+		}
 	}
 	return f.request.Certificate.Validate()
 }

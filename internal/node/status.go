@@ -9,7 +9,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -23,6 +25,7 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 	if build, ok := debug.ReadBuildInfo(); ok {
 		status.Version = build.Main.Version
 	}
+	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
 	stats := s.loop.GetStats()
 	status.FreeDiskBytes, status.UsedDiskBytes = stats.FreeDiskBytes, stats.DiskBytes
 	status.Usage = &qcmeshv1.Usage{
@@ -57,9 +60,22 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
 		StoredEvidenceCount:  uint32(storedCount),
+		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.GetAddressBook().Version,
 		RestoreId:            max(replica.RestoreID, v.Registry.GetRestoreID(v.Group)),
 	}
+}
+
+func listKeyRevocations(v *protocol.Verifier) []*qcmeshv1.KeyRevocation {
+	var revocations []*qcmeshv1.KeyRevocation
+	for node := range topology.NodeID(len(v.Log.GetAddressBook().Nodes)) {
+		if keys := v.Log.GetKeys(node); keys.MinGeneration > 0 {
+			revocations = append(revocations, &qcmeshv1.KeyRevocation{
+				NodeId: node.String(), MinKeyGeneration: uint64(keys.MinGeneration), AwaitsReplacement: keys.AwaitsReplacement,
+			})
+		}
+	}
+	return revocations
 }
 
 // measureProcess fills in the figures that the operating system can give.

@@ -54,6 +54,15 @@ func (l *Loop) CheckRevocation(name string) error {
 	return nil
 }
 
+// CheckCaller returns an error if the caller is revoked: a node by its key, and
+// any other identity by its name.
+func (l *Loop) CheckCaller(caller identity.Identity) error {
+	if caller.Role == identity.RoleNode {
+		return l.published.nodeKeys.CheckNode(caller)
+	}
+	return l.CheckRevocation(caller.Name)
+}
+
 // GetNodeRevocations returns the revoked node keys, which the loop keeps current.
 func (l *Loop) GetNodeRevocations() *identity.NodeRevocations { return &l.published.nodeKeys }
 

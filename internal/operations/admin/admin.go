@@ -57,7 +57,7 @@ func Open(meshDirectory string) (*Admin, error) {
 		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
 		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
 		addresses: mesh.AddressBook.Nodes,
-		http:      newHTTPClient(credentials.ClientConfig()),
+		http:      newHTTPClient(rejectRevokedServers(credentials.ClientConfig(), mesh.AddressBook.Nodes)),
 	}}, nil
 }
 

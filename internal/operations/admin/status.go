@@ -2,11 +2,13 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -34,12 +36,13 @@ const (
 	SplitView Consistency = "split-view"
 )
 
-// NodeStatus describes one node. If Error is set, it did not answer.
+// NodeStatus describes one node. If Error is set, it did not answer or is revoked.
 type NodeStatus struct {
 	ID                   string `json:"id"`
 	Endpoint             string `json:"endpoint"`
 	Site                 string `json:"site,omitempty"`
 	Error                string `json:"error,omitempty"`
+	Revoked              bool   `json:"revoked"`
 	Ready                bool   `json:"ready"`
 	WaitingFor           string `json:"waitingFor,omitempty"`
 	KnownStale           bool   `json:"knownStale"`
@@ -49,6 +52,7 @@ type NodeStatus struct {
 	FreeDiskBytes        uint64 `json:"freeDiskBytes"`
 	UsedDiskBytes        uint64 `json:"usedDiskBytes"`
 	Version              string `json:"version,omitempty"`
+	PeerProtocol         string `json:"peerProtocol,omitempty"`
 }
 
 // GroupStatus describes one group.
@@ -71,6 +75,8 @@ type Status struct {
 	PendingEvidenceCount uint32        `json:"pendingEvidenceCount"`
 	StoredEvidenceCount  uint32        `json:"storedEvidenceCount"`
 	Groups               []GroupStatus `json:"groups"`
+	// ProtocolMismatch is set if a node speaks another peer protocol than this binary.
+	ProtocolMismatch string `json:"protocolMismatch,omitempty"`
 }
 
 // IsAvailable reports whether every group decides and no split view is known.
@@ -87,13 +93,14 @@ func (o *Observer) fetchStatuses(ctx context.Context, nodes []topology.NodeID) [
 			replies[index] = statusReply{node: result.node, err: fmt.Errorf("%s answers at its address", result.response.NodeId)}
 		}
 	}
+	o.discardRevokedReplies(replies)
 	return replies
 }
 
 // FetchStatus asks every node once.
 func (o *Observer) FetchStatus(ctx context.Context) *Status {
 	replies := o.fetchStatuses(ctx, o.listNodes())
-	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies)}
+	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies)}
 	for owners := range slices.Chunk(replies, o.layout.Replicas) {
 		group := o.summarizeGroup(owners)
 		status.Groups = append(status.Groups, group)
@@ -113,6 +120,7 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 		address, response := o.addresses[owner.node], owner.response
 		node := NodeStatus{
 			ID: owner.node.String(), Endpoint: address.API, Site: address.Site,
+			Revoked: errors.Is(owner.err, identity.ErrRevoked), PeerProtocol: getPeerProtocol(owner),
 			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(),
 			RegistrySize: response.GetCheckpoint().GetSize(), Version: response.GetVersion(),
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
@@ -167,9 +175,13 @@ type StopCheck struct {
 // without it and to let it recover afterwards.
 func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) StopCheck {
 	group := o.layout.Group(id)
-	peers := slices.DeleteFunc(o.listOwners(group), func(owner topology.NodeID) bool { return owner == id })
+	owners := o.fetchStatuses(ctx, o.listOwners(group))
+	if mismatch := describeProtocolMismatch(owners); mismatch != "" {
+		return StopCheck{Node: id.String(), Reason: mismatch}
+	}
+	peers := slices.DeleteFunc(owners, func(owner statusReply) bool { return owner.node == id })
 	var unready []string
-	for _, peer := range o.fetchStatuses(ctx, peers) {
+	for _, peer := range peers {
 		if !peer.response.GetReady() {
 			unready = append(unready, peer.node.String())
 		}

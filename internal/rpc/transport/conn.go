@@ -99,7 +99,7 @@ func (c *Conn) handshake(ctx context.Context, address string, config *tls.Config
 }
 
 // Serve reads frames from an established connection, which came from Dial or
-// Listen, until it closes or ctx ends.
+// Listen, until it closes, ctx ends, or the other end's certificate is about to expire.
 func (c *Conn) Serve(ctx context.Context, established *tls.Conn, handler Handler) {
 	socket := established.NetConn().(*socket)
 	defer socket.Close()
@@ -109,8 +109,12 @@ func (c *Conn) Serve(ctx context.Context, established *tls.Conn, handler Handler
 	c.tls, c.socket = established, socket
 	err := c.err
 	c.mutex.Unlock()
-	if negotiated := established.ConnectionState().NegotiatedProtocol; negotiated != c.protocol.Name {
-		err = fmt.Errorf("negotiated protocol %q, expected %q", negotiated, c.protocol.Name)
+	state := established.ConnectionState()
+	if state.NegotiatedProtocol != c.protocol.Name {
+		err = fmt.Errorf("negotiated protocol %q, expected %q", state.NegotiatedProtocol, c.protocol.Name)
+	}
+	if len(state.PeerCertificates) > 0 {
+		defer c.closeBeforeExpiry(state.PeerCertificates[0].NotAfter).Stop()
 	}
 	if err == nil {
 		c.Flush()
