@@ -126,6 +126,7 @@ func (s *server) GetTopology(ctx context.Context, request *qcmeshv1.GetTopologyR
 		node := topology.NodeID(index)
 		response.Nodes = append(response.Nodes, &qcmeshv1.Node{
 			Id: node.String(), Endpoint: address.API, Group: uint32(s.layout.Group(node)), Site: address.Site,
+			MinKeyGeneration: uint64(s.loop.GetNodeRevocations().GetMinGeneration(node.String())),
 		})
 	}
 	for _, epoch := range epochs[min(int(request.PlacementOffset), len(epochs)):] {

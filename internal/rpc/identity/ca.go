@@ -91,7 +91,7 @@ func (ca *CA) NewCredentials(subject Identity, hosts ...string) (*Credentials, e
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{subject.Role.String()}},
+		Subject:               subject.buildSubject(),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,

@@ -36,11 +36,16 @@ func (r *NodeRevocations) RevokeBelow(name string, minGeneration topology.KeyGen
 	return true
 }
 
-// CheckNode returns an error that wraps ErrRevoked if the key of node is revoked.
-func (r *NodeRevocations) CheckNode(node Identity) error {
+// GetMinGeneration returns the lowest unrevoked key generation of the named node.
+func (r *NodeRevocations) GetMinGeneration(name string) topology.KeyGeneration {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	if minGeneration := r.minGenerations[node.Name]; node.KeyGeneration < minGeneration {
+	return r.minGenerations[name]
+}
+
+// CheckNode returns an error that wraps ErrRevoked if the key of node is revoked.
+func (r *NodeRevocations) CheckNode(node Identity) error {
+	if minGeneration := r.GetMinGeneration(node.Name); node.KeyGeneration < minGeneration {
 		return fmt.Errorf("the key of %s is %w: it has generation %d, expected at least %d", node.Name, ErrRevoked, node.KeyGeneration, minGeneration)
 	}
 	return nil
