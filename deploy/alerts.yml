@@ -64,3 +64,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The TLS certificate of {{ $labels.node }} expires within 30 days. Run qcmesh identity renew.
+
+      - alert: QcmeshCertificateUnusable
+        expr: qcmesh_tls_certificate_usable == 0
+        labels: {severity: critical}
+        annotations:
+          summary: Nobody can connect to {{ $labels.node }}. Check its clock, or run qcmesh identity renew.
+
+      - alert: QcmeshCertificateFilesUnusable
+        # The delay covers the time between the copies of cert.pem and key.pem.
+        expr: qcmesh_tls_files_usable == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} did not adopt its TLS files, and would not work after a restart. qcmesh status says why."
+
+      - alert: QcmeshNoTargets
+        # Every other rule is silent without targets.
+        expr: absent(up{job="qcmesh"})
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus monitors no node. Write targets.json again, as docs/operations.md shows.

@@ -3,6 +3,8 @@ tests:
   - name: a new proof alerts for an hour, and a node that copies old proofs does not
     interval: 1m
     input_series:
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-0"}', values: 1x90}
       - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-0"}', values: 3x9 4x80}
       - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-1"}', values: 3 0 0 3x6 4x80}
     promql_expr_test:
@@ -49,9 +51,13 @@ tests:
   - name: a healthy node develops every other fault
     interval: 1m
     input_series:
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-0"}', values: 1x90}
       - {series: 'qcmesh_evidence_pending{job="qcmesh", group="0", node="node-0"}', values: 0 0 0 0 0 3x20}
       - {series: 'qcmesh_verdicts_total{job="qcmesh", group="0", node="node-0", reason="no_majority"}', values: 0x5 1+1x20}
       - {series: 'qcmesh_disk_known_stale{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_tls_certificate_usable{job="qcmesh", group="0", node="node-0"}', values: 1x5 0x20}
+      - {series: 'qcmesh_tls_files_usable{job="qcmesh", group="0", node="node-0"}', values: 1x5 0x20}
       - {series: 'qcmesh_split_view{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
       - {series: 'qcmesh_disk_free_bytes{job="qcmesh", group="0", node="node-0"}', values: 1e11x5 1e11-1e9x20}
       - {series: 'qcmesh_tls_certificate_expiry_timestamp_seconds{job="qcmesh", group="0", node="node-0"}', values: 2592600x25}
@@ -68,3 +74,13 @@ tests:
           - {labels: '{alertname="QcmeshSplitView"}', value: 1}
           - {labels: '{alertname="QcmeshDiskSpace"}', value: 1}
           - {labels: '{alertname="QcmeshCertificateExpiry"}', value: 1}
+          - {labels: '{alertname="QcmeshCertificateUnusable"}', value: 1}
+          - {labels: '{alertname="QcmeshCertificateFilesUnusable"}', value: 1}
+
+  - name: the list of targets is empty
+    interval: 1m
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="QcmeshNoTargets"}', value: 1}

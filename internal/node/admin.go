@@ -28,7 +28,7 @@ const (
 
 func (s *server) ApplyUpdate(ctx context.Context, request *qcmeshv1.ApplyUpdateRequest) (*qcmeshv1.ApplyUpdateResponse, error) {
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ApplyUpdateResponse, error)) {
-		v.Log.ApplyUpdate(request.SignedUpdate, func(err error) { done(new(qcmeshv1.ApplyUpdateResponse), err) })
+		v.Log.ApplyUpdate(request.SignedUpdate, func(err error) { done(new(qcmeshv1.ApplyUpdateResponse), markRejection(err)) })
 	})
 }
 
@@ -45,7 +45,7 @@ func (s *server) ImportEvidence(ctx context.Context, request *qcmeshv1.ImportEvi
 		proofs = append(proofs, *proof)
 	}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ImportEvidenceResponse, error)) {
-		v.Log.ImportEvidence(proofs, func(err error) { done(new(qcmeshv1.ImportEvidenceResponse), err) })
+		v.Log.ImportEvidence(proofs, func(err error) { done(new(qcmeshv1.ImportEvidenceResponse), markRejection(err)) })
 	})
 }
 
@@ -55,7 +55,7 @@ func changeDurably[Response any](ctx context.Context, s *server, change func(*pr
 		if err := v.Err(); err != nil {
 			done(nil, fmt.Errorf("%w: %w", host.ErrUnavailable, err))
 		} else if err := change(v); err != nil {
-			done(nil, err)
+			done(nil, markRejection(err))
 		} else {
 			v.RunWhenDurable(func() { done(new(Response), nil) })
 		}

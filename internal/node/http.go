@@ -54,7 +54,20 @@ func callLoop[T any](ctx context.Context, s *server, start func(v *protocol.Veri
 	case errors.Is(err, coordinator.ErrUnknownCommittee):
 		return value, connect.NewError(connect.CodeNotFound, err)
 	}
-	return value, newArgumentError(err)
+	if _, hasCode := errors.AsType[*connect.Error](err); hasCode {
+		return value, err
+	}
+	s.loop.Logger.Error("a call failed unexpectedly", "error", err)
+	return value, connect.NewError(connect.CodeInternal, err)
+}
+
+// markRejection classifies the result of a method whose errors either wrap
+// host.ErrUnavailable or mean that its argument is invalid.
+func markRejection(err error) error {
+	if err == nil || errors.Is(err, host.ErrUnavailable) {
+		return err
+	}
+	return newArgumentError(err)
 }
 
 func newArgumentError(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }

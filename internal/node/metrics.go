@@ -96,6 +96,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(verdicts, prometheus.CounterValue, count, verdict.String(), reason.String())
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	credentials := c.server.config.Credentials.Check()
 	flag := map[bool]float64{true: 1}
 	for _, metric := range []struct {
 		name, help string
@@ -115,6 +116,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"peer_messages_sent_total", "Messages sent to other nodes.", counter, float64(status.Usage.SentPeerMessageCount)},
 		{"peer_connections", "Open connections to and from other nodes.", gauge, float64(status.Usage.PeerConnectionCount)},
 		{"client_connections", "Open connections on the API port.", gauge, float64(status.Usage.ClientConnectionCount)},
+		{"tls_certificate_usable", "1 if the TLS certificate in use is valid now and for the node's address.", gauge, flag[credentials.InUse == nil]},
+		{"tls_files_usable", "0 if the node could not adopt the cert.pem, key.pem and ca.pem on its disk.", gauge, flag[credentials.Files == nil]},
 		{"tls_certificate_expiry_timestamp_seconds", "Expiry of the node's TLS certificate.", gauge, float64(c.server.config.Credentials.NotAfter().Unix())},
 	} {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("qcmesh_"+metric.name, metric.help, nil, nil), metric.kind, metric.value)

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
@@ -87,9 +88,10 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 	}
 }
 
-func serve(ctx context.Context, loopConfig eventloop.Config) error {
+func serve(stop context.Context, loopConfig eventloop.Config) error {
 	config, logger := loopConfig.Node, loopConfig.Logger
-	ctx, cancel := context.WithCancel(ctx)
+	// The node outlives stop while its open calls finish.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	// Listen before the loop runs: a second copy on the same ports must fail
@@ -118,13 +120,19 @@ func serve(ctx context.Context, loopConfig eventloop.Config) error {
 	})
 	defer s.forwarder.Close()
 
-	errorLog := slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	errorLog := logging.NewErrorLog(logger, "HTTP server error")
 	metrics, apiServer := api.NewServer(s.newMetricsHandler()), s.newAPIServer()
 	metrics.ErrorLog, apiServer.ErrorLog = errorLog, errorLog
 	httpListener := newProtocolListener(apiListener, apiServer.TLSConfig.Clone(), func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
 	group.Go(func() error { return ignoreServerClosed(apiServer.Serve(httpListener)) })
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
 	go loop.ServePeers(peerListener)
+	defer context.AfterFunc(stop, func() {
+		logger.Info("shutting down")
+		metrics.Close()
+		api.Shutdown(apiServer)
+		cancel()
+	})()
 	group.Go(func() error {
 		defer metrics.Close()
 		defer apiServer.Close()

@@ -60,20 +60,21 @@ func TestOpenStreamsOfAnIdentityAreLimited(t *testing.T) {
 	t.Parallel()
 	const maxOpenStreams = 256
 	mesh := startMesh(t, 5)
-	// One connection carries at most 250 streams.
-	connections := []*grpc.ClientConn{dialGRPC(t, mesh, 0), dialGRPC(t, mesh, 0)}
-	openStream := func(index int) (grpc.ClientStream, error) {
-		stream := openVerifyStream(t, connections[index%len(connections)])
+	connection := dialGRPC(t, mesh, 0)
+	openStream := func() (grpc.ClientStream, error) {
+		stream := openVerifyStream(t, connection)
 		_ = stream.SendMsg(new(qcmeshv1.VerifyStreamRequest)) // RecvMsg reports a failure
 		return stream, stream.RecvMsg(new(qcmeshv1.VerifyStreamResponse))
 	}
 	var last grpc.ClientStream
-	for index := range maxOpenStreams {
+	for range maxOpenStreams {
 		var err error
-		last, err = openStream(index)
+		last, err = openStream()
 		meshtest.RequireNoError(t, err)
 	}
-	if _, err := openStream(0); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "256 open streams") {
+	// The limit covers all connections of the identity.
+	connection = dialGRPC(t, mesh, 0)
+	if _, err := openStream(); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "256 open streams") {
 		t.Fatalf("error is %v, expected code unavailable and the limit", err)
 	}
 	signed := meshtest.SignFirst(mesh.RegisterCommittee("limits"), 1)
@@ -81,7 +82,7 @@ func TestOpenStreamsOfAnIdentityAreLimited(t *testing.T) {
 
 	meshtest.RequireNoError(t, last.CloseSend())
 	meshtest.WaitUntil(t, func() error {
-		_, err := openStream(0)
+		_, err := openStream()
 		return err
 	})
 }

@@ -26,6 +26,9 @@ const (
 	writeTimeout   = 30 * time.Second
 	idleTimeout    = 5 * time.Minute
 	maxHeaderBytes = 16 << 10
+	// maxConnectionStreams exceeds an identity's limits, so that a client that uses one
+	// HTTP/2 connection meets those limits and their error instead of blocking.
+	maxConnectionStreams = maxOpenCalls + maxOpenStreams + 1
 
 	// reflectionPathPrefix matches both versions of the reflection service.
 	reflectionPathPrefix = "/grpc.reflection."
@@ -56,15 +59,17 @@ func NewHandler(service qcmeshv1connect.VerifierServiceHandler, otherServiceName
 func NewServer(handler http.Handler) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return &http.Server{
-		Handler:        handler,
+	server := &http.Server{
+		Handler:        limitHeaders(handler),
 		Protocols:      &protocols,
 		ReadTimeout:    ReadTimeout,
 		WriteTimeout:   writeTimeout,
-		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout},
+		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout, MaxConcurrentStreams: maxConnectionStreams},
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
 	}
+	endStreamsOnShutdown(server)
+	return server
 }
 
 var errorWriter = connect.NewErrorWriter()

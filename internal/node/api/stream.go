@@ -83,6 +83,8 @@ func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error 
 		request, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil
+		} else if err != nil && isShuttingDown(ctx) {
+			return connect.NewError(connect.CodeUnavailable, errShuttingDown)
 		} else if err != nil {
 			return err
 		}
