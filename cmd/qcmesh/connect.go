@@ -20,9 +20,13 @@ func addTimeoutFlag(command *cobra.Command) *admin.Options {
 
 // bindAdmin makes command call run with the keys in the admin directory.
 func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
+	return g.bindAdminWith(admin.Open, command, run)
+}
+
+func (g *globalOptions) bindAdminWith(open func(meshDirectory string) (*admin.Admin, error), command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		mesh, err := admin.Open(g.directory)
+		mesh, err := open(g.directory)
 		if err != nil {
 			return err
 		}

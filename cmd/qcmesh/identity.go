@@ -39,7 +39,7 @@ func newIssueCommand(global *globalOptions) *cobra.Command {
 	outputDirectory := command.Flags().String("output", "", "`directory` for ca.pem, cert.pem, key.pem and config.json")
 	validity := addValidityFlag(command)
 	requireFlags(command, "output")
-	return global.bindAdmin(command, func(_ context.Context, mesh *admin.Admin, arguments []string) error {
+	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, arguments []string) error {
 		issued, err := mesh.IssueIdentity(arguments[0], *outputDirectory, *validity)
 		if err != nil {
 			return err
@@ -56,7 +56,7 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 			"directories. The key stays. A running process uses the new file from its next handshake.",
 	}
 	validity := addValidityFlag(command)
-	return global.bindAdmin(command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
+	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
 		renewed, err := mesh.RenewIdentities(directories, *validity)
 		if err != nil {
 			return err

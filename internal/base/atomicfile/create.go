@@ -2,6 +2,7 @@ package atomicfile
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,7 +17,7 @@ import (
 func Create(path string, content []byte, mode fs.FileMode) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode))
 	if err != nil {
-		return err
+		return fmt.Errorf("create %s: %w", path, err)
 	}
 	defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
 	if _, err := file.Write(content); err != nil {
@@ -25,10 +26,14 @@ func Create(path string, content []byte, mode fs.FileMode) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	if err := os.Link(file.Name(), path); err != nil {
-		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
+	if os.Link(file.Name(), path) == nil {
+		return nil
 	}
-	return nil
+	if _, err := os.Lstat(path); err == nil {
+		return &fs.PathError{Op: "create", Path: path, Err: syscall.EEXIST}
+	}
+	// The file system has no hard links, as on a FAT-formatted USB drive.
+	return file.CloseAtomicallyReplace()
 }
 
 // WithDirectoryLock runs action while it excludes other processes that call

@@ -94,7 +94,8 @@ func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
 func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
 	state, err := a.FetchRegistry(ctx)
 	if groupCount := len(a.listGroups()); err == nil && state.GroupCount() > groupCount {
-		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d", groupCount, state.GroupCount())
+		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
+			groupCount, state.GroupCount(), deployment.StaleAdminAdvice)
 	}
 	return state, err
 }
@@ -102,7 +103,15 @@ func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, er
 // AddNodes creates new groups and publishes their addresses. They get no
 // committee epoch until ActivateGroups.
 func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []deployment.Host) (*TopologyChange, error) {
-	return a.changeTopology(ctx, func([]statusReply) ([]topology.NodeID, error) { return a.mesh.AddNodes(nodeCount, hosts) })
+	if _, err := a.fetchStatusesForChange(ctx); err != nil {
+		return nil, err
+	}
+	var warnings []string
+	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() { warnings = a.publishChange(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: warnings}, nil
 }
 
 // ReplaceNode prepares node id to start on host with an empty disk, and
@@ -117,26 +126,37 @@ func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host deploy
 }
 
 func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) ([]topology.NodeID, error)) (*TopologyChange, error) {
-	statuses := a.fetchStatuses(ctx, a.listNodes())
-	for _, status := range statuses {
-		if version := status.response.GetAddressBookVersion(); version > a.mesh.AddressBook.Version {
-			return nil, fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d",
-				a.mesh.AddressBook.Version, status.node, version)
-		}
-	}
-	if err := ctx.Err(); err != nil {
+	statuses, err := a.fetchStatusesForChange(ctx)
+	if err != nil {
 		return nil, err
 	}
 	ids, err := change(statuses)
 	if err != nil {
 		return nil, err
 	}
-	a.addresses = a.mesh.AddressBook.Nodes
-	result := &TopologyChange{Nodes: a.describeNodes(ids), Warnings: a.mesh.ListPlacementWarnings()}
-	if a.publishAddressBook(ctx) == 0 {
-		result.Warnings = append(result.Warnings, "no node has received the new addresses; run `qcmesh topology activate` once the mesh runs")
+	warnings := a.publishChange(ctx)
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: warnings}, nil
+}
+
+// fetchStatusesForChange fails if a node has a newer address book than the admin directory.
+func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, error) {
+	statuses := a.fetchStatuses(ctx, a.listNodes())
+	for _, status := range statuses {
+		if version := status.response.GetAddressBookVersion(); version > a.mesh.AddressBook.Version {
+			return nil, fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d; %s",
+				a.mesh.AddressBook.Version, status.node, version, deployment.StaleAdminAdvice)
+		}
 	}
-	return result, nil
+	return statuses, ctx.Err()
+}
+
+// publishChange adopts and publishes the address book that a.mesh has just written.
+func (a *Admin) publishChange(ctx context.Context) (warnings []string) {
+	a.addresses, warnings = a.mesh.AddressBook.Nodes, a.mesh.ListPlacementWarnings()
+	if a.publishAddressBook(ctx) == 0 {
+		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the mesh runs")
+	}
+	return warnings
 }
 
 // publishAddressBook returns the number of nodes that have stored the address

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
@@ -73,5 +74,6 @@ func (c *Committee) loadOrSaveKeys(directory string) error {
 			return err
 		}
 	}
-	return nil
+	// The keys are registered next, and cannot be replaced afterwards.
+	return atomicfile.SyncDirectory(directory)
 }

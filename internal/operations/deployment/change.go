@@ -15,33 +15,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
-// AddNodes writes the directories of nodeCount nodes in new groups, and a new
-// address book. If hosts is empty, it uses the mesh's current hosts.
-func (m *Mesh) AddNodes(nodeCount int, hosts []Host) ([]topology.NodeID, error) {
-	var first topology.NodeID
-	err := m.changeAddressBook(func() error {
-		existing := m.AddressBook.Nodes
-		if len(hosts) == 0 {
-			hosts = listHosts(existing)
-		}
-		for _, host := range hosts {
-			if err := m.checkReachable(host); err != nil {
-				return err
-			}
-		}
-		addresses, err := PlaceNodes(existing, hosts, nodeCount, m.settings.Replicas, m.settings.BasePort)
-		if err != nil {
-			return err
-		}
-		first, m.AddressBook.Nodes = topology.NodeID(len(existing)), addresses
-		return m.createNodes(first)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return m.ListNodes()[first:], nil
-}
-
 func listHosts(addresses []topology.Address) []Host {
 	var hosts []Host
 	for _, address := range addresses {
@@ -54,7 +27,7 @@ func listHosts(addresses []topology.Address) []Host {
 
 func (m *Mesh) checkReachable(host Host) error {
 	if existing := GetHost(m.AddressBook.Nodes[0]); existing.isLoopback() != host.isLoopback() {
-		return fmt.Errorf("hosts %q and %q cannot be in one mesh, because only one is a loopback address", host.Name, existing.Name)
+		return newLoopbackError(host, existing)
 	}
 	return nil
 }
@@ -70,9 +43,7 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 			return err
 		}
 		m.AddressBook.Nodes[id] = address
-		directory := GetNodeDirectory(m.Directory, id)
-		err = os.Rename(directory, fmt.Sprintf("%s.replaced-%d", directory, m.AddressBook.Version))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := moveAside(GetNodeDirectory(m.Directory, id), fmt.Sprint("replaced-", m.AddressBook.Version)); err != nil {
 			return err
 		}
 		// A formatted disk would claim that the node never acknowledged a record.
@@ -82,9 +53,13 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 
 func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {
 	host.Name = cmp.Or(host.Name, GetHost(previous).Name)
+	host, err := resolveHost(host, append([]Host{GetHost(previous)}, listHosts(m.AddressBook.Nodes)...))
+	if err != nil {
+		return previous, err
+	}
 	if host.Name == GetHost(previous).Name {
 		previous.Site = cmp.Or(host.Site, previous.Site)
-		return previous, host.validate()
+		return previous, nil
 	}
 	for _, known := range listHosts(m.AddressBook.Nodes) {
 		if known.Name == host.Name {
@@ -110,15 +85,21 @@ func (m *Mesh) changeAddressBook(change func() error) error {
 	if _, err := readAddressBook(adminDirectory, m.Genesis.Anchor, &previous); err != nil {
 		return err
 	}
+	if err := m.beginAddressBookChange(&previous); err != nil {
+		return err
+	}
 	m.AddressBook = topology.AddressBook{Version: previous.Version + 1, Nodes: slices.Clone(previous.Nodes)}
 	if err := change(); err != nil {
 		m.AddressBook = previous
 		return err
 	}
-	if err := atomicfile.SyncDirectory(getNodesDirectory(m.Directory)); err != nil {
+	if err := atomicfile.SyncDirectory(getNodesDirectory(m.Directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := m.writeAddressBook(adminDirectory); err != nil {
+		return err
+	}
+	if err := os.Remove(m.getPendingVersionPath()); err != nil {
 		return err
 	}
 	if directory := GetClientDirectory(m.Directory); isPresent(directory) {
@@ -156,6 +137,9 @@ func (m *Mesh) ListPlacementWarnings() []string {
 		}
 	}
 	hosts := listHosts(addresses)
+	if index := slices.IndexFunc(hosts, func(host Host) bool { return host.Site == "" }); index >= 0 && countSites(hosts) > 1 {
+		warnings = append(warnings, fmt.Sprintf("host %q has no site although others have; all such hosts count as one more site", hosts[index].Name))
+	}
 	check("host", len(hosts), func(host Host) string { return host.Name })
 	check("site", countSites(hosts), func(host Host) string { return host.Site })
 	return warnings

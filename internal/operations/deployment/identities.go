@@ -1,6 +1,10 @@
 package deployment
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -11,17 +15,39 @@ import (
 
 // IssueClient writes a client directory for a new identity.
 func (m *Mesh) IssueClient(directory, name string) error {
+	if err := identity.FromName(name).Validate(); err != nil {
+		return err
+	}
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
-	if err := m.issueIdentity(directory, name); err != nil {
-		return err
-	}
-	if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
-		return err
-	}
-	return m.writeEndpoints(directory)
+	return atomicfile.WithDirectoryLock(directory, func() error {
+		if err := cmp.Or(m.CA.CheckOutputDirectory(directory), checkClientSettings(directory)); err != nil {
+			return fmt.Errorf("%w; choose another output directory", err)
+		}
+		if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
+			return err
+		}
+		if err := m.writeEndpoints(directory); err != nil {
+			return err
+		}
+		// The key is the last file, so an interrupted call can be repeated.
+		if err := m.issueIdentity(directory, name); err != nil {
+			return err
+		}
+		return atomicfile.SyncDirectory(directory)
+	})
 }
+
+// checkClientSettings fails if directory has a config.json that is not a client's.
+func checkClientSettings(directory string) error {
+	if err := readSettings(directory, new(clientSettings)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("refusing to overwrite a file that is not a client's configuration: %w", err)
+	}
+	return nil
+}
+
+func (*clientSettings) validate() error { return nil }
 
 // HasIssuedClient reports whether IssueClient has run for name.
 func (m *Mesh) HasIssuedClient(name string) bool { return isPresent(m.getIssuedMarker(name)) }

@@ -24,6 +24,13 @@ const (
 	loopbackHost    = "127.0.0.1"
 )
 
+// Init writes a mesh to the first of these subdirectories, renames that to the
+// second, and then moves its contents into the mesh directory.
+const (
+	partialStagingName  = ".init-partial"
+	completeStagingName = ".init-complete"
+)
+
 // Options describe a new mesh.
 type Options struct {
 	Directory string
@@ -39,21 +46,25 @@ func listSubdirectories(meshDirectory string) []string {
 	return []string{GetAdminDirectory(meshDirectory), GetClientDirectory(meshDirectory), getNodesDirectory(meshDirectory)}
 }
 
-// HasMesh reports whether meshDirectory holds any part of a mesh.
+// HasMesh reports whether meshDirectory holds any part of a mesh, other than one
+// whose Init was interrupted.
 func HasMesh(meshDirectory string) bool {
-	return slices.ContainsFunc(listSubdirectories(meshDirectory), isPresent)
+	return slices.ContainsFunc(listSubdirectories(meshDirectory), isPresent) && len(listStagedDirectories(meshDirectory)) == 0
 }
 
-func isPresent(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
+// listStagedDirectories returns the complete subdirectories that Init has yet to move.
+func listStagedDirectories(meshDirectory string) []string {
+	staged := listSubdirectories(filepath.Join(meshDirectory, completeStagingName))
+	return slices.DeleteFunc(staged, func(directory string) bool { return !isPresent(directory) })
 }
 
 // Init writes the keys, certificates, configuration and formatted data
-// directories of a new mesh. It never overwrites a mesh.
+// directories of a new mesh. It never overwrites a mesh. After an interrupted
+// call, it starts again or finishes that call's mesh.
 func Init(options Options) error {
+	existsError := fmt.Errorf("directory %s already holds a mesh", options.Directory)
 	if HasMesh(options.Directory) {
-		return fmt.Errorf("directory %s already holds a mesh", options.Directory)
+		return existsError
 	}
 	mesh, err := generateMesh(options)
 	if err != nil {
@@ -62,29 +73,66 @@ func Init(options Options) error {
 	if err := atomicfile.MakeDirectory(options.Directory, 0o750); err != nil {
 		return err
 	}
-	// With a staging directory, a failed or interrupted Init can run again.
-	if mesh.Directory, err = os.MkdirTemp(options.Directory, ".init-"); err != nil {
-		return err
-	}
-	defer os.RemoveAll(mesh.Directory)
-	if err := mesh.writeInitialFiles(); err != nil {
-		return err
-	}
-	for _, staged := range listSubdirectories(mesh.Directory) {
-		if err := atomicfile.SyncDirectory(staged); err != nil {
+	return atomicfile.WithDirectoryLock(options.Directory, func() error {
+		if HasMesh(options.Directory) {
+			return existsError
+		}
+		if len(listStagedDirectories(options.Directory)) == 0 {
+			if err := mesh.stageInitialFiles(options.Directory); err != nil {
+				return err
+			}
+		}
+		if err := moveStagedDirectories(options.Directory); err != nil {
 			return err
 		}
-		if err := os.Rename(staged, filepath.Join(options.Directory, filepath.Base(staged))); err != nil {
+		actual, err := LoadMesh(options.Directory)
+		if err == nil && (actual.settings.Mesh != mesh.settings.Mesh || actual.settings.Replicas != mesh.settings.Replicas ||
+			!slices.Equal(actual.AddressBook.Nodes, mesh.AddressBook.Nodes)) {
+			return fmt.Errorf("%w, from an interrupted init with other options; it is complete now", existsError)
+		}
+		return err
+	})
+}
+
+func (m *Mesh) stageInitialFiles(meshDirectory string) error {
+	m.Directory = filepath.Join(meshDirectory, partialStagingName)
+	completeDirectory := filepath.Join(meshDirectory, completeStagingName)
+	if err := errors.Join(os.RemoveAll(m.Directory), os.RemoveAll(completeDirectory)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(m.Directory)
+	if err := m.writeInitialFiles(); err != nil {
+		return err
+	}
+	for _, directory := range append(listSubdirectories(m.Directory), m.Directory) {
+		if err := atomicfile.SyncDirectory(directory); err != nil {
 			return err
 		}
 	}
-	return atomicfile.SyncDirectory(options.Directory)
+	return os.Rename(m.Directory, completeDirectory)
+}
+
+func moveStagedDirectories(meshDirectory string) error {
+	for _, staged := range listStagedDirectories(meshDirectory) {
+		if err := os.Rename(staged, filepath.Join(meshDirectory, filepath.Base(staged))); err != nil {
+			return err
+		}
+	}
+	if err := os.Remove(filepath.Join(meshDirectory, completeStagingName)); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(meshDirectory)
 }
 
 func generateMesh(options Options) (*Mesh, error) {
 	replicas, basePort := cmp.Or(options.Replicas, DefaultReplicas), cmp.Or(options.BasePort, DefaultBasePort)
 	if len(options.Hosts) == 0 {
 		options.Hosts = []Host{{Name: loopbackHost}}
+	}
+	for _, host := range options.Hosts {
+		if host.isLoopback() != options.Hosts[0].isLoopback() {
+			return nil, newLoopbackError(host, options.Hosts[0])
+		}
 	}
 	addresses, err := PlaceNodes(nil, options.Hosts, options.NodeCount, replicas, basePort)
 	if err != nil {

@@ -42,11 +42,15 @@ func LoadMesh(meshDirectory string) (*Mesh, error) {
 		return nil, err
 	}
 	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, PrivateKey: privateKey}
+	if mesh.Authority.Anchor() != mesh.Genesis.Anchor {
+		return nil, fmt.Errorf("%s does not match the authorityPublicKey in %s, so one of them is from another mesh; restore it from a backup of this admin directory",
+			filepath.Join(directory, authorityKeyFile), configFile)
+	}
 	if mesh.CA, err = identity.LoadCA(directory); err != nil {
 		return nil, err
 	}
 	if _, err := readAddressBook(directory, mesh.Authority.Anchor(), &mesh.AddressBook); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory", err, addressBookFile)
 	}
 	return mesh, nil
 }

@@ -64,6 +64,10 @@ func LoadCA(directory string) (*CA, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !key.PublicKey.Equal(certificate.PublicKey) {
+		return nil, fmt.Errorf("%s does not match %s, so one of them is from another mesh; every node's directory has the right %[2]s",
+			filepath.Join(directory, caKeyFile), caFile)
+	}
 	return &CA{certificate: certificate, key: key, validity: DefaultValidity}, nil
 }
 

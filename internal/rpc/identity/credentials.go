@@ -77,19 +77,23 @@ func readFiles(directory string) (*x509.Certificate, *tls.Certificate, error) {
 }
 
 // Save creates directory if needed and writes the files that LoadCredentials
-// reads. It never replaces a key.
+// reads. It never replaces a key, and writes the key last, so that an interrupted
+// call can be repeated.
 func (c *Credentials) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	keyPair := c.getKeyPair()
-	if err := WritePrivateKey(filepath.Join(directory, keyFile), keyPair.PrivateKey); err != nil {
+	if err := checkKeyAbsent(directory); err != nil {
 		return err
 	}
 	if err := writeCertificate(filepath.Join(directory, caFile), c.ca); err != nil {
 		return err
 	}
-	return writeCertificate(filepath.Join(directory, certificateFile), keyPair.Leaf)
+	if err := writeCertificate(filepath.Join(directory, certificateFile), keyPair.Leaf); err != nil {
+		return err
+	}
+	return WritePrivateKey(filepath.Join(directory, keyFile), keyPair.PrivateKey)
 }
 
 // Identity returns the certificate's subject.

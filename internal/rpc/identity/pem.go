@@ -4,9 +4,7 @@ import (
 	"crypto"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -32,11 +30,7 @@ func WritePrivateKey(path string, key crypto.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: keyBlockType, Bytes: der}), file.Sync(), file.Close())
+	return atomicfile.Create(path, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: der}), 0o600)
 }
 
 // ReadPrivateKey reads a PEM file that holds one unencrypted key of type K, as PKCS #8 or SEC 1.
