@@ -60,6 +60,9 @@ func printStatus(w io.Writer, status *admin.Status) {
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
 			}
+			if node.CertificateFileError != "" {
+				fmt.Fprintf(w, "%s at %s cannot use its TLS files; repair them before a restart: %s\n", node.ID, node.Endpoint, node.CertificateFileError)
+			}
 		}
 	}
 	if status.ProtocolMismatch != "" {

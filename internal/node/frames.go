@@ -51,7 +51,7 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	if caller, err := eventloop.GetPeerIdentity(new(conn.ConnectionState())); err == nil {
 		s.idleConnections.addConnection(caller.Name, conn)
 		session := &frameSession{server: s, caller: caller, leaf: conn.ConnectionState().PeerCertificates[0], conn: transport.NewConn(routing.Protocol)}
-		session.conn.Serve(ctx, conn, session)
+		session.conn.Serve(ctx, conn, panicGuard{session, s.logger, caller.Name})
 	}
 }
 

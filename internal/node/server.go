@@ -47,6 +47,7 @@ var ErrSuperseded = host.ErrSuperseded
 type server struct {
 	api.Verifier
 	config       *deployment.NodeConfig
+	logger       *slog.Logger
 	layout       topology.Layout
 	loop         *eventloop.Loop
 	forwarder    *routing.Router
@@ -90,6 +91,7 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 
 func serve(stop context.Context, loopConfig eventloop.Config) error {
 	config, logger := loopConfig.Node, loopConfig.Logger
+	requireOwnHosts(config)
 	// The node outlives stop while its open calls finish.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
@@ -113,7 +115,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 	}
 	defer loop.Close()
 
-	s := &server{config: config, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop}
+	s := &server{config: config, logger: logger, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop}
 	s.Backend = httpBackend{s}
 	s.forwarder = routing.NewRouter(routing.Config{
 		TLS: config.Credentials.ClientConfig(), MaxConnections: maxForwardedConnections, GetSite: newSiteLookup(loop),
@@ -127,6 +129,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 	group.Go(func() error { return ignoreServerClosed(apiServer.Serve(httpListener)) })
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
 	go loop.ServePeers(peerListener)
+	go s.runMonitor(ctx)
 	defer context.AfterFunc(stop, func() {
 		logger.Info("shutting down")
 		metrics.Close()

@@ -45,6 +45,7 @@ type NodeStatus struct {
 	Revoked              bool   `json:"revoked"`
 	Ready                bool   `json:"ready"`
 	WaitingFor           string `json:"waitingFor,omitempty"`
+	CertificateFileError string `json:"certificateFileError,omitempty"`
 	KnownStale           bool   `json:"knownStale"`
 	RegistrySize         uint64 `json:"registrySize"`
 	PendingEvidenceCount uint32 `json:"pendingEvidenceCount"`
@@ -124,7 +125,8 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(),
 			RegistrySize: response.GetCheckpoint().GetSize(), Version: response.GetVersion(),
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
-			FreeDiskBytes: response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
+			CertificateFileError: response.GetCertificateFileError(),
+			FreeDiskBytes:        response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
 		}
 		if owner.err != nil {
 			node.Error = owner.err.Error()

@@ -1190,7 +1190,8 @@ type Mark struct {
 	HeadDigest []byte                 `protobuf:"bytes,1,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
 	// The public keys of the signers on which the endorsements relied.
 	PublicKeys [][]byte `protobuf:"bytes,2,rep,name=public_keys,json=publicKeys,proto3" json:"public_keys,omitempty"`
-	// The owner's clock and the client's identity, for audit only.
+	// The earliest endorsement's time, by its owner's clock, and its client, for
+	// audit only. A client sees both only if that client is itself.
 	UnixTimeMs    int64  `protobuf:"varint,3,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
 	Client        string `protobuf:"bytes,4,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1712,8 +1713,10 @@ type GetStatusResponse struct {
 	KeyGeneration uint64 `protobuf:"varint,31,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	// The nodes that have a revoked key, as far as this node knows.
 	KeyRevocations []*KeyRevocation `protobuf:"bytes,32,rep,name=key_revocations,json=keyRevocations,proto3" json:"key_revocations,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why the node cannot use the TLS files on its disk, if it cannot.
+	CertificateFileError string `protobuf:"bytes,33,opt,name=certificate_file_error,json=certificateFileError,proto3" json:"certificate_file_error,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1891,6 +1894,13 @@ func (x *GetStatusResponse) GetKeyRevocations() []*KeyRevocation {
 		return x.KeyRevocations
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetCertificateFileError() string {
+	if x != nil {
+		return x.CertificateFileError
+	}
+	return ""
 }
 
 type KeyRevocation struct {
@@ -2185,7 +2195,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x9b\x06\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xd1\x06\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2214,7 +2224,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x15stored_evidence_count\x18\x12 \x01(\rR\x13storedEvidenceCount\x12#\n" +
 	"\rpeer_protocol\x18\x1e \x01(\tR\fpeerProtocol\x12%\n" +
 	"\x0ekey_generation\x18\x1f \x01(\x04R\rkeyGeneration\x12A\n" +
-	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\"\x85\x01\n" +
+	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
+	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\"\x85\x01\n" +
 	"\rKeyRevocation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12,\n" +
 	"\x12min_key_generation\x18\x02 \x01(\x04R\x10minKeyGeneration\x12-\n" +
