@@ -4,7 +4,7 @@
 //
 // A driver processes events in batches:
 //
-//	v.SetTime(now)
+//	v.StartBatch(now)
 //	for each event: v.HandleMessage, v.HandleDurable, an offload's done function, or a request
 //	v.Flush()
 //
@@ -26,6 +26,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/replica"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 const (
@@ -73,16 +74,38 @@ type deferredMessage struct {
 // Flush it and check Err.
 func New(config Config, now time.Time) *Verifier {
 	v := &Verifier{Host: host.New(config.Host, now), keyGeneration: config.KeyGeneration, lastTick: now}
-	v.CheckFormat()
-	v.Log = registrylog.New(v.Host, config.AddressBook)
+	v.loadOwnStore(config)
 	v.stopIfRevoked()
 	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
 	return v
 }
 
-// SetTime sets the time of the following events.
-func (v *Verifier) SetTime(now time.Time) { v.Now = now }
+// loadOwnStore loads the registry log, and stops the node unless the store is its own.
+func (v *Verifier) loadOwnStore(config Config) {
+	var adoption *replica.Adoption
+	if v.CheckFormat(); !v.CheckIdentity() {
+		adoption = replica.BeginAdoption(v.Host, config.FingerprintKey)
+	}
+	v.Log = registrylog.New(v.Host, config.AddressBook)
+	if adoption != nil {
+		adoption.CheckRecords()
+	}
+	v.SaveFormat()
+	v.SaveIdentity()
+}
+
+// StartBatch sets the time of the following events, which must all have arrived.
+func (v *Verifier) StartBatch(now time.Time) {
+	v.Now = now
+	v.Replica.CheckMachine()
+}
+
+// HandleDurable raises the anchor, and then releases what waited for positions up to end.
+func (v *Verifier) HandleDurable(end storage.Position) {
+	v.Replica.HandleDurable(end)
+	v.Host.HandleDurable(end)
+}
 
 // HandleMessages is HandleMessage for each of messages, with the memory of the
 // following ones prefetched.
@@ -100,7 +123,7 @@ func (v *Verifier) HandleMessages(from host.Peer, messages *wire.Queue) {
 
 // HandleMessage processes a message from an authenticated node.
 func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
-	if v.Err() != nil {
+	if v.Err() != nil || v.IsStopping() {
 		return
 	}
 	message, err := v.decoder.Decode(encoded)
@@ -133,7 +156,7 @@ func (v *Verifier) Flush() {
 	for isPending := true; isPending; {
 		v.DeliverLoopback(v.HandleMessages)
 		v.resumeDeferred()
-		if v.Err() == nil {
+		if v.Err() == nil && !v.IsStopping() {
 			v.Log.Flush()
 			v.Replica.Flush()
 		}

@@ -73,10 +73,16 @@ func TestRestoreOfTheWholeMeshReplaysTheJournalAndImportsEvidence(t *testing.T) 
 	evidencePath := meshtest.WriteFile(t, "evidence.json", mesh.RunCommand(exitSuccess, "evidence", "export").Stdout)
 
 	// The second pass replays a journal that itself contains a restore.
-	for range 2 {
-		rollBack()
-		meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
-		mesh.RunCommand(exitError, "restore").RequireText("--all")
+	for _, keepsAnchors := range []bool{true, false} {
+		if nodes := meshtest.ListOwners(0, 1); keepsAnchors {
+			rollBack()
+			waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+		} else {
+			removeAnchors(t, mesh, nodes...)
+			rollBack()
+			meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
+			mesh.RunCommand(exitError, "restore").RequireText("--all")
+		}
 		mesh.RunCommand(exitSuccess, "restore", "--all", "--evidence", evidencePath).RequireText("Restored groups [0 1]", "2 committees need a new epoch")
 
 		// Registering the lost epoch again must not reopen it.

@@ -8,6 +8,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -46,6 +47,7 @@ type Loop struct {
 	copySlots chan struct{}
 
 	store     *storage.Store
+	machine   *machine
 	verifier  *protocol.Verifier
 	reopenAt  time.Time
 	unflushed []*transport.Conn
@@ -92,11 +94,15 @@ func (l *Loop) open() error {
 	if store.GetOrigin() == storage.OriginSalvaged {
 		l.Logger.Warn("the data directory was corrupt; kept the records that verify, and copying the rest from peers")
 	}
+	machine, err := openMachine(l.Node.GetAnchorPath(), host.NewIdentity(l.Node.Genesis, l.Node.ID), l.Logger)
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	started = protocol.New(protocol.Config{
 		Host: host.Config{
-			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: environment{l},
+			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: environment{l}, Machine: machine,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger,
 		},
 		Coordinator:    l.Coordinator,
@@ -104,9 +110,9 @@ func (l *Loop) open() error {
 		FingerprintKey: l.Node.FingerprintKey,
 	}, time.Now())
 	if err := started.Err(); err != nil {
-		return errors.Join(err, store.Close())
+		return errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), machine.close(), store.Close())
 	}
-	l.store, l.verifier, l.isStoreSetAside = store, started, false
+	l.store, l.machine, l.verifier, l.isStoreSetAside = store, machine, started, false
 	l.publish()
 	return nil
 }
@@ -141,7 +147,12 @@ func (l *Loop) Close() {
 
 func (l *Loop) process(events []event) {
 	v := l.verifier
-	v.SetTime(time.Now())
+	v.StartBatch(time.Now())
+	if v.Err() == nil {
+		if err := l.machine.relinkAnchor(v.Now); err != nil {
+			v.Fail(err)
+		}
+	}
 	for index := range events {
 		switch e := &events[index]; {
 		case e.messages != nil:
@@ -213,7 +224,11 @@ func (l *Loop) recoverFromFailure() error {
 	}
 	now := time.Now()
 	if l.reopenAt.IsZero() && !errors.Is(cause, host.ErrObsoleteDisk) {
-		l.Logger.Error("storage failed; acknowledging nothing until it works again", "error", cause)
+		message := "storage failed; acknowledging nothing until it works again"
+		if errors.Is(cause, host.ErrResumed) {
+			message = "acknowledging nothing until the node has recovered again"
+		}
+		l.Logger.Error(message, "error", cause)
 		l.reopenAt = now.Add(reopenDelay)
 	}
 	if now.Before(l.reopenAt) || l.verifier.Coordinator.HasOpenRequests() {
@@ -246,7 +261,7 @@ func (l *Loop) closeStore() {
 	if l.store == nil {
 		return
 	}
-	if err := l.store.Close(); err != nil && l.verifier.Err() == nil {
+	if err := errors.Join(l.store.Close(), l.machine.close()); err != nil && l.verifier.Err() == nil {
 		l.Logger.Error("cannot close the data directory", "error", err)
 	}
 	l.store = nil

@@ -2,7 +2,8 @@
 // as child processes.
 //
 //	nodes/node-0/       config.json, address-book.bin, ca.pem, cert.pem, key.pem
-//	nodes/node-0/data/  all mutable state
+//	nodes/node-0/data/  the store
+//	nodes/node-0/anchor.bin  the store's progress, which reveals a rollback of data/
 //	client/             config.json, ca.pem, cert.pem, key.pem
 //	admin/              config.json, address-book.bin, ca.pem, cert.pem, key.pem,
 //	                    ca-key.pem, authority-key.pem, journal/, issued/
@@ -96,6 +97,8 @@ func (s *meshSettings) getGenesis() registry.Genesis {
 type nodeSettings struct {
 	meshSettings
 	Listen topology.Address `json:"listen"`
+	// AnchorPath, if relative, starts at the node's directory.
+	AnchorPath string `json:"anchorPath,omitempty"`
 }
 
 // clientSettings is a client directory's config.json.
@@ -118,7 +121,9 @@ type NodeConfig struct {
 	// HostNodeCount is the number of nodes that share this node's host.
 	HostNodeCount int
 	DataDirectory string
-	Credentials   *identity.Credentials
+	// AnchorPath is empty for the default; see GetAnchorPath.
+	AnchorPath  string
+	Credentials *identity.Credentials
 }
 
 // LoadNodeConfig reads the directory of node id, and nothing else.
@@ -136,6 +141,9 @@ func LoadNodeConfig(meshDirectory string, id topology.NodeID) (*NodeConfig, erro
 		BasePort:       settings.BasePort,
 		FingerprintKey: [fingerprintKeyBytes]byte(settings.FingerprintKey),
 		DataDirectory:  GetDataDirectory(meshDirectory, id),
+	}
+	if config.AnchorPath, err = resolveAnchorPath(directory, config.DataDirectory, settings.AnchorPath); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, configFile), err)
 	}
 	if config.SignedAddressBook, err = readAddressBook(directory, config.Genesis.Anchor, &config.AddressBook); err != nil {
 		return nil, err

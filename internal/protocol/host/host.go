@@ -66,6 +66,7 @@ type Config struct {
 	Genesis     registry.Genesis
 	Store       Store
 	Environment Environment
+	Machine     Machine
 	Random      *rand.Rand
 	Logger      *slog.Logger
 }
@@ -86,6 +87,7 @@ type Host struct {
 	Vector *quorum.Vector
 
 	err            error
+	isStopping     bool
 	lastRequestID  wire.RequestID
 	coder          codec.Coder
 	encoded        []byte

@@ -46,7 +46,7 @@ func (h *Host) encode(message wire.Message) wire.Encoded {
 
 func (h *Host) transmit(to Peer, message wire.Encoded) {
 	switch {
-	case h.err != nil:
+	case h.err != nil || h.isStopping:
 	case to == Peer{Node: h.ID}:
 		h.loopback.Push(message)
 	default:

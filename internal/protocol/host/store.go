@@ -55,13 +55,19 @@ type format uint32
 
 func (f *format) Code(c *codec.Coder) { codec.Uint(c, f) }
 
-// CheckFormat stamps a new store, and stops the node on an unknown format.
+var formatKey = storage.Key{Space: SpaceFormat}
+
+// CheckFormat stops the node if the store has an unknown format.
 func (h *Host) CheckFormat() {
-	key, version := storage.Key{Space: SpaceFormat}, formatVersion
-	if !h.Load(key, &version) {
-		h.Put(key, 0, &version)
-	} else if version != formatVersion {
+	if version := formatVersion; h.Load(formatKey, &version) && version != formatVersion {
 		h.Fail(fmt.Errorf("stored values have format version %d, this release reads version %d", version, formatVersion))
+	}
+}
+
+// SaveFormat stamps a store that has no format yet.
+func (h *Host) SaveFormat() {
+	if version := formatVersion; h.Get(formatKey) == nil {
+		h.Put(formatKey, 0, &version)
 	}
 }
 

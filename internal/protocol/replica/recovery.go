@@ -44,7 +44,7 @@ type attempt struct {
 
 	tally        quorum.Tally
 	reservations [topology.MaxReplicas]*wire.ReserveReply
-	witnesses    quorum.Slots
+	witnesses    witnessAnswers
 
 	// requiredCount is how many of the peers must be copied.
 	requiredCount int
@@ -145,11 +145,10 @@ func (r *Replica) choosePeerSet() (peers quorum.Slots, requiredCount int, ok boo
 		return active, layout.RecoveryQuorum(), a.tally.GetValid() == r.getOtherOwners() || r.host.IsDue(a.spareDeadline)
 	}
 	// Cold start: a write is on W disks, so it survives unless W are stale.
-	_, hasWitnesses := r.getWitnessGroup()
+	_, _, lacksWitnesses := r.findMissingWitnesses()
 	isRestoring := a.restoreID > 0
 	return r.getOtherOwners(), layout.Replicas - 1, a.tally.GetValid() == r.getOtherOwners() &&
-		(!hasWitnesses || a.witnesses.Count() >= layout.Majority()) &&
-		(isRestoring || r.getKnownStale().Count() < layout.Majority())
+		!lacksWitnesses && (isRestoring || r.getKnownStale().Count() < layout.Majority())
 }
 
 func (r *Replica) getKnownStale() quorum.Slots {
@@ -189,9 +188,7 @@ func (r *Replica) sendRecoveryRequests() {
 	r.log.AnnounceToGroup()
 	// Ask every owner each time: one that was recovering may be active by now.
 	h.Broadcast(h.Group, bitset.Only(h.Slot), &request)
-	if group, ok := r.getWitnessGroup(); ok {
-		h.Broadcast(group, a.witnesses, &wire.WitnessQuery{ID: a.id})
-	}
+	r.queryWitnesses()
 }
 
 func (r *Replica) activate() {
@@ -287,15 +284,15 @@ func (r *Replica) joinGroupState(other *wire.GroupState) {
 
 func (r *Replica) describeRecovery() string {
 	h, a := r.host, &r.recovery
-	witnessGroup, hasWitnesses := r.getWitnessGroup()
+	witnessGroup, answered, lacksWitnesses := r.findMissingWitnesses()
 	switch missing := r.getOtherOwners() &^ a.tally.GetValid(); {
 	case a.isFencing:
 		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied())
 	case missing != 0:
 		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
 			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress())
-	case hasWitnesses && a.witnesses.Count() < h.Layout.Majority():
-		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^a.witnesses))
+	case lacksWitnesses:
+		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^answered))
 	}
 	return fmt.Sprintf("`qcmesh restore`: the disks of %s are known to be stale, so acknowledged records may be lost",
 		r.listOwners(h.Group, r.getKnownStale()))

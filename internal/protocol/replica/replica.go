@@ -1,7 +1,8 @@
 // Package replica is a verifier's role as one owner of its group's keys: it
 // merges statements (merge.go, loader.go), recovers on every start
 // (recovery.go), copies records from its peers (copier.go, source.go), and
-// reports and witnesses disk progress (witness.go).
+// detects rollbacks: through witnesses (witness.go, witnessquery.go), through its
+// anchor (anchor.go), and of its own memory (resume.go).
 package replica
 
 import (
@@ -66,6 +67,8 @@ type Replica struct {
 	recovery     recovery
 	sources      [topology.MaxReplicas]source
 	reporter     reporter
+	anchor       anchorState
+	resume       resumeDetector
 	addressCheck addressCheck
 	// By slot, how many of a peer's copy requests are being read from disk.
 	servedScanCounts, servedFetchCounts [topology.MaxReplicas]int
@@ -89,6 +92,8 @@ func New(h *host.Host, log *registrylog.Log, fingerprintKey record.FingerprintKe
 		clear(s.Cursors[:])
 	}
 	s.Boots = append(s.Boots[max(0, len(s.Boots)-maxBootCount+1):], wire.Cursor{Boot: r.boot, Position: start})
+	r.resume.generation = h.Machine.GetGeneration()
+	r.loadAnchor()
 	r.startAttempt()
 	if h.Err() == nil {
 		h.Store.ClearOrigin()
@@ -160,6 +165,7 @@ func (r *Replica) Flush() {
 	r.driveCopies()
 	if r.state.Recovering {
 		r.driveRecovery()
+		r.recordActivation()
 	}
 }
 

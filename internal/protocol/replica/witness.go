@@ -41,8 +41,9 @@ func (r *Replica) sendReports() {
 		r.hasUnsavedState = false
 		h.PutUnreported(stateKey, 0, &r.state)
 	}
+	r.sendResumeQueries()
 	hasChanged := h.GetProgressEnd() != reporter.reportedEnd
-	if !h.Active || !hasChanged && !h.IsDue(reporter.nextRepeat) {
+	if !h.Active || r.isAwaitingWitnesses() || !hasChanged && !h.IsDue(reporter.nextRepeat) {
 		return
 	}
 	reporter.reportedEnd, reporter.nextRepeat = h.GetProgressEnd(), h.Now.Add(repeatInterval)
@@ -70,7 +71,12 @@ func (r *Replica) sendReports() {
 
 func (r *Replica) handleReport(from host.Peer, m *wire.Report) {
 	h := r.host
-	r.joinObservations(wire.Observation{Node: from.Node, Progress: wire.Progress{Incarnation: m.Incarnation, Position: m.End.Position}})
+	progress := wire.Progress{Incarnation: m.Incarnation, Position: m.End.Position}
+	if progress.IsBefore(r.getObserved(from.Node)) {
+		// The report was reordered, or its sender was resumed from a memory snapshot.
+		r.sendObservations(from, 0)
+	}
+	r.joinObservations(wire.Observation{Node: from.Node, Progress: progress})
 	if h.Layout.Group(from.Node) != h.Group {
 		return
 	}
@@ -107,22 +113,5 @@ func (r *Replica) joinObservations(observations ...wire.Observation) {
 			continue
 		}
 		r.hasUnsavedState = true
-	}
-}
-
-func (r *Replica) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
-	reply := &wire.WitnessReply{ID: m.ID}
-	for _, observation := range r.state.Observations {
-		if r.host.Layout.Group(observation.Node) == r.host.Layout.Group(from.Node) {
-			reply.Observations = append(reply.Observations, observation)
-		}
-	}
-	r.host.Send(getAddressedPeer(from), reply)
-}
-
-func (r *Replica) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
-	if r.state.Recovering && m.ID == r.recovery.id {
-		r.joinObservations(m.Observations...)
-		r.recovery.witnesses |= 1 << r.host.Layout.Slot(from.Node)
 	}
 }

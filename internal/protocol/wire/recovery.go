@@ -124,26 +124,6 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	m.End.Code(c)
 }
 
-// WitnessQuery asks a witness what it has observed of the sender's group.
-type WitnessQuery struct{ ID RequestID }
-
-func (*WitnessQuery) Kind() Kind { return kindWitnessQuery }
-
-func (m *WitnessQuery) Code(c *codec.Coder) { m.ID.Code(c) }
-
-// WitnessReply answers a WitnessQuery.
-type WitnessReply struct {
-	ID           RequestID
-	Observations []Observation
-}
-
-func (*WitnessReply) Kind() Kind { return kindWitnessReply }
-
-func (m *WitnessReply) Code(c *codec.Coder) {
-	m.ID.Code(c)
-	codec.Slice(c, &m.Observations, (*Observation).Code)
-}
-
 // Report tells peers and witnesses how far an active node's log is durable.
 type Report struct {
 	Incarnation quorum.Incarnation

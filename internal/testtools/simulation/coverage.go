@@ -37,42 +37,56 @@ const (
 	obsoleteDisk
 	strayCopy
 	replacedMachine
+	foreignDisk
+	adoptedDisk
+	oldDiskWithAnchor
+	anchoredMajorityRollback
+	anchoredMeshRollback
+	resumedSnapshot
+	reportedSnapshot
 	situationCount
 )
 
 var situationNames = [situationCount]string{
-	lostUnsyncedWrites:      "a crash lost unsynced writes",
-	crashDuringRecovery:     "a node crashed during recovery",
-	oldDisk:                 "a disk was rolled back",
-	emptyDisk:               "a disk was erased",
-	corruptDisk:             "a disk was corrupted",
-	failedDisk:              "a read or write error stopped a node",
-	maximumStaleDisks:       "a group had W-1 stale disks",
-	coldStart:               "a stale disk recovered without R active peers",
-	twoActiveCopies:         "two copies of a node were active",
-	supersededCopy:          "a superseded copy exited",
-	obsoleteReply:           "a superseded incarnation's acknowledgement arrived",
-	repeatedReply:           "one reply answered several merges",
-	obsoleteFence:           "a stopped process's fence arrived",
-	copiedVote:              "recovery copied an undecided Paxos value",
-	preemptedProposer:       "a proposer met another proposer's ballot",
-	copyAfterRelocation:     "a peer copied a log that pruning had relocated",
-	acceptanceWithStaleDisk: "a group with a stale disk accepted",
-	racingCertificates:      "conflicting certificates were open at once",
-	refusalAfterAcceptance:  "a refusal listed another, accepted digest",
-	lostQuorum:              "a marked digest lost its quorum",
-	quarantinedSigner:       "a certificate had a quarantined signer",
-	pendingEvidence:         "an answer preceded the storing of its evidence",
-	sharedLineage:           "shared lineage lowered a weight",
-	sealedKey:               "a sealed key was refused",
-	evidenceAfterFaults:     "evidence was logged after the faults, without a request",
-	restoredGroup:           "a group was restored from a backup",
-	restoredRegistryGroup:   "the registry group was restored from a backup",
-	restoredMesh:            "the whole mesh was rolled back and restored",
-	abandonedBackup:         "a node started from a backup that a restore had abandoned",
-	obsoleteDisk:            "a disk with abandoned registry entries was set aside",
-	strayCopy:               "a stray copy of a node ran",
-	replacedMachine:         "a node moved to a new machine",
+	lostUnsyncedWrites:       "a crash lost unsynced writes",
+	crashDuringRecovery:      "a node crashed during recovery",
+	oldDisk:                  "a disk was rolled back",
+	emptyDisk:                "a disk was erased",
+	corruptDisk:              "a disk was corrupted",
+	failedDisk:               "a read or write error stopped a node",
+	maximumStaleDisks:        "a group had W-1 stale disks",
+	coldStart:                "a stale disk recovered without R active peers",
+	twoActiveCopies:          "two copies of a node were active",
+	supersededCopy:           "a superseded copy exited",
+	obsoleteReply:            "a superseded incarnation's acknowledgement arrived",
+	repeatedReply:            "one reply answered several merges",
+	obsoleteFence:            "a stopped process's fence arrived",
+	copiedVote:               "recovery copied an undecided Paxos value",
+	preemptedProposer:        "a proposer met another proposer's ballot",
+	copyAfterRelocation:      "a peer copied a log that pruning had relocated",
+	acceptanceWithStaleDisk:  "a group with a stale disk accepted",
+	racingCertificates:       "conflicting certificates were open at once",
+	refusalAfterAcceptance:   "a refusal listed another, accepted digest",
+	lostQuorum:               "a marked digest lost its quorum",
+	quarantinedSigner:        "a certificate had a quarantined signer",
+	pendingEvidence:          "an answer preceded the storing of its evidence",
+	sharedLineage:            "shared lineage lowered a weight",
+	sealedKey:                "a sealed key was refused",
+	evidenceAfterFaults:      "evidence was logged after the faults, without a request",
+	restoredGroup:            "a group was restored from a backup",
+	restoredRegistryGroup:    "the registry group was restored from a backup",
+	restoredMesh:             "the whole mesh was rolled back and restored",
+	abandonedBackup:          "a node started from a backup that a restore had abandoned",
+	obsoleteDisk:             "a disk with abandoned registry entries was set aside",
+	strayCopy:                "a stray copy of a node ran",
+	replacedMachine:          "a node moved to a new machine",
+	foreignDisk:              "a node was started on another node's or mesh's disk",
+	adoptedDisk:              "a node started on its own disk without an identity",
+	oldDiskWithAnchor:        "a data directory was rolled back without its anchor",
+	anchoredMajorityRollback: "anchors revealed the rollback of a majority",
+	anchoredMeshRollback:     "anchors revealed the rollback of the whole mesh",
+	resumedSnapshot:          "a machine revealed a memory snapshot during faults",
+	reportedSnapshot:         "other nodes' reports revealed a memory snapshot",
 }
 
 func (s Situation) String() string { return situationNames[s] }

@@ -19,6 +19,8 @@ type faultGenerator struct {
 	mix         []func(*faultGenerator, *process)
 	// maxFaultDuration bounds a partition, pause or blocked sync.
 	maxFaultDuration, maxDowntime time.Duration
+	// end is the simulated time at which the faults stop.
+	end time.Duration
 }
 
 var faultKinds = []func(*faultGenerator, *process){
@@ -26,6 +28,11 @@ var faultKinds = []func(*faultGenerator, *process){
 	(*faultGenerator).crashGroup,
 	(*faultGenerator).pauseProcess,
 	(*faultGenerator).rollBackDisk,
+	(*faultGenerator).rollBackData,
+	(*faultGenerator).losePower,
+	(*faultGenerator).revertToSnapshot,
+	(*faultGenerator).swapDisks,
+	(*faultGenerator).upgradeNode,
 	(*faultGenerator).eraseDisk,
 	(*faultGenerator).corruptDisk,
 	(*faultGenerator).duplicateDisk,
@@ -48,6 +55,7 @@ func startFaults(m *mesh, duration time.Duration) {
 	const ms = time.Millisecond
 	g := &faultGenerator{
 		mesh:             m,
+		end:              m.now + duration,
 		targetGroup:      topology.GroupID(m.random.IntN(m.getGroupCount())),
 		maxFaultDuration: drawElement(m.random, duration/8, duration/2, 2*duration),
 		maxDowntime:      drawElement(m.random, 0, 5*ms, duration/4),

@@ -14,6 +14,7 @@ var emptyImage = image{origin: storage.OriginEmpty}
 type disk struct {
 	image
 	placement
+	machine machine
 	process *process // nil while none runs
 }
 

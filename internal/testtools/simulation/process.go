@@ -42,6 +42,9 @@ type process struct {
 	backlog   []func()
 	// failingOffloadCount counts the unfinished offloads that ran while reads failed.
 	failingOffloadCount int
+	offloadCount        int
+	// resumeCount counts the returns to a snapshot, each of which cancels the scheduled events.
+	resumeCount int
 
 	// activationEnd is the end of the log when the verifier became active, or 0.
 	activationEnd storage.Position
@@ -67,7 +70,7 @@ func startProcess(n *node, d *disk) *process {
 	m.logf("%s starts", p)
 	p.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
-			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p,
+			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
 		Coordinator: coordinator.Config{Signatures: cachingVerifier{}, WorkerCount: 2},
@@ -85,8 +88,9 @@ func (p *process) isRunning() bool { return p.disk.process == p }
 
 // schedule calls run after delay, unless the process has stopped by then.
 func (p *process) schedule(delay time.Duration, run func()) {
+	resumeCount := p.resumeCount
 	p.mesh.schedule(delay, func() {
-		if p.isRunning() {
+		if p.isRunning() && p.resumeCount == resumeCount {
 			run()
 		}
 	})
@@ -100,7 +104,7 @@ func (p *process) runEvent(handle func()) {
 	}
 	m, v := p.mesh, p.verifier
 	p.stepCount = 0
-	v.SetTime(p.getTime())
+	v.StartBatch(p.getTime())
 	handle()
 	v.Flush()
 	m.checker.observeLog(p)
@@ -190,6 +194,7 @@ func (p *process) beginExit(err error) {
 		m.mark(supersededCopy)
 	case errors.Is(err, host.ErrObsoleteDisk):
 		m.checkObsoleteDisk(p)
+	case errors.Is(err, host.ErrResumed) && (p.resumeCount > 0 || p.hadDuplicate):
 	case errors.Is(err, errInjected):
 		m.mark(failedDisk)
 	default:
@@ -212,7 +217,7 @@ func (p *process) crash() {
 	p.store.crash()
 	p.disk.process = nil
 	switch isSuperseded := errors.Is(p.verifier.Err(), host.ErrSuperseded); {
-	case p.disk.isStray():
+	case p.disk.isStray(), p.resumeCount > 0 && !isSuperseded:
 	case errors.Is(p.verifier.Err(), host.ErrObsoleteDisk):
 		p.disk.image = emptyImage
 	case isSuperseded && p.disk.address != n.address,
@@ -234,15 +239,18 @@ func (p *process) Send(to host.Peer, message wire.Encoded) {
 // Offload implements host.Environment.
 func (p *process) Offload(_ host.WorkKind, work, done func()) {
 	m := p.mesh
+	p.offloadCount++
 	p.schedule(m.drawDuration(m.maxOffloadDelay), func() {
 		work()
-		finish := done
-		if p.store.isReadFailing {
+		isFailing := p.store.isReadFailing
+		if isFailing {
 			p.failingOffloadCount++
-			finish = func() {
+		}
+		finish := func() {
+			if p.offloadCount--; isFailing {
 				p.failingOffloadCount--
-				done()
 			}
+			done()
 		}
 		p.schedule(m.drawDuration(m.maxOffloadDelay), func() { p.runEvent(finish) })
 	})

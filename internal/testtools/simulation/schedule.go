@@ -63,6 +63,10 @@ func (m *mesh) runSchedule() {
 	}
 
 	w.runFaults()
+	if m.drawBool(0.15) {
+		m.runRandomRollback()
+		m.compareVerdicts(w.submissions)
+	}
 	if m.genesis.GroupCount < m.getGroupCount() || !m.drawBool(0.2) {
 		return
 	}

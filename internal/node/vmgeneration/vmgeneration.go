@@ -1,0 +1,69 @@
+// Package vmgeneration reads the counter that a hypervisor changes whenever it loads
+// the virtual machine from a snapshot. Linux exposes the counter in the page of the
+// VMClock device, whose layout is in the kernel's linux/vmclock-abi.h. A pause or a
+// live migration does not change it.
+package vmgeneration
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// DevicePath is where Linux creates the VMClock device.
+const DevicePath = "/dev/vmclock0"
+
+const (
+	pageMagic      = 0x4b4c4356
+	flagsOffset    = 24
+	hasCounterFlag = 1 << 8
+	counterOffset  = 104
+)
+
+// ErrUnsupported reports a machine that has no generation counter.
+var ErrUnsupported = errors.New("the machine has no VM generation counter")
+
+// Counter is a mapped generation counter. The zero value never changes.
+type Counter struct{ page []byte }
+
+// Open maps the device at path. On an error it returns the zero Counter.
+func Open(path string) (Counter, error) {
+	device, err := os.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return Counter{}, ErrUnsupported
+	}
+	if err != nil {
+		return Counter{}, err
+	}
+	defer device.Close()
+	page, err := unix.Mmap(int(device.Fd()), 0, os.Getpagesize(), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return Counter{}, fmt.Errorf("map %s: %w", path, err)
+	}
+	if binary.LittleEndian.Uint32(page) != pageMagic || binary.LittleEndian.Uint64(page[flagsOffset:])&hasCounterFlag == 0 {
+		return Counter{}, errors.Join(ErrUnsupported, unix.Munmap(page))
+	}
+	return Counter{page}, nil
+}
+
+// GetGeneration returns the counter's current value. One aligned load cannot be torn,
+// so it does not need the page's sequence lock.
+func (c Counter) GetGeneration() uint64 {
+	if c.page == nil {
+		return 0
+	}
+	return atomic.LoadUint64((*uint64)(unsafe.Pointer(&c.page[counterOffset])))
+}
+
+// Close unmaps the device.
+func (c Counter) Close() error {
+	if c.page == nil {
+		return nil
+	}
+	return unix.Munmap(c.page)
+}

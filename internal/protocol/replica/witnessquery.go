@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// addedGroupTimeout is how long a cold start waits for a next group that is in the
+// address book but not in the registry log. That group may never have run, or this
+// disk may be older than its activation.
+const addedGroupTimeout = time.Second
+
+// witnessAnswers is what one recovery attempt has heard from witnesses. The last group
+// reports to group 0 until another group is activated, so two groups may have reports.
+type witnessAnswers struct {
+	// fromNext and fromFirst have the owners of the next group and of group 0 that answered.
+	fromNext, fromFirst quorum.Slots
+	// reportedToNext has the owners of this group from which the next group has a report.
+	reportedToNext quorum.Slots
+	// groupCount is the highest one that an answer had.
+	groupCount         int
+	addedGroupDeadline time.Time
+}
+
+// findMissingWitnesses returns a group from which a cold start needs more answers, and
+// its owners that have answered.
+func (r *Replica) findMissingWitnesses() (group topology.GroupID, answered quorum.Slots, isMissing bool) {
+	h, w := r.host, &r.recovery.witnesses
+	next, majority := h.Group+1, h.Layout.Majority()
+	isNextActive := int(next) < max(h.GetGroupCount(), w.groupCount)
+	isNextAdded := int(h.Layout.Owner(next, 0)) < len(r.log.GetAddressBook().Nodes)
+	// An owner's report to the next group is later than all of its reports to group 0.
+	hasLeftFirst := isNextActive && w.reportedToNext.Count() == h.Layout.Replicas
+	wasLastGroup := h.Group != 0 && int(next) >= h.Genesis.GroupCount
+	switch {
+	case isNextActive && w.fromNext.Count() < majority:
+		return next, w.fromNext, true
+	case wasLastGroup && !hasLeftFirst && w.fromFirst.Count() < majority:
+		return 0, w.fromFirst, true
+	}
+	isWaiting := w.addedGroupDeadline.IsZero() || !h.IsDue(w.addedGroupDeadline)
+	return next, w.fromNext, isNextAdded && w.fromNext.Count() < majority && isWaiting
+}
+
+func (r *Replica) queryWitnesses() {
+	h, a := r.host, &r.recovery
+	group, answered, isMissing := r.findMissingWitnesses()
+	if !isMissing {
+		return
+	}
+	if group != 0 && a.witnesses.addedGroupDeadline.IsZero() {
+		a.witnesses.addedGroupDeadline = h.Now.Add(addedGroupTimeout)
+	}
+	h.Broadcast(group, answered, &wire.WitnessQuery{ID: a.id})
+}
+
+func (r *Replica) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
+	if !m.Active {
+		from = getAddressedPeer(from)
+	}
+	r.sendObservations(from, m.ID)
+}
+
+// sendObservations returns the highest reports of a node's group to that node.
+func (r *Replica) sendObservations(to host.Peer, id wire.RequestID) {
+	h, group := r.host, r.host.Layout.Group(to.Node)
+	reply := &wire.WitnessReply{ID: id, GroupCount: uint32(h.Registry.GroupCount())}
+	for _, observation := range r.state.Observations {
+		if h.Layout.Group(observation.Node) == group {
+			reply.Observations = append(reply.Observations, observation)
+		}
+	}
+	if group == h.Group {
+		reply.Fenced = h.Vector[h.Layout.Slot(to.Node)]
+	}
+	h.Send(to, reply)
+}
+
+func (r *Replica) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
+	r.joinObservations(m.Observations...)
+	if r.host.Active {
+		r.checkObservedProgress(from, m)
+	} else if r.state.Recovering && m.ID == r.recovery.id {
+		r.countWitness(from, m)
+	}
+}
+
+func (r *Replica) countWitness(from host.Peer, m *wire.WitnessReply) {
+	layout, w := r.host.Layout, &r.recovery.witnesses
+	w.groupCount = max(w.groupCount, int(m.GroupCount))
+	sender := bitset.Only(layout.Slot(from.Node))
+	if layout.Group(from.Node) == 0 {
+		w.fromFirst |= sender
+		return
+	}
+	w.fromNext |= sender
+	for _, observation := range m.Observations {
+		w.reportedToNext |= bitset.Only(layout.Slot(observation.Node))
+	}
+}

@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+)
+
+// processSnapshot is a running process with its disk and anchor, as a VM snapshot has them.
+type processSnapshot struct {
+	process     *process
+	memory      *memoryImage
+	disk        image
+	anchorCount int
+}
+
+// resumeEvidence is what tells a resumed process about the snapshot, besides other nodes.
+type resumeEvidence int
+
+const (
+	noLocalEvidence resumeEvidence = iota
+	changedGeneration
+	retainedAnchor
+)
+
+// isIdle reports whether p is active and has no closure waiting, which a memoryImage
+// could not restore.
+func (p *process) isIdle() bool {
+	v := p.verifier
+	return p.isRunning() && p.node.findVoter() == p && !p.isPaused && p.offloadCount == 0 && p.store.end == p.disk.end &&
+		!v.Coordinator.HasOpenRequests() && !v.Coordinator.IsBusy() && !v.Log.IsBusy()
+}
+
+func (p *process) takeSnapshot() *processSnapshot {
+	p.mesh.logf("%s is saved in a snapshot", p)
+	return &processSnapshot{process: p, memory: captureMemory(p.verifier), disk: p.disk.image, anchorCount: len(p.disk.machine.anchors)}
+}
+
+// resumeProcess replaces the node's only process with the snapshot, which must be from the
+// same disk. The node is stale until it has restarted and recovered.
+func (s *processSnapshot) resumeProcess(evidence resumeEvidence) {
+	p := s.process
+	m, machine := p.mesh, &p.disk.machine
+	m.logf("%s is resumed from its snapshot with evidence %d", p, evidence)
+	if !p.isRunning() {
+		p.node.crash()
+		p.disk.process = p
+	}
+	s.memory.restoreMemory()
+	p.disk.image, p.store.image = s.disk, s.disk
+	p.store.records, p.store.isSyncing = slices.Clip(s.disk.records), false
+	p.resumeCount++
+	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
+	p.node.current = nil
+	if evidence == changedGeneration {
+		machine.generation++
+	}
+	if evidence != retainedAnchor {
+		machine.revertAnchor(s.anchorCount)
+	}
+	p.runEvent(func() {})
+}
+
+// reconnectToGroup opens new connections, as a resumed machine must.
+func (p *process) reconnectToGroup() {
+	for _, owner := range p.mesh.getOwners(p.node.group) {
+		if peer := owner.findProcess(0); peer != nil && owner != p.node {
+			peer.runEvent(func() { peer.verifier.Replica.HandleConnection(host.Peer{Node: p.node.id, Link: p.link}) })
+			p.runEvent(func() { p.verifier.Replica.HandleConnection(host.Peer{Node: owner.id}) })
+		}
+	}
+}
+
+// revertToSnapshot saves p now and resumes it later. Only the machine can tell the
+// process before it votes, because the other faults may stop every report.
+func (g *faultGenerator) revertToSnapshot(p *process) {
+	if !p.isIdle() {
+		return
+	}
+	snapshot := p.takeSnapshot()
+	p.schedule(g.drawDuration(min(g.maxFaultDuration, g.end-g.now)), func() {
+		if n := p.node; len(n.disks) > 1 || n.findVoter() != p || !g.canBecomeStale(n) {
+			return
+		}
+		evidence := changedGeneration
+		if len(p.disk.machine.anchors) > snapshot.anchorCount && g.drawBool(0.5) {
+			evidence = retainedAnchor
+		}
+		g.mark(resumedSnapshot)
+		snapshot.resumeProcess(evidence)
+	})
+}

@@ -1,0 +1,285 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+func TestForeignDiskIsRejected(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		s.decideAll(s.moveToGroup(certificateX, 0))
+		s.runFor(5 * longWait)
+		content := s.nodes[0].current.image
+		keepSpace := func(space uint32) image {
+			return content.removeRecords(func(key storage.Key) bool { return key.Space != space })
+		}
+		recordSpace := s.checker.findEpoch(scenarioKey).ID
+		withoutState := content.removeIdentity().removeRecords(func(key storage.Key) bool { return key.Space == host.SpaceReplica })
+		for _, test := range []struct {
+			err      error
+			expected string
+		}{
+			{s.requireRejection(1, false, content), "belongs to node-0, expected node-1"},
+			{s.requireRejection(0, true, content), "belongs to node-0 of another mesh"},
+			// Without an identity, each kind of content must suffice.
+			{s.requireRejection(0, true, keepSpace(host.SpaceRegistryLog)), "registry log has another authority"},
+			{s.requireRejection(0, true, keepSpace(recordSpace)), "another fingerprint key"},
+			{s.requireRejection(1, false, keepSpace(host.SpaceReplica)), "index 0 of its group"},
+			{s.requireRejection(3, false, keepSpace(host.SpaceReplica)), "a node of group 0"},
+			{s.requireRejection(3, false, withoutState), "records of group 0"},
+		} {
+			if !strings.Contains(test.err.Error(), test.expected) {
+				t.Errorf("error is %q, expected it to contain %q", test.err, test.expected)
+			}
+		}
+	})
+}
+
+func TestAnchorsRevealRollbackOfSingleGroup(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) { s.runAnchoredRollback(0, s.nodes) })
+}
+
+func TestAnchorsRevealRollbackOfWholeMesh(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) { s.runAnchoredRollback(1, s.nodes) })
+}
+
+// The owners crash as soon as the acceptance is answered, and no report was delivered.
+func TestAnchorsRevealRollbackOfLastAcceptance(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		stale, backups := s.nodes[:3], collectImages(s.nodes[:3])
+		s.confineRecords(s.nodes[3:]...)
+		s.network.onSend = func(p *packet) {
+			if hasType[*wire.MergeReply](p) && p.from.disk.machine.getAnchor().Position <= backups[p.from.node.id].end {
+				reportViolation("the anchor", "%s acknowledged a write ahead of its anchor", p.from)
+			}
+		}
+		s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictAccept)
+		rollBackData(stale, backups)
+		s.requireHold(stale, certificateX)
+		s.restoreGroup(0)
+	})
+}
+
+// Each owner loses power between its activation and the sync that records it.
+func TestAnchorIsNeverAheadOfDisk(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		for range 40 {
+			for _, n := range s.nodes {
+				n.restartProcess()
+			}
+			for end := s.now + s.drawDuration(shortWait/2); s.now < end; s.runFor(shortWait / 300) {
+				for _, n := range s.nodes {
+					if p := n.getProcess(); p.verifier.Replica.GetStatus().KnownStale {
+						t.Fatalf("%s is known to be stale after a plain restart", p)
+					}
+				}
+			}
+		}
+	})
+}
+
+func collectImages(nodes []*node) (images []image) {
+	for _, n := range nodes {
+		images = append(images, n.current.image)
+	}
+	return images
+}
+
+func rollBackData(nodes []*node, backups []image) {
+	for index, n := range nodes {
+		n.replaceData(backups[index])
+	}
+	for _, n := range nodes {
+		n.start()
+	}
+}
+
+func rollBackMachines(nodes []*node, backups []image) {
+	for index, n := range nodes {
+		n.replaceDisk(backups[index])
+	}
+	for _, n := range nodes {
+		n.start()
+	}
+}
+
+// restoreGroup ends the hold of a group, so that the scenario can settle.
+func (s *scenario) restoreGroup(group int) {
+	s.stopFaults()
+	s.runUntil(s.checker.checkLogsEqual)
+	restore := registry.Restore{ID: s.restores.chooseID(), Group: s.nodes[group*s.layout.Replicas].group}
+	s.orderRestore(restore)
+	s.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
+}
+
+// runActivationScenario has two active groups and a third that script activates. Group 1
+// reports to group 0 before that, and to group 2 afterwards.
+func runActivationScenario(t *testing.T, script func(*scenario)) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: 3, addedGroupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	if err := catchViolation(func() {
+		s.waitUntilSettled()
+		s.runFor(longWait)
+		script(s)
+		s.restoreGroup(1)
+		s.repairMesh()
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRollbackToBeforeActivationAsksNewWitnesses(t *testing.T) {
+	runActivationScenario(t, func(s *scenario) {
+		owners := s.getOwners(1)
+		for _, n := range owners {
+			s.dropPackets(hasType[*wire.Report], matchSender(n), matchReceiver(s.getOwners(0)...))
+		}
+		backups := collectImages(owners)
+		s.applyUpdate(&registry.Update{GroupCount: 3})
+		accepted := s.acceptInNewEpoch(1)
+		s.runFor(witnessDelay)
+		s.dropPackets(hasType[*wire.LogEntries])
+		rollBackMachines(owners, backups)
+		s.requireHold(owners, accepted)
+	})
+}
+
+func TestRollbackAfterActivationAsksPreviousWitnesses(t *testing.T) {
+	runActivationScenario(t, func(s *scenario) {
+		owners := s.getOwners(1)
+		backups := collectImages(owners)
+		accepted := s.acceptInNewEpoch(1)
+		s.runFor(witnessDelay)
+		s.dropPackets(hasType[*wire.Report], matchReceiver(s.getOwners(2)...))
+		s.applyUpdate(&registry.Update{GroupCount: 3})
+		// The owners learn of the activation before a previous witness answers.
+		answers := s.holdPackets(hasType[*wire.WitnessReply], matchSender(s.getOwners(0)...))
+		rollBackMachines(owners, backups)
+		s.runFor(longWait)
+		s.releasePackets(answers)
+		s.requireHold(owners, accepted)
+	})
+}
+
+func TestColdStartDoesNotNeedPreviousWitnessesForever(t *testing.T) {
+	runActivationScenario(t, func(s *scenario) {
+		s.applyUpdate(&registry.Update{GroupCount: 3})
+		s.runFor(5 * longWait)
+		s.isolateNodes(s.getOwners(0)...)
+		for _, n := range s.getOwners(1) {
+			n.crash()
+		}
+		for _, n := range s.getOwners(1) {
+			n.start()
+		}
+		s.waitForRecovery(s.getOwners(1)...)
+	})
+}
+
+// Only owners 0 to 2 store X. Owner 2 is then resumed without it, and forms a majority
+// with owners 3 and 4.
+func runResumeScenario(t *testing.T, groupCount int, evidence resumeEvidence, reconnect func(*scenario, *process)) {
+	runScenario(t, 5, groupCount, func(s *scenario) {
+		owners := s.getOwners(0)
+		x, y := s.moveToGroup(certificateX, 0), s.moveToGroup(certificateY, 0)
+		snapshot := s.takeIdleSnapshots(owners[2])[0]
+		partition := s.isolateNodes(owners[3:]...)
+		s.expectVerdict(owners[0].getProcess().submit(x), certificate.VerdictAccept)
+		s.runFor(witnessDelay)
+
+		s.isolateNodes(owners[:2]...)
+		s.network.removeFilter(partition)
+		snapshot.resumeProcess(evidence)
+		reconnect(s, snapshot.process)
+		s.expectVerdict(owners[3].getProcess().submit(y), certificate.VerdictHold)
+	})
+}
+
+func TestGenerationCounterRevealsMemorySnapshot(t *testing.T) {
+	runResumeScenario(t, 1, changedGeneration, func(*scenario, *process) {})
+}
+
+func TestAnchorRevealsMemorySnapshot(t *testing.T) {
+	runResumeScenario(t, 1, retainedAnchor, func(*scenario, *process) {})
+}
+
+func TestWitnessesRevealMemorySnapshotAfterReconnection(t *testing.T) {
+	runResumeScenario(t, 2, noLocalEvidence, func(s *scenario, p *process) {
+		s.dropPackets(hasType[*wire.Report])
+		p.reconnectToGroup()
+		s.runFor(shortWait)
+	})
+}
+
+func TestWitnessesRevealMemorySnapshotByAnsweringLowerReport(t *testing.T) {
+	runResumeScenario(t, 2, noLocalEvidence, func(s *scenario, p *process) { s.waitForResumeError(p) })
+}
+
+func TestPeerRevealsMemorySnapshotOnNewConnection(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		snapshot := s.takeIdleSnapshots(s.nodes[2])[0]
+		s.decideAll(certificateX)
+		s.runFor(witnessDelay)
+		s.dropPackets(matchSender(s.nodes[2]))
+		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.process.reconnectToGroup()
+		s.waitForResumeError(snapshot.process)
+	})
+}
+
+// The resumed process writes more than it lost before any witness answers.
+func TestWritesDoNotHideMemorySnapshot(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		owners := s.getOwners(0)
+		snapshot := s.takeIdleSnapshots(owners[2])[0]
+		accepted := s.acceptNextKey(s.moveToGroup(certificateX, 0))
+		s.runFor(witnessDelay)
+		answers := s.dropPackets(hasType[*wire.WitnessReply])
+		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.process.reconnectToGroup()
+		for range 4 {
+			accepted.key.Round++
+			accepted = s.moveToGroup(accepted, 0)
+			s.expectVerdict(owners[0].getProcess().submit(accepted), certificate.VerdictAccept)
+		}
+		s.runFor(longWait / 2)
+		s.network.removeFilter(answers)
+		s.waitForResumeError(snapshot.process)
+	})
+}
+
+func TestResumedGroupHoldsUntilRestore(t *testing.T) {
+	for name, restarts := range map[string]bool{"same incarnations": false, "earlier incarnations": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 2, func(s *scenario) {
+				owners, x := s.getOwners(1), s.moveToGroup(certificateX, 1)
+				snapshots := s.takeIdleSnapshots(owners...)
+				for _, n := range owners {
+					if restarts {
+						n.restartProcess()
+						s.waitForRecovery(n)
+					}
+				}
+				s.decideAll(x)
+				s.runFor(witnessDelay)
+				s.takeIdleSnapshots(owners...)
+				for _, snapshot := range snapshots {
+					snapshot.resumeProcess(noLocalEvidence)
+				}
+				for _, snapshot := range snapshots {
+					s.waitForResumeError(snapshot.process)
+				}
+				s.runFor(longWait)
+				s.requireHold(owners, x)
+				s.restoreGroup(1)
+			})
+		})
+	}
+}
