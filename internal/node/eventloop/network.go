@@ -69,8 +69,9 @@ type link struct {
 	name    string
 	address string // of a dialed link
 	conn    *transport.Conn
-	// received is owned by the reader goroutine.
-	received *wire.Queue
+	// received and hasReceived are owned by the reader goroutine.
+	received    *wire.Queue
+	hasReceived bool
 }
 
 func (n *network) initialize(ctx context.Context, loop *Loop) {
@@ -184,6 +185,10 @@ func (n *network) serve(conn *tls.Conn) error {
 }
 
 func (k *link) HandleFrame(payload []byte) error {
+	if loop := k.network.loop; !k.hasReceived {
+		k.hasReceived = true
+		loop.post(func() { loop.verifier.Replica.HandleConnection(k.peer) })
+	}
 	if k.received == nil {
 		k.received = idleQueues.Get().(*wire.Queue)
 	}
