@@ -1,0 +1,98 @@
+// Package gateway is a local sidecar that serves qcmesh.v1.VerifierService without
+// TLS, through the Go client. It gives services in other languages that client's
+// routing and failover. Whoever can connect to it acts with its TLS identity.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/node/api"
+)
+
+// drainTimeout lets the Verify calls that are open at a shutdown finish.
+const drainTimeout = 3 * time.Second
+
+// service implements qcmesh.v1.VerifierService.
+type service struct {
+	api.Verifier
+	*reader
+}
+
+// Serve serves the mesh of config on listener until ctx ends. It needs no verifier
+// to be reachable when it starts. It closes listener.
+func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
+	defer listener.Close()
+	mesh, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer mesh.Close()
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	reads := newReader(mesh, config.Endpoints)
+	background.Go(func() { reads.refreshEndpoints(ctx) })
+	background.Go(func() {
+		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {
+			logger.Warn("cannot connect to the mesh yet", "error", err)
+		}
+	})
+
+	handler := api.NewHandler(service{api.Verifier{Backend: &backend{mesh: mesh, logger: logger}}, reads})
+	server := api.NewServer(admitRequests(handler, listener.Addr()))
+	server.Protocols.SetUnencryptedHTTP2(true)
+	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	background.Go(func() {
+		<-ctx.Done()
+		drainCtx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		defer cancel()
+		if server.Shutdown(drainCtx) != nil {
+			server.Close() // a stream stays open until its client closes it
+		}
+	})
+	logger.Info("listening", "network", listener.Addr().Network(), "address", listener.Addr().String())
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// admitRequests applies the limits of one identity to all requests together.
+func admitRequests(next http.Handler, address net.Addr) http.Handler {
+	caller := new(api.Callers).GetCaller("gateway")
+	_, isTCP := address.(*net.TCPAddr)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkNotFromBrowser(r); isTCP && err != nil {
+			api.WriteError(w, r, connect.CodePermissionDenied, err)
+			return
+		}
+		caller.Serve(next, w, r)
+	})
+}
+
+// checkNotFromBrowser rejects what a web page can send to a loopback port. A page
+// of another origin causes an Origin header, and one whose DNS name resolves to a
+// loopback address causes that name in the Host header. In addition, Connect
+// rejects every content type that a browser sends without a preflight request.
+func checkNotFromBrowser(r *http.Request) error {
+	if origin := r.Header.Get("Origin"); origin != "" {
+		return fmt.Errorf("header Origin is %.100q, expected none: the gateway does not serve web pages", origin)
+	}
+	if _, isLoopback := parseLoopbackHost((&url.URL{Host: r.Host}).Hostname()); !isLoopback {
+		return fmt.Errorf("header Host is %.100q, expected localhost or a loopback IP address", r.Host)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"syscall"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	socketMode = 0o600
+	// maxSocketPathBytes excludes the terminating zero byte.
+	maxSocketPathBytes = len(syscall.RawSockaddrUnix{}.Path) - 1
+)
+
+// Listen listens on address, which is unix:PATH or a loopback HOST:PORT.
+func Listen(address string) (net.Listener, error) {
+	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
+		return listenUnix(path)
+	}
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || port == "" {
+		return nil, fmt.Errorf("listen address is %q, expected unix:PATH or a loopback HOST:PORT", address)
+	}
+	ip, isLoopback := parseLoopbackHost(host)
+	if !isLoopback {
+		return nil, fmt.Errorf("listen host is %q, expected localhost or a loopback IP address: the gateway has no TLS or authentication", host)
+	}
+	return net.Listen("tcp", net.JoinHostPort(ip.String(), port))
+}
+
+// parseLoopbackHost uses no resolver, whose answer could be any address.
+func parseLoopbackHost(host string) (ip netip.Addr, isLoopback bool) {
+	if strings.EqualFold(host, "localhost") {
+		host = "127.0.0.1"
+	}
+	ip, err := netip.ParseAddr(host)
+	return ip, err == nil && ip.IsLoopback()
+}
+
+// lockedListener holds the lock on its socket's path until it is closed.
+type lockedListener struct {
+	net.Listener
+	lock *flock.Flock
+}
+
+// Close removes the socket file, and then releases the lock.
+func (l lockedListener) Close() error { return errors.Join(l.Listener.Close(), l.lock.Unlock()) }
+
+func listenUnix(path string) (net.Listener, error) {
+	switch {
+	case path == "" || path[0] == '@':
+		return nil, fmt.Errorf("socket path is %q, expected a file name: an abstract socket has no permissions", path)
+	case len(path) > maxSocketPathBytes:
+		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d", path, len(path), maxSocketPathBytes)
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() != fs.ModeSocket {
+		return nil, fmt.Errorf("%s exists and is not a socket", path)
+	}
+	// Without the lock, two gateways could both find a stale socket, and the second
+	// would remove the new socket of the first. The lock file is never removed,
+	// because its removal would have the same race.
+	lock := flock.New(path + ".lock")
+	isLocked, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock socket %s: %w", path, err)
+	}
+	if !isLocked {
+		return nil, fmt.Errorf("socket %s is in use by another gateway", path)
+	}
+	listener, err := replaceSocket(path)
+	if err != nil {
+		return nil, errors.Join(err, lock.Unlock())
+	}
+	return lockedListener{listener, lock}, nil
+}
+
+// replaceSocket removes the socket that a killed process left at path, and listens there.
+func replaceSocket(path string) (net.Listener, error) {
+	conn, err := net.Dial("unix", path)
+	if err == nil {
+		conn.Close()
+		return nil, fmt.Errorf("socket %s is in use by another process", path)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		err = os.Remove(path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("replace socket %s: %w", path, err)
+	}
+	// On Linux, bind creates the file with the mode of the descriptor. A chmod after
+	// bind would leave an interval in which other users can connect.
+	config := net.ListenConfig{Control: func(_, _ string, conn syscall.RawConn) error {
+		var chmodErr error
+		err := conn.Control(func(descriptor uintptr) { chmodErr = syscall.Fchmod(int(descriptor), socketMode) })
+		return errors.Join(err, os.NewSyscallError("fchmod", chmodErr))
+	}}
+	return config.Listen(context.Background(), "unix", path)
+}

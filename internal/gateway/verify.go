@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/node/api"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+)
+
+// verifyTimeout leaves a verifier its full time to answer, within the promised 2 s.
+const verifyTimeout = coordinator.RequestTimeout + 200*time.Millisecond
+
+// backend decides certificates through the Go client.
+type backend struct {
+	mesh   *client.Client
+	logger *slog.Logger
+	// lastWarningSecond is the Unix time of the last logged error.
+	lastWarningSecond atomic.Int64
+}
+
+// CheckCaller passes, because the verifiers check the identity on each request.
+func (*backend) CheckCaller(*api.Caller) error { return nil }
+
+// Submit retries holds until verifyTimeout, and then responds with the last one.
+func (b *backend) Submit(request *api.Request) {
+	deadline := time.Now().Add(verifyTimeout - request.Slot.WaitTime)
+	b.mesh.Submit(request.Certificate, deadline, func(result *certificate.Result, err error) {
+		switch {
+		case err == nil:
+			request.Respond(result)
+		case errors.Is(err, client.ErrRejected): // the certificate is well-formed, so the cause is the identity
+			request.Fail(connect.CodePermissionDenied, err)
+		default:
+			b.logError(err)
+			request.Respond(new(coordinator.NewHold(certificate.ReasonNoMajority)))
+		}
+	})
+	if request.Slot.Release != nil {
+		request.Slot.Release() // calls for a failed group must not delay the others
+	}
+}
+
+// logError logs at most one error a second. A hold does not carry its cause, which
+// may be an expired TLS certificate.
+func (b *backend) logError(err error) {
+	now := time.Now().Unix()
+	if b.lastWarningSecond.Swap(now) != now {
+		// The Go client's callback must not block, and a full log pipe would.
+		go b.logger.Warn("no verifier answered; responding with a hold", "error", err)
+	}
+}
