@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newInitCommand(global),
 		newNodeCommand(global),
+		newGatewayCommand(global),
 		newLoadCommand(global),
 		newCheckCommand(global),
 		newChaosCommand(global),
