@@ -67,7 +67,7 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 
 func newRevokeCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Permanently reject an identity on every node, open connections included", Args: cobra.ExactArgs(1)}
-	allowNode := command.Flags().Bool("force", false, "allow revoking a node, whose ID can then never be used again")
+	allowNode := command.Flags().Bool("force", false, "allow revoking a node, which then stops until \"topology replace\" gives it a new key")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		warnings, err := mesh.RevokeIdentity(ctx, arguments[0], *allowNode)
 		if err != nil {

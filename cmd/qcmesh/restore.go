@@ -13,8 +13,8 @@ import (
 
 func newRestoreCommand(global *globalOptions) *cobra.Command {
 	var (
-		options                                  admin.RestoreOptions
-		groupTexts, replacedTexts, evidencePaths []string
+		options                                                admin.RestoreOptions
+		groupTexts, replacedTexts, stoppedTexts, evidencePaths []string
 	)
 	command := &cobra.Command{
 		Use:   "restore",
@@ -27,6 +27,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	flags.StringSliceVar(&groupTexts, "group", nil, "also restore these `groups`")
 	flags.BoolVar(&options.AllGroups, "all", false, "restore every group, as required after a rollback of the whole mesh")
 	flags.StringSliceVar(&replacedTexts, "replaced", nil, "`nodes` that are down and whose disks will never be used again")
+	flags.StringSliceVar(&stoppedTexts, "confirm-stopped", nil, "state that the old machines of these replaced `nodes` are off")
 	flags.StringArrayVar(&evidencePaths, "evidence", nil, "import the proofs in this `file` from \"evidence export\"; may be repeated")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "check the preconditions, print the groups and change nothing")
 	command.MarkFlagsMutuallyExclusive("group", "all")
@@ -35,6 +36,9 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		if options.Replaced, err = parseEach(replacedTexts, mesh.ParseNodeID); err != nil {
+			return err
+		}
+		if options.ConfirmedStopped, err = parseEach(stoppedTexts, mesh.ParseNodeID); err != nil {
 			return err
 		}
 		if options.Evidence, err = messagefile.ReadEvidence(evidencePaths...); err != nil {

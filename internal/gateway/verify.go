@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -26,7 +27,7 @@ type backend struct {
 }
 
 // CheckCaller passes, because the verifiers check the identity on each request.
-func (*backend) CheckCaller(*api.Caller) error { return nil }
+func (*backend) CheckCaller(context.Context) error { return nil }
 
 // Submit retries holds until verifyTimeout, and then responds with the last one.
 func (b *backend) Submit(request *api.Request) {

@@ -22,14 +22,15 @@ import (
 // verifier was replaced after a storage failure.
 const callTimeout = 15 * time.Second
 
-// authorize passes on the requests of unrevoked identities with one of roles,
+// authorize passes on the requests of valid identities with one of roles,
 // up to each identity's limits.
 func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller, err := eventloop.GetPeerIdentity(r.TLS)
-		if err == nil {
-			err = s.loop.CheckRevocation(caller.Name)
+		caller := getCredential(r.Context())
+		if time.Now().After(caller.replaceAt) {
+			w.Header().Set("Connection", "close") // over HTTP/2, net/http sends GOAWAY instead
 		}
+		err := s.checkCredential(caller)
 		if err == nil && !slices.Contains(roles, caller.Role) {
 			err = fmt.Errorf("identity %q has role %v, expected one of %v", caller.Name, caller.Role, roles)
 		}

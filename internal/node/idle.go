@@ -66,5 +66,6 @@ func (s *server) trackConnection(conn net.Conn, state http.ConnState) {
 		}
 	case http.StateClosed:
 		s.clientConnectionCount.Add(-1)
+		s.expiringConnections.removeConnection(conn)
 	}
 }

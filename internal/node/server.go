@@ -55,6 +55,7 @@ type server struct {
 	verdicts     verdictMetrics
 
 	idleConnections       idleConnections
+	expiringConnections   expiringConnections
 	httpCallers           api.Callers
 	clientConnectionCount atomic.Int64
 }
@@ -118,7 +119,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 	s := &server{config: config, logger: logger, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop}
 	s.Backend = httpBackend{s}
 	s.forwarder = routing.NewRouter(routing.Config{
-		TLS: config.Credentials.ClientConfig(), MaxConnections: maxForwardedConnections, GetSite: newSiteLookup(loop),
+		TLS: loop.GetNodeRevocations().RestrictConfig(config.Credentials.ClientConfig()), MaxConnections: maxForwardedConnections, GetSite: newSiteLookup(loop),
 	})
 	defer s.forwarder.Close()
 
@@ -167,5 +168,6 @@ func (s *server) newAPIServer() *http.Server {
 	httpServer := api.NewServer(mux)
 	httpServer.Protocols.SetHTTP2(true)
 	httpServer.TLSConfig, httpServer.ConnState = tlsConfig, s.trackConnection
+	httpServer.ConnContext = s.expiringConnections.addConnection
 	return httpServer
 }

@@ -45,7 +45,7 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 	replica := v.Replica.GetStatus()
 	if err := v.Err(); err != nil {
-		replica.WaitingFor = "a working disk: " + err.Error()
+		replica.WaitingFor, replica.NeedsRestore = "a working disk: "+err.Error(), false
 	}
 	pendingCount, storedCount := v.Log.CountProofs()
 	return &qcmeshv1.GetStatusResponse{
@@ -57,6 +57,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		Group:                uint32(v.Group),
 		Incarnation:          uint64(replica.Incarnation),
 		BootId:               uint64(replica.Boot),
+		NeedsRestore:         replica.NeedsRestore,
 		KnownStale:           replica.KnownStale,
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -108,8 +109,8 @@ func newSiteLookup(loop *eventloop.Loop) func(endpoint string) string {
 // httpBackend decides the certificates that arrive as gRPC or JSON.
 type httpBackend struct{ server *server }
 
-func (b httpBackend) CheckCaller(caller *api.Caller) error {
-	return b.server.loop.CheckRevocation(caller.Name)
+func (b httpBackend) CheckCaller(ctx context.Context) error {
+	return b.server.checkCredential(getCredential(ctx))
 }
 
 func (b httpBackend) Submit(request *api.Request) {

@@ -88,7 +88,7 @@ func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error 
 		} else if err != nil {
 			return err
 		}
-		if err := v.Backend.CheckCaller(results.caller); err != nil {
+		if err := v.Backend.CheckCaller(ctx); err != nil {
 			return connect.NewError(connect.CodePermissionDenied, err)
 		}
 		select {

@@ -15,8 +15,9 @@ type Backend interface {
 	// Submit starts to decide request. Within 2 s, less request.Slot.WaitTime, the
 	// backend calls either request.Respond or request.Fail, once.
 	Submit(request *Request)
-	// CheckCaller runs before each request of a stream. An error ends the stream.
-	CheckCaller(caller *Caller) error
+	// CheckCaller runs before each request of the stream whose context is ctx. An
+	// error ends the stream.
+	CheckCaller(ctx context.Context) error
 }
 
 // Request is one well-formed certificate of a Verify call or a stream.

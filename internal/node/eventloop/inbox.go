@@ -3,6 +3,7 @@ package eventloop
 import (
 	"sync"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -13,10 +14,12 @@ const maxInboxEvents = 2048
 
 // event is a peer's messages, a client's request, or a function to run.
 type event struct {
-	from     host.Peer
-	messages *wire.Queue
-	request  *coordinator.Request
-	run      func()
+	from host.Peer
+	// keyGeneration is that of the TLS key of from.
+	keyGeneration topology.KeyGeneration
+	messages      *wire.Queue
+	request       *coordinator.Request
+	run           func()
 }
 
 // inbox is the loop's queue. Unlike a channel it moves events in batches.

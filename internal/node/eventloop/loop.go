@@ -108,6 +108,7 @@ func (l *Loop) open() error {
 		Coordinator:    l.Coordinator,
 		AddressBook:    l.Node.SignedAddressBook,
 		FingerprintKey: l.Node.FingerprintKey,
+		KeyGeneration:  l.Node.Credentials.Identity().KeyGeneration,
 	}, time.Now())
 	if err := started.Err(); err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), machine.close(), store.Close())
@@ -156,7 +157,9 @@ func (l *Loop) process(events []event) {
 	for index := range events {
 		switch e := &events[index]; {
 		case e.messages != nil:
-			v.HandleMessages(e.from, e.messages)
+			if v.AdmitPeer(e.from, e.keyGeneration) {
+				v.HandleMessages(e.from, e.messages)
+			}
 			e.messages.Drop(e.messages.Len())
 			idleQueues.Put(e.messages)
 		case e.request != nil:

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -67,8 +68,12 @@ type link struct {
 	network *network
 	peer    host.Peer
 	name    string
-	address string // of a dialed link
-	conn    *transport.Conn
+	// destination is the address book's entry when the link was dialed.
+	destination topology.Address
+	// leaf and keyGeneration are set by the handshake.
+	leaf          *x509.Certificate
+	keyGeneration topology.KeyGeneration
+	conn          *transport.Conn
 	// received and hasReceived are owned by the reader goroutine.
 	received    *wire.Queue
 	hasReceived bool
@@ -103,39 +108,32 @@ func (n *network) dial(to host.Peer) *link {
 		return nil
 	}
 	dialed := n.newLink(to)
-	dialed.address = addresses[to.Node].Peer
+	dialed.destination = addresses[to.Node]
 	n.links[to] = dialed
 	config := n.loop.Node.Credentials.ClientConfig()
 	// Nodes that share a host have certificates for the same address, and a
 	// reply that counted for the wrong slot would break majorities.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		node, err := n.authenticate(&state)
-		if err == nil && node != to.Node {
-			err = fmt.Errorf("found %s, expected %s", node, to.Node)
+		node, err := n.loop.GetNodeRevocations().CheckServer(state.PeerCertificates[0])
+		if err != nil {
+			return err
 		}
+		if node != to.Node {
+			return fmt.Errorf("found %s, expected %s", node, to.Node)
+		}
+		peer, err := GetPeerIdentity(&state)
+		dialed.leaf, dialed.keyGeneration = state.PeerCertificates[0], peer.KeyGeneration
 		return err
 	}
-	go dialed.conn.Dial(n.ctx, dialed.address, config, dialed)
+	go dialed.conn.Dial(n.ctx, dialed.destination.Peer, config, dialed)
 	return dialed
 }
 
-func (n *network) authenticate(state *tls.ConnectionState) (topology.NodeID, error) {
-	peer, err := GetPeerIdentity(state)
-	if err != nil {
-		return 0, err
-	}
-	if peer.Role != identity.RoleNode {
-		return 0, fmt.Errorf("identity %q does not have the node role", peer.Name)
-	}
-	if err := n.loop.CheckRevocation(peer.Name); err != nil {
-		return 0, err
-	}
-	return topology.ParseNodeID(peer.Name)
-}
-
+// closeMovedLinks closes the dialed links whose node has a new address or new keys.
 func (n *network) closeMovedLinks(book *topology.AddressBook) {
 	for peer, open := range n.links {
-		if peer.Link == 0 && (int(peer.Node) >= len(book.Nodes) || book.Nodes[peer.Node].Peer != open.address) {
+		if peer.Link == 0 && (int(peer.Node) >= len(book.Nodes) || book.Nodes[peer.Node].Peer != open.destination.Peer ||
+			book.Nodes[peer.Node].Keys.MinGeneration != open.destination.Keys.MinGeneration) {
 			open.conn.Close()
 		}
 	}
@@ -171,11 +169,24 @@ func (n *network) serve(conn *tls.Conn) error {
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
 	}
-	node, err := n.authenticate(new(conn.ConnectionState()))
+	state := conn.ConnectionState()
+	peer, err := GetPeerIdentity(&state)
 	if err != nil {
 		return err
 	}
+	if peer.Role != identity.RoleNode {
+		return fmt.Errorf("identity %q does not have the node role", peer.Name)
+	}
+	node, err := topology.ParseNodeID(peer.Name)
+	if err != nil {
+		return err
+	}
+	// A revoked node keeps its link only to receive the address book that stops it.
+	if err := n.loop.CheckCaller(peer); err != nil {
+		n.loop.Logger.Warn("ignoring the messages of a revoked node", "address", conn.RemoteAddr().String(), "error", err)
+	}
 	accepted := n.newLink(host.Peer{Node: node, Link: n.lastLinkID.Add(2) | 1})
+	accepted.leaf, accepted.keyGeneration = state.PeerCertificates[0], peer.KeyGeneration
 	n.loop.post(func() {
 		n.links[accepted.peer] = accepted
 		delete(n.redialAt, node)
@@ -187,7 +198,11 @@ func (n *network) serve(conn *tls.Conn) error {
 func (k *link) HandleFrame(payload []byte) error {
 	if loop := k.network.loop; !k.hasReceived {
 		k.hasReceived = true
-		loop.post(func() { loop.verifier.Replica.HandleConnection(k.peer) })
+		loop.post(func() {
+			if loop.verifier.AdmitPeer(k.peer, k.keyGeneration) {
+				loop.verifier.Replica.HandleConnection(k.peer)
+			}
+		})
 	}
 	if k.received == nil {
 		k.received = idleQueues.Get().(*wire.Queue)
@@ -200,8 +215,9 @@ func (k *link) HandleIdle() {
 	if k.received == nil {
 		return
 	}
-	if loop := k.network.loop; loop.CheckRevocation(k.name) == nil {
-		loop.inbox.addBounded(1, func(int) event { return event{from: k.peer, messages: k.received} })
+	// The connection's timer misses a step of the wall clock.
+	if identity.CheckExpiry(k.leaf, time.Now()) == nil {
+		k.network.loop.inbox.addBounded(1, func(int) event { return event{from: k.peer, keyGeneration: k.keyGeneration, messages: k.received} })
 	} else {
 		k.conn.Close()
 	}

@@ -58,14 +58,21 @@ func (a *Admin) RenewIdentities(directories []string, validity time.Duration) ([
 	return renewed, nil
 }
 
-// RevokeIdentity permanently rejects every certificate with that name. Revoking
-// a node costs its group an owner for good, so it requires allowNode.
+// RevokeIdentity permanently rejects every certificate with that name or, for a
+// node, its current keys. That costs the node's group an owner until the node is
+// replaced, so it requires allowNode.
 func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool) (warnings []string, err error) {
 	switch role := identity.FromName(name).Role; {
 	case name == a.identity.Name:
 		return nil, fmt.Errorf("identity %q is the one in use; issue administrator/NAME and copy its cert.pem and key.pem to the admin directory first", name)
 	case role == identity.RoleNode && !allowNode:
-		return nil, fmt.Errorf("revoking %s also excludes every later replacement of it; pass --force to proceed", name)
+		return nil, fmt.Errorf("revoking %s stops it until `qcmesh topology replace %[1]s`; check `qcmesh status --safe-to-stop %[1]s`, and pass --force to proceed", name)
+	case role == identity.RoleNode:
+		id, err := a.ParseNodeID(name)
+		if err != nil {
+			return nil, err
+		}
+		return a.revokeNode(ctx, id)
 	case role == identity.RoleClient && !a.mesh.HasIssuedClient(name):
 		warnings = append(warnings, fmt.Sprintf("this admin directory never issued the identity %q; check the spelling", name))
 	}

@@ -15,12 +15,7 @@ func rejectRevokedServers(config *tls.Config, addresses []topology.Address) *tls
 	for index, address := range addresses {
 		revocations.RevokeBelow(topology.NodeID(index).String(), address.Keys.MinGeneration)
 	}
-	config = config.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := revocations.CheckServer(state.PeerCertificates[0])
-		return err
-	}
-	return config
+	return revocations.RestrictConfig(config)
 }
 
 // discardRevokedReplies replaces the reply of each revoked node with an error

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -21,6 +20,8 @@ type RestoreOptions struct {
 	AllGroups bool
 	// Replaced lists nodes that will never run again on their current disks.
 	Replaced []topology.NodeID
+	// ConfirmedStopped lists replaced nodes whose old machines are off.
+	ConfirmedStopped []topology.NodeID
 	// Evidence holds exported proofs that the backup may lack.
 	Evidence []*certificate.Evidence
 	// DryRun checks the preconditions and changes nothing.
@@ -57,11 +58,20 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if err := a.checkRestoreParticipants(statuses, result.Groups, options.Replaced); err != nil {
 		return nil, err
 	}
+	if err := a.checkReplacedMachines(result.Groups, options.ConfirmedStopped); err != nil {
+		return nil, err
+	}
 	if options.DryRun {
 		return result, nil
 	}
 
+	if err := a.recordStoppedMachines(ctx, options.ConfirmedStopped); err != nil {
+		return nil, err
+	}
 	a.publishAddressBook(ctx) // The backup may predate a topology change.
+	if err := a.waitForAddressBook(ctx, listAnswering(statuses)); err != nil {
+		return nil, err
+	}
 	a.ReportProgress("Waiting for the longest registry log to reach every node.")
 	if err := a.waitForLongestLog(ctx, statuses); err != nil {
 		return nil, err
@@ -99,7 +109,8 @@ func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptio
 	}
 	selected := slices.Clone(options.Groups)
 	for _, status := range statuses {
-		if isWaitingForRestore(status.response) {
+		// Counting known-stale disks would also select a group that is refilling from intact peers.
+		if status.response.GetNeedsRestore() {
 			selected = append(selected, a.layout.Group(status.node))
 		}
 	}
@@ -109,12 +120,6 @@ func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptio
 			"or name the groups with --group or --all, since nodes cannot detect a rollback of the whole mesh")
 	}
 	return groups, nil
-}
-
-// isWaitingForRestore relies on the node's own diagnosis. Counting known-stale
-// disks would also select a group that is refilling from intact peers.
-func isWaitingForRestore(status *qcmeshv1.GetStatusResponse) bool {
-	return strings.HasPrefix(status.GetWaitingFor(), "`qcmesh restore`")
 }
 
 func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topology.GroupID, replaced []topology.NodeID) error {
@@ -136,14 +141,11 @@ func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topolo
 // waitForLongestLog waits until the nodes that answered hold the longest log in
 // statuses. Rolled-back acceptors then cannot choose a second entry for an index.
 func (a *Admin) waitForLongestLog(ctx context.Context, statuses []statusReply) error {
-	var nodes []topology.NodeID
 	var longestSize uint64
 	for _, status := range statuses {
-		if status.err == nil {
-			nodes, longestSize = append(nodes, status.node), max(longestSize, status.response.Checkpoint.GetSize())
-		}
+		longestSize = max(longestSize, status.response.GetCheckpoint().GetSize())
 	}
-	return a.waitForNodes(ctx, nodes, func(status *qcmeshv1.GetStatusResponse) error {
+	return a.waitForNodes(ctx, listAnswering(statuses), func(status *qcmeshv1.GetStatusResponse) error {
 		if status.SplitView {
 			return errors.New("the registry log has a split view")
 		}

@@ -32,10 +32,10 @@ func (m *Mesh) checkReachable(host Host) error {
 	return nil
 }
 
-// ReplaceNode gives node id a new directory without data, and writes a new
-// address book. An empty host name keeps the address, and an empty site is that
-// of the host if it is known, and otherwise the node's. The previous directory
-// is renamed, never deleted.
+// ReplaceNode gives node id a new directory with a new key and no data, and writes
+// an address book that revokes its earlier keys. An empty host name keeps the
+// address, and an empty site is that of the host if it is known, and otherwise the
+// node's. The previous directory is renamed, never deleted.
 func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 	return m.changeAddressBook(func() error {
 		address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[id], host)
@@ -43,6 +43,7 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 			return err
 		}
 		m.AddressBook.Nodes[id] = address
+		m.revokeKeys(id)
 		if err := moveAside(GetNodeDirectory(m.Directory, id), fmt.Sprint("replaced-", m.AddressBook.Version)); err != nil {
 			return err
 		}

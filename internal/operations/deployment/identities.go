@@ -32,7 +32,7 @@ func (m *Mesh) IssueClient(directory, name string) error {
 			return err
 		}
 		// The key is the last file, so an interrupted call can be repeated.
-		if err := m.issueIdentity(directory, name); err != nil {
+		if err := m.issueIdentity(directory, identity.FromName(name)); err != nil {
 			return err
 		}
 		return atomicfile.SyncDirectory(directory)
@@ -56,8 +56,8 @@ func (m *Mesh) getIssuedMarker(name string) string {
 	return filepath.Join(GetAdminDirectory(m.Directory), "issued", url.PathEscape(name))
 }
 
-func (m *Mesh) issueIdentity(directory, name string, hosts ...string) error {
-	credentials, err := m.CA.NewCredentials(identity.FromName(name), hosts...)
+func (m *Mesh) issueIdentity(directory string, subject identity.Identity, hosts ...string) error {
+	credentials, err := m.CA.NewCredentials(subject, hosts...)
 	if err != nil {
 		return err
 	}

@@ -170,7 +170,7 @@ func generateMesh(options Options) (*Mesh, error) {
 
 func (m *Mesh) writeInitialFiles() error {
 	adminDirectory := GetAdminDirectory(m.Directory)
-	if err := m.issueIdentity(adminDirectory, identity.RoleAdministrator.String()); err != nil {
+	if err := m.issueIdentity(adminDirectory, identity.FromName(identity.RoleAdministrator.String())); err != nil {
 		return err
 	}
 	return errors.Join(

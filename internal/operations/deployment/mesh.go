@@ -107,7 +107,8 @@ func (m *Mesh) writeNode(id topology.NodeID) error {
 	if hosts[0] == loopbackHost {
 		hosts = append(hosts, "localhost")
 	}
-	if err := m.issueIdentity(directory, id.String(), hosts...); err != nil {
+	subject := identity.Identity{Role: identity.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
+	if err := m.issueIdentity(directory, subject, hosts...); err != nil {
 		return err
 	}
 	settings := nodeSettings{meshSettings: m.settings, Listen: getListenAddress(address)}

@@ -51,6 +51,9 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 // InstallAddressBook stores and gossips a signed address book, if it is newer
 // than the current one.
 func (l *Log) InstallAddressBook(signed authority.Signed) error {
+	if bytes.Equal(signed, l.addressBook.message.Signed) {
+		return nil
+	}
 	isNewer, err := l.adoptAddressBook(signed)
 	if isNewer {
 		l.host.Put(addressBookKey, 0, &l.addressBook.message)

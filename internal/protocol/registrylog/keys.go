@@ -3,6 +3,7 @@ package registrylog
 import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 // GetKeys returns which keys of node are revoked. The first release revoked a
@@ -15,6 +16,9 @@ func (l *Log) GetKeys(node topology.NodeID) topology.KeyState {
 	}
 	return keys
 }
+
+// GetSignedAddressBook returns the newest address book as peers exchange it.
+func (l *Log) GetSignedAddressBook() wire.AddressBook { return l.addressBook.message }
 
 // SendAddressBook sends the newest address book to a peer.
 func (l *Log) SendAddressBook(to host.Peer) { l.host.Send(to, &l.addressBook.message) }

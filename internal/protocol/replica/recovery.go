@@ -253,6 +253,7 @@ func (r *Replica) handleFence(from host.Peer, slot int, m *wire.Fence) {
 		State:       r.state.GroupState,
 		Acceptor:    r.log.GetAcceptorState(),
 		Proofs:      r.log.ListUnloggedProofs(),
+		AddressBook: r.log.GetSignedAddressBook(),
 		End:         wire.Cursor{Boot: r.boot, Position: h.Store.GetEnd()},
 	})
 }
@@ -270,6 +271,7 @@ func (r *Replica) handleFenceReply(slot int, m *wire.FenceReply) {
 	}
 	r.log.JoinAcceptorState(&m.Acceptor)
 	r.log.JoinProofs(r.host.Layout.Owner(r.host.Group, slot), m.Proofs)
+	r.log.Handle(host.Peer{Node: r.host.Layout.Owner(r.host.Group, slot)}, &m.AddressBook)
 	a.fenced |= bitset.Only(slot)
 	a.ends[slot] = m.End
 	r.startCopy(slot, m.End, r.host.Now)
@@ -282,20 +284,21 @@ func (r *Replica) joinGroupState(other *wire.GroupState) {
 	r.joinObservations(other.Observations...)
 }
 
-func (r *Replica) describeRecovery() string {
+// describeRecovery says what recovery waits for, and whether that is a restore.
+func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	h, a := r.host, &r.recovery
 	witnessGroup, answered, lacksWitnesses := r.findMissingWitnesses()
 	switch missing := r.getOtherOwners() &^ a.tally.GetValid(); {
 	case a.isFencing:
-		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied())
+		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied()), false
 	case missing != 0:
 		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
-			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress())
+			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress()), false
 	case lacksWitnesses:
-		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^answered))
+		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^answered)), false
 	}
 	return fmt.Sprintf("`qcmesh restore`: the disks of %s are known to be stale, so acknowledged records may be lost",
-		r.listOwners(h.Group, r.getKnownStale()))
+		r.listOwners(h.Group, r.getKnownStale())), true
 }
 
 func (r *Replica) listOwners(group topology.GroupID, slots quorum.Slots) string {

@@ -182,11 +182,13 @@ func (r *Replica) IsBusy() bool { return r.state.Recovering }
 // Status describes a replica to operators.
 type Status struct {
 	// WaitingFor is empty if the node is serving.
-	WaitingFor  string
-	Incarnation quorum.Incarnation
-	Boot        wire.BootID
-	KnownStale  bool
-	RestoreID   uint64
+	WaitingFor string
+	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish.
+	NeedsRestore bool
+	Incarnation  quorum.Incarnation
+	Boot         wire.BootID
+	KnownStale   bool
+	RestoreID    uint64
 }
 
 // GetStatus returns the replica's current status.
@@ -196,9 +198,9 @@ func (r *Replica) GetStatus() Status {
 	case r.log.GetSplitView() != nil:
 		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()
 	case r.state.Recovering:
-		status.WaitingFor = r.describeRecovery()
+		status.WaitingFor, status.NeedsRestore = r.describeRecovery()
 	case r.isRestoreUnsealed():
-		status.WaitingFor = "`qcmesh restore` to finish sealing the group's committee epochs"
+		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
 	}
 	return status
 }

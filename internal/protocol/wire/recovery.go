@@ -109,7 +109,9 @@ type FenceReply struct {
 	Acceptor    AcceptorState
 	// Proofs are the peer's proofs that are not in its registry log.
 	Proofs []certificate.Evidence
-	End    Cursor
+	// AddressBook keeps an old disk from restoring trust in a revoked key.
+	AddressBook AddressBook
+	End         Cursor
 }
 
 func (*FenceReply) Kind() Kind { return kindFenceReply }
@@ -121,6 +123,7 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	m.State.Code(c)
 	m.Acceptor.Code(c)
 	codec.Slice(c, &m.Proofs, codec.Evidence)
+	m.AddressBook.Code(c)
 	m.End.Code(c)
 }
 

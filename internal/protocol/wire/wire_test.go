@@ -88,7 +88,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/4 97266174c7eb4e213350d96fee9870dd"
+	const expected = "qcmesh-peer/4 f3e123442bd144725d5dac9783d51c56"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -66,6 +67,16 @@ func (r *NodeRevocations) CheckServer(leaf *x509.Certificate) (topology.NodeID, 
 		return 0, err
 	}
 	return topology.ParseNodeID(server.Name)
+}
+
+// RestrictConfig returns a copy of a client's config whose handshakes run CheckServer.
+func (r *NodeRevocations) RestrictConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := r.CheckServer(state.PeerCertificates[0])
+		return err
+	}
+	return config
 }
 
 // CheckExpiry returns an error if leaf has expired by now. TLS checks that only

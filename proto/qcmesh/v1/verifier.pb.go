@@ -1715,8 +1715,10 @@ type GetStatusResponse struct {
 	KeyRevocations []*KeyRevocation `protobuf:"bytes,32,rep,name=key_revocations,json=keyRevocations,proto3" json:"key_revocations,omitempty"`
 	// Why the node cannot use the TLS files on its disk, if it cannot.
 	CertificateFileError string `protobuf:"bytes,33,opt,name=certificate_file_error,json=certificateFileError,proto3" json:"certificate_file_error,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node waits for `qcmesh restore` to begin or finish.
+	NeedsRestore  bool `protobuf:"varint,34,opt,name=needs_restore,json=needsRestore,proto3" json:"needs_restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1901,6 +1903,13 @@ func (x *GetStatusResponse) GetCertificateFileError() string {
 		return x.CertificateFileError
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetNeedsRestore() bool {
+	if x != nil {
+		return x.NeedsRestore
+	}
+	return false
 }
 
 type KeyRevocation struct {
@@ -2195,7 +2204,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xd1\x06\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xf6\x06\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2225,7 +2234,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rpeer_protocol\x18\x1e \x01(\tR\fpeerProtocol\x12%\n" +
 	"\x0ekey_generation\x18\x1f \x01(\x04R\rkeyGeneration\x12A\n" +
 	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
-	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\"\x85\x01\n" +
+	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12#\n" +
+	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\"\x85\x01\n" +
 	"\rKeyRevocation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12,\n" +
 	"\x12min_key_generation\x18\x02 \x01(\x04R\x10minKeyGeneration\x12-\n" +
