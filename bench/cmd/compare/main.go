@@ -1,4 +1,4 @@
-// Command compare measures qcmesh against the etcd peer and the replication baseline.
+// Command compare measures qcmesh against the etcd peer and the direct reference.
 package main
 
 import (

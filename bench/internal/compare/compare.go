@@ -1,4 +1,4 @@
-// Package compare runs qcmesh, the etcd peer and the replication baseline in
+// Package compare runs qcmesh, the etcd peer and the direct reference in
 // alternation on the same CPUs, and reports their ratios.
 package compare
 
@@ -24,12 +24,12 @@ var latencyParts = map[string]struct {
 	rate    int
 	systems []string
 }{
-	"p99-20k": {measureP99Half, 20_000, []string{systemQcmesh, systemPeerPacked, systemPeerPlain, systemBaseline}},
-	"p99-40k": {measureP99Peak, 40_000, []string{systemQcmesh, systemPeerPacked, systemBaseline}},
+	"p99-20k": {measureP99Half, 20_000, []string{systemQcmesh, systemPeerPacked, systemPeerPlain, systemReference}},
+	"p99-40k": {measureP99Peak, 40_000, []string{systemQcmesh, systemPeerPacked, systemReference}},
 }
 
 // initialRates and initialStep start the searches of the first round. They affect
-// only the number of runs. The baseline has no entry: its limit is the disk's
+// only the number of runs. The reference has no entry: its limit is the disk's
 // bandwidth.
 var initialRates = map[string]int{systemQcmesh: 100_000, systemPortable: 40_000, systemPeerPacked: 30_000, systemPeerPlain: 15_000}
 
@@ -88,7 +88,7 @@ func RunComparison(ctx context.Context, options Options, output io.Writer) error
 	}
 	defer os.RemoveAll(binaryDirectory)
 	c := &comparison{runner{&options, binaryDirectory}, make(samples), make(map[string]int)}
-	fmt.Fprintln(options.Progress, "Building qcmesh, peer and baseline")
+	fmt.Fprintln(options.Progress, "Building qcmesh, peer and reference")
 	if err := c.buildBinaries(ctx); err != nil {
 		return err
 	}

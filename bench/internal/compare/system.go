@@ -22,11 +22,11 @@ const (
 	systemPortable   = "qcmesh-portable" // without AVX-512
 	systemPeerPacked = "peer-packed"
 	systemPeerPlain  = "peer-plain"
-	systemBaseline   = "baseline"
+	systemReference  = "reference"
 )
 
 // Systems lists all systems, in the order in which they alternate.
-var Systems = []string{systemQcmesh, systemPeerPacked, systemPortable, systemPeerPlain, systemBaseline}
+var Systems = []string{systemQcmesh, systemPeerPacked, systemPortable, systemPeerPlain, systemReference}
 
 const (
 	nodeCount = 5
@@ -46,7 +46,7 @@ func (r *runner) buildBinaries(ctx context.Context) error {
 	if err := harness.BuildCommands(ctx, r.binaryDirectory, ".", "./cmd/qcmesh"); err != nil {
 		return err
 	}
-	return harness.BuildCommands(ctx, r.binaryDirectory, "bench", "./cmd/peer", "./cmd/baseline")
+	return harness.BuildCommands(ctx, r.binaryDirectory, "bench", "./cmd/peer", "./cmd/reference")
 }
 
 func (r *runner) newCommand(ctx context.Context, cpus, binary string, arguments ...string) *exec.Cmd {
@@ -56,8 +56,8 @@ func (r *runner) newCommand(ctx context.Context, cpus, binary string, arguments 
 func (r *runner) runSystem(ctx context.Context, t trial) (*harness.Result, error) {
 	serverFlags := []string{"--server-cpus", r.Servers.CPUs, "--directory", r.Servers.Directory}
 	switch t.System {
-	case systemBaseline:
-		return r.runLoad(ctx, t, "baseline", serverFlags...)
+	case systemReference:
+		return r.runLoad(ctx, t, "reference", serverFlags...)
 	case systemPeerPacked:
 		return r.runLoad(ctx, t, "peer", serverFlags...)
 	case systemPeerPlain:

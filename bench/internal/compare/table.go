@@ -65,7 +65,7 @@ var (
 		{series{systemQcmesh, measureCPU}, peerVariants, 0.2},
 		{series{systemQcmesh, measureRate}, peerVariants, 5},
 		{series{systemQcmesh, measureP99Half}, peerVariants, 0.2},
-		{series{systemQcmesh, measureP99Peak}, []string{systemBaseline}, 1.5},
+		{series{systemQcmesh, measureP99Peak}, []string{systemReference}, 1.5},
 		{series{systemPortable, measureCPU}, peerVariants, 0.5},
 	}
 )
