@@ -131,6 +131,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
 	go loop.ServePeers(peerListener)
 	go s.runMonitor(ctx)
+	loop.Watch(ctx)
 	defer context.AfterFunc(stop, func() {
 		logger.Info("shutting down")
 		metrics.Close()

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,10 @@ import (
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// A failed link is redialed after one to two times this delay.
-	redialDelay = 100 * time.Millisecond
+	acceptRetryDelay = 100 * time.Millisecond
+	// A dialed link counts as working once it has been open for probationTime. In
+	// TLS 1.3 a client's handshake ends before the server has checked its certificate.
+	probationTime = time.Second
 )
 
 var peerProtocol = &transport.Protocol{Name: wire.Protocol, MaxFrameBytes: 16 << 20, MaxQueuedBytes: 16 << 20}
@@ -57,10 +58,12 @@ type network struct {
 	lastLinkID atomic.Uint32
 	linkCount  atomic.Int64
 	sentCount  atomic.Uint64
+	// hasReceived is set, by slot, when an owner of this node's group sends a message.
+	hasReceived [topology.MaxReplicas]atomic.Bool
 
 	// Owned by the loop.
-	links    map[host.Peer]*link
-	redialAt map[topology.NodeID]time.Time
+	links   map[host.Peer]*link
+	redials redialSchedule
 }
 
 // link is one connection, and its transport.Handler.
@@ -81,7 +84,7 @@ type link struct {
 
 func (n *network) initialize(ctx context.Context, loop *Loop) {
 	n.ctx, n.loop = ctx, loop
-	n.links, n.redialAt = make(map[host.Peer]*link), make(map[topology.NodeID]time.Time)
+	n.links, n.redials = make(map[host.Peer]*link), newRedialSchedule(loop.Logger)
 }
 
 func (n *network) newLink(peer host.Peer) *link {
@@ -104,7 +107,7 @@ func (n *network) send(to host.Peer, message wire.Encoded) {
 
 func (n *network) dial(to host.Peer) *link {
 	addresses := n.loop.GetAddressBook().Nodes
-	if to.Link != 0 || int(to.Node) >= len(addresses) || !n.loop.verifier.IsDue(n.redialAt[to.Node]) {
+	if to.Link != 0 || int(to.Node) >= len(addresses) || !n.redials.isDialDue(to.Node, n.loop.verifier.Now) {
 		return nil
 	}
 	dialed := n.newLink(to)
@@ -123,14 +126,24 @@ func (n *network) dial(to host.Peer) *link {
 		}
 		peer, err := GetPeerIdentity(&state)
 		dialed.leaf, dialed.keyGeneration = state.PeerCertificates[0], peer.KeyGeneration
+		time.AfterFunc(probationTime, func() { n.loop.post(dialed.endProbation) })
 		return err
 	}
 	go dialed.conn.Dial(n.ctx, dialed.destination.Peer, config, dialed)
 	return dialed
 }
 
+func (k *link) endProbation() {
+	if n := k.network; n.links[k.peer] == k {
+		n.redials.recordSuccess(k.peer.Node)
+	}
+}
+
 // closeMovedLinks closes the dialed links whose node has a new address or new keys.
 func (n *network) closeMovedLinks(book *topology.AddressBook) {
+	for node := range n.redials.outages {
+		n.redials.allowDial(node)
+	}
 	for peer, open := range n.links {
 		if peer.Link == 0 && (int(peer.Node) >= len(book.Nodes) || book.Nodes[peer.Node].Peer != open.destination.Peer ||
 			book.Nodes[peer.Node].Keys.MinGeneration != open.destination.Keys.MinGeneration) {
@@ -151,7 +164,7 @@ func (l *Loop) ServePeers(listener net.Listener) {
 		}
 		if err != nil {
 			l.Logger.Warn("cannot accept a peer connection", "error", err)
-			time.Sleep(redialDelay)
+			time.Sleep(acceptRetryDelay)
 			continue
 		}
 		go func() {
@@ -189,7 +202,7 @@ func (n *network) serve(conn *tls.Conn) error {
 	accepted.leaf, accepted.keyGeneration = state.PeerCertificates[0], peer.KeyGeneration
 	n.loop.post(func() {
 		n.links[accepted.peer] = accepted
-		delete(n.redialAt, node)
+		n.redials.allowDial(node)
 	})
 	accepted.conn.Serve(n.ctx, conn, accepted)
 	return nil
@@ -217,6 +230,7 @@ func (k *link) HandleIdle() {
 	}
 	// The connection's timer misses a step of the wall clock.
 	if identity.CheckExpiry(k.leaf, time.Now()) == nil {
+		k.network.markReceived(k.peer.Node)
 		k.network.loop.inbox.addBounded(1, func(int) event { return event{from: k.peer, keyGeneration: k.keyGeneration, messages: k.received} })
 	} else {
 		k.conn.Close()
@@ -227,13 +241,10 @@ func (k *link) HandleIdle() {
 func (k *link) HandleClose(err error) {
 	n := k.network
 	n.linkCount.Add(-1)
-	if _, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err); isCertificateError {
-		n.loop.Logger.Warn("closed a peer connection", "peer", k.name, "error", err)
-	}
 	n.loop.post(func() {
 		delete(n.links, k.peer)
 		if k.peer.Link == 0 {
-			n.redialAt[k.peer.Node] = time.Now().Add(redialDelay + rand.N(redialDelay))
+			n.redials.recordFailure(k.peer.Node, time.Now(), err)
 		}
 	})
 }

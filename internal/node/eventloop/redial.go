@@ -1,0 +1,75 @@
+package eventloop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// A closed link is redialed after an eighth of the time for which the peer has been
+// unreachable, within these bounds, plus up to 50% of jitter. So the delay lengthens
+// a short outage very little, and a long one costs few dials and DNS queries.
+const (
+	minRedialDelay = 100 * time.Millisecond
+	maxRedialDelay = 2 * time.Second
+	outageFraction = 8
+
+	// reportDelay keeps the restart of a peer, or of a whole mesh, out of the log.
+	reportDelay          = 2 * time.Second
+	outageRepeatInterval = 5 * time.Minute
+)
+
+// outage is a period in which no dialed link to a peer has worked.
+type outage struct {
+	start, redialAt time.Time
+	// loggedAt is zero until the outage is in the log.
+	loggedAt time.Time
+}
+
+// redialSchedule paces and logs the dials to unreachable peers. The loop owns it.
+type redialSchedule struct {
+	logger  *slog.Logger
+	outages map[topology.NodeID]*outage
+}
+
+func newRedialSchedule(logger *slog.Logger) redialSchedule {
+	return redialSchedule{logger: logger, outages: make(map[topology.NodeID]*outage)}
+}
+
+func (s redialSchedule) isDialDue(node topology.NodeID, now time.Time) bool {
+	current := s.outages[node]
+	return current == nil || !now.Before(current.redialAt)
+}
+
+// recordFailure schedules the next dial after a dial failed or a dialed link closed.
+func (s redialSchedule) recordFailure(node topology.NodeID, now time.Time, err error) {
+	current := s.outages[node]
+	if current == nil {
+		current = &outage{start: now}
+		s.outages[node] = current
+	}
+	duration := now.Sub(current.start)
+	delay := min(max(duration/outageFraction, minRedialDelay), maxRedialDelay)
+	current.redialAt = now.Add(delay + rand.N(delay/2))
+	if duration >= reportDelay && now.Sub(current.loggedAt) >= outageRepeatInterval {
+		current.loggedAt = now
+		s.logger.Warn("cannot connect to a peer", "peer", node.String(), "since", current.start, "error", err)
+	}
+}
+
+// allowDial ends the current delay, because node has connected to this one or may have moved.
+func (s redialSchedule) allowDial(node topology.NodeID) {
+	if current := s.outages[node]; current != nil {
+		current.redialAt = time.Time{}
+	}
+}
+
+// recordSuccess ends the outage of node, if it has one.
+func (s redialSchedule) recordSuccess(node topology.NodeID) {
+	if current := s.outages[node]; current != nil && !current.loggedAt.IsZero() {
+		s.logger.Info("connected to a peer again", "peer", node.String(), "since", current.start)
+	}
+	delete(s.outages, node)
+}

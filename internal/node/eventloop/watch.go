@@ -1,0 +1,104 @@
+package eventloop
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+)
+
+const (
+	watchInterval = time.Second
+	// maxLoggedSigners bounds one line about quarantines. `qcmesh evidence list` has all.
+	maxLoggedSigners = 100
+)
+
+// watcher logs quarantines, and the loss and return of the group's majority. The loop owns it.
+type watcher struct {
+	loop *Loop
+	// verifier is the start of the node that evidenceCount and pending refer to.
+	verifier      *protocol.Verifier
+	evidenceCount int
+	pending       []*registry.LoggedEvidence
+	// silentCounts has, by slot, the number of checks since an owner's last message.
+	silentCounts   [topology.MaxReplicas]int
+	isMajorityLost bool
+}
+
+// Watch logs changes of the verifier's state until ctx ends. Start it before Run.
+func (l *Loop) Watch(ctx context.Context) {
+	w := &watcher{loop: l}
+	l.post(w.logChanges)
+	go func() {
+		for ticks := time.Tick(watchInterval); ; {
+			select {
+			case <-ticks:
+				l.post(w.logChanges)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+}
+
+func (w *watcher) logChanges() {
+	w.logQuarantines()
+	w.logMajority()
+}
+
+func (w *watcher) logQuarantines() {
+	v := w.loop.verifier
+	isNewStart := v != w.verifier
+	if isNewStart {
+		w.verifier, w.evidenceCount, w.pending = v, 0, nil
+	}
+	logged := v.Registry.ListEvidence()
+	w.pending, w.evidenceCount = append(w.pending, logged[w.evidenceCount:]...), len(logged)
+	var publicKeys, ids []string
+	pendingCount := len(w.pending)
+	w.pending = slices.DeleteFunc(w.pending, func(proof *registry.LoggedEvidence) bool {
+		if proof.Stored && len(ids) < maxLoggedSigners {
+			id, _ := v.Registry.FindSignerID(proof.PublicKey)
+			publicKeys, ids = append(publicKeys, proof.PublicKey.String()), append(ids, id)
+		}
+		return proof.Stored
+	})
+	// The quarantines that a start finds on its disk are not news.
+	if len(ids) > 0 && !isNewStart {
+		w.loop.Logger.Warn("quarantined signers", "count", pendingCount-len(w.pending), "ids", ids, "publicKeys", publicKeys)
+	}
+}
+
+func (w *watcher) logMajority() {
+	v := w.loop.verifier
+	// An idle owner reports to one of its peers each second, in round robin.
+	maxSilentCount := 2 * v.Layout.Replicas
+	var unresponsive []string
+	for slot := range v.Layout.Replicas {
+		w.silentCounts[slot]++
+		if w.loop.network.hasReceived[slot].Swap(false) || slot == v.Slot {
+			w.silentCounts[slot] = 0
+		}
+		if w.silentCounts[slot] > maxSilentCount {
+			unresponsive = append(unresponsive, v.Layout.Owner(v.Group, slot).String())
+		}
+	}
+	isLost := v.Layout.Replicas-len(unresponsive) < v.Layout.Majority()
+	if isLost && !w.isMajorityLost {
+		w.loop.Logger.Error("lost contact with a majority of the group", "group", v.Group, "unresponsive", unresponsive)
+	} else if !isLost && w.isMajorityLost {
+		w.loop.Logger.Info("regained contact with a majority of the group", "group", v.Group, "unresponsive", unresponsive)
+	}
+	w.isMajorityLost = isLost
+}
+
+// markReceived notes a message from node for logMajority. Any goroutine may call it.
+func (n *network) markReceived(node topology.NodeID) {
+	config := n.loop.Node
+	if layout := (topology.Layout{Replicas: config.Genesis.Replicas}); layout.Group(node) == layout.Group(config.ID) {
+		n.hasReceived[layout.Slot(node)].Store(true)
+	}
+}
