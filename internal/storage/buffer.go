@@ -8,7 +8,7 @@ import (
 
 const (
 	pageSize = 256 << 10
-	// Beyond maxRetainedPageCount, durable pages are reused before their retention time ends.
+	// Beyond maxRetainedPageCount, written pages are reused before their retention time ends.
 	maxRetainedPageCount = 64
 )
 
@@ -26,28 +26,39 @@ type page struct {
 	created time.Time
 }
 
-// logBuffer holds a suffix of the log: the records that are not durable yet and, to spare Get a
-// system call, the newest durable ones. It grows by pages, so an append never moves earlier records.
+// logBuffer holds a suffix of the log: the records that no segment has yet and, to spare Get a
+// system call, the newest others. It grows by pages, so an append never moves earlier records.
 type logBuffer struct {
-	end       Position // End of the last record.
-	cut       Position // end at the last cutBatch.
-	pages     []page
-	retention time.Duration
+	lastPosition Position // Start of the last record.
+	end          Position // End of the last record.
+	cut          Position // end at the start of the last commit.
+	batchEnd     Position // end at the last padBatch.
+	pages        []page
+	retention    time.Duration
 }
 
-func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, durable Position) entry {
-	position := b.end
-	if position == b.cut {
-		position = alignToSector(position)
+// skipPadding returns the start of the record that follows the one that ends at end.
+func (b *logBuffer) skipPadding(end Position) Position {
+	if end == b.batchEnd {
+		return alignToSector(end)
 	}
+	return end
+}
+
+// getUncutSize returns the size of the records after cut.
+func (b *logBuffer) getUncutSize() Position { return b.end - min(b.skipPadding(b.cut), b.end) }
+
+// addRecord may evict the records up to writtenEnd.
+func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, writtenEnd Position) entry {
+	position := b.skipPadding(b.end)
 	// The spare sector is room for padding.
 	capacity := headerSize + len(value) + sectorSize
 	if last := len(b.pages) - 1; last < 0 || cap(b.pages[last].data)-len(b.pages[last].data) < capacity {
-		b.addPage(position, capacity, durable)
+		b.addPage(position, capacity, writtenEnd)
 	}
 	last := &b.pages[len(b.pages)-1]
 	last.data = appendRecord(last.data, key, fingerprint, value)
-	b.end = last.getEnd()
+	b.lastPosition, b.end = position, last.getEnd()
 	return newEntry(key, fingerprint, position, uint32(len(value)))
 }
 
@@ -55,10 +66,10 @@ func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, durable
 func (b *logBuffer) isFull() bool { return len(b.pages) >= maxRetainedPageCount }
 
 // addPage evicts the expired pages, and reuses the memory of one if it can.
-func (b *logBuffer) addPage(start Position, capacity int, durable Position) {
+func (b *logBuffer) addPage(start Position, capacity int, writtenEnd Position) {
 	var data []byte
 	now := time.Now()
-	for len(b.pages) > 1 && b.pages[0].getEnd() <= durable &&
+	for len(b.pages) > 1 && b.pages[0].getEnd() <= writtenEnd &&
 		(b.isFull() || cap(b.pages[0].data) > pageSize || now.Sub(b.pages[1].created) >= b.retention) {
 		data = b.pages[0].data[:0]
 		b.pages = slices.Delete(b.pages, 0, 1)
@@ -82,25 +93,33 @@ func (b *logBuffer) findValue(target entry) (value []byte, found bool) {
 	return source.data[target.position-source.start:][headerSize:target.getSize()], true
 }
 
-// cutBatch pads the records since the last cut, if there are any, and appends them to batch.
-func (b *logBuffer) cutBatch(batch []extent) []extent {
-	if b.cut == b.end {
-		return batch
-	}
-	last := &b.pages[len(b.pages)-1]
-	last.data = appendPadding(last.data, b.end)
-	for _, source := range b.findPages(alignToSector(b.cut)) {
-		start := max(source.start, alignToSector(b.cut))
-		batch = append(batch, extent{start, source.data[start-source.start:]})
-	}
-	b.cut = b.end
-	return batch
+func (b *logBuffer) getLastRecord() []byte {
+	last := b.pages[len(b.pages)-1]
+	return last.data[b.lastPosition-last.start : b.end-last.start]
 }
 
-// seal completes the extent's records as part of the batch [batchStart, batchEnd).
-func (e extent) seal(salt uint64, batchStart, batchEnd Position) {
-	position := e.start
-	for rest := e.data; len(rest) > 0 && position < batchEnd; {
+// padBatch ends a batch after the last record.
+func (b *logBuffer) padBatch() {
+	last := &b.pages[len(b.pages)-1]
+	last.data = appendPadding(last.data, b.end)
+	b.batchEnd = b.end
+}
+
+// appendExtents appends the part of the buffer in [start, end) to extents.
+func (b *logBuffer) appendExtents(extents []extent, start, end Position) []extent {
+	for _, source := range b.findPages(start) {
+		if from, to := max(source.start, start), min(source.getEnd(), end); from < to {
+			extents = append(extents, extent{from, source.data[from-source.start : to-source.start]})
+		}
+	}
+	return extents
+}
+
+// seal completes the extent's records that belong to next. They are part of the batch that starts
+// at batchStart. batchEnd is 0 if next does not end that batch.
+func (e extent) seal(salt uint64, next commit, batchStart, batchEnd Position) {
+	for position := max(e.start, next.start); position < min(e.getEnd(), next.end); {
+		rest := e.data[position-e.start:]
 		size := headerSize + Position(decodeValueLength(rest))
 		var flags byte
 		if position == batchStart {
@@ -110,6 +129,6 @@ func (e extent) seal(salt uint64, batchStart, batchEnd Position) {
 			flags |= batchEndFlag
 		}
 		sealRecord(rest[:size], flags, salt, position)
-		rest, position = rest[size:], position+size
+		position += size
 	}
 }

@@ -30,8 +30,9 @@ func TestZeroedSector(t *testing.T) {
 		"in the first batch":              {0, false, OriginSalvaged},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fileSystem := formatMemoryFS(t, 1)
-			store := openMemoryStore(t, fileSystem)
+			fileSystem, thresholds := formatMemoryFS(t, 1), smallLimits
+			thresholds.segmentSize = 8 * sectorSize
+			store := openStore(t, "store", fileSystem, &thresholds)
 			// Three batches of two records, each of which fills one sector.
 			for round := range uint64(6) {
 				if store.Put(Key{Round: round}, round, make([]byte, sectorSize-headerSize)); round%2 == 1 {
@@ -233,8 +234,8 @@ func TestNewerFormatVersionIsAnError(t *testing.T) {
 	fileSystem.setFile(corruptionMarkerName, nil)
 	failedCount := failOperations(fileSystem, 0, 1)
 	_, err := Open("store", Options{FS: fileSystem})
-	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 3") {
-		t.Fatalf("error = %v, expected one that names version 3", err)
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 4") {
+		t.Fatalf("error = %v, expected one that names version 4", err)
 	}
 	requireEqual(t, "attempted file changes", *failedCount, 0)
 }

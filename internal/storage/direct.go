@@ -13,64 +13,48 @@ import (
 )
 
 // maxDirectSize bounds the bytes between two syncs of a file from OpenDirect.
-// They replace prewritten zeros.
-const maxDirectSize = len(zeros)
+const maxDirectSize = 64 << 10
 
 // directFile collects writes, and passes them to the device in one request that is durable when it
-// completes. No thread waits for it, so Go's scheduler has none to replace.
+// completes. With io_uring no thread waits for it, so Go's scheduler has none to replace.
 // See journal/direct-commit.md.
 //
 // It must not extend the file: before Linux 6.7, ext4 could complete such a write before the new
 // size was durable (kernel commit 91562895f803).
 type directFile struct {
 	file *os.File
-	ring *uring.Ring
-	// pending belongs at offset. It is a mapping, because O_DIRECT needs aligned memory.
+	// ring is nil if the process may not use io_uring; ringError says why.
+	ring      *uring.Ring
+	ringError error
+	// pending belongs at offset.
 	pending []byte
 	offset  int64
 }
 
-// OpenDirect implements FS. It is Open if the device or file system cannot write single
-// sectors directly, or if the process may not use io_uring.
-func (o OSFS) OpenDirect(path string) (WritableFile, error) {
-	if !supportsDirectSectors(path) {
-		return o.Open(path)
-	}
-	ring, err := uring.New()
-	if err != nil {
-		return o.Open(path)
-	}
+// OpenDirect implements FS. On a file system without O_DIRECT, the writes pass the page cache.
+func (OSFS) OpenDirect(path string) (WritableFile, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)
-	if err != nil {
-		return nil, errors.Join(err, ring.Close())
-	}
-	var memory []byte
-	if err = lockFile(file, syscall.LOCK_SH); err == nil { // for waitForDirectWrite
-		memory, err = unix.Mmap(-1, 0, maxDirectSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if errors.Is(err, syscall.EINVAL) {
+		file, err = os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("prepare %s for direct writes: %w", path, err), ring.Close(), file.Close())
+		return nil, err
 	}
-	return &directFile{file: file, ring: ring, pending: memory[:0]}, nil
+	memory, err := allocateAligned(maxDirectSize)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("prepare %s for direct writes: %w", path, err), file.Close())
+	}
+	result := &directFile{file: file, pending: memory[:0]}
+	result.ring, result.ringError = uring.New()
+	return result, nil
 }
 
-func supportsDirectSectors(path string) bool {
-	var stat unix.Statx_t
-	return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_DIOALIGN, &stat) == nil &&
-		stat.Mask&unix.STATX_DIOALIGN != 0 && stat.Dio_offset_align != 0 && sectorSize%stat.Dio_offset_align == 0
-}
-
-// waitForDirectWrite waits for a write that a killed process left in flight, which could otherwise
-// replace later data. The write keeps that process's open file, and so its lock, alive.
-func waitForDirectWrite(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+// GetUringError returns why commits do not use io_uring and so block a thread, or nil if they use it.
+func (s *Store) GetUringError() error {
+	if direct, isDirect := s.writer.direct.(*directFile); isDirect {
+		return direct.ringError
 	}
-	if err := lockFile(file, syscall.LOCK_EX); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	return fileLock{file}.Close()
+	return nil
 }
 
 func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
@@ -86,17 +70,25 @@ func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *directFile) Sync() error {
-	for written := 0; written < len(f.pending); {
-		count, err := f.ring.WriteAt(f.file, f.pending[written:], f.offset+int64(written))
+	data := f.pending
+	f.pending = f.pending[:0]
+	if f.ring == nil {
+		_, err := f.file.WriteAt(data, f.offset)
+		return err
+	}
+	for written := 0; written < len(data); {
+		count, err := f.ring.WriteAt(f.file, data[written:], f.offset+int64(written))
 		if err != nil {
 			return &fs.PathError{Op: "write", Path: f.file.Name(), Err: err}
 		}
 		written += count
 	}
-	f.pending = f.pending[:0]
 	return nil
 }
 
-func (f *directFile) Close() error {
-	return errors.Join(f.ring.Close(), fileLock{f.file}.Close(), unix.Munmap(f.pending[:maxDirectSize]))
+func (f *directFile) Close() (err error) {
+	if f.ring != nil {
+		err = f.ring.Close()
+	}
+	return errors.Join(err, f.file.Close(), unix.Munmap(f.pending[:maxDirectSize]))
 }

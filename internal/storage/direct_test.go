@@ -3,13 +3,10 @@ package storage
 import (
 	"bytes"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 )
 
 // A concurrent reader keeps loading the old content into the page cache.
@@ -27,19 +24,19 @@ func TestDirectAndBufferedWritesAreCoherent(t *testing.T) {
 		requireNoError(t, err)
 		requireNoError(t, file.Sync())
 	}
-	commit(buffered, make([]byte, 3*len(zeros)), 0)
+	commit(buffered, make([]byte, 3*(4*maxDirectSize)), 0)
 
 	var isDone atomic.Bool
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer isDone.Store(true)
 	reader.Go(func() {
-		for content := make([]byte, len(zeros)); !isDone.Load(); {
+		for content := make([]byte, (4 * maxDirectSize)); !isDone.Load(); {
 			_, _ = buffered.ReadAt(content, 0)
 		}
 	})
 	var expected []byte
-	for index := 1; len(expected) < 2*len(zeros); index++ {
+	for index := 1; len(expected) < 2*(4*maxDirectSize); index++ {
 		data := bytes.Repeat([]byte{byte(index | 1)}, sectorSize*(1+rand.N(9)))
 		commit([]WritableFile{direct, direct, buffered}[rand.N(3)], data, len(expected))
 		expected = append(expected, data...)
@@ -48,23 +45,5 @@ func TestDirectAndBufferedWritesAreCoherent(t *testing.T) {
 		if requireNoError(t, err); !bytes.Equal(actual, expected) {
 			t.Fatalf("the first %d bytes differ from what was written after commit %d", len(expected), index)
 		}
-	}
-}
-
-func TestLockDirectoryWaitsForDirectWrite(t *testing.T) {
-	directory := t.TempDir()
-	writing, err := os.Create(filepath.Join(directory, "active"+segmentExtension))
-	requireNoError(t, err)
-	requireNoError(t, lockFile(writing, syscall.LOCK_SH))
-	var isComplete atomic.Bool
-	time.AfterFunc(50*time.Millisecond, func() {
-		isComplete.Store(true)
-		writing.Close()
-	})
-	lock, err := OSFS{}.LockDirectory(directory)
-	requireNoError(t, err)
-	defer lock.Close()
-	if !isComplete.Load() {
-		t.Error("LockDirectory returned while a segment was open for direct writes")
 	}
 }

@@ -2,13 +2,14 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
-	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -22,7 +23,18 @@ type storeDirectory struct {
 	fs           FS
 	path         string
 	lock         io.Closer
+	id           storeID
 	bytesWritten atomic.Uint64
+
+	readRetryDelays []time.Duration
+	probeMutex      sync.Mutex
+
+	// writtenManifest is the result of the last writeManifest.
+	writtenManifest struct {
+		file     File
+		size     int64
+		checksum [checksumSize]byte
+	}
 }
 
 func lockDirectory(fileSystem FS, path string) (*storeDirectory, error) {
@@ -33,11 +45,41 @@ func lockDirectory(fileSystem FS, path string) (*storeDirectory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &storeDirectory{fs: fileSystem, path: path, lock: lock}, nil
+	return &storeDirectory{fs: fileSystem, path: path, lock: lock, id: storeID(rand.Uint32())}, nil
 }
 
-func (d *storeDirectory) getPath(name string) string           { return filepath.Join(d.path, name) }
-func (d *storeDirectory) createFile(name string) (File, error) { return d.fs.Create(d.getPath(name)) }
+func (d *storeDirectory) releaseLock() error {
+	if d.writtenManifest.file != nil {
+		d.writtenManifest.file.Close() // writeManifest has synced it.
+	}
+	return d.lock.Close()
+}
+
+func (d *storeDirectory) getPath(name string) string { return filepath.Join(d.path, name) }
+
+func (d *storeDirectory) createFile(name string) (File, error) {
+	file, err := d.fs.Create(d.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	return retryingFile{file, d}, nil
+}
+
+// createSaltedFile creates a file whose name is nameFormat applied to an unused salt.
+func (d *storeDirectory) createSaltedFile(nameFormat string) (salt uint64, file File, err error) {
+	for {
+		salt = d.id.drawSalt()
+		name := fmt.Sprintf(nameFormat, salt)
+		if file, err = d.fs.Open(d.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+			file, err = d.createFile(name)
+			return salt, file, err
+		}
+		if err != nil {
+			return 0, nil, err
+		}
+		file.Close()
+	}
+}
 
 func (d *storeDirectory) writeAt(file WritableFile, data []byte, offset int64) error {
 	count, err := file.WriteAt(data, offset)
@@ -66,7 +108,7 @@ func (d *storeDirectory) createDurableFile(name string) (File, error) {
 }
 
 func (d *storeDirectory) createSegment(base Position) (created segment, err error) {
-	created = segment{base: base, end: base, salt: rand.Uint64()}
+	created = segment{base: base, end: base, salt: d.id.drawSalt()}
 	created.file, err = d.createDurableFile(created.getName())
 	return created, err
 }
@@ -99,7 +141,27 @@ func (d *storeDirectory) openFile(name string, minSize int64) (file File, size i
 		file.Close()
 		return nil, 0, err
 	}
-	return file, size, nil
+	return retryingFile{file, d}, size, nil
+}
+
+func (d *storeDirectory) openUncached(name string) (retryingFile, error) {
+	file, err := d.fs.OpenUncached(d.getPath(name))
+	return retryingFile{file, d}, err
+}
+
+// openDurableContent syncs a file and opens it for reads from the device. After a failed fsync Linux
+// marks the pages clean, so the page cache can have bytes that no later fsync will write.
+func (d *storeDirectory) openDurableContent(name string) (content retryingFile, size int64, err error) {
+	file, size, err := d.openFile(name, 0)
+	if err != nil {
+		return retryingFile{}, 0, err
+	}
+	defer file.Close()
+	if err := file.Sync(); err != nil {
+		return retryingFile{}, 0, err
+	}
+	content, err = d.openUncached(name)
+	return content, size, err
 }
 
 func (d *storeDirectory) readManifest() (*manifest, error) {
@@ -117,63 +179,31 @@ func (d *storeDirectory) readManifest() (*manifest, error) {
 
 // writeManifest replaces the manifest atomically. After an error either version may be on disk.
 func (d *storeDirectory) writeManifest(next *manifest) error {
+	// The path may lead to another store by now.
+	if err := d.checkManifest(); err != nil {
+		return err
+	}
 	file, err := d.createFile(temporaryManifestName)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	if err := d.writeAt(file, encodeManifest(next), 0); err != nil {
-		return err
+	data := encodeManifest(next)
+	if err = d.writeAt(file, data, 0); err == nil {
+		err = file.Sync()
 	}
-	if err := file.Sync(); err != nil {
-		return err
+	if err == nil {
+		err = d.fs.Rename(d.getPath(temporaryManifestName), d.getPath(manifestName))
 	}
-	if err := d.fs.Rename(d.getPath(temporaryManifestName), d.getPath(manifestName)); err != nil {
-		return err
-	}
-	return d.fs.SyncDirectory(d.path)
-}
-
-// listing is the store's files in a directory.
-type listing struct {
-	hasManifest, hasCorruptionMarker bool
-	// segments are the non-empty ones, ascending and unopened. Each end is the end of the file.
-	segments               []segment
-	segmentNames, runNames []string
-	end                    Position // The highest end of any segment, empty ones included.
-}
-
-func (l *listing) containsStore() bool {
-	return l.hasManifest || l.hasCorruptionMarker || len(l.segments) > 0
-}
-
-func (d *storeDirectory) listFiles() (*listing, error) {
-	names, err := d.fs.ListDirectory(d.path)
 	if err != nil {
-		return nil, err
+		file.Close()
+		return err
 	}
-	slices.Sort(names)
-	result := &listing{
-		hasManifest:         slices.Contains(names, manifestName),
-		hasCorruptionMarker: slices.Contains(names, corruptionMarkerName),
+	written := &d.writtenManifest
+	if written.file != nil {
+		written.file.Close()
 	}
-	for _, name := range names {
-		if strings.HasSuffix(name, runSuffix) {
-			result.runNames = append(result.runNames, name)
-		} else if found, valid := parseSegmentName(name); valid {
-			file, size, err := d.openFile(name, 0)
-			if err != nil {
-				return nil, err
-			}
-			file.Close()
-			result.segmentNames = append(result.segmentNames, name)
-			if found.end += Position(size); size > 0 {
-				result.segments = append(result.segments, found)
-			}
-			result.end = max(result.end, found.end)
-		}
-	}
-	return result, nil
+	written.file, written.size, written.checksum = file, int64(len(data)), [checksumSize]byte(data[len(data)-checksumSize:])
+	return d.fs.SyncDirectory(d.path)
 }
 
 func (d *storeDirectory) removeFiles(names []string) error {

@@ -72,7 +72,7 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 			}
 		}
 	}
-	for _, operation := range []string{"create .log", "sync .log", "remove .log", "write .run", "remove .run", "rename "} {
+	for _, operation := range []string{"create .log", "sync .log", "remove .log", "write .journal", "sync .journal", "write .run", "remove .run", "rename "} {
 		requireEqual(t, "reached "+operation, reached[operation], true)
 	}
 }
@@ -165,7 +165,7 @@ func TestBlockedSyncBlocksOnlyDurability(t *testing.T) {
 	defer store.closeStore()
 	blocked, release := make(signal, 1), make(chan struct{})
 	fileSystem.setHook(func(operation, name string) error {
-		if operation == "sync" && strings.HasSuffix(name, ".log") {
+		if operation == "sync" && strings.HasSuffix(name, journalSuffix) {
 			blocked.notify()
 			<-release
 		}

@@ -12,7 +12,7 @@ type indexFlusher struct {
 	sorter weak.Pointer[entrySorter]
 }
 
-// requestFlush asks for the entries below sequence, which must be durable, to be written to a run.
+// requestFlush asks for the entries below sequence, whose records must be in segments, to be written to a run.
 func (s *Store) requestFlush(sequence uint64) {
 	s.mutex.Lock()
 	s.flushTarget = max(s.flushTarget, sequence)
@@ -20,12 +20,12 @@ func (s *Store) requestFlush(sequence uint64) {
 	s.flusherSignal.notify()
 }
 
-// flushIndex writes the durable entries after the checkpoint to a run, and advances the checkpoint.
+// flushIndex writes the segments' entries after the checkpoint to a run, and advances the checkpoint.
 // It writes nothing if an earlier flush has satisfied every request.
 func (f *indexFlusher) flushIndex() error {
 	s := f.store
 	s.mutex.Lock()
-	first, limit, checkpoint := s.recent.flushed, s.durableSequence.Load(), s.getDurable()
+	first, limit, checkpoint := s.recent.flushed, s.writtenSequence, s.getWrittenEnd()
 	current, target := s.recent.window.Load(), s.flushTarget
 	s.mutex.Unlock()
 	if first >= target {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -19,8 +18,7 @@ import (
 type FS interface {
 	// MakeDirectory durably creates directory and its parents, unless they exist.
 	MakeDirectory(directory string) error
-	// LockDirectory takes an exclusive lock, or fails if it is held. No write of an earlier holder
-	// completes afterwards. Closing the result releases it.
+	// LockDirectory takes an exclusive lock, or fails if it is held. Closing the result releases it.
 	LockDirectory(directory string) (io.Closer, error)
 	// ListDirectory returns the names of the files in directory.
 	ListDirectory(directory string) ([]string, error)
@@ -34,6 +32,9 @@ type FS interface {
 	// two syncs must be consecutive, cover whole sectors, and total at most maxDirectSize bytes.
 	// None may extend the file. The result is not safe for concurrent use.
 	OpenDirect(path string) (WritableFile, error)
+	// OpenUncached opens an existing file for reads that return what the device has, whatever the
+	// page cache has. The result is not safe for concurrent use.
+	OpenUncached(path string) (File, error)
 	Rename(oldPath, newPath string) error
 	Remove(path string) error
 }
@@ -52,6 +53,8 @@ type File interface {
 	WritableFile
 	Truncate(size int64) error
 	GetSize() (int64, error)
+	// IsLinkedAt reports whether path refers to this file.
+	IsLinkedAt(path string) (bool, error)
 	// ReadCachedAt fills buffer only if that needs no wait for the disk, and reports whether it did.
 	ReadCachedAt(buffer []byte, offset int64) bool
 }
@@ -63,7 +66,7 @@ type OSFS struct{}
 func (OSFS) MakeDirectory(directory string) error { return atomicfile.MakeDirectory(directory, 0o700) }
 
 // LockDirectory implements FS with flock.
-func (o OSFS) LockDirectory(directory string) (io.Closer, error) {
+func (OSFS) LockDirectory(directory string) (io.Closer, error) {
 	file, err := os.Open(directory)
 	if err != nil {
 		return nil, err
@@ -71,15 +74,6 @@ func (o OSFS) LockDirectory(directory string) (io.Closer, error) {
 	if err := lockFile(file, syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", directory, err)
-	}
-	names, err := o.ListDirectory(directory)
-	for _, name := range names {
-		if filepath.Ext(name) == segmentExtension && err == nil {
-			err = waitForDirectWrite(filepath.Join(directory, name))
-		}
-	}
-	if err != nil {
-		return nil, errors.Join(err, fileLock{file}.Close())
 	}
 	return fileLock{file}, nil
 }
@@ -181,4 +175,16 @@ func (f osFile) GetSize() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) IsLinkedAt(path string) (bool, error) {
+	linked, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	opened, err := f.Stat()
+	return err == nil && os.SameFile(opened, linked), err
 }

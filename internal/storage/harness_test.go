@@ -12,16 +12,21 @@ import (
 	"time"
 )
 
-const testTimeout = 60 * time.Second
+const (
+	testTimeout   = 60 * time.Second
+	runSuffix     = ".run"
+	journalSuffix = ".journal"
+)
 
 // smallLimits makes a few kilobytes of records reach rotation, flush, merge and eviction.
 var smallLimits = limits{
-	segmentSize:          8 << 10,
-	prewriteSize:         2 << 10,
-	maxPrewriteBatchSize: 1 << 10,
+	segmentSize:          12 << 10,
+	journalSize:          4 * sectorSize,
+	maxJournalCommitSize: 2 << 10,
 	minFlushEntryCount:   16,
 	maxFlushEntryCount:   64,
 	maxReplaySize:        64 << 10,
+	readRetryDelays:      []time.Duration{0, 0, 0},
 }
 
 func requireNoError(t testing.TB, err error) {

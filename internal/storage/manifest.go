@@ -11,7 +11,11 @@ import (
 
 const (
 	manifestMagic = "qcmeshkv"
-	formatVersion = 2
+	formatVersion = 3
+	// unjournaledFormatVersion has no journal and no store ID, and pads batches to minPaddingUnit.
+	// Open upgrades it.
+	unjournaledFormatVersion = 2
+	maxJournalSize           = 64 << 20
 	// These limits keep offset arithmetic on decoded fields from overflowing.
 	maxPosition      = 1 << 62
 	maxRunEntryCount = 1 << 48
@@ -21,6 +25,9 @@ const (
 // immutable. Files are closed only after a manifest without them is published, so a reader that
 // gets an error retries if the manifest has changed.
 type manifest struct {
+	version      uint64 // As decoded. encodeManifest always writes formatVersion.
+	id           storeID
+	journal      journal
 	origin       Origin
 	checkpoint   Position  // The runs cover every record before it.
 	segments     []segment // Ascending and never empty. The last one is active.
@@ -88,8 +95,26 @@ func (m *manifest) findSegment(position, durable Position) segment {
 	return result
 }
 
+// getNames returns the set of the listed files' names.
+func (m *manifest) getNames() map[string]bool {
+	names := map[string]bool{}
+	if m.journal.size > 0 {
+		names[m.journal.getName()] = true
+	}
+	for _, listed := range m.segments {
+		names[listed.getName()] = true
+	}
+	for _, listed := range m.runs {
+		names[listed.getName()] = true
+	}
+	return names
+}
+
 // closeFiles ignores errors: everything that was reported durable has been synced.
 func (m *manifest) closeFiles() {
+	if m.journal.file != nil {
+		m.journal.file.Close()
+	}
 	for _, opened := range m.segments {
 		if opened.file != nil {
 			opened.file.Close()
@@ -113,7 +138,8 @@ func encodeManifest(m *manifest) []byte {
 	if m.prunePending {
 		prunePending = 1
 	}
-	appendFields(formatVersion, uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
+	appendFields(formatVersion, uint64(m.id), m.journal.salt, uint64(m.journal.size))
+	appendFields(uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
 	for _, listed := range m.segments {
 		appendFields(uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
 		for _, skipped := range listed.holes {
@@ -168,7 +194,7 @@ func (d *fieldDecoder) readSegment(previousEnd Position) segment {
 	skipped := hole{end: result.base}
 	for range d.readCount("hole count", 0) {
 		skipped.start = d.readPosition("hole start", skipped.end, result.end)
-		skipped.end = d.readPosition("hole end", skipped.start, result.end)
+		skipped.end = d.readPosition("hole end", skipped.start, alignToSector(result.end))
 		result.holes = append(result.holes, skipped)
 	}
 	return result
@@ -181,15 +207,19 @@ func decodeManifest(block []byte) (*manifest, error) {
 		return nil, newCorruptionError("manifest of %d bytes has a wrong checksum or magic", len(block))
 	}
 	decoder := fieldDecoder{data: payload}
-	if version := decoder.readField("version", 1, math.MaxUint64); version != formatVersion {
-		return nil, fmt.Errorf("format version is %d, but this program reads only version %d", version, formatVersion)
+	result := &manifest{version: decoder.readField("version", 1, math.MaxUint64), pruned: roundLimits{}}
+	switch result.version {
+	case unjournaledFormatVersion:
+	case formatVersion:
+		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
+		result.journal.salt = decoder.readField("journal salt", 0, math.MaxUint64)
+		result.journal.size = int64(decoder.readField("journal size", 0, maxJournalSize))
+	default:
+		return nil, fmt.Errorf("format version is %d, but this program reads only versions %d and %d", result.version, unjournaledFormatVersion, formatVersion)
 	}
-	result := &manifest{
-		origin:       Origin(decoder.readField("origin", 0, uint64(OriginSalvaged))),
-		checkpoint:   decoder.readPosition("checkpoint", 0, maxPosition),
-		prunePending: decoder.readField("prune pending", 0, 1) == 1,
-		pruned:       roundLimits{},
-	}
+	result.origin = Origin(decoder.readField("origin", 0, uint64(OriginSalvaged)))
+	result.checkpoint = decoder.readPosition("checkpoint", 0, maxPosition)
+	result.prunePending = decoder.readField("prune pending", 0, 1) == 1
 	var previousEnd Position
 	for range decoder.readCount("segment count", 1) {
 		result.segments = append(result.segments, decoder.readSegment(previousEnd))

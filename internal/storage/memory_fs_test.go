@@ -14,7 +14,8 @@ import (
 )
 
 // memoryFS is one directory with a page cache and a disk. A crash keeps what was synced and a
-// seeded share of the other sectors, size changes and directory changes.
+// seeded share of the other sectors, size changes and directory changes. A sector that it does not
+// keep has its old content, random bytes, or a mix of old and new 512-byte parts.
 type memoryFS struct {
 	mutex     sync.Mutex
 	random    *rand.Rand
@@ -24,6 +25,8 @@ type memoryFS struct {
 	openCount int
 	// hook runs under mutex before each operation that changes anything. An error fails the operation.
 	hook func(operation, name string) error
+	// readHook runs under mutex before each read. An error fails the read.
+	readHook func(name string, start, end int64) error
 }
 
 type inode struct {
@@ -57,11 +60,34 @@ func (n *inode) writeBack(disk []byte, random *rand.Rand, probability float64) [
 		disk = setLength(disk, len(disk)+random.IntN(growth))
 	}
 	for _, sector := range slices.Sorted(maps.Keys(n.dirty)) {
-		if start := sector * sectorSize; start < min(len(disk), len(n.cache)) && random.Float64() < probability {
-			copy(disk[start:min(start+sectorSize, len(disk))], n.cache[start:])
+		start := sector * sectorSize
+		if start >= min(len(disk), len(n.cache)) {
+			continue
+		}
+		target := disk[start:min(start+sectorSize, len(disk))]
+		if random.Float64() < probability {
+			copy(target, n.cache[start:])
+		} else if probability > 0 {
+			tearSector(target, n.cache[start:], random)
 		}
 	}
 	return disk
+}
+
+// tearSector leaves target as an interrupted write of data can.
+func tearSector(target, data []byte, random *rand.Rand) {
+	switch random.IntN(3) {
+	case 0:
+		for i := range target {
+			target[i] = byte(random.Uint32())
+		}
+	case 1:
+		for start := 0; start < min(len(target), len(data)); start += minPaddingUnit {
+			if random.IntN(2) == 0 {
+				copy(target[start:min(start+minPaddingUnit, len(target))], data[start:])
+			}
+		}
+	}
 }
 
 func applyNameChange(names, change map[string]*inode) {
@@ -189,6 +215,14 @@ func (m *memoryFS) OpenDirect(path string) (WritableFile, error) {
 	return &memoryDirectFile{File: file}, nil
 }
 
+func (m *memoryFS) OpenUncached(path string) (File, error) {
+	file, err := m.Open(path)
+	if err == nil {
+		file.(*memoryFile).isUncached = true
+	}
+	return file, err
+}
+
 func (m *memoryFS) Rename(oldPath, newPath string) error {
 	return m.runOperation("rename", newPath, func() error {
 		m.changeNames(map[string]*inode{filepath.Base(oldPath): nil, filepath.Base(newPath): m.names[filepath.Base(oldPath)]})
@@ -207,10 +241,11 @@ func (m *memoryFS) Remove(path string) error {
 }
 
 type memoryFile struct {
-	fs       *memoryFS
-	node     *inode
-	path     string
-	isClosed bool
+	fs         *memoryFS
+	node       *inode
+	path       string
+	isClosed   bool
+	isUncached bool
 }
 
 func (f *memoryFile) runLocked(apply func() error) error {
@@ -224,7 +259,16 @@ func (f *memoryFile) runLocked(apply func() error) error {
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	err = f.runLocked(func() error {
-		if count = copy(buffer, f.node.cache[min(int(offset), len(f.node.cache)):]); count < len(buffer) {
+		content := f.node.cache
+		if f.isUncached {
+			content = f.node.disk
+		}
+		if f.fs.readHook != nil {
+			if err := f.fs.readHook(filepath.Base(f.path), offset, offset+int64(len(buffer))); err != nil {
+				return err
+			}
+		}
+		if count = copy(buffer, content[min(int(offset), len(content)):]); count < len(buffer) {
 			return io.EOF
 		}
 		return nil
@@ -281,6 +325,14 @@ func (f *memoryFile) GetSize() (size int64, err error) {
 		return nil
 	})
 	return size, err
+}
+
+func (f *memoryFile) IsLinkedAt(path string) (isLinked bool, err error) {
+	err = f.runLocked(func() error {
+		isLinked = f.fs.names[filepath.Base(path)] == f.node
+		return nil
+	})
+	return isLinked, err
 }
 
 func (f *memoryFile) Close() error {

@@ -28,9 +28,10 @@ type Options struct {
 // limits are the thresholds for background work.
 type limits struct {
 	segmentSize Position
-	// A batch smaller than maxPrewriteBatchSize that extends the file also writes zeros up to the
-	// next multiple of prewriteSize. See journal/storage-commit.md.
-	prewriteSize, maxPrewriteBatchSize int64
+	// A commit with less than maxJournalCommitSize bytes goes to the journal while that has room.
+	// See journal/commit-journal.md.
+	journalSize          int64
+	maxJournalCommitSize Position
 	// The index is flushed at maxFlushEntryCount entries or maxReplaySize bytes of log, and from
 	// minFlushEntryCount entries if the last flush was at least flushInterval ago.
 	minFlushEntryCount, maxFlushEntryCount uint64
@@ -42,12 +43,16 @@ type limits struct {
 	maxVerifiedSize Position
 	// A running store verifies one file per scrubInterval. Zero disables that.
 	scrubInterval time.Duration
+	// A running store checks once per monitorInterval that its files are still in the directory. Zero disables that.
+	monitorInterval time.Duration
+	// A read that fails with a media error is repeated after each of readRetryDelays.
+	readRetryDelays []time.Duration
 }
 
 var defaultLimits = limits{
 	segmentSize:          64 << 20,
-	prewriteSize:         int64(len(zeros)),
-	maxPrewriteBatchSize: 64 << 10,
+	journalSize:          1 << 20,
+	maxJournalCommitSize: maxDirectSize - frameHeaderSize - checksumSize,
 	minFlushEntryCount:   16 << 10,
 	maxFlushEntryCount:   128 << 10,
 	maxReplaySize:        64 << 20,
@@ -56,6 +61,8 @@ var defaultLimits = limits{
 	entryRetention:       3 * time.Second,
 	maxVerifiedSize:      256 << 20,
 	scrubInterval:        time.Minute,
+	monitorInterval:      2 * time.Second,
+	readRetryDelays:      []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second},
 }
 
 // drawLimits returns defaultLimits with randomly lowered thresholds. The owners of a group have
@@ -64,6 +71,7 @@ var defaultLimits = limits{
 func drawLimits() *limits {
 	drawn := defaultLimits
 	drawn.segmentSize -= rand.N(drawn.segmentSize / 4)
+	drawn.journalSize -= rand.N(drawn.journalSize/sectorSize/4) * sectorSize
 	drawn.minFlushEntryCount -= rand.N(drawn.minFlushEntryCount / 4)
 	drawn.maxFlushEntryCount -= rand.N(drawn.maxFlushEntryCount / 4)
 	drawn.maxReplaySize -= rand.N(drawn.maxReplaySize / 4)
@@ -86,15 +94,15 @@ func formatDirectory(fileSystem FS, path string) error {
 	if err != nil {
 		return err
 	}
-	defer directory.lock.Close()
+	defer directory.releaseLock() //nolint:errcheck // The manifest is durable by then.
 	files, err := directory.listFiles()
 	if err != nil {
 		return err
 	}
-	if files.containsStore() {
+	if files.containsStore() || len(files.journals) > 0 {
 		return fs.ErrExist
 	}
-	state := recovery{directory: directory, manifest: &manifest{origin: OriginFormatted}}
+	state := recovery{directory: directory, manifest: &manifest{id: directory.id, origin: OriginFormatted}}
 	defer state.manifest.closeFiles()
 	if err := state.startLog(0); err != nil {
 		return err
@@ -115,13 +123,17 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
+	locked.readRetryDelays = options.limits.readRetryDelays
 	state := recovery{directory: locked, limits: options.limits, manifest: &manifest{}}
-	if err := state.recoverStore(); err != nil {
-		state.manifest.closeFiles()
-		locked.lock.Close()
-		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	var direct WritableFile
+	if err = state.recoverStore(); err == nil {
+		direct, err = options.FS.OpenDirect(locked.getPath(state.manifest.journal.getName()))
 	}
-	return startStore(&state, options), nil
+	if err != nil {
+		state.manifest.closeFiles()
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), locked.releaseLock())
+	}
+	return startStore(&state, direct, options), nil
 }
 
 // recovery builds the state of a Store from a directory.
@@ -138,7 +150,14 @@ func (r *recovery) recoverStore() (err error) {
 	if r.files, err = r.directory.listFiles(); err != nil {
 		return err
 	}
+	var frames []frame
 	if !r.files.containsStore() {
+		// The first commits of a store are only in its journal.
+		if frames, err = r.readJournals(func(file retryingFile) File { return newSalvageFile(file) }); err != nil {
+			return err
+		}
+	}
+	if !r.files.containsStore() && len(frames) == 0 {
 		// A new disk, or a crash before the first manifest was written.
 		r.manifest.origin = OriginEmpty
 		err = r.startLog(0)
@@ -148,22 +167,31 @@ func (r *recovery) recoverStore() (err error) {
 	if err != nil {
 		return err
 	}
-	// Even an unchanged manifest is rewritten: the last process may have died before its rename was durable.
+	// Each Open starts a new journal, so a write that a killed process left in flight cannot reach it.
+	if r.manifest.journal, err = r.directory.createJournal(r.limits.journalSize); err != nil {
+		return err
+	}
+	r.manifest.id = r.directory.id
 	if err := r.directory.writeManifest(r.manifest); err != nil {
 		return err
 	}
 	return r.removeUnlistedFiles()
 }
 
-// startLog adds an empty active segment at base. The runs must cover all earlier segments.
-func (r *recovery) startLog(base Position) error {
+// addSegment adds an empty active segment at base.
+func (r *recovery) addSegment(base Position) error {
 	active, err := r.directory.createSegment(base)
 	if err != nil {
 		return err
 	}
-	r.manifest.segments = append(r.manifest.segments, active)
-	r.manifest.checkpoint, r.end = base, base
+	r.manifest.segments, r.end = append(r.manifest.segments, active), base
 	return nil
+}
+
+// startLog is addSegment for a store whose runs cover all earlier segments.
+func (r *recovery) startLog(base Position) error {
+	r.manifest.checkpoint = base
+	return r.addSegment(base)
 }
 
 func (r *recovery) loadStore() error {
@@ -172,15 +200,28 @@ func (r *recovery) loadStore() error {
 		return err
 	}
 	r.manifest = loaded
+	if loaded.version == formatVersion {
+		r.directory.id = loaded.id
+	}
+	if err := r.files.excludeForeignFiles(loaded); err != nil {
+		return err
+	}
 	if r.files.hasCorruptionMarker {
 		return newCorruptionError("%s exists", corruptionMarkerName)
 	}
 	// A segment is listed before its first write, so only a copy or a partial restore fails this check.
 	active := loaded.getActiveSegment()
 	for _, found := range r.files.segments {
-		if found.base >= active.base && found.salt != active.salt {
+		if isWritten(found) && found.base >= active.base && found.salt != active.salt {
 			return newCorruptionError("%s is newer than the manifest", found.getName())
 		}
+	}
+	if loaded.journal.size > 0 {
+		file, _, err := r.directory.openFile(loaded.journal.getName(), loaded.journal.size)
+		if err != nil {
+			return err
+		}
+		file.Close()
 	}
 	for i := range loaded.segments {
 		listed := &loaded.segments[i]
@@ -206,15 +247,11 @@ func (r *recovery) loadStore() error {
 // removeUnlistedFiles deletes what a crash left between a file's creation and its listing in the
 // manifest, or between its removal from the manifest and its deletion.
 func (r *recovery) removeUnlistedFiles() error {
-	isListed := map[string]bool{}
-	for _, listed := range r.manifest.segments {
-		isListed[listed.getName()] = true
+	isListed := r.manifest.getNames()
+	names := slices.DeleteFunc(r.files.getNames(), func(name string) bool { return isListed[name] })
+	if r.files.hasProbe {
+		names = append(names, probeName)
 	}
-	for _, listed := range r.manifest.runs {
-		isListed[listed.getName()] = true
-	}
-	names := slices.Concat(r.files.segmentNames, r.files.runNames)
-	names = slices.DeleteFunc(names, func(name string) bool { return isListed[name] })
 	if r.files.hasCorruptionMarker {
 		names = append(names, corruptionMarkerName)
 	}

@@ -63,7 +63,9 @@ func (s *Store) sealLog() error {
 	if err := s.waitUntil(func() bool { return !s.rotationRequested }); err != nil {
 		return err
 	}
-	sequence := s.durableSequence.Load()
+	s.mutex.Lock()
+	sequence := s.writtenSequence
+	s.mutex.Unlock()
 	s.requestFlush(sequence)
 	return s.waitUntil(func() bool { return s.recent.flushed >= sequence })
 }

@@ -11,7 +11,10 @@ const MaxValueSize = 1<<24 - 1
 const (
 	headerSize          = 32
 	valueChecksumOffset = 24
-	sectorSize          = 512
+	// sectorSize is the unit that a disk writes, and so the unit that a power loss can destroy.
+	sectorSize = 4096
+	// minPaddingUnit is the multiple to which format version 2 padded batches.
+	minPaddingUnit = 512
 
 	recordTag      = 0xD0
 	batchStartFlag = 1

@@ -18,7 +18,14 @@ func (r *recovery) replayLog() error {
 			return err
 		}
 	}
-	return r.replayActiveSegment()
+	if err := r.replayActiveSegment(); err != nil {
+		return err
+	}
+	if r.manifest.version == unjournaledFormatVersion {
+		// The last sector of that format's segment is partly filled, so no batch may follow in it.
+		return r.addSegment(alignToSector(max(r.end, r.manifest.getActiveSegment().base+1)))
+	}
+	return r.replayJournal()
 }
 
 func (r *recovery) replayEntry(replayed entry) {
@@ -26,23 +33,24 @@ func (r *recovery) replayEntry(replayed entry) {
 	r.end = replayed.getEnd()
 }
 
-// replayActiveSegment keeps the complete batches, makes them durable and removes what follows.
+// replayActiveSegment keeps the complete batches that the device has, and removes the sectors after them.
 func (r *recovery) replayActiveSegment() error {
 	active := r.manifest.getActiveSegment()
-	size, err := active.file.GetSize()
+	file, size, err := r.directory.openDurableContent(active.getName())
 	if err != nil {
 		return err
 	}
-	reader := newSegmentReader(*active, r.end)
-	reader.segment.end = active.base + Position(size)
+	defer file.Close()
+	source := *active
+	source.file, source.end = file, active.base+Position(size)
+	reader := newSegmentReader(source, r.end)
 	var batch []entry
-	lastBatchStart := active.base
 	err = reader.visitRecords(func(next record) error {
 		if batch = append(batch, next.entry); next.tag&batchEndFlag != 0 {
 			for _, complete := range batch {
 				r.replayEntry(complete)
 			}
-			lastBatchStart, batch = batch[0].position, batch[:0]
+			batch = batch[:0]
 		}
 		return nil
 	})
@@ -53,24 +61,34 @@ func (r *recovery) replayActiveSegment() error {
 		return err
 	}
 	end := max(r.end, active.base)
+	r.end = end
 	if end < active.end {
 		return newCorruptionError("log ends at position %d, but was durable up to %d", end, active.end)
 	}
-	unconfirmedStart := max(lastBatchStart, active.end)
 	active.end = end
+	paddedEnd := active.base + alignToSector(end-active.base)
+	if r.manifest.version == unjournaledFormatVersion {
+		paddedEnd = min(paddedEnd, source.end)
+	} else {
+		// A torn write can spare the last record and not its padding. A repair would rewrite the record's sector.
+		reader.reset(source, end, sectorSize)
+		if err := reader.skipPadding(); err != nil {
+			return err
+		}
+		if reader.skipHole(); reader.position < paddedEnd {
+			active.holes = append(active.holes, hole{end, paddedEnd})
+		}
+	}
 	// Truncation keeps the sectors of a torn batch from joining a later batch at the same position.
-	if err := active.file.Truncate(int64(alignToSector(end) - active.base)); err != nil {
+	if err := active.file.Truncate(int64(paddedEnd - active.base)); err != nil {
 		return err
 	}
-	if err := r.directory.writeAt(active.file, appendPadding(nil, end), int64(end-active.base)); err != nil {
-		return err
-	}
-	return r.rewriteSuffix(active, unconfirmedStart)
+	return active.file.Sync()
 }
 
-// checkTornBatch accepts the damage at the reader's position as prewritten zeros or as a crash
-// during the last write, in which any subset of the sectors may have reached the disk. A batch is
-// written only after the one before it is durable, so a later batch proves corruption instead.
+// checkTornBatch accepts the damage at the reader's position as a crash during the last write, in
+// which any subset of the sectors may have reached the disk. A batch is written only after the one
+// before it is durable, so a later batch proves corruption instead.
 func checkTornBatch(reader *segmentReader) error {
 	damageStart := reader.position
 	for {
@@ -87,18 +105,54 @@ func checkTornBatch(reader *segmentReader) error {
 	}
 }
 
-// rewriteSuffix writes the bytes of target from start again, unchanged, and syncs the file.
-// After a failed fsync Linux marks the pages clean, so they can be read although they are not on
-// disk, and another fsync alone would skip them.
-func (r *recovery) rewriteSuffix(target *segment, start Position) error {
-	for reader := newSegmentReader(*target, start); reader.position < target.end; reader.position += sequentialReadSize {
-		data, err := reader.peekBytes(sequentialReadSize)
+// readJournals returns the frames of all of the store's journals. There are two after a crash in
+// Open, and the manifest may be older than the one that has the last commits.
+func (r *recovery) readJournals(wrap func(retryingFile) File) (frames []frame, err error) {
+	for _, found := range r.files.journals {
+		file, size, err := r.directory.openDurableContent(found.getName())
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err := r.directory.writeAt(target.file, data, int64(reader.position-target.base)); err != nil {
-			return err
+		found.size = min(size, maxJournalSize)
+		decoded, err := found.readFrames(wrap(file))
+		if file.Close(); err != nil {
+			return nil, err
+		}
+		frames = append(frames, decoded...)
+	}
+	return frames, nil
+}
+
+// replayJournal appends the commits that only the journal has to the active segment, as one batch.
+func (r *recovery) replayJournal() error {
+	frames, err := r.readJournals(func(file retryingFile) File { return file })
+	if err != nil {
+		return err
+	}
+	active := r.manifest.getActiveSegment()
+	batch, err := joinFrames(frames, active.salt, alignToSector(active.end))
+	if err != nil || len(batch.data) == 0 {
+		return err
+	}
+	for position := batch.start; position < batch.getEnd(); position = r.end {
+		data := batch.data[position-batch.start:]
+		if len(data) < headerSize {
+			return newCorruptionError("journal ends within the record at position %d", position)
+		}
+		next, valid := decodeHeader(data, active.salt, position)
+		if !valid || next.getEnd() > batch.getEnd() {
+			return newCorruptionError("journal has no valid record at position %d", position)
+		}
+		if r.replayEntry(next); r.end == batch.getEnd() {
+			sealRecord(data, batchEndFlag, active.salt, position)
 		}
 	}
-	return target.file.Sync()
+	if err := r.directory.writeAt(active.file, appendPadding(batch.data, r.end), int64(batch.start-active.base)); err != nil {
+		return err
+	}
+	if err := active.file.Sync(); err != nil {
+		return err
+	}
+	active.end = r.end
+	return nil
 }

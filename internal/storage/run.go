@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	runSuffix           = ".run"
+	runNameFormat       = "%016x.run"
 	entrySize           = 32
 	spaceRangeSize      = keySize + 16
 	leafEntryCount      = 64
@@ -108,7 +108,7 @@ func decodeEntry(data []byte) entry {
 	return newEntry(decodeKey(data), littleEndian.Uint64(data[16:]), Position(littleEndian.Uint64(data[24:])), littleEndian.Uint32(data[12:]))
 }
 
-func (r *run) getName() string        { return fmt.Sprintf("%016x%s", r.salt, runSuffix) }
+func (r *run) getName() string        { return fmt.Sprintf(runNameFormat, r.salt) }
 func (r *run) getPartitionCount() int { return divideRoundingUp(r.entryCount, partitionEntryCount) }
 
 func (r *run) getLayout(partition int) partitionLayout {

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -19,9 +18,9 @@ type runWriter struct {
 // writeRun creates a synced run from the entries that produce adds. The result is empty if there
 // are none.
 func (d *storeDirectory) writeRun(produce func(*runWriter) error) ([]*run, error) {
-	created := &run{salt: rand.Uint64()}
+	created := &run{}
 	var err error
-	if created.file, err = d.createFile(created.getName()); err != nil {
+	if created.salt, created.file, err = d.createSaltedFile(runNameFormat); err != nil {
 		return nil, err
 	}
 	writer := &runWriter{directory: d, run: created}

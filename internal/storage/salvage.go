@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io"
+	"slices"
 )
 
 // salvageGap separates new positions from those of any lost suffix of the log.
@@ -17,68 +18,119 @@ type salvager struct {
 // salvageStore changes no byte of any segment. Damaged ranges become holes, so the surviving
 // records keep their positions.
 func (r *recovery) salvageStore() error {
+	if r.manifest.version != formatVersion {
+		if err := r.files.checkOneLog(); err != nil {
+			return err
+		}
+		if count := len(r.files.segments); count > 0 {
+			r.directory.id = getStoreID(r.files.segments[count-1].salt)
+		}
+	}
 	// After a crash from here on, the marker restarts the salvage.
 	if err := r.directory.createCorruptionMarker(); err != nil {
 		return err
 	}
 	r.files.hasCorruptionMarker = true
-	highest := r.files.end
-	if len(r.manifest.segments) > 0 {
-		highest = max(highest, r.manifest.getActiveSegment().end)
-	}
+	known := slices.Concat(r.files.segments, r.manifest.segments)
 	r.manifest.closeFiles()
 	r.manifest = &manifest{origin: OriginSalvaged, pruned: r.manifest.pruned, prunePending: len(r.manifest.pruned) > 0}
 	r.recent = nil
-	if err := r.directory.removeFiles(r.files.runNames); err != nil {
+	if err := r.directory.removeFiles(r.files.getRunNames()); err != nil {
 		return err
 	}
 	state := salvager{recovery: r}
-	for i, found := range r.files.segments {
-		if i+1 < len(r.files.segments) {
-			found.end = min(found.end, r.files.segments[i+1].base)
+	written := slices.DeleteFunc(slices.Clone(r.files.segments), func(s segment) bool { return !isWritten(s) })
+	for i, found := range written {
+		if i+1 < len(written) {
+			found.end = min(found.end, written[i+1].base)
 		}
 		if err := state.salvageSegment(found); err != nil {
 			return err
 		}
 	}
+	if err := state.salvageJournal(known); err != nil {
+		return err
+	}
 	if err := state.flushEntries(); err != nil {
 		return err
 	}
 	r.manifest.setRuns(r.manifest.runs)
+	var highest Position
+	for _, listed := range slices.Concat(known, r.manifest.segments) {
+		highest = max(highest, listed.end)
+	}
 	return r.startLog(alignToSector(highest + salvageGap))
 }
 
-// salvageSegment adds found to the manifest if it has a valid record.
-func (s *salvager) salvageSegment(found segment) (err error) {
-	if found.file, _, err = s.directory.openFile(found.getName(), 0); err != nil {
+// salvageJournal copies the frames after the last salvaged record, if they belong to one of the
+// known segments, to a segment of their own.
+func (s *salvager) salvageJournal(known []segment) error {
+	frames, err := s.readJournals(func(file retryingFile) File { return newSalvageFile(file) })
+	if err != nil {
 		return err
 	}
-	if err := s.indexValidRecords(&found); err != nil || found.end == found.base {
-		found.file.Close()
+	var start Position
+	if len(s.manifest.segments) > 0 {
+		last := s.manifest.getActiveSegment()
+		start = max(last.end, last.base+1)
+	}
+	frames = slices.DeleteFunc(selectFrames(frames, start), func(f frame) bool {
+		return !slices.ContainsFunc(known, func(owner segment) bool { return owner.salt == f.segmentSalt })
+	})
+	if len(frames) == 0 {
+		return nil
+	}
+	// The records verify only with their own segment's salt.
+	last := frames[len(frames)-1]
+	frames = slices.DeleteFunc(frames, func(f frame) bool { return f.segmentSalt != last.segmentSalt })
+	created := segment{base: frames[0].start, end: last.getEnd(), salt: last.segmentSalt}
+	file, err := s.directory.createDurableFile(created.getName())
+	if err != nil {
+		return err
+	}
+	for _, next := range frames {
+		err = errors.Join(err, s.directory.writeAt(file, next.data, int64(next.start-created.base)))
+	}
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return s.salvageSegment(created)
+}
+
+// salvageSegment adds found to the manifest if it has a valid record. A segment with unreadable
+// sectors is added in any case, so that its file is not deleted.
+func (s *salvager) salvageSegment(found segment) error {
+	content, _, err := s.directory.openDurableContent(found.getName())
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	source := newSalvageFile(content)
+	found.file = source
+	if err := s.indexValidRecords(&found); err != nil || !isWritten(found) && len(source.unreadableOffsets) == 0 {
+		return err
+	}
+	if found.file, _, err = s.directory.openFile(found.getName(), 0); err != nil {
 		return err
 	}
 	s.manifest.segments = append(s.manifest.segments, found)
 	return nil
 }
 
-// indexValidRecords also sets the holes and the end of target, and makes it durable.
+// indexValidRecords also sets the holes and the end of target.
 func (s *salvager) indexValidRecords(target *segment) error {
 	reader := newSegmentReader(*target, target.base)
-	lastBatchStart := target.base
 	target.end = target.base
 	for {
 		next, skipped, err := reader.readNextValid()
 		if errors.Is(err, io.EOF) {
-			return s.rewriteSuffix(target, lastBatchStart)
+			return nil
 		}
 		if err != nil {
 			return err
 		}
 		if skipped != (hole{}) {
 			target.holes = append(target.holes, skipped)
-		}
-		if next.tag&batchStartFlag != 0 {
-			lastBatchStart = next.position
 		}
 		target.end = next.getEnd()
 		s.sorter.entries = append(s.sorter.entries, next.entry)

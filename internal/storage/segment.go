@@ -9,21 +9,20 @@ import (
 )
 
 const (
-	segmentExtension   = ".log"
-	segmentNameFormat  = "%016x-%016x" + segmentExtension
+	segmentNameFormat  = "%016x-%016x.log"
 	sequentialReadSize = 256 << 10
 )
 
 // segment is one file of the log. The record at position p is at file offset p - base.
 type segment struct {
 	base  Position
-	end   Position // End of the last record known to be durable, or base.
+	end   Position // End of the last record known to be durable in the file, or base.
 	salt  uint64
 	holes []hole // Ascending.
 	file  File
 }
 
-// hole is a range of a segment in which salvage found no valid record.
+// hole is a range of a segment in which recovery found neither a valid record nor padding.
 type hole struct{ start, end Position }
 
 func (s *segment) getName() string { return fmt.Sprintf(segmentNameFormat, s.base, s.salt) }
@@ -60,7 +59,12 @@ func (r *segmentReader) isBuffered(length int) bool {
 // peekBytes returns length bytes at the current position, or fewer at the end of the segment or file.
 func (r *segmentReader) peekBytes(length int) ([]byte, error) {
 	if !r.isBuffered(length) {
-		size := min(Position(max(length, r.readSize)), r.segment.end-min(r.position, r.segment.end))
+		// A hole may have unreadable sectors, so the read ends before it.
+		end := r.segment.end
+		if next, found := r.findHole(); found {
+			end = min(end, next.start)
+		}
+		size := min(Position(max(length, r.readSize)), end-min(r.position, end))
 		var err error
 		r.bufferStart = r.position
 		r.buffer, err = r.mode.read(r.segment.file, resizeBuffer(r.buffer, int(size)), int64(r.position-r.segment.base))
@@ -143,22 +147,32 @@ func (r *segmentReader) visitRecords(visit func(record) error) error {
 	}
 }
 
-func (r *segmentReader) skipHole() {
+// findHole returns the first hole that ends after the current position.
+func (r *segmentReader) findHole() (next hole, found bool) {
 	holes := r.segment.holes
 	index := sort.Search(len(holes), func(i int) bool { return holes[i].end > r.position })
-	if index < len(holes) && holes[index].start <= r.position {
-		r.position = holes[index].end
+	if index == len(holes) {
+		return hole{}, false
+	}
+	return holes[index], true
+}
+
+func (r *segmentReader) skipHole() {
+	if next, found := r.findHole(); found && next.start <= r.position {
+		r.position = next.end
 	}
 }
 
 func (r *segmentReader) skipPadding() error {
-	length := int(alignToSector(r.position) - r.position)
-	if length == 0 || r.position+Position(length) > r.segment.end {
-		return nil
-	}
-	data, err := r.peekBytes(length)
-	if len(data) > 0 && data[0] == paddingByte && bytes.Count(data, data[:1]) == length {
+	for {
+		length := minPaddingUnit - int(r.position%minPaddingUnit)
+		if r.position+Position(length) > r.segment.end {
+			return nil
+		}
+		data, err := r.peekBytes(length)
+		if err != nil || !bytes.Equal(data, padding[:length]) {
+			return err
+		}
 		r.position += Position(length)
 	}
-	return err
 }

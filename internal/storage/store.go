@@ -19,6 +19,7 @@ var errClosed = errors.New("storage: store is closed")
 type Store struct {
 	directory *storeDirectory
 	options   Options
+	writer    *logWriter
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex             sync.Mutex
@@ -30,10 +31,12 @@ type Store struct {
 	pruneRequested    bool
 	rotationRequested bool
 	flushTarget       uint64 // The highest argument of requestFlush.
+	writtenSequence   uint64 // Entries of recent below it have their records in segments.
 	failure           error
 
 	// Written under mutex, and read without it.
 	durable         atomic.Uint64 // A Position.
+	writtenEnd      atomic.Uint64 // A Position. The durable records after it are only in the journal.
 	durableSequence atomic.Uint64 // Entries of recent below it are durable.
 
 	manifestMutex sync.Mutex // Serializes updateManifest. Taken before mutex.
@@ -43,10 +46,9 @@ type Store struct {
 	stop                                         chan struct{}
 	workers                                      sync.WaitGroup
 
-	corrupt        atomic.Bool
-	syncCount      atomic.Uint64
-	relocationEnd  atomic.Uint64 // A Position.
-	activeFileSize atomic.Int64
+	corrupt       atomic.Bool
+	syncCount     atomic.Uint64
+	relocationEnd atomic.Uint64 // A Position.
 
 	buffers readBuffers // Those of Get.
 }
@@ -61,11 +63,11 @@ func (s signal) notify() {
 	}
 }
 
-func startStore(state *recovery, options Options) *Store {
+func startStore(state *recovery, direct WritableFile, options Options) *Store {
 	s := &Store{
 		directory:       state.directory,
 		options:         options,
-		buffer:          logBuffer{end: state.end, cut: state.end, retention: options.limits.valueRetention},
+		buffer:          logBuffer{end: state.end, cut: state.end, batchEnd: state.end, retention: options.limits.valueRetention},
 		recent:          state.recent,
 		origin:          state.manifest.origin,
 		pruned:          roundLimits{},
@@ -80,23 +82,31 @@ func startStore(state *recovery, options Options) *Store {
 	}
 	s.progress.L = &s.mutex
 	maps.Copy(s.pruned, state.manifest.pruned)
+	active := state.manifest.getActiveSegment()
+	active.file = activeFile{active.file, active.base, s}
 	s.manifest.Store(state.manifest)
 	s.durable.Store(uint64(state.end))
+	s.writtenEnd.Store(uint64(state.end))
 	s.durableSequence.Store(s.recent.next)
-	writer := &logWriter{
+	s.writtenSequence = s.recent.next
+	s.writer = &logWriter{
 		store:         s,
-		active:        *state.manifest.getActiveSegment(),
+		active:        *active,
+		journal:       state.manifest.journal,
+		direct:        direct,
 		flushSequence: firstSequence,
 		flushPosition: state.manifest.checkpoint,
 		flushTime:     time.Now(),
 	}
-	s.activeFileSize.Store(int64(alignToSector(state.end) - writer.active.base))
 	s.compactorSignal.notify()
-	s.workers.Go(writer.runLoop)
+	s.workers.Go(s.writer.runLoop)
 	s.workers.Go(func() { s.runWorker(s.flusherSignal, (&indexFlusher{store: s}).flushIndex) })
 	s.workers.Go(func() { s.runWorker(s.compactorSignal, s.compactStore) })
 	if options.limits.scrubInterval > 0 {
 		s.workers.Go(s.runScrubber)
+	}
+	if interval := options.limits.monitorInterval; interval > 0 {
+		s.workers.Go(func() { s.runPeriodically(interval, s.checkFiles) })
 	}
 	return s
 }
@@ -138,9 +148,19 @@ func (s *Store) getFailure() error {
 // recordCorruption makes the next Open salvage if err is ErrCorrupt. It returns err.
 func (s *Store) recordCorruption(err error) error {
 	if errors.Is(err, ErrCorrupt) && !s.corrupt.Swap(true) {
-		return errors.Join(err, s.directory.createCorruptionMarker())
+		return errors.Join(err, s.markCorrupt())
 	}
 	return err
+}
+
+// markCorrupt creates the corruption marker, unless the path leads to another store by now.
+func (s *Store) markCorrupt() error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	if err := s.directory.checkManifest(); errors.Is(err, ErrFileChanged) {
+		return err
+	}
+	return s.directory.createCorruptionMarker()
 }
 
 func (s *Store) isClosing() bool {
@@ -152,7 +172,8 @@ func (s *Store) isClosing() bool {
 	}
 }
 
-func (s *Store) getDurable() Position { return Position(s.durable.Load()) }
+func (s *Store) getDurable() Position    { return Position(s.durable.Load()) }
+func (s *Store) getWrittenEnd() Position { return Position(s.writtenEnd.Load()) }
 
 // updateManifest applies change to a copy of the manifest, makes it durable and publishes it.
 func (s *Store) updateManifest(change func(*manifest)) error {
@@ -164,7 +185,7 @@ func (s *Store) updateManifest(change func(*manifest)) error {
 	next := *s.manifest.Load()
 	next.segments = slices.Clone(next.segments)
 	active := next.getActiveSegment()
-	active.end = max(active.end, s.getDurable())
+	active.end = max(active.end, s.getWrittenEnd())
 	change(&next)
 	if err := s.directory.writeManifest(&next); err != nil {
 		s.recordFailure(err)
@@ -202,7 +223,7 @@ func (s *Store) Put(key Key, fingerprint uint64, value []byte) Position {
 }
 
 func (s *Store) putLocked(key Key, fingerprint uint64, value []byte) Position {
-	s.recent.addEntry(s.buffer.addRecord(key, fingerprint, value, s.getDurable()))
+	s.recent.addEntry(s.buffer.addRecord(key, fingerprint, value, s.getWrittenEnd()))
 	return s.buffer.end
 }
 
@@ -222,11 +243,12 @@ func (s *Store) GetEnd() Position {
 // GetStats returns the current disk usage and counters.
 func (s *Store) GetStats() Stats {
 	stats := Stats{
-		DiskBytes:    uint64(s.activeFileSize.Load()),
 		SyncCount:    s.syncCount.Load(),
 		BytesWritten: s.directory.bytesWritten.Load(),
 	}
-	current := s.manifest.Load()
+	writtenEnd, current := s.getWrittenEnd(), s.manifest.Load()
+	base := current.getActiveSegment().base
+	stats.DiskBytes = uint64(current.journal.size) + uint64(max(alignToSector(writtenEnd), base)-base)
 	for _, sealed := range current.getSealedSegments() {
 		stats.DiskBytes += uint64(sealed.end - sealed.base)
 	}
@@ -253,12 +275,19 @@ func (s *Store) Close() error {
 	s.writerSignal.notify()
 	s.workers.Wait()
 
+	s.writer.direct.Close() // Sync has reported the outcome of every write.
+
 	// With the durable end in the manifest, damage to the last batch is not mistaken for a torn write.
-	err := s.updateManifest(func(*manifest) {})
+	// That batch has the records of all frames.
+	emptied := s.writer.journal
+	err := s.updateManifest(func(next *manifest) { next.journal = journal{} })
+	if err == nil {
+		err = s.directory.discardFile(emptied.file, emptied.getName())
+	}
 	if s.corrupt.Load() {
 		// The attempt in recordCorruption may have failed.
-		err = errors.Join(err, s.directory.createCorruptionMarker())
+		err = errors.Join(err, s.markCorrupt())
 	}
 	s.manifest.Load().closeFiles()
-	return errors.Join(err, s.directory.lock.Close())
+	return errors.Join(err, s.directory.releaseLock())
 }

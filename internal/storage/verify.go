@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"errors"
+	"io/fs"
 	"math/rand/v2"
-	"time"
+	"slices"
 )
 
 // verifyFiles checks every checksum of a store with at most maxVerifiedSize bytes of log. Damage
@@ -32,23 +34,70 @@ func (r *recovery) verifyFiles() error {
 // runScrubber verifies one file per scrubInterval, in rotation, so that damage is repaired while
 // the group's other disks are still whole. It starts anywhere, in case the node often restarts.
 func (s *Store) runScrubber() {
-	due, turn := make(signal, 1), rand.IntN(1<<20)
-	timer := time.AfterFunc(s.options.limits.scrubInterval, due.notify)
-	defer timer.Stop()
-	s.runWorker(due, func() (err error) {
-		defer timer.Reset(s.options.limits.scrubInterval)
-		durable, current := s.getDurable(), s.manifest.Load()
-		if index := turn % (len(current.segments) + len(current.runs)); index < len(current.segments) {
-			err = verifySegment(current.findSegment(current.segments[index].base, durable))
-		} else {
-			err = verifyRun(current.runs[index-len(current.segments)])
-		}
+	fileIndex := rand.IntN(1 << 20)
+	s.runPeriodically(s.options.limits.scrubInterval, func() error {
+		writtenEnd, current := s.getWrittenEnd(), s.manifest.Load()
+		err := s.scrubFile(current, fileIndex, writtenEnd)
 		if err != nil && s.manifest.Load() != current {
-			return nil //nolint:nilerr // Compaction may have removed the file; the next turn retries.
+			return nil //nolint:nilerr // Compaction may have removed the file; the next call retries.
 		}
-		turn++
+		fileIndex++
+		if errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(ErrFileChanged, err)
+		}
 		return err
 	})
+}
+
+// scrubFile verifies the device's copy of a file of current, which the page cache could hide.
+func (s *Store) scrubFile(current *manifest, fileIndex int, writtenEnd Position) error {
+	name, verify := current.journal.getName(), func(file File) error { return s.verifyJournal(current, file) }
+	switch index := fileIndex % (len(current.segments) + len(current.runs) + 1); {
+	case index < len(current.segments):
+		listed := current.segments[index]
+		if index == len(current.segments)-1 {
+			listed.end = max(listed.end, writtenEnd)
+		}
+		name, verify = listed.getName(), func(file File) error {
+			listed.file = file
+			return verifySegment(listed)
+		}
+	case index < len(current.segments)+len(current.runs):
+		listed := *current.runs[index-len(current.segments)]
+		name, verify = listed.getName(), func(file File) error {
+			listed.file = file
+			return verifyRun(&listed)
+		}
+	}
+	file, err := s.directory.openUncached(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return verify(file)
+}
+
+// verifyJournal checks that file has all durable records that the active segment lacks.
+func (s *Store) verifyJournal(current *manifest, file File) error {
+	s.mutex.Lock()
+	writtenEnd, durable := s.getWrittenEnd(), s.getDurable()
+	s.mutex.Unlock()
+	if durable == writtenEnd {
+		return nil
+	}
+	frames, err := current.journal.readFrames(file)
+	if err == nil {
+		// The read may have seen a later frame without its predecessor.
+		frames = slices.DeleteFunc(frames, func(f frame) bool { return f.start >= durable })
+		var joined extent
+		if joined, err = joinFrames(frames, current.getActiveSegment().salt, alignToSector(writtenEnd)); err == nil && joined.getEnd() < durable {
+			err = newCorruptionError("%s ends at position %d, expected %d", current.journal.getName(), joined.getEnd(), durable)
+		}
+	}
+	if s.getWrittenEnd() != writtenEnd {
+		return nil // The writer has reused the journal meanwhile.
+	}
+	return err
 }
 
 func verifySegment(listed segment) error {

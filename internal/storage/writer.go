@@ -2,29 +2,36 @@ package storage
 
 import "time"
 
-// zeros is the source of prewritten bytes.
-var zeros [256 << 10]byte
-
-// logWriter is the state of the goroutine that writes the log.
+// logWriter makes the buffered records durable. A small commit becomes a frame in the journal. Any
+// other commit appends a batch to the active segment, together with the records of all frames, and
+// so empties the journal. No write touches a sector that has the only copy of a durable record.
 type logWriter struct {
-	store  *Store
-	active segment
-	// direct is a second handle on the active segment, or nil before its first use.
-	direct WritableFile
-	batch  []extent
+	store   *Store
+	active  segment
+	journal journal
+	// direct is a second handle on the journal.
+	direct        WritableFile
+	journalOffset int64 // Offset of the next frame.
+	extents       []extent
+	frame         []byte
 
-	// The durable end at the last flush request.
+	// The end of the segment's records at the last flush request.
 	flushSequence uint64
 	flushPosition Position
 	flushTime     time.Time
 }
 
+// commit is the log from start to end, which is not durable yet.
+type commit struct {
+	start, end Position
+	sequence   uint64 // Sequence number of the first index entry after end.
+}
+
 func (w *logWriter) runLoop() {
 	s := w.store
-	defer w.closeDirect()
 	for range s.writerSignal {
 		isLast := s.isClosing()
-		if err := w.commitBatch(); err != nil {
+		if err := w.commitRecords(isLast); err != nil {
 			s.recordFailure(err)
 			if s.options.OnFailure != nil && !s.isClosing() {
 				s.options.OnFailure(s.getFailure())
@@ -37,38 +44,57 @@ func (w *logWriter) runLoop() {
 	}
 }
 
-// commitBatch makes the buffered records durable, then serves the requests that waited for them.
-func (w *logWriter) commitBatch() error {
+// fitsJournal reports whether the records since the last cut may become a frame. It requires Store.mutex.
+func (w *logWriter) fitsJournal() bool {
+	s := w.store
+	size := s.buffer.getUncutSize()
+	return size < s.options.limits.maxJournalCommitSize && w.journalOffset+computeFrameSize(size) <= w.journal.size &&
+		s.buffer.end < w.active.base+s.options.limits.segmentSize && !s.rotationRequested
+}
+
+// cutCommit takes the records since the last cut. It requires Store.mutex.
+func (w *logWriter) cutCommit() commit {
+	s := w.store
+	next := commit{start: s.buffer.end - s.buffer.getUncutSize(), end: s.buffer.end, sequence: s.recent.next}
+	s.buffer.cut = s.buffer.end
+	w.extents = s.buffer.appendExtents(w.extents[:0], next.start, next.end)
+	return next
+}
+
+// commitRecords makes the buffered records durable, then serves the requests that waited for them.
+func (w *logWriter) commitRecords(isLast bool) error {
 	s := w.store
 	s.mutex.Lock()
-	w.batch = s.buffer.cutBatch(w.batch[:0])
-	end, sequence, origin, failure := s.buffer.end, s.recent.next, s.origin, s.failure
-	rotationRequested, needsPageCache := s.rotationRequested, s.buffer.isFull()
-	s.mutex.Unlock()
+	origin, failure, rotationRequested := s.origin, s.failure, s.rotationRequested
 	if failure != nil {
+		s.mutex.Unlock()
 		return failure
 	}
-
-	hasRecords := len(w.batch) > 0
-	if hasRecords {
-		if err := w.writeBatch(end, needsPageCache); err != nil {
-			return err
-		}
-		if err := w.publishBatch(end, sequence); err != nil {
-			return err
-		}
-		w.requestFlushIfDue(end, sequence)
+	needsBatch := isLast || rotationRequested || s.buffer.getUncutSize() > 0 && !w.fitsJournal()
+	next := w.cutCommit()
+	hasRecords := next.start < next.end
+	if needsBatch {
+		w.cutBatch(next)
 	}
-	if origin != s.manifest.Load().origin {
-		if err := s.updateManifest(func(next *manifest) { next.origin = origin }); err != nil {
-			return err
-		}
+	s.mutex.Unlock()
+
+	var err error
+	if needsBatch && len(w.extents) > 0 {
+		err = w.writeBatch(next)
+	} else if hasRecords {
+		err = w.writeFrame(next)
+	}
+	if err == nil && origin != s.manifest.Load().origin {
+		err = s.updateManifest(func(next *manifest) { next.origin = origin })
+	}
+	if err != nil {
+		return err
 	}
 	if hasRecords && s.options.OnDurable != nil && !s.isClosing() {
-		s.options.OnDurable(end)
+		s.options.OnDurable(next.end)
 	}
-	if end >= w.active.base+s.options.limits.segmentSize || rotationRequested && end > w.active.base {
-		if err := w.rotateSegment(alignToSector(end)); err != nil {
+	if needsBatch && next.end > w.active.base && (rotationRequested || next.end >= w.active.base+s.options.limits.segmentSize) {
+		if err := w.rotateSegment(alignToSector(next.end)); err != nil {
 			return err
 		}
 	}
@@ -81,68 +107,82 @@ func (w *logWriter) commitBatch() error {
 	return nil
 }
 
-// selectFile returns the handle for the batch up to end. A direct write is cheaper, but it must not
-// extend the file, and a log that outgrows its buffer needs the page cache to serve its recent records.
-func (w *logWriter) selectFile(end Position, needsPageCache bool) (WritableFile, error) {
-	if needsPageCache || int64(end-w.active.base) > w.store.activeFileSize.Load() {
-		return w.active.file, nil
+// cutBatch sets w.extents to all records that the segment lacks, and their padding. It requires Store.mutex.
+func (w *logWriter) cutBatch(next commit) {
+	s := w.store
+	if s.getWrittenEnd() >= next.end {
+		return
 	}
-	if w.direct == nil {
-		directory := w.store.directory
-		opened, err := directory.fs.OpenDirect(directory.getPath(w.active.getName()))
-		if err != nil {
-			return nil, err
-		}
-		w.direct = opened
+	if next.start == next.end {
+		// The last record is in a frame, so it is sealed already, and readers may be copying it.
+		sealRecord(s.buffer.getLastRecord(), batchEndFlag, w.active.salt, s.buffer.lastPosition)
 	}
-	return w.direct, nil
+	s.buffer.padBatch()
+	w.extents = s.buffer.appendExtents(w.extents[:0], alignToSector(s.getWrittenEnd()), alignToSector(next.end))
 }
 
-func (w *logWriter) closeDirect() {
-	if w.direct != nil {
-		w.direct.Close() // Sync has reported the outcome of every write
-		w.direct = nil
+// stageFrame passes the frame of next to w.direct, whose Sync makes it durable.
+func (w *logWriter) stageFrame(next commit) error {
+	s := w.store
+	for _, records := range w.extents {
+		records.seal(w.active.salt, next, alignToSector(s.getWrittenEnd()), 0)
 	}
+	w.frame = w.journal.encodeFrame(w.frame, w.journalOffset, w.active.salt, w.extents)
+	clear(w.extents)
+	offset := w.journalOffset
+	w.journalOffset += int64(len(w.frame))
+	return s.directory.writeAt(w.direct, w.frame, offset)
 }
 
-func (w *logWriter) writeBatch(end Position, needsPageCache bool) error {
-	s, start := w.store, w.batch[0].start
-	file, err := w.selectFile(end, needsPageCache)
-	if err != nil {
+func (w *logWriter) writeFrame(next commit) error {
+	if err := w.stageFrame(next); err != nil {
 		return err
 	}
-	for _, next := range w.batch {
-		next.seal(w.active.salt, start, end)
-		if err := s.directory.writeAt(file, next.data, int64(next.start-w.active.base)); err != nil {
+	if err := w.direct.Sync(); err != nil {
+		return err
+	}
+	return w.publishCommit(next, false)
+}
+
+func (w *logWriter) writeBatch(next commit) error {
+	s, batchStart := w.store, w.extents[0].start
+	// A write would extend a truncated file, and so hide the truncation from the file monitor.
+	if err := s.directory.checkFile(w.active.file, w.active.getName(), int64(batchStart-w.active.base)); err != nil {
+		return err
+	}
+	for _, records := range w.extents {
+		records.seal(w.active.salt, next, batchStart, next.end)
+		if err := s.directory.writeAt(w.active.file, records.data, int64(records.start-w.active.base)); err != nil {
 			return err
 		}
 	}
-	clear(w.batch)
-	if size := int64(alignToSector(end) - w.active.base); size > s.activeFileSize.Load() {
-		// Later batches overwrite the zeros, so their syncs change no file metadata.
-		if limits := s.options.limits; int64(end-start) < limits.maxPrewriteBatchSize {
-			count := limits.prewriteSize - size%limits.prewriteSize
-			if err := s.directory.writeAt(file, zeros[:count], size); err != nil {
-				return err
-			}
-			size += count
-		}
-		s.activeFileSize.Store(size)
+	clear(w.extents)
+	if err := w.active.file.Sync(); err != nil {
+		return err
 	}
-	return file.Sync()
+	w.journalOffset = 0
+	if err := w.publishCommit(next, true); err != nil {
+		return err
+	}
+	w.requestFlushIfDue(next.end, next.sequence)
+	return nil
 }
 
-func (w *logWriter) publishBatch(end Position, sequence uint64) error {
+func (w *logWriter) publishCommit(done commit, isInSegment bool) error {
 	s := w.store
 	s.syncCount.Add(1)
 	s.mutex.Lock()
-	failure := s.failure
-	if failure == nil {
-		s.durableSequence.Store(sequence)
-		s.durable.Store(uint64(end))
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return s.failure
 	}
-	s.mutex.Unlock()
-	return failure
+	s.durableSequence.Store(done.sequence)
+	s.durable.Store(uint64(done.end))
+	if isInSegment {
+		s.writtenSequence = done.sequence
+		s.writtenEnd.Store(uint64(done.end))
+	}
+	return nil
 }
 
 func (w *logWriter) requestFlushIfDue(end Position, sequence uint64) {
@@ -160,12 +200,11 @@ func (w *logWriter) rotateSegment(base Position) error {
 	if err != nil {
 		return err
 	}
+	created.file = activeFile{created.file, base, w.store}
 	if err := w.store.updateManifest(func(next *manifest) { next.segments = append(next.segments, created) }); err != nil {
 		created.file.Close()
 		return err
 	}
-	w.closeDirect()
 	w.active = created
-	w.store.activeFileSize.Store(0)
 	return nil
 }

@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ErrFileChanged reports that another program deleted, replaced or truncated a file of an open
+// store. The next Open decides what the directory then holds.
+var ErrFileChanged = errors.New("storage: another program changed the data directory")
+
+// runPeriodically calls work once per interval, until it fails or the store closes.
+func (s *Store) runPeriodically(interval time.Duration, work func() error) {
+	due := make(signal, 1)
+	timer := time.AfterFunc(interval, due.notify)
+	defer timer.Stop()
+	s.runWorker(due, func() error {
+		defer timer.Reset(interval)
+		return work()
+	})
+}
+
+// checkFiles fails unless the next Open would find the files that the store has open. Writes to a
+// deleted file succeed, so nothing else reveals that they will be lost.
+func (s *Store) checkFiles() error {
+	s.manifestMutex.Lock()
+	current, err := s.manifest.Load(), s.directory.checkManifest()
+	s.manifestMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	err = s.directory.checkFile(current.journal.file, current.journal.getName(), current.journal.size)
+	for _, listed := range current.segments {
+		err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), int64(listed.end-listed.base)))
+	}
+	for _, listed := range current.runs {
+		err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), listed.getFileSize()))
+	}
+	if s.manifest.Load() != current {
+		return nil // Compaction may have removed a file; the next call checks again.
+	}
+	return err
+}
+
+// checkFile returns ErrFileChanged unless name refers to file and file has at least minSize bytes.
+func (d *storeDirectory) checkFile(file File, name string, minSize int64) error {
+	isLinked, err := file.IsLinkedAt(d.getPath(name))
+	if err != nil {
+		return err
+	}
+	if !isLinked {
+		return fmt.Errorf("%w: %s was deleted or replaced", ErrFileChanged, d.getPath(name))
+	}
+	size, err := file.GetSize()
+	if err == nil && size < minSize {
+		return fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrFileChanged, d.getPath(name), size, minSize)
+	}
+	return err
+}
+
+// checkManifest returns ErrFileChanged unless the path of the directory still leads to the
+// manifest that writeManifest wrote last, if there is one. It requires Store.manifestMutex.
+func (d *storeDirectory) checkManifest() error {
+	written := &d.writtenManifest
+	if written.file == nil {
+		return nil
+	}
+	if err := d.checkFile(written.file, manifestName, written.size); err != nil {
+		return err
+	}
+	checksum, err := readAvailable(written.file, make([]byte, checksumSize), written.size-checksumSize)
+	if err == nil && !bytes.Equal(checksum, written.checksum[:]) {
+		return fmt.Errorf("%w: %s was overwritten", ErrFileChanged, d.getPath(manifestName))
+	}
+	return err
+}

@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// allocateAligned returns page-aligned memory, as O_DIRECT requires. Release it with unix.Munmap.
+func allocateAligned(size int) ([]byte, error) {
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+}
+
+// uncachedFile reads with O_DIRECT, which neither uses nor evicts the page cache.
+type uncachedFile struct {
+	osFile
+	sectors []byte
+}
+
+// OpenUncached implements FS. On a file system without O_DIRECT, it evicts the file from the page cache.
+func (OSFS) OpenUncached(path string) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECT, 0)
+	if errors.Is(err, syscall.EINVAL) {
+		if file, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.
+		return osFile{file}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	sectors, err := allocateAligned(sequentialReadSize + sectorSize)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &uncachedFile{osFile{file}, sectors}, nil
+}
+
+func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	for count < len(buffer) {
+		start := offset + int64(count)
+		skipped := int(start % sectorSize)
+		sectors := f.sectors[:min(len(f.sectors), int(alignToSector(Position(skipped+len(buffer)-count))))]
+		// os.File.ReadAt would continue a short read at an unaligned offset.
+		length, err := unix.Pread(int(f.Fd()), sectors, start-int64(skipped))
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case err != nil:
+			return count, &os.PathError{Op: "read", Path: f.Name(), Err: err}
+		case length <= skipped:
+			return count, io.EOF
+		default:
+			count += copy(buffer[count:], sectors[skipped:length])
+		}
+	}
+	return count, nil
+}
+
+func (f *uncachedFile) Close() error { return errors.Join(f.osFile.Close(), unix.Munmap(f.sectors)) }
