@@ -7,24 +7,39 @@
 //
 // # Files
 //
-//	MANIFEST       format version, origin, checkpoint, pruned ranges, and the list of files
+//	MANIFEST       format version, store ID, origin, checkpoint, pruned ranges, and the list of files
 //	BASE-SALT.log  a segment: the log from position BASE
 //	SALT.run       a run
+//	SALT.journal   the newest small commits; removed by Close
 //	CORRUPT        an empty marker that makes the next Open salvage
 //
 // Integers are little-endian and checksums are CRC-32C. A block is a payload followed by its
 // checksum XOR a hash of the file's random salt and the block's offset, so it verifies nowhere else.
+// The upper half of a salt is the store ID.
+//
+// A power loss can destroy every 4,096-byte sector that is being written. So no write, in a commit or
+// in Open, touches a sector that has the only copy of a durable record.
 //
 // # Segments
 //
 // A segment is a sequence of batches. A batch is the records of one sync, padded with 0xA7 to a
-// multiple of 512 bytes, so that no batch shares a sector with an earlier one. A record is a
+// multiple of 4,096 bytes, so that no batch shares a sector with an earlier one. A record is a
 // 32-byte header block followed by the value:
 //
 //	tag (1) | value length (3) | space (4) | round (8) | fingerprint (8) |
 //	value checksum (4) | header checksum (4) | value
 //
 // The tag is 0xD0, plus 1 in the first record of a batch, plus 2 in the last.
+//
+// # Journal
+//
+// A small commit writes one frame, which is a block padded with zeros to whole sectors:
+//
+//	position (8) | segment salt (8) | length (4) | records | checksum (4)
+//
+// Frames follow one another from offset 0, and their records continue the active segment without
+// padding. The commit that finds no room writes the records of all frames and its own as one batch.
+// The next frame is then at offset 0 again. Open ignores the frames before the end of the segment.
 //
 // # Runs
 //
@@ -43,7 +58,11 @@
 // 8-byte integer, and a list starts with its length. Every version keeps the magic, the version
 // field and the checksum where they are.
 //
-//	"qcmeshkv" | version | origin | checkpoint | prune pending |
+//	"qcmeshkv" | version | store ID | journal salt | journal size (0 without a journal) |
+//	origin | checkpoint | prune pending |
 //	list of segments (base | end | salt | list of holes (start | end)) |
 //	list of runs (salt | entry count | space count) | list of pruned ranges (space | round)
+//
+// Version 2 lacks the three fields after the version, and pads batches to 512 bytes. Open keeps its
+// segments as they are, and starts a new one.
 package storage

@@ -201,6 +201,7 @@ func (h *history) verifyPrefix(store *testStore) int {
 	for key, fingerprint := range fingerprints {
 		value, err := store.Get(key)
 		requireNoError(t, err)
+		value = bytes.Clone(value) // verifyLookups calls GetCached, which reuses the memory.
 		requireEqual(t, "value is nil", value == nil, fingerprint == 0)
 		store.verifyLookups(key, uint64(fingerprint), value)
 		if fingerprint == 0 && h.pruned.containsKey(key) {
