@@ -23,7 +23,7 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 		Use:   "node --id NODE",
 		Short: "Run one verifier in the foreground",
 		Long: "Run one verifier in the foreground, with JSON logs on standard error.\n" +
-			"Exit status 78 means that another copy has superseded it: do not restart it.",
+			"Exit status 78 means that another copy has superseded it: do not restart it automatically.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			id, err := topology.ParseNodeID(idText)

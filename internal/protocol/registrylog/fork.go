@@ -3,11 +3,16 @@ package registrylog
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
+
+// suspicionTimeout lets a suspected split view end once the other node has stopped.
+// It is several heartbeats, each of which can show the difference again.
+const suspicionTimeout = 5 * heartbeatInterval
 
 // forkState is what a node knows of registry logs that differ from its own.
 //
@@ -19,9 +24,10 @@ type forkState struct {
 	// orderedRestoreID is the registry group's latest restore order that named
 	// this process. The order precedes that restore's entry in the log.
 	orderedRestoreID uint64
-	// suspected is a split view that a recovering or obsolete peer showed during
-	// this node's recovery. The recovery continues, and its success clears it.
-	suspected error
+	// suspected is a split view between this node and a peer that are both recovering.
+	// The recovery continues. Its success clears suspected, and so does suspectedUntil.
+	suspected      error
+	suspectedUntil time.Time
 	// reported has the nodes whose forks are already in the process log.
 	reported map[topology.NodeID]bool
 }
@@ -29,7 +35,7 @@ type forkState struct {
 // GetSplitView returns an error if this node must hold because another node
 // showed a different log.
 func (l *Log) GetSplitView() error {
-	if l.splitView == nil && !l.host.Active {
+	if l.splitView == nil && !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil) {
 		return l.fork.suspected
 	}
 	return l.splitView
@@ -72,10 +78,9 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 		l.reportSplitView(fmt.Errorf("%w; this node missed restore %d, so restart it to refill its disk", difference, m.RestoreID))
 	case m.RestoreID == ownRestoreID && m.Active:
 		l.reportSplitView(difference)
+	case m.RestoreID == ownRestoreID && !h.Active:
+		l.fork.suspected, l.fork.suspectedUntil = fmt.Errorf("split view: %w", difference), h.Now.Add(suspicionTimeout)
 	default:
-		if !h.Active {
-			l.fork.suspected = fmt.Errorf("split view: %w", difference)
-		}
 		l.logIgnoredFork(from.Node, difference)
 	}
 }
