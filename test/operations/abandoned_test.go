@@ -92,20 +92,3 @@ func waitForStoredEvidence(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID
 		return nil
 	})
 }
-
-// waitForAnswers waits until every node reports its status.
-func waitForAnswers(t *testing.T, mesh *meshtest.Mesh) {
-	t.Helper()
-	observer := mesh.OpenAdmin()
-	meshtest.WaitUntil(t, func() error {
-		var failures []error
-		for _, group := range observer.FetchStatus(t.Context()).Groups {
-			for _, node := range group.Nodes {
-				if node.Error != "" {
-					failures = append(failures, errors.New(node.Error))
-				}
-			}
-		}
-		return errors.Join(failures...)
-	})
-}

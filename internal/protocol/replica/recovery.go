@@ -188,6 +188,7 @@ func (r *Replica) sendRecoveryRequests() {
 	r.log.AnnounceToGroup()
 	// Ask every owner each time: one that was recovering may be active by now.
 	h.Broadcast(h.Group, bitset.Only(h.Slot), &request)
+	r.requestNewIncarnations()
 	r.queryWitnesses()
 }
 

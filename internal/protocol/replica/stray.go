@@ -64,12 +64,3 @@ func (r *Replica) handleAddressInUse(from host.Peer, m *wire.AddressInUse) {
 		h.Fail(fmt.Errorf("another process is active at the address of %s in the address book: %w", h.ID, host.ErrSuperseded))
 	}
 }
-
-// handleSuperseded stops this process and leaves its disk usable. A restart can
-// fence the other copy only if W peers reach this one at the node's address, and
-// then they do not reach the other, so two copies cannot alternate.
-func (r *Replica) handleSuperseded(from host.Peer, m *wire.Superseded) {
-	if h := r.host; h.Active && m.Vector[h.Slot] > h.Vector[h.Slot] {
-		h.Fail(fmt.Errorf("%s has fenced incarnation %d with %d: %w", from.Node, h.Vector[h.Slot], m.Vector[h.Slot], host.ErrSuperseded))
-	}
-}

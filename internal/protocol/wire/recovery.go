@@ -140,9 +140,17 @@ func (m *Report) Code(c *codec.Coder) {
 	m.End.Code(c)
 }
 
-// Superseded answers the Report of an incarnation that a peer has fenced.
-type Superseded struct{ Vector quorum.Vector }
+// Superseded tells an active node that a peer has fenced its incarnation.
+type Superseded struct {
+	Vector quorum.Vector
+	// IsUnchecked means that the sender is recovering. The receiver then recovers
+	// again instead of exiting.
+	IsUnchecked bool
+}
 
 func (*Superseded) Kind() Kind { return kindSuperseded }
 
-func (m *Superseded) Code(c *codec.Coder) { m.Vector.Code(c) }
+func (m *Superseded) Code(c *codec.Coder) {
+	m.Vector.Code(c)
+	c.Bool(&m.IsUnchecked)
+}

@@ -3,11 +3,17 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
+
+// oldMachineLifetime bounds the run of a replaced machine. It exits by itself only
+// if its address book still leads to a node that has the new one.
+const oldMachineLifetime = 10 * time.Second
 
 var addressBookCache cache[string, authority.Signed]
 
@@ -70,7 +76,39 @@ func (n *node) startStray(content image) *process {
 	return startProcess(n, &disk{image: content, placement: placement{addressBook: n.addressBook}})
 }
 
-func (m *mesh) checkStraysExited() error {
+// switchOff stops the copy on d for good.
+func (n *node) switchOff(d *disk) {
+	if d.process != nil {
+		d.process.crash()
+	}
+	n.removeDisk(d)
+}
+
+// detectRepeatedRecovery handles an active process that has begun to recover again.
+// A superseded copy thereby becomes a stale disk, which the bound must allow.
+func (p *process) detectRepeatedRecovery() {
+	m, n := p.mesh, p.node
+	if p.activationEnd == 0 || p.verifier.Active || p.verifier.Err() != nil {
+		return
+	}
+	m.logf("%s recovers again", p)
+	if p.disk != n.current && !n.isStale() && m.countStale(n.group)+1 >= m.layout.Majority() {
+		p.verifier.Fail(host.ErrSuperseded)
+		return
+	}
+	p.activationEnd, p.hasRecovered, p.hasBeenActive = 0, false, true
+}
+
+// checkCopiesSettled returns nil if no stray copy runs, and no owner has fenced a voter.
+func (m *mesh) checkCopiesSettled() error {
+	for _, n := range m.nodes {
+		voter := n.findVoter().verifier
+		for _, owner := range m.getOwners(n.group) {
+			if owner.findVoter().verifier.Vector[voter.Slot] > voter.Vector[voter.Slot] {
+				return fmt.Errorf("%s has fenced %s, which still runs", owner.id, n.id)
+			}
+		}
+	}
 	index := slices.IndexFunc(m.processes, func(p *process) bool { return p.disk.isStray() && p.isRunning() })
 	if index >= 0 {
 		return fmt.Errorf("the stray copy %s still runs", m.processes[index])
@@ -102,6 +140,7 @@ func (g *faultGenerator) replaceMachine(p *process) {
 	n.replaceDisk(emptyImage)
 	if g.drawBool(0.5) {
 		n.disks = append(n.disks, oldMachine)
+		g.schedule(oldMachineLifetime, func() { n.switchOff(oldMachine) })
 	}
 	g.scheduleStart(n)
 	informedRate := drawElement(g.random, 0, 0.5, 1)

@@ -72,7 +72,7 @@ func startFaults(m *mesh, duration time.Duration) {
 	for range 2 + m.random.IntN(5) {
 		g.mix = append(g.mix, drawElement(m.random, faultKinds...))
 	}
-	if m.restores.abandonedLog != nil {
+	if m.restores.abandonedDisks != nil {
 		g.mix = append(g.mix, (*faultGenerator).startAbandonedBackup)
 	}
 	for range m.random.IntN(3) {

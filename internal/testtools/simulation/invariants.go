@@ -23,7 +23,7 @@ func (k *checker) observeUpdate(update *registry.Update) {
 // observeLog checks that p's registry log agrees with every log seen so far.
 func (k *checker) observeLog(p *process) {
 	local := p.verifier.Registry
-	if k.mesh.hasAbandonedLog(p) {
+	if k.mesh.restores.isForkExpected || k.mesh.hasAbandonedLog(p) {
 		return
 	}
 	if size := min(local.Size(), k.log.Size()); local.CheckpointAt(size) != k.log.CheckpointAt(size) {
@@ -152,7 +152,7 @@ func (k *checker) checkSettled() error {
 			return fmt.Errorf("%s has a proposal or a proof that is not in the log", n.id)
 		}
 	}
-	if err := k.mesh.checkStraysExited(); err != nil {
+	if err := k.mesh.checkCopiesSettled(); err != nil {
 		return err
 	}
 	if pending := k.log.GetPendingBarriers(); len(pending) > 0 {

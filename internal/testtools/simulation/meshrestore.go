@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -16,8 +18,10 @@ type restoreHistory struct {
 	// Its first sharedSize entries survived.
 	abandonedLog *registry.State
 	sharedSize   uint64
-	// abandonedDisks has each node's disk before that rollback.
+	// abandonedDisks has each node's disk before that rollback, once the restore has ended.
 	abandonedDisks []image
+	// isForkExpected turns the comparison of the nodes' logs off.
+	isForkExpected bool
 }
 
 func (h *restoreHistory) chooseID() uint64 {
@@ -25,48 +29,106 @@ func (h *restoreHistory) chooseID() uint64 {
 	return h.lastID
 }
 
-// runMeshRestore is `restore --all` after rollBackMesh.
+// runMeshRestore backs up a settled mesh, lets it go on with restarts and perhaps
+// a new epoch, rolls every node back, and runs `restore --all` under faults.
 func (m *mesh) runMeshRestore() {
-	m.rollBackMesh()
-	update, id := new(registry.Update), m.restores.chooseID()
-	for group := range topology.GroupID(m.getGroupCount()) {
-		update.Restores = append(update.Restores, registry.Restore{ID: id, Group: group})
-		m.orderRestore(update.Restores[group])
+	backup := m.backUpMesh()
+	backup.keepsAnchors = m.drawBool(0.5)
+	for range m.random.IntN(4) {
+		m.restartInTurn(m.getOwners(m.drawGroup())...)
+	}
+	if m.drawBool(0.7) {
+		m.acceptInNewEpoch(m.drawGroup())
+	}
+	abandoned := m.rollBackMesh(backup, m.nodes...)
+	update := m.orderRestores(m.getGroupCount())
+	if duration := drawElement(m.random, 0, 200*time.Millisecond); duration > 0 {
+		startFaults(m, duration)
+		m.schedule(m.drawDuration(duration), func() { (&workload{mesh: m}).sendUpdate(update) })
+		m.runFor(duration)
+		m.stopFaults()
+		m.runUntil(m.checkCopiesRecovered)
 	}
 	m.applyUpdate(update)
 	m.waitUntilSettled()
 	// This epoch gets the ID of the abandoned one.
-	m.acceptInNewEpoch(topology.GroupID(m.random.IntN(m.getGroupCount())))
+	m.acceptInNewEpoch(m.drawGroup())
 	m.runFor(witnessDelay)
+	m.restores.abandonedDisks = abandoned
 	m.mark(restoredMesh)
 }
 
-// rollBackMesh backs up a settled mesh, lets it go on with restarts and perhaps a
-// new epoch, and starts every node from the backup. The checker forgets the same.
-func (m *mesh) rollBackMesh() {
-	m.runFor(witnessDelay)
-	backups, earlier := m.listCurrentDisks(), m.checker.clone()
-	for range m.random.IntN(4) {
-		for _, n := range m.getOwners(drawElement(m.random, m.nodes...).group) {
-			n.restartProcess()
-			m.waitForRecovery(n)
+func (m *mesh) drawGroup() topology.GroupID {
+	return topology.GroupID(m.random.IntN(m.getGroupCount()))
+}
+
+func (m *mesh) restartInTurn(nodes ...*node) {
+	for _, n := range nodes {
+		n.restartProcess()
+		m.waitForRecovery(n)
+	}
+}
+
+// checkCopiesRecovered is the part of checkSettled that holds before a restore's seals.
+func (m *mesh) checkCopiesRecovered() error {
+	for _, n := range m.nodes {
+		if voter := n.findVoter(); len(n.disks) > 1 || voter == nil || voter.failingOffloadCount > 0 {
+			return fmt.Errorf("%s has not recovered", n.id)
 		}
 	}
-	if m.drawBool(0.7) {
-		m.acceptInNewEpoch(topology.GroupID(m.random.IntN(m.getGroupCount())))
+	return m.checkCopiesSettled()
+}
+
+// orderRestores lets the first groupCount groups recover, and returns their seals.
+func (m *mesh) orderRestores(groupCount int) *registry.Update {
+	update, id := new(registry.Update), m.restores.chooseID()
+	for group := range topology.GroupID(groupCount) {
+		update.Restores = append(update.Restores, registry.Restore{ID: id, Group: group})
+		m.orderRestore(update.Restores[group])
 	}
+	return update
+}
+
+// meshBackup is the state of a settled mesh, with each slice indexed by node.
+type meshBackup struct {
+	disks []image
+	// olderImages has the images that the faults may still use after a rollback.
+	olderImages [][]image
+	checker     *checker
+	// keepsAnchors makes a rollback replace only the data directories.
+	keepsAnchors bool
+}
+
+func (m *mesh) backUpMesh() meshBackup {
 	m.runFor(witnessDelay)
-	m.restores.abandonedDisks = m.listCurrentDisks()
-	for index, n := range m.nodes {
-		n.replaceDisk(backups[index])
+	backup := meshBackup{disks: m.listCurrentDisks(), checker: m.checker.clone()}
+	for _, n := range m.nodes {
+		backup.olderImages = append(backup.olderImages, slices.Clip(n.backups))
+	}
+	return backup
+}
+
+// rollBackMesh starts nodes from backup, and returns every node's disk before
+// that. The checker forgets the same time.
+func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []image) {
+	m.runFor(witnessDelay)
+	abandoned = m.listCurrentDisks()
+	replace := (*node).replaceDisk
+	if backup.keepsAnchors {
+		replace = (*node).replaceData
+	}
+	for _, n := range nodes {
+		replace(n, backup.disks[n.id])
+		n.backups = backup.olderImages[n.id]
 	}
 	m.runFor(witnessDelay) // no connection outlives its machine's rollback
-	m.restores.abandonedLog, m.restores.sharedSize = m.checker.log, earlier.log.Size()
-	*m.checker = *earlier
-	for _, n := range m.nodes {
+	m.restores.abandonedLog, m.restores.sharedSize = m.checker.log, backup.checker.log.Size()
+	*m.checker = *backup.checker
+	for _, n := range nodes {
 		n.start()
 	}
 	m.runFor(witnessDelay)
+	return abandoned
 }
 
 func (m *mesh) listCurrentDisks() []image {
@@ -116,7 +178,7 @@ func (m *mesh) hasAbandonedEntries(content *image) bool {
 
 // checkObsoleteDisk requires a reason for which p sets its disk aside.
 func (m *mesh) checkObsoleteDisk(p *process) {
-	if !m.hasAbandonedLog(p) || p.activationEnd != 0 {
+	if m.restores.lastID == 0 || !m.hasAbandonedLog(p) || p.activationEnd != 0 {
 		reportViolation("restore", "%s set a good disk aside: %v", p, p.verifier.Err())
 	}
 	m.mark(obsoleteDisk)

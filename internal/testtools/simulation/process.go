@@ -50,6 +50,8 @@ type process struct {
 	activationEnd storage.Position
 	// hasRecovered is set once the log is durable up to activationEnd.
 	hasRecovered bool
+	// hasBeenActive is set when an active verifier begins to recover again.
+	hasBeenActive bool
 	// hadDuplicate is set if the node had a second disk during this process.
 	hadDuplicate bool
 	isExiting    bool
@@ -111,6 +113,7 @@ func (p *process) runEvent(handle func()) {
 	if v.Active && p.disk.isStray() {
 		reportViolation("fencing", "the stray copy %s became active", p)
 	}
+	p.detectRepeatedRecovery()
 	if v.Active && p.activationEnd == 0 {
 		p.activationEnd = p.store.end
 	}
@@ -228,7 +231,7 @@ func (p *process) crash() {
 
 // Send implements host.Environment.
 func (p *process) Send(to host.Peer, message wire.Encoded) {
-	if p.activationEnd == 0 {
+	if p.activationEnd == 0 && !p.hasBeenActive {
 		if decoded := p.mesh.network.decodeMessage(p, message); findAcknowledgementVector(decoded) != nil {
 			reportViolation("P5", "%s sent %T before it recovered", p, decoded)
 		}

@@ -1,0 +1,33 @@
+package main
+
+func init() {
+	mutants = append(mutants,
+		mutant{"reservations for a copy at any address", []edit{
+			{"protocol/replica/recovery.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
+		}},
+		mutant{"recovery replies for a copy at any address", []edit{
+			{"protocol/replica/stray.go", "return host.Peer{Node: from.Node}", "return from"},
+		}},
+		mutant{"a recovering node that supersedes its peers", []edit{
+			{"protocol/replica/witness.go", "case !h.Active:", "case false:"},
+		}},
+		mutant{"a recovering node that restarts a majority", []edit{
+			{"protocol/replica/fenced.go", "fenced.Count() < h.Layout.Majority() && ", ""},
+		}},
+		mutant{"incarnations that a restore does not raise", []edit{
+			{"protocol/replica/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
+		}},
+		mutant{"a split view on a recovering node's log", []edit{
+			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},
+		}},
+		mutant{"a split view on a log from before a restore", []edit{
+			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.Active:"},
+		}},
+		mutant{"no split view between active nodes", []edit{
+			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID && m.Active && !h.Active:"},
+		}},
+		mutant{"a forked disk set aside without a later restore", []edit{
+			{"protocol/registrylog/fork.go", "case m.RestoreID > ownRestoreID && !h.Active:", "case m.RestoreID >= ownRestoreID && !h.Active:"},
+		}},
+	)
+}

@@ -1,0 +1,259 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// listProcesses returns the one process of each of nodes.
+func listProcesses(nodes []*node) []*process {
+	processes := make([]*process, len(nodes))
+	for index, n := range nodes {
+		processes[index] = n.getProcess()
+	}
+	return processes
+}
+
+// expectUndisturbed requires that processes serve, and go on serving for a while
+// without a new incarnation.
+func (s *scenario) expectUndisturbed(processes []*process, disturb func()) {
+	s.t.Helper()
+	var incarnations []uint64
+	for _, p := range processes {
+		incarnations = append(incarnations, uint64(p.verifier.Replica.GetStatus().Incarnation))
+	}
+	disturb()
+	s.runFor(5 * longWait)
+	for index, p := range processes {
+		if status := p.verifier.Replica.GetStatus(); !p.verifier.Replica.IsServing() || uint64(status.Incarnation) != incarnations[index] {
+			reportViolation("fencing", "%s has %+v and error %v, expected it to serve as incarnation %d", p, status, p.verifier.Err(), incarnations[index])
+		}
+	}
+}
+
+func (s *scenario) expectSplitView(p *process, expectedText string) {
+	s.t.Helper()
+	if err := p.verifier.Log.GetSplitView(); err == nil || !strings.Contains(err.Error(), expectedText) {
+		reportViolation("log agreement", "%s reports %v, expected a split view with %q", p, err, expectedText)
+	}
+}
+
+func TestStrayCopiesOfEveryNodeFenceNothing(t *testing.T) {
+	for _, replicas := range []int{1, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			runScenario(t, replicas, 2, func(s *scenario) {
+				s.expectUndisturbed(listProcesses(s.nodes), func() {
+					for _, n := range s.nodes {
+						n.startStray(n.current.image)
+					}
+				})
+				if err := s.checkCopiesSettled(); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestStrayCopyDoesNotReplaceStoppedNode(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		n := s.nodes[0]
+		n.crash()
+		stray := n.startStray(image{})
+		s.runFor(3 * longWait)
+		if status := stray.verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, n.address) {
+			t.Errorf("the stray copy waits for %q, expected it to name the address %s", status.WaitingFor, n.address)
+		}
+	})
+}
+
+func TestSupersededDiskReturnsUnchanged(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		n := s.nodes[0]
+		first, second := n.getProcess(), n.duplicate(n.current.image)
+		s.waitUntilSettled()
+		s.expectVerdict(second.submit(certificateX), certificate.VerdictAccept)
+		n.restartFrom(first.disk.image)
+		s.waitForRecovery(n)
+		s.isolateNodes(s.nodes[1:3]...)
+		s.expectRefusalOfY(n.getProcess())
+	})
+}
+
+// The second copy fences the first at one peer and stops. That peer then restarts.
+func TestFenceThatOnlyRecoveringPeerHoldsDoesNotBlockIt(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+		first := a.getProcess()
+		s.dropPackets(hasType[*wire.Report])
+		fences := s.dropPackets(hasType[*wire.Fence], matchReceiver(c))
+		second := a.duplicate(a.current.image)
+		s.runFor(shortWait)
+		a.switchOff(second.disk)
+		s.network.removeFilter(fences)
+		b.restartProcess()
+		if s.waitForRecovery(a, b); !first.isRunning() {
+			t.Errorf("%s has stopped, expected it to recover again", first)
+		}
+	})
+}
+
+// abandonEpoch rolls nodes back to before a registration, and returns the disks that had it.
+func (s *scenario) abandonEpoch(beforeRollback func(), nodes ...*node) []image {
+	backup := s.backUpMesh()
+	s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 1))
+	s.runFor(longWait)
+	beforeRollback()
+	return s.rollBackMesh(backup, nodes...)
+}
+
+func TestIncarnationsThatRestoreAbandonedSupersedeNobody(t *testing.T) {
+	for _, restartedCount := range []int{1, 4} {
+		t.Run(fmt.Sprint(restartedCount, " restarted"), func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				backup := s.backUpMesh()
+				for range 4 {
+					s.restartInTurn(s.nodes[1 : 1+restartedCount]...)
+				}
+				abandoned := s.rollBackMesh(backup, s.nodes...)
+				s.applyUpdate(s.orderRestores(1))
+				s.waitUntilSettled()
+				s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
+			})
+		})
+	}
+}
+
+// Without a restore, the later disk cannot recover. Its vector must stop no peer.
+// Its record of their reports would show them their rollback, so that is dropped here.
+func TestRecoveringNodeSupersedesNobody(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		backup := s.backUpMesh()
+		for range 4 {
+			s.restartInTurn(s.nodes...)
+		}
+		abandoned := s.rollBackMesh(backup, s.nodes...)
+		s.waitUntilSettled()
+		s.dropPackets(hasType[*wire.WitnessReply])
+		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
+		s.applyUpdate(s.orderRestores(1))
+	})
+}
+
+func TestRegistryLogThatRestoreAbandonedIsSetAside(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		s.applyUpdate(s.orderRestores(2))
+		s.waitUntilSettled()
+		s.expectUndisturbed(listProcesses(s.nodes[1:5]), func() {
+			s.nodes[0].restartFrom(abandoned[0])
+			s.nodes[5].restartFrom(abandoned[5])
+		})
+		if !s.coverage[obsoleteDisk] {
+			t.Error("no disk was set aside")
+		}
+	})
+}
+
+// No node is active, so only the restore IDs tell which log is obsolete.
+func TestColdStartSetsAbandonedLogAside(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		s.applyUpdate(s.orderRestores(1))
+		s.waitUntilSettled()
+		s.nodes[1].restartProcess()
+		s.nodes[2].restartProcess()
+		s.nodes[0].restartFrom(abandoned[0])
+	})
+}
+
+func TestColdStartReportsForkUntilItsNodeIsEmptied(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		s.waitUntilSettled()
+		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
+		s.runFor(longWait)
+		s.nodes[1].restartProcess()
+		s.nodes[2].restartProcess()
+		s.nodes[0].restartFrom(abandoned[0])
+		s.runFor(10 * longWait)
+		s.expectSplitView(s.nodes[1].getProcess(), s.nodes[0].id.String())
+		s.nodes[0].restartFrom(emptyImage)
+		s.runFor(10 * longWait)
+		if err := s.nodes[1].getProcess().verifier.Log.GetSplitView(); err != nil {
+			t.Errorf("%s still reports a %v", s.nodes[1].id, err)
+		}
+		s.applyUpdate(s.orderRestores(1))
+	})
+}
+
+func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		s.waitUntilSettled()
+		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
+		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
+		s.expectSplitView(s.nodes[0].getProcess(), "split view")
+		s.restartInTurn(s.nodes[1])
+		s.nodes[0].restartFrom(emptyImage)
+	})
+}
+
+// rollBackAllButLastNode leaves that node active with a longer log, behind a partition.
+func (s *scenario) rollBackAllButLastNode() (survivor *node, partition *filter) {
+	last := len(s.nodes) - 1
+	s.abandonEpoch(func() { partition, s.restores.isForkExpected = s.isolateNodes(s.nodes[last]), true }, s.nodes[:last]...)
+	s.waitForRecovery(s.getOwners(0)...)
+	return s.nodes[last], partition
+}
+
+// proposeAtRegistry logs the scenario's third epoch without the checker.
+func (s *scenario) proposeAtRegistry() {
+	p := s.nodes[0].getProcess()
+	p.runEvent(func() {
+		p.verifier.Log.ApplyUpdate(meshAuthority.Sign(buildScenarioEpoch(scenarioKey.Epoch+2)), func(error) {})
+	})
+	s.runFor(longWait)
+}
+
+// restoreAfterFork ends a scenario of rollBackAllButLastNode once the logs agree.
+func (s *scenario) restoreAfterFork() {
+	s.runFor(longWait)
+	s.restores.isForkExpected = false
+	s.applyUpdate(s.orderRestores(s.getGroupCount()))
+}
+
+func TestForkBetweenActiveNodesHoldsBoth(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		survivor, partition := s.rollBackAllButLastNode()
+		s.proposeAtRegistry()
+		s.network.removeFilter(partition)
+		s.runFor(10 * longWait)
+		s.expectSplitView(survivor.getProcess(), "split view")
+		s.expectSplitView(s.nodes[0].getProcess(), survivor.id.String())
+		survivor.restartFrom(emptyImage)
+		for _, n := range s.nodes {
+			n.restartProcess()
+		}
+		s.restoreAfterFork()
+	})
+}
+
+// The operator passed --replaced for a node that was only cut off.
+func TestReplacedNodeThatStillRunsHoldsAlone(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		survivor, partition := s.rollBackAllButLastNode()
+		restore, p := meshAuthority.Sign(s.orderRestores(1)), s.nodes[0].getProcess()
+		p.runEvent(func() { p.verifier.Log.ApplyUpdate(restore, func(error) {}) })
+		s.runFor(longWait)
+		s.expectUndisturbed(listProcesses(s.getOwners(0)), func() { s.network.removeFilter(partition) })
+		s.expectSplitView(survivor.getProcess(), "restart it")
+		survivor.restartProcess()
+		s.runFor(longWait)
+		s.restoreAfterFork()
+	})
+}
