@@ -16,7 +16,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const maxOpenReads = 1024
+const (
+	maxOpenReads     = 1024
+	allOwnersTimeout = 100 * time.Millisecond
+)
 
 // ErrUnknownCommittee reports a read of a committee epoch that is not registered.
 var ErrUnknownCommittee = errors.New("committee epoch is not registered")
@@ -34,10 +37,14 @@ type read struct {
 	view               RecordView
 	tally              quorum.Tally
 	nextSend, deadline time.Time
-	done               func(*RecordView, error)
+	// From settleAt on, a majority of replies suffices.
+	settleAt time.Time
+	done     func(*RecordView, error)
 }
 
 // ReadRecord reads key at a majority of its owners. This node need not be one.
+// Owners stamp marks with their own clocks, so different majorities have different
+// earliest marks. The read therefore waits up to allOwnersTimeout for the other owners.
 func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, error)) {
 	h := c.host
 	start := func(epoch *registry.Epoch, err error) {
@@ -55,6 +62,7 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 				request:  &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRequestID(), Key: storage.Key{Space: epoch.ID, Round: key.Round}},
 				view:     RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key)},
 				deadline: h.Now.Add(RequestTimeout),
+				settleAt: h.Now.Add(allOwnersTimeout),
 				done:     done,
 			}
 			c.reads = append(c.reads, r)
@@ -82,15 +90,30 @@ func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
 	r := c.reads[index]
 	r.tally.Add(layout.Slot(from.Node), &m.Vector)
 	r.view.Join(&m.Record)
-	if r.tally.GetValid().Count() >= layout.Majority() {
+	if c.finishRead(r) {
 		c.reads = slices.Delete(c.reads, index, index+1)
-		r.view.HistoryIncomplete = c.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
-		r.done(&r.view, nil)
 	}
+}
+
+// finishRead answers r if it has enough replies, and reports whether it did.
+func (c *Coordinator) finishRead(r *read) bool {
+	requiredCount := c.host.Layout.Replicas
+	if c.host.IsDue(r.settleAt) {
+		requiredCount = c.host.Layout.Majority()
+	}
+	if r.tally.GetValid().Count() < requiredCount {
+		return false
+	}
+	r.view.HistoryIncomplete = c.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
+	r.done(&r.view, nil)
+	return true
 }
 
 func (c *Coordinator) revisitReads() {
 	c.reads = slices.DeleteFunc(c.reads, func(r *read) bool {
+		if c.finishRead(r) {
+			return true
+		}
 		if c.host.IsDue(r.deadline) {
 			r.done(nil, fmt.Errorf("%w: no majority of group %d answered", host.ErrUnavailable, r.view.Group))
 			return true

@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+)
+
+// readMarks returns the marks of scenarioKey that a read at owner finds.
+func (s *scenario) readMarks(owner *node) (marks []record.Mark) {
+	p := owner.getProcess()
+	p.runEvent(func() {
+		p.verifier.Coordinator.ReadRecord(scenarioKey, func(view *coordinator.RecordView, err error) {
+			if err == nil {
+				marks = view.Marks
+			}
+		})
+	})
+	s.runFor(coordinator.RequestTimeout)
+	if len(marks) != 1 {
+		reportViolation("reads", "a read at %s found the marks %+v, expected one", owner.id, marks)
+	}
+	return marks
+}
+
+// Each simulated process has its own clock offset, so the owners' marks differ.
+func TestEveryReadShowsTheSameMark(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		owners := s.getKeyOwners()
+		s.expectVerdict(owners[0].getProcess().submit(certificateX), certificate.VerdictAccept)
+		s.runFor(longWait)
+		expected := s.readMarks(owners[0])
+		for _, owner := range owners {
+			s.expectVerdict(owner.getProcess().submit(certificateX), certificate.VerdictAccept)
+			if actual := s.readMarks(owner); !slices.Equal(actual, expected) {
+				reportViolation("reads", "a read at %s found %+v, expected %+v", owner.id, actual, expected)
+			}
+		}
+		owners[3].crash()
+		owners[4].crash()
+		s.readMarks(owners[0])
+	})
+}
