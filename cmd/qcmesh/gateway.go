@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +29,7 @@ func newGatewayCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return gateway.Serve(command.Context(), listener, config, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+			return gateway.Serve(command.Context(), listener, config, newServerLogger(command, slog.LevelInfo))
 		},
 	}
 	command.Flags().StringVar(&clientDirectory, "client-directory", "", "`directory` of the client identity (default DIRECTORY/client)")

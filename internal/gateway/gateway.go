@@ -12,16 +12,13 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 )
-
-// drainTimeout lets the Verify calls that are open at a shutdown finish.
-const drainTimeout = 3 * time.Second
 
 // service implements qcmesh.v1.VerifierService.
 type service struct {
@@ -30,7 +27,7 @@ type service struct {
 }
 
 // Serve serves the mesh of config on listener until ctx ends. It needs no verifier
-// to be reachable when it starts. It closes listener.
+// to be reachable when it starts. It closes listener. logger must not block.
 func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
 	defer listener.Close()
 	mesh, err := client.New(config)
@@ -54,14 +51,10 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 	handler := api.NewHandler(service{api.Verifier{Backend: &backend{mesh: mesh, logger: logger}}, reads})
 	server := api.NewServer(admitRequests(handler, listener.Addr()))
 	server.Protocols.SetUnencryptedHTTP2(true)
-	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelWarn)
+	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")
 	background.Go(func() {
 		<-ctx.Done()
-		drainCtx, cancel := context.WithTimeout(context.Background(), drainTimeout)
-		defer cancel()
-		if server.Shutdown(drainCtx) != nil {
-			server.Close() // a stream stays open until its client closes it
-		}
+		api.Shutdown(server)
 	})
 	logger.Info("listening", "network", listener.Addr().Network(), "address", listener.Addr().String())
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,8 +21,6 @@ const verifyTimeout = coordinator.RequestTimeout + 200*time.Millisecond
 type backend struct {
 	mesh   *client.Client
 	logger *slog.Logger
-	// lastWarningSecond is the Unix time of the last logged error.
-	lastWarningSecond atomic.Int64
 }
 
 // CheckCaller passes, because the verifiers check the identity on each request.
@@ -39,21 +36,12 @@ func (b *backend) Submit(request *api.Request) {
 		case errors.Is(err, client.ErrRejected): // the certificate is well-formed, so the cause is the identity
 			request.Fail(connect.CodePermissionDenied, err)
 		default:
-			b.logError(err)
+			// A hold does not carry its cause, which may be an expired TLS certificate.
+			b.logger.Warn("no verifier answered; responding with a hold", "error", err)
 			request.Respond(new(coordinator.NewHold(certificate.ReasonNoMajority)))
 		}
 	})
 	if request.Slot.Release != nil {
 		request.Slot.Release() // calls for a failed group must not delay the others
-	}
-}
-
-// logError logs at most one error a second. A hold does not carry its cause, which
-// may be an expired TLS certificate.
-func (b *backend) logError(err error) {
-	now := time.Now().Unix()
-	if b.lastWarningSecond.Swap(now) != now {
-		// The Go client's callback must not block, and a full log pipe would.
-		go b.logger.Warn("no verifier answered; responding with a hold", "error", err)
 	}
 }
