@@ -28,8 +28,11 @@ type watcher struct {
 	isMajorityLost bool
 }
 
-// Watch logs changes of the verifier's state until ctx ends. Start it before Run.
+// Watch logs a fallback from io_uring, and then changes of the verifier's state until ctx ends. Start it before Run.
 func (l *Loop) Watch(ctx context.Context) {
+	if err := l.store.GetUringError(); err != nil {
+		l.Logger.Warn("io_uring is unavailable, so each commit blocks a thread", "error", err)
+	}
 	w := &watcher{loop: l}
 	l.post(w.logChanges)
 	go func() {
