@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -46,9 +47,21 @@ func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.
 			return err
 		}
 		defer mesh.Close()
+		var background sync.WaitGroup
+		defer background.Wait()
+		background.Go(func() { completeJournal(command.Context(), g.directory) })
 		return run(command.Context(), mesh, arguments)
 	}
 	return command
+}
+
+// completeJournal is best effort: a read must work without an admin directory,
+// with a read-only one, and while the registry group is down.
+func completeJournal(ctx context.Context, meshDirectory string) {
+	if authority, err := admin.Open(meshDirectory); err == nil {
+		defer authority.Close()
+		_ = authority.CopyRecentUpdates(ctx)
+	}
 }
 
 // newParentCommand groups subcommands. Unlike cobra's default, it fails on a

@@ -27,6 +27,10 @@ const (
 )
 
 func (s *server) ApplyUpdate(ctx context.Context, request *qcmeshv1.ApplyUpdateRequest) (*qcmeshv1.ApplyUpdateResponse, error) {
+	// The admin directory's journal has the update too, so a failure here must not block the registry.
+	if err := s.saveReceivedUpdate(request.SignedUpdate); err != nil {
+		s.logger.Warn("cannot save a received registry update outside the data directory", "error", err)
+	}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ApplyUpdateResponse, error)) {
 		v.Log.ApplyUpdate(request.SignedUpdate, func(err error) { done(new(qcmeshv1.ApplyUpdateResponse), markRejection(err)) })
 	})

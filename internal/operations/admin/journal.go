@@ -2,11 +2,13 @@ package admin
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -15,58 +17,148 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
-// The authority's journal holds every update that may have reached the mesh, so
-// that a restore can repeat those which a backup lacks. Each is one file,
+// The authority's journal, admin/journal, holds every update that may have
+// reached the mesh, so that a restore can repeat those which a backup lacks.
 //
-//	admin/journal/LOGSIZE-PART-HASH.update
+//	LOGSIZE-PART-HASH.update     an authority-signed update
+//	LOGSIZE-HEAD-HASH.confirmed  empty: the log with that checkpoint ended with the update
+//	LOGSIZE-HEAD-HASH.lost       the same after a restore without that log, until the update is replayed
 //
-// whose content is the authority-signed update. LOGSIZE is the size of the log
-// against which it was planned, so names sort in dependency order without a
-// clock or a lock.
-const journalSuffix = ".update"
+// HASH identifies the update. In the first form, LOGSIZE is the size of the log
+// before the update, so names sort in dependency order without a clock or a lock.
+// No file is ever modified, so copying files merges two journals.
+const (
+	journalSuffix   = ".update"
+	confirmedSuffix = ".confirmed"
+	lostSuffix      = ".lost"
+)
+
+// updateHash is the first 8 bytes of the SHA-256 of a signed update, in hexadecimal.
+type updateHash string
+
+func hashUpdate(signed authority.Signed) updateHash {
+	return updateHash(fmt.Sprintf("%.8x", sha256.Sum256(signed)))
+}
 
 type journalEntry struct {
 	path   string
 	update registry.Update
 }
 
+// confirmation records that the registry log has held an update.
+type confirmation struct {
+	logSize uint64
+	head    string // in hexadecimal
+	hash    updateHash
+}
+
+func newConfirmation(checkpoint registry.Checkpoint, hash updateHash) confirmation {
+	return confirmation{logSize: checkpoint.Size, head: hex.EncodeToString(checkpoint.Head[:]), hash: hash}
+}
+
+func (c confirmation) isInLog(state *registry.State) bool {
+	return c.logSize <= state.Size() && c == newConfirmation(state.CheckpointAt(c.logSize), c.hash)
+}
+
+// journalIndex is what the names of the journal's files say.
+type journalIndex struct {
+	directory   string
+	updateNames map[updateHash]string
+	confirmed   map[confirmation]bool
+	lost        []confirmation
+}
+
+func (j *journalIndex) getMarkerPath(c confirmation, suffix string) string {
+	return filepath.Join(j.directory, fmt.Sprintf("%012d-%s-%s%s", c.logSize, c.head, c.hash, suffix))
+}
+
 func (a *Admin) getJournalDirectory() string {
 	return filepath.Join(deployment.GetAdminDirectory(a.mesh.Directory), "journal")
+}
+
+func (a *Admin) listJournalFiles() ([]os.DirEntry, error) {
+	files, err := os.ReadDir(a.getJournalDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return files, err
+}
+
+// readJournalIndex opens no file, so its cost does not depend on the updates' sizes.
+func (a *Admin) readJournalIndex() (*journalIndex, error) {
+	files, err := a.listJournalFiles()
+	index := &journalIndex{directory: a.getJournalDirectory(), updateNames: map[updateHash]string{}, confirmed: map[confirmation]bool{}}
+	for _, file := range files {
+		suffix := filepath.Ext(file.Name())
+		fields := strings.Split(strings.TrimSuffix(file.Name(), suffix), "-")
+		logSize, parseErr := strconv.ParseUint(fields[0], 10, 64)
+		if parseErr != nil || len(fields) != 3 {
+			continue
+		}
+		switch marker := (confirmation{logSize: logSize, head: fields[1], hash: updateHash(fields[2])}); suffix {
+		case journalSuffix:
+			index.updateNames[marker.hash] = file.Name()
+		case confirmedSuffix:
+			index.confirmed[marker] = true
+		case lostSuffix:
+			index.lost = append(index.lost, marker)
+		}
+	}
+	return index, err
 }
 
 // appendJournal returns once signed is durable.
 func (a *Admin) appendJournal(logSize uint64, partIndex int, signed authority.Signed) error {
 	directory := a.getJournalDirectory()
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%012d-%06d-%.8x%s", logSize, partIndex, sha256.Sum256(signed), journalSuffix)
+	name := fmt.Sprintf("%012d-%06d-%s%s", logSize, partIndex, hashUpdate(signed), journalSuffix)
 	if err := atomicfile.Write(filepath.Join(directory, name), signed, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(atomicfile.SyncDirectory(directory), atomicfile.SyncDirectory(filepath.Dir(directory)))
+	return atomicfile.SyncDirectory(directory)
+}
+
+// appendIfMissing is appendJournal for an update that comes from a node. It
+// ignores one that this mesh's authority did not sign, as the registry does.
+func (a *Admin) appendIfMissing(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) error {
+	if _, isPresent := index.updateNames[hashUpdate(signed)]; isPresent || a.mesh.Genesis.Anchor.Open(signed, new(registry.Update)) != nil {
+		return nil
+	}
+	return a.appendJournal(logSize, partIndex, signed)
 }
 
 // readJournal fails on a damaged entry, which may have registered an epoch.
 func (a *Admin) readJournal() ([]journalEntry, error) {
-	files, err := os.ReadDir(a.getJournalDirectory())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	files, err := a.listJournalFiles()
+	if err != nil {
 		return nil, err
 	}
 	var entries []journalEntry
 	for _, file := range files {
-		if !strings.HasSuffix(file.Name(), journalSuffix) {
-			continue // the temporary file of an interrupted append
+		// A name that starts with a dot is a temporary file, or an archiver's metadata.
+		if !strings.HasSuffix(file.Name(), journalSuffix) || strings.HasPrefix(file.Name(), ".") {
+			continue
 		}
-		entry := journalEntry{path: filepath.Join(a.getJournalDirectory(), file.Name())}
-		signed, err := os.ReadFile(entry.path)
-		if err == nil {
-			err = a.mesh.Genesis.Anchor.Open(signed, &entry.update)
-		}
+		entry, err := a.readJournalEntry(file.Name())
 		if err != nil {
-			return nil, fmt.Errorf("read journal entry %s: %w", entry.path, err)
+			return nil, err
 		}
 		entries = append(entries, entry)
 	}
 	return entries, nil
+}
+
+func (a *Admin) readJournalEntry(name string) (journalEntry, error) {
+	entry := journalEntry{path: filepath.Join(a.getJournalDirectory(), name)}
+	signed, err := os.ReadFile(entry.path)
+	if err != nil {
+		return entry, fmt.Errorf("read the authority's journal: %w", err)
+	}
+	if err := a.mesh.Genesis.Anchor.Open(signed, &entry.update); err != nil {
+		return entry, fmt.Errorf("journal entry %s is damaged or from another mesh; take it from a backup, or move it away "+
+			"so that commands fetch it from the mesh if that still has it: %w", entry.path, err)
+	}
+	return entry, nil
 }

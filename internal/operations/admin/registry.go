@@ -12,14 +12,38 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// FetchRegistry replays the registry log. The result includes every update that
-// was stored before the call.
+// FetchRegistry replays the registry log, and completes the journal from it. The
+// result includes every update that was stored before the call.
 func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
 	state := registry.NewState(a.mesh.Genesis)
+	index, journalErr := a.readJournalIndex()
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
+	if journalErr == nil {
+		journalErr = a.reconcileJournal(index, state)
+	}
+	// A read still works during an incident, or with a read-only admin directory.
+	if journalErr != nil {
+		a.ReportProgress("warning: %v", journalErr)
+	}
 	return state, nil
+}
+
+// syncWithJournal is syncRegistry that also gives the journal and the log each
+// what only the other has. It returns the lost updates that conflict with the log.
+func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]skippedEntry, error) {
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return nil, err
+	}
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return nil, err
+	}
+	if err := a.reconcileJournal(index, state); err != nil {
+		return nil, err
+	}
+	return a.replayLostUpdates(ctx, index, state)
 }
 
 // syncRegistry appends the entries that state lacks.
@@ -50,7 +74,7 @@ func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 // returns once that is stored. After any other failure than validation, a part
 // of it may be or become applied; applying it again completes it.
 func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []string, err error) {
-	state, err := a.FetchRegistry(ctx)
+	state, err := a.fetchRegistryForUpdate(ctx, update)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +94,27 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 			a.ReportProgress("Stored part %d of %d.", index+1, len(parts))
 		}
 	}
+	skipped, err := a.syncWithJournal(ctx, state)
+	if err != nil {
+		return nil, fmt.Errorf("the update is stored, but not confirmed in the journal (it is safe to run the command again): %w", err)
+	}
+	for _, entry := range skipped {
+		warnings = append(warnings, entry.describe())
+	}
 	return warnings, nil
+}
+
+// fetchRegistryForUpdate fails if update could reopen an epoch that a rollback erased.
+func (a *Admin) fetchRegistryForUpdate(ctx context.Context, update *registry.Update) (*registry.State, error) {
+	state := registry.NewState(a.mesh.Genesis)
+	if len(update.Restores) > 0 { // the one update that a rolled-back mesh needs
+		return state, a.syncRegistry(ctx, state)
+	}
+	skipped, err := a.syncWithJournal(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	return state, checkEpochsUnused(state, update, skipped)
 }
 
 func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {

@@ -192,43 +192,6 @@ func (a *Admin) beginRestores(ctx context.Context, statuses []statusReply, group
 	return restores, nil
 }
 
-// replayJournal applies the journal's updates that the log lacks. A lost epoch
-// returns sealed: registered again without its records, it could accept a second
-// digest for a key.
-func (a *Admin) replayJournal(ctx context.Context, state *registry.State, journal []journalEntry, result *RestoreResult) error {
-	if err := a.syncRegistry(ctx, state); err != nil {
-		return err
-	}
-	// An earlier restore may have shortened the log and so disordered the names.
-	// An invalid entry is therefore tried again for as long as others succeed.
-	for {
-		var invalid []journalEntry
-		result.Warnings = nil
-		for _, entry := range journal {
-			for index := range entry.update.Committees {
-				entry.update.Committees[index].Restored = true
-			}
-			status, err := state.CheckUpdate(&entry.update)
-			if err != nil {
-				invalid = append(invalid, entry)
-				result.Warnings = append(result.Warnings, fmt.Sprintf("skipped %s: %v", entry.path, err))
-			} else if status == registry.UpdateNew {
-				if err := a.sendUpdate(ctx, a.mesh.Authority.Sign(&entry.update)); err != nil {
-					return fmt.Errorf("replay %s: %w", entry.path, err)
-				}
-				if err := a.syncRegistry(ctx, state); err != nil {
-					return err
-				}
-				result.ReplayedUpdateCount++
-			}
-		}
-		if len(invalid) == len(journal) {
-			return nil
-		}
-		journal = invalid
-	}
-}
-
 func (a *Admin) finishRestores(ctx context.Context, restores []registry.Restore) error {
 	// The last group may have been added but not yet activated.
 	groupCount := int(restores[len(restores)-1].Group) + 1

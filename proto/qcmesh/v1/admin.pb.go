@@ -101,6 +101,103 @@ func (*ApplyUpdateResponse) Descriptor() ([]byte, []int) {
 	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
+type ListReceivedUpdatesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PageToken     string                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReceivedUpdatesRequest) Reset() {
+	*x = ListReceivedUpdatesRequest{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReceivedUpdatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReceivedUpdatesRequest) ProtoMessage() {}
+
+func (x *ListReceivedUpdatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReceivedUpdatesRequest.ProtoReflect.Descriptor instead.
+func (*ListReceivedUpdatesRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListReceivedUpdatesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListReceivedUpdatesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SignedUpdates [][]byte               `protobuf:"bytes,1,rep,name=signed_updates,json=signedUpdates,proto3" json:"signed_updates,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReceivedUpdatesResponse) Reset() {
+	*x = ListReceivedUpdatesResponse{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReceivedUpdatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReceivedUpdatesResponse) ProtoMessage() {}
+
+func (x *ListReceivedUpdatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReceivedUpdatesResponse.ProtoReflect.Descriptor instead.
+func (*ListReceivedUpdatesResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListReceivedUpdatesResponse) GetSignedUpdates() [][]byte {
+	if x != nil {
+		return x.SignedUpdates
+	}
+	return nil
+}
+
+func (x *ListReceivedUpdatesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type ImportEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Evidence      []*Evidence            `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
@@ -110,7 +207,7 @@ type ImportEvidenceRequest struct {
 
 func (x *ImportEvidenceRequest) Reset() {
 	*x = ImportEvidenceRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[2]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -122,7 +219,7 @@ func (x *ImportEvidenceRequest) String() string {
 func (*ImportEvidenceRequest) ProtoMessage() {}
 
 func (x *ImportEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[2]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -135,7 +232,7 @@ func (x *ImportEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ImportEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportEvidenceRequest) GetEvidence() []*Evidence {
@@ -153,7 +250,7 @@ type ImportEvidenceResponse struct {
 
 func (x *ImportEvidenceResponse) Reset() {
 	*x = ImportEvidenceResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[3]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +262,7 @@ func (x *ImportEvidenceResponse) String() string {
 func (*ImportEvidenceResponse) ProtoMessage() {}
 
 func (x *ImportEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[3]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +275,7 @@ func (x *ImportEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ImportEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type ReadRegistryLogRequest struct {
@@ -192,7 +289,7 @@ type ReadRegistryLogRequest struct {
 
 func (x *ReadRegistryLogRequest) Reset() {
 	*x = ReadRegistryLogRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +301,7 @@ func (x *ReadRegistryLogRequest) String() string {
 func (*ReadRegistryLogRequest) ProtoMessage() {}
 
 func (x *ReadRegistryLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +314,7 @@ func (x *ReadRegistryLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRegistryLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadRegistryLogRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRegistryLogRequest) GetStartIndex() uint64 {
@@ -245,7 +342,7 @@ type ReadRegistryLogResponse struct {
 
 func (x *ReadRegistryLogResponse) Reset() {
 	*x = ReadRegistryLogResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +354,7 @@ func (x *ReadRegistryLogResponse) String() string {
 func (*ReadRegistryLogResponse) ProtoMessage() {}
 
 func (x *ReadRegistryLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +367,7 @@ func (x *ReadRegistryLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRegistryLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadRegistryLogResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRegistryLogResponse) GetEntries() [][]byte {
@@ -296,7 +393,7 @@ type InstallAddressBookRequest struct {
 
 func (x *InstallAddressBookRequest) Reset() {
 	*x = InstallAddressBookRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +405,7 @@ func (x *InstallAddressBookRequest) String() string {
 func (*InstallAddressBookRequest) ProtoMessage() {}
 
 func (x *InstallAddressBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +418,7 @@ func (x *InstallAddressBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallAddressBookRequest.ProtoReflect.Descriptor instead.
 func (*InstallAddressBookRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InstallAddressBookRequest) GetSignedAddressBook() []byte {
@@ -339,7 +436,7 @@ type InstallAddressBookResponse struct {
 
 func (x *InstallAddressBookResponse) Reset() {
 	*x = InstallAddressBookResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +448,7 @@ func (x *InstallAddressBookResponse) String() string {
 func (*InstallAddressBookResponse) ProtoMessage() {}
 
 func (x *InstallAddressBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +461,7 @@ func (x *InstallAddressBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallAddressBookResponse.ProtoReflect.Descriptor instead.
 func (*InstallAddressBookResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type BeginRestoreRequest struct {
@@ -376,7 +473,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +485,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +498,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BeginRestoreRequest) GetSignedOrder() []byte {
@@ -419,7 +516,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +528,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +541,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type ScanMarksRequest struct {
@@ -457,7 +554,7 @@ type ScanMarksRequest struct {
 
 func (x *ScanMarksRequest) Reset() {
 	*x = ScanMarksRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +566,7 @@ func (x *ScanMarksRequest) String() string {
 func (*ScanMarksRequest) ProtoMessage() {}
 
 func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +579,7 @@ func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksRequest.ProtoReflect.Descriptor instead.
 func (*ScanMarksRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanMarksRequest) GetPublicKey() []byte {
@@ -511,7 +608,7 @@ type KeyMark struct {
 
 func (x *KeyMark) Reset() {
 	*x = KeyMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +620,7 @@ func (x *KeyMark) String() string {
 func (*KeyMark) ProtoMessage() {}
 
 func (x *KeyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +633,7 @@ func (x *KeyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMark.ProtoReflect.Descriptor instead.
 func (*KeyMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyMark) GetCommittee() string {
@@ -577,7 +674,7 @@ type ScanMarksResponse struct {
 
 func (x *ScanMarksResponse) Reset() {
 	*x = ScanMarksResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +686,7 @@ func (x *ScanMarksResponse) String() string {
 func (*ScanMarksResponse) ProtoMessage() {}
 
 func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +699,7 @@ func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksResponse.ProtoReflect.Descriptor instead.
 func (*ScanMarksResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanMarksResponse) GetMarks() []*KeyMark {
@@ -626,7 +723,13 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x15qcmesh/v1/admin.proto\x12\tqcmesh.v1\x1a\x18qcmesh/v1/verifier.proto\"9\n" +
 	"\x12ApplyUpdateRequest\x12#\n" +
 	"\rsigned_update\x18\x01 \x01(\fR\fsignedUpdate\"\x15\n" +
-	"\x13ApplyUpdateResponse\"H\n" +
+	"\x13ApplyUpdateResponse\";\n" +
+	"\x1aListReceivedUpdatesRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\"l\n" +
+	"\x1bListReceivedUpdatesResponse\x12%\n" +
+	"\x0esigned_updates\x18\x01 \x03(\fR\rsignedUpdates\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"H\n" +
 	"\x15ImportEvidenceRequest\x12/\n" +
 	"\bevidence\x18\x01 \x03(\v2\x13.qcmesh.v1.EvidenceR\bevidence\"\x18\n" +
 	"\x16ImportEvidenceResponse\"O\n" +
@@ -657,9 +760,10 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"e\n" +
 	"\x11ScanMarksResponse\x12(\n" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken2\x89\x04\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken2\xef\x04\n" +
 	"\fAdminService\x12L\n" +
-	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12U\n" +
+	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
+	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
 	"\x0eImportEvidence\x12 .qcmesh.v1.ImportEvidenceRequest\x1a!.qcmesh.v1.ImportEvidenceResponse\x12X\n" +
 	"\x0fReadRegistryLog\x12!.qcmesh.v1.ReadRegistryLogRequest\x1a\".qcmesh.v1.ReadRegistryLogResponse\x12a\n" +
 	"\x12InstallAddressBook\x12$.qcmesh.v1.InstallAddressBookRequest\x1a%.qcmesh.v1.InstallAddressBookResponse\x12O\n" +
@@ -678,44 +782,48 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
-	(*ApplyUpdateRequest)(nil),         // 0: qcmesh.v1.ApplyUpdateRequest
-	(*ApplyUpdateResponse)(nil),        // 1: qcmesh.v1.ApplyUpdateResponse
-	(*ImportEvidenceRequest)(nil),      // 2: qcmesh.v1.ImportEvidenceRequest
-	(*ImportEvidenceResponse)(nil),     // 3: qcmesh.v1.ImportEvidenceResponse
-	(*ReadRegistryLogRequest)(nil),     // 4: qcmesh.v1.ReadRegistryLogRequest
-	(*ReadRegistryLogResponse)(nil),    // 5: qcmesh.v1.ReadRegistryLogResponse
-	(*InstallAddressBookRequest)(nil),  // 6: qcmesh.v1.InstallAddressBookRequest
-	(*InstallAddressBookResponse)(nil), // 7: qcmesh.v1.InstallAddressBookResponse
-	(*BeginRestoreRequest)(nil),        // 8: qcmesh.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),       // 9: qcmesh.v1.BeginRestoreResponse
-	(*ScanMarksRequest)(nil),           // 10: qcmesh.v1.ScanMarksRequest
-	(*KeyMark)(nil),                    // 11: qcmesh.v1.KeyMark
-	(*ScanMarksResponse)(nil),          // 12: qcmesh.v1.ScanMarksResponse
-	(*Evidence)(nil),                   // 13: qcmesh.v1.Evidence
-	(*Checkpoint)(nil),                 // 14: qcmesh.v1.Checkpoint
-	(*Mark)(nil),                       // 15: qcmesh.v1.Mark
+	(*ApplyUpdateRequest)(nil),          // 0: qcmesh.v1.ApplyUpdateRequest
+	(*ApplyUpdateResponse)(nil),         // 1: qcmesh.v1.ApplyUpdateResponse
+	(*ListReceivedUpdatesRequest)(nil),  // 2: qcmesh.v1.ListReceivedUpdatesRequest
+	(*ListReceivedUpdatesResponse)(nil), // 3: qcmesh.v1.ListReceivedUpdatesResponse
+	(*ImportEvidenceRequest)(nil),       // 4: qcmesh.v1.ImportEvidenceRequest
+	(*ImportEvidenceResponse)(nil),      // 5: qcmesh.v1.ImportEvidenceResponse
+	(*ReadRegistryLogRequest)(nil),      // 6: qcmesh.v1.ReadRegistryLogRequest
+	(*ReadRegistryLogResponse)(nil),     // 7: qcmesh.v1.ReadRegistryLogResponse
+	(*InstallAddressBookRequest)(nil),   // 8: qcmesh.v1.InstallAddressBookRequest
+	(*InstallAddressBookResponse)(nil),  // 9: qcmesh.v1.InstallAddressBookResponse
+	(*BeginRestoreRequest)(nil),         // 10: qcmesh.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),        // 11: qcmesh.v1.BeginRestoreResponse
+	(*ScanMarksRequest)(nil),            // 12: qcmesh.v1.ScanMarksRequest
+	(*KeyMark)(nil),                     // 13: qcmesh.v1.KeyMark
+	(*ScanMarksResponse)(nil),           // 14: qcmesh.v1.ScanMarksResponse
+	(*Evidence)(nil),                    // 15: qcmesh.v1.Evidence
+	(*Checkpoint)(nil),                  // 16: qcmesh.v1.Checkpoint
+	(*Mark)(nil),                        // 17: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
-	13, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	14, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	15, // 2: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
-	11, // 3: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
+	15, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	16, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	17, // 2: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	13, // 3: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
 	0,  // 4: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
-	2,  // 5: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
-	4,  // 6: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
-	6,  // 7: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
-	8,  // 8: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	10, // 9: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	1,  // 10: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 11: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	5,  // 12: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	7,  // 13: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	9,  // 14: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	12, // 15: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
+	2,  // 5: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
+	4,  // 6: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
+	6,  // 7: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
+	8,  // 8: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
+	10, // 9: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
+	12, // 10: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	1,  // 11: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 12: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	5,  // 13: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	7,  // 14: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	9,  // 15: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	11, // 16: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	14, // 17: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -733,7 +841,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

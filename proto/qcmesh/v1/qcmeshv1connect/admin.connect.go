@@ -36,6 +36,9 @@ const (
 	// AdminServiceApplyUpdateProcedure is the fully-qualified name of the AdminService's ApplyUpdate
 	// RPC.
 	AdminServiceApplyUpdateProcedure = "/qcmesh.v1.AdminService/ApplyUpdate"
+	// AdminServiceListReceivedUpdatesProcedure is the fully-qualified name of the AdminService's
+	// ListReceivedUpdates RPC.
+	AdminServiceListReceivedUpdatesProcedure = "/qcmesh.v1.AdminService/ListReceivedUpdates"
 	// AdminServiceImportEvidenceProcedure is the fully-qualified name of the AdminService's
 	// ImportEvidence RPC.
 	AdminServiceImportEvidenceProcedure = "/qcmesh.v1.AdminService/ImportEvidence"
@@ -58,6 +61,9 @@ type AdminServiceClient interface {
 	// barrier included. Only an active owner of the registry group serves it;
 	// others fail with unavailable. It is idempotent.
 	ApplyUpdate(context.Context, *v1.ApplyUpdateRequest) (*v1.ApplyUpdateResponse, error)
+	// ListReceivedUpdates returns a page of the updates that ApplyUpdate has given
+	// this node, whether or not its log has them. It works during recovery.
+	ListReceivedUpdates(context.Context, *v1.ListReceivedUpdatesRequest) (*v1.ListReceivedUpdatesResponse, error)
 	// ImportEvidence returns once the signers are quarantined.
 	ImportEvidence(context.Context, *v1.ImportEvidenceRequest) (*v1.ImportEvidenceResponse, error)
 	// ReadRegistryLog returns a page of log entries.
@@ -86,6 +92,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceApplyUpdateProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("ApplyUpdate")),
+			connect.WithClientOptions(opts...),
+		),
+		listReceivedUpdates: connect.NewClient[v1.ListReceivedUpdatesRequest, v1.ListReceivedUpdatesResponse](
+			httpClient,
+			baseURL+AdminServiceListReceivedUpdatesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListReceivedUpdates")),
 			connect.WithClientOptions(opts...),
 		),
 		importEvidence: connect.NewClient[v1.ImportEvidenceRequest, v1.ImportEvidenceResponse](
@@ -123,17 +135,27 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	applyUpdate        *connect.Client[v1.ApplyUpdateRequest, v1.ApplyUpdateResponse]
-	importEvidence     *connect.Client[v1.ImportEvidenceRequest, v1.ImportEvidenceResponse]
-	readRegistryLog    *connect.Client[v1.ReadRegistryLogRequest, v1.ReadRegistryLogResponse]
-	installAddressBook *connect.Client[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse]
-	beginRestore       *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
-	scanMarks          *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
+	applyUpdate         *connect.Client[v1.ApplyUpdateRequest, v1.ApplyUpdateResponse]
+	listReceivedUpdates *connect.Client[v1.ListReceivedUpdatesRequest, v1.ListReceivedUpdatesResponse]
+	importEvidence      *connect.Client[v1.ImportEvidenceRequest, v1.ImportEvidenceResponse]
+	readRegistryLog     *connect.Client[v1.ReadRegistryLogRequest, v1.ReadRegistryLogResponse]
+	installAddressBook  *connect.Client[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse]
+	beginRestore        *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
+	scanMarks           *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
 }
 
 // ApplyUpdate calls qcmesh.v1.AdminService.ApplyUpdate.
 func (c *adminServiceClient) ApplyUpdate(ctx context.Context, req *v1.ApplyUpdateRequest) (*v1.ApplyUpdateResponse, error) {
 	response, err := c.applyUpdate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListReceivedUpdates calls qcmesh.v1.AdminService.ListReceivedUpdates.
+func (c *adminServiceClient) ListReceivedUpdates(ctx context.Context, req *v1.ListReceivedUpdatesRequest) (*v1.ListReceivedUpdatesResponse, error) {
+	response, err := c.listReceivedUpdates.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -191,6 +213,9 @@ type AdminServiceHandler interface {
 	// barrier included. Only an active owner of the registry group serves it;
 	// others fail with unavailable. It is idempotent.
 	ApplyUpdate(context.Context, *v1.ApplyUpdateRequest) (*v1.ApplyUpdateResponse, error)
+	// ListReceivedUpdates returns a page of the updates that ApplyUpdate has given
+	// this node, whether or not its log has them. It works during recovery.
+	ListReceivedUpdates(context.Context, *v1.ListReceivedUpdatesRequest) (*v1.ListReceivedUpdatesResponse, error)
 	// ImportEvidence returns once the signers are quarantined.
 	ImportEvidence(context.Context, *v1.ImportEvidenceRequest) (*v1.ImportEvidenceResponse, error)
 	// ReadRegistryLog returns a page of log entries.
@@ -215,6 +240,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceApplyUpdateProcedure,
 		svc.ApplyUpdate,
 		connect.WithSchema(adminServiceMethods.ByName("ApplyUpdate")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListReceivedUpdatesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListReceivedUpdatesProcedure,
+		svc.ListReceivedUpdates,
+		connect.WithSchema(adminServiceMethods.ByName("ListReceivedUpdates")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceImportEvidenceHandler := connect.NewUnaryHandlerSimple(
@@ -251,6 +282,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case AdminServiceApplyUpdateProcedure:
 			adminServiceApplyUpdateHandler.ServeHTTP(w, r)
+		case AdminServiceListReceivedUpdatesProcedure:
+			adminServiceListReceivedUpdatesHandler.ServeHTTP(w, r)
 		case AdminServiceImportEvidenceProcedure:
 			adminServiceImportEvidenceHandler.ServeHTTP(w, r)
 		case AdminServiceReadRegistryLogProcedure:
@@ -272,6 +305,10 @@ type UnimplementedAdminServiceHandler struct{}
 
 func (UnimplementedAdminServiceHandler) ApplyUpdate(context.Context, *v1.ApplyUpdateRequest) (*v1.ApplyUpdateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.ApplyUpdate is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListReceivedUpdates(context.Context, *v1.ListReceivedUpdatesRequest) (*v1.ListReceivedUpdatesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.ListReceivedUpdates is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ImportEvidence(context.Context, *v1.ImportEvidenceRequest) (*v1.ImportEvidenceResponse, error) {

@@ -1,0 +1,177 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// recentUpdatesTimeout bounds the delay that CopyRecentUpdates adds to a command.
+const recentUpdatesTimeout = time.Second
+
+// ErrRolledBack reports a registry log that lacks an update which it once held.
+var ErrRolledBack = errors.New("the mesh was rolled back")
+
+type loggedUpdate struct {
+	confirmation
+	indexInEntry int
+	signed       authority.Signed
+}
+
+// reconcileJournal compares index with the log in state, and adds to the journal
+// what only the log has. The caller must read index before state, or else a
+// concurrent command's confirmation would look like a rollback.
+func (a *Admin) reconcileJournal(index *journalIndex, state *registry.State) error {
+	unrecorded, err := listUnrecordedUpdates(index, state)
+	if err != nil {
+		return err
+	}
+	for _, update := range unrecorded {
+		if err := a.appendIfMissing(index, update.logSize-1, update.indexInEntry, update.signed); err != nil {
+			return fmt.Errorf("complete the authority's journal: %w", err)
+		}
+	}
+	// Confirming the restore first would make a crash here look like another rollback.
+	if err := a.markLostUpdates(index, state, unrecorded); err != nil || len(unrecorded) == 0 {
+		return err
+	}
+	for _, update := range unrecorded {
+		if err := os.WriteFile(index.getMarkerPath(update.confirmation, confirmedSuffix), nil, 0o600); err != nil {
+			return fmt.Errorf("complete the authority's journal: %w", err)
+		}
+	}
+	return atomicfile.SyncDirectory(index.directory)
+}
+
+// listUnrecordedUpdates returns the log's updates that lack a file or a confirmation.
+func listUnrecordedUpdates(index *journalIndex, state *registry.State) ([]loggedUpdate, error) {
+	var unrecorded []loggedUpdate
+	for entryIndex := range state.Size() {
+		var entry registry.Entry
+		if err := codec.Decode(state.GetEntry(entryIndex), &entry); err != nil {
+			return nil, err
+		}
+		for indexInEntry, signed := range entry.Updates {
+			marker := newConfirmation(state.CheckpointAt(entryIndex+1), hashUpdate(signed))
+			if !index.confirmed[marker] || index.updateNames[marker.hash] == "" {
+				unrecorded = append(unrecorded, loggedUpdate{marker, indexInEntry, signed})
+			}
+		}
+	}
+	return unrecorded, nil
+}
+
+// markLostUpdates renames the confirmations that the log contradicts. It fails
+// with ErrRolledBack unless the log has had a restore since they were written.
+func (a *Admin) markLostUpdates(index *journalIndex, state *registry.State, unrecorded []loggedUpdate) error {
+	var lost []confirmation
+	for marker := range index.confirmed {
+		if !marker.isInLog(state) {
+			lost = append(lost, marker)
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	isNewRestore := func(logged loggedUpdate) bool {
+		var update registry.Update
+		return !index.confirmed[logged.confirmation] && a.mesh.Genesis.Anchor.Open(logged.signed, &update) == nil && len(update.Restores) > 0
+	}
+	if !slices.ContainsFunc(unrecorded, isNewRestore) {
+		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; "+
+			"block clients and run `qcmesh restore --all`", ErrRolledBack, len(lost), index.directory)
+	}
+	for _, marker := range lost {
+		err := os.Rename(index.getMarkerPath(marker, confirmedSuffix), index.getMarkerPath(marker, lostSuffix))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // A concurrent command may have renamed it.
+			return err
+		}
+		index.lost = append(index.lost, marker)
+	}
+	return atomicfile.SyncDirectory(index.directory)
+}
+
+// CopyRecentUpdates adds to the journal the updates after its last confirmation,
+// from the first registry owner that answers. It is for commands that do not read
+// the whole log: it builds no state, needs no majority and confirms nothing.
+func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recentUpdatesTimeout)
+	defer cancel()
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return err
+	}
+	var startIndex uint64
+	for marker := range index.confirmed {
+		startIndex = max(startIndex, marker.logSize)
+	}
+	for _, owner := range a.listOwners(topology.RegistryGroup) {
+		if err = a.copyLoggedUpdates(ctx, owner, index, startIndex); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (a *Admin) copyLoggedUpdates(ctx context.Context, id topology.NodeID, index *journalIndex, entryIndex uint64) error {
+	for {
+		page, err := a.getNodeClient(id).ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{StartIndex: entryIndex, Local: true})
+		if err != nil {
+			return err
+		}
+		for _, encoded := range page.Entries {
+			var entry registry.Entry
+			if err := codec.Decode(encoded, &entry); err != nil {
+				return err
+			}
+			for indexInEntry, signed := range entry.Updates {
+				if err := a.appendIfMissing(index, entryIndex, indexInEntry, signed); err != nil {
+					return err
+				}
+			}
+			entryIndex++
+		}
+		if len(page.Entries) == 0 || entryIndex >= page.Checkpoint.GetSize() {
+			return nil
+		}
+	}
+}
+
+// collectReceivedUpdates adds to the journal the updates that the registry owners
+// keep outside their data directories. After a rollback of every disk, these are
+// the mesh's only trace of what another copy of the admin directory registered.
+func (a *Admin) collectReceivedUpdates(ctx context.Context, logSize uint64) error {
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return err
+	}
+	for _, owner := range a.listOwners(topology.RegistryGroup) {
+		for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
+			page, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.ListReceivedUpdates, request)
+			if err != nil {
+				return fmt.Errorf("list the received updates: %w", err)
+			}
+			for _, signed := range page.SignedUpdates {
+				if err := a.appendIfMissing(index, logSize, 0, signed); err != nil {
+					return err
+				}
+			}
+			if page.NextPageToken == "" {
+				break
+			}
+			request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+// lostEpoch is a committee epoch that a copy of the admin directory has
+// registered after a backup, and that has accepted round 1.
+type lostEpoch struct {
+	t                           *testing.T
+	mesh                        *meshtest.Mesh
+	committee                   *demo.Committee
+	copyDirectory, registryPath string
+	backupDirectory             string
+}
+
+func newLostEpoch(t *testing.T) *lostEpoch {
+	t.Helper()
+	l := &lostEpoch{t: t, mesh: meshtest.StartMesh(t, 5), committee: demo.NewCommittee(deployment.DefaultMesh, "eur"), copyDirectory: t.TempDir(), backupDirectory: t.TempDir()}
+	l.mesh.KillNodes(meshtest.ListOwners(0)...)
+	for _, directory := range []string{l.copyDirectory, l.backupDirectory} {
+		meshtest.RequireNoError(t, deployment.ReplaceDirectory(directory, l.mesh.Directory))
+	}
+	l.mesh.StartNodes(meshtest.ListOwners(0)...)
+	l.registryPath = meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, l.committee.BuildUpdate()))
+	l.applyFromCopy(exitSuccess)
+	l.mesh.RequireReason(meshtest.SignFirst(l.committee, 1), certificate.ReasonQuorumMet)
+	return l
+}
+
+func (l *lostEpoch) applyFromCopy(expectedStatus int) meshtest.Output {
+	l.t.Helper()
+	return meshtest.RunCommand(l.t, expectedStatus, "--directory", l.copyDirectory, "registry", "apply", l.registryPath)
+}
+
+// rollBack starts every node with the given subdirectory of its own from the backup.
+func (l *lostEpoch) rollBack(subdirectory string) {
+	l.t.Helper()
+	owners := meshtest.ListOwners(0)
+	l.mesh.KillNodes(owners...)
+	for _, id := range owners {
+		meshtest.RequireNoError(l.t, deployment.ReplaceDirectory(
+			filepath.Join(deployment.GetNodeDirectory(l.mesh.Directory, id), subdirectory), filepath.Join(deployment.GetNodeDirectory(l.backupDirectory, id), subdirectory)))
+	}
+	meshtest.RequireNoError(l.t, l.mesh.Start(owners...))
+	if subdirectory == wholeMachine {
+		meshtest.RequireNoError(l.t, l.mesh.WaitUntilReady(meshtest.NewContext(l.t)))
+	}
+}
+
+const wholeMachine = "."
+
+func (l *lostEpoch) restoreAndRegisterAgain() {
+	l.t.Helper()
+	meshtest.WaitUntil(l.t, func() error {
+		_, err := l.mesh.OpenAdmin().Restore(l.t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
+		return err
+	})
+	l.mesh.RunCommand(exitSuccess, "restore", "--all")
+	l.mesh.RunCommand(exitSuccess, "registry", "apply", l.registryPath)
+}
+
+func (l *lostEpoch) requireSealed() {
+	l.t.Helper()
+	l.mesh.RequireReason(meshtest.SignConflict(l.committee, 1), certificate.ReasonSealed)
+}
+
+func TestRestoreLearnsALostEpochFromTheRegistryOwners(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.rollBack("data")
+	lost.restoreAndRegisterAgain()
+	lost.requireSealed()
+}
+
+func TestCommandsCompleteTheJournalFromTheLog(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"committee", "status"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			lost := newLostEpoch(t)
+			meshtest.WaitUntil(t, func() error {
+				lost.mesh.RunCommand(exitSuccess, command)
+				_, err := os.Stat(filepath.Join(deployment.GetAdminDirectory(lost.mesh.Directory), "journal"))
+				return err
+			})
+			lost.rollBack(wholeMachine)
+			lost.restoreAndRegisterAgain()
+			lost.requireSealed()
+		})
+	}
+}
+
+func TestJournalDetectsARollbackAndReplaysAfterAnotherCopysRestore(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.rollBack(wholeMachine)
+	lost.applyFromCopy(exitError).RequireText("the mesh was rolled back", "qcmesh restore --all")
+	lost.mesh.RunCommand(exitSuccess, "restore", "--all")
+	lost.applyFromCopy(exitSuccess).RequireText("replayed 1 updates")
+	lost.requireSealed()
+	lost.committee.Epoch++
+	lost.mesh.ApplyUpdate(lost.committee.BuildUpdate())
+	lost.applyFromCopy(exitSuccess)
+	lost.mesh.RequireReason(meshtest.SignFirst(lost.committee, 1), certificate.ReasonQuorumMet)
+}
+
+func TestJournalSealsAnEpochThatAnotherCopyRegisteredAgain(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.rollBack(wholeMachine)
+	lost.restoreAndRegisterAgain()
+	lost.applyFromCopy(exitSuccess).RequireText(`sealing committee "eur" epoch 1`)
+	lost.requireSealed()
+}
+
+func TestJournalRejectsALostEpochThatCannotBeReplayed(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.rollBack(wholeMachine)
+	lost.mesh.RunCommand(exitSuccess, "restore", "--all")
+	// The lost update's lineage IDs get other keys.
+	update := demo.NewCommittee(deployment.DefaultMesh, "eur").BuildUpdate()
+	lost.mesh.ApplyUpdate(&registry.Update{Lineage: update.Lineage})
+	lost.registryPath = meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, update))
+	lost.applyFromCopy(exitError).RequireText("epoch 1 was in use before a rollback")
+}
