@@ -4,11 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
-	"os"
-	"runtime"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -71,13 +67,6 @@ func SendLoad(ctx context.Context, replicas []Replica, load Load) (*history.Hist
 		return nil, err
 	}
 	defer g.network.close()
-
-	// The default timer slack of the thread would add 50 µs to each latency.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0); err != nil {
-		return nil, os.NewSyscallError("prctl", err)
-	}
 	for _, step := range []func(context.Context) error{g.connect, g.runSchedule, g.collectUsage} {
 		if err := step(ctx); err != nil {
 			return nil, err
@@ -114,7 +103,7 @@ func (g *generator) runSchedule(ctx context.Context) error {
 		if g.sentCount < len(operations) {
 			wakeAt = min(wakeAt, operations[g.sentCount].Scheduled)
 		}
-		if err := g.network.poll(wakeAt - time.Since(g.recorded.Origin)); err != nil {
+		if err := g.network.poll(g.recorded.Origin.Add(wakeAt)); err != nil {
 			return err
 		}
 	}

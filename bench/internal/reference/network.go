@@ -41,11 +41,13 @@ type connection struct {
 // package net, whose wake-ups of other threads would cost more than the job itself.
 type network struct {
 	epoll, listener int
-	connections     map[int]*connection // by socket
-	unflushed       []*connection
-	events          [maxEventCount]unix.EpollEvent
-	buffer          [recordBytes + maxReadBytes]byte
-	timeout         unix.Timespec
+	// timer is a timerfd, because the timeout of epoll has 50 µs of slack.
+	timer       int
+	wakeAt      time.Time
+	connections map[int]*connection // by socket
+	unflushed   []*connection
+	events      [maxEventCount]unix.EpollEvent
+	buffer      [recordBytes + maxReadBytes]byte
 	// handleMessage may modify the message, which is valid only during the call.
 	handleMessage func(*connection, message)
 	// ownsProcess makes poll block without a notice to the Go scheduler, which stops
@@ -58,13 +60,23 @@ func newNetwork(handleMessage func(*connection, message)) (*network, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	return &network{epoll: epoll, listener: closedSocket, connections: make(map[int]*connection), handleMessage: handleMessage}, nil
+	n := &network{epoll: epoll, listener: closedSocket, connections: make(map[int]*connection), handleMessage: handleMessage}
+	n.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+	if err == nil {
+		err = n.watchSocket(unix.EPOLL_CTL_ADD, n.timer, unix.EPOLLIN)
+	}
+	if err != nil {
+		n.close()
+		return nil, fmt.Errorf("create a timer: %w", err)
+	}
+	return n, nil
 }
 
 func (n *network) close() {
 	for _, c := range n.connections {
 		n.closeConnection(c)
 	}
+	unix.Close(n.timer)
 	unix.Close(n.epoll)
 }
 
@@ -188,20 +200,27 @@ func (n *network) readInput(c *connection) {
 	c.input = append(c.input[:0], input...)
 }
 
-// poll waits up to timeout for input, and handles the messages of one read per socket.
-func (n *network) poll(timeout time.Duration) error {
-	n.timeout = unix.NsecToTimespec(int64(max(timeout, 0)))
+// poll waits for input, and handles the messages of one read per socket. It returns
+// at wakeAt at the latest, unless wakeAt has always been zero.
+func (n *network) poll(wakeAt time.Time) error {
+	if !wakeAt.Equal(n.wakeAt) {
+		n.wakeAt = wakeAt
+		delay := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(time.Until(wakeAt), 1)))} // 0 would stop the timer
+		if err := unix.TimerfdSettime(n.timer, 0, &delay, nil); err != nil {
+			return os.NewSyscallError("timerfd_settime", err)
+		}
+	}
 	call := unix.Syscall6
 	if n.ownsProcess {
 		call = unix.RawSyscall6
 	}
-	// n is on the heap, so the two addresses stay valid during the call.
-	eventCount, _, errno := call(unix.SYS_EPOLL_PWAIT2, uintptr(n.epoll),
-		uintptr(unsafe.Pointer(&n.events)), maxEventCount, uintptr(unsafe.Pointer(&n.timeout)), 0, 0)
+	const noTimeout = ^uintptr(0)
+	// n is on the heap, so the address stays valid during the call.
+	eventCount, _, errno := call(unix.SYS_EPOLL_PWAIT, uintptr(n.epoll), uintptr(unsafe.Pointer(&n.events)), maxEventCount, noTimeout, 0, 0)
 	if errno == unix.EINTR {
 		return nil
 	} else if errno != 0 {
-		return os.NewSyscallError("epoll_pwait2", errno)
+		return os.NewSyscallError("epoll_pwait", errno)
 	}
 	for _, event := range n.events[:eventCount] {
 		if int(event.Fd) == n.listener {

@@ -70,7 +70,7 @@ func (g *generator) pollUntil(ctx context.Context, deadline time.Time, isDone fu
 	for now := time.Now(); now.Before(deadline) && !isDone() && ctx.Err() == nil; now = time.Now() {
 		g.probeReplicas(now)
 		g.network.flush()
-		if err := g.network.poll(min(deadline.Sub(now), probeInterval)); err != nil {
+		if err := g.network.poll(now.Add(min(deadline.Sub(now), probeInterval))); err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,7 @@ func ServeReplica(hostPort, logPath string) error {
 		return fmt.Errorf("%s: %w", logPath, err)
 	}
 	for {
-		if err := r.network.poll(time.Hour); err != nil {
+		if err := r.network.poll(time.Time{}); err != nil {
 			return err
 		}
 		r.network.flush() // the peers of a coordinator write while it does
