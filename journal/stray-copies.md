@@ -48,9 +48,13 @@ The first version failed 34 of 400 schedules, and the second 9 of 25,000. All we
 - A copy that had once got a reply never probed its address again.
 - "A recovering node supersedes nobody" deadlocked a group when the address returned to the older copy and only recovering peers
   knew of the fence. They now ask that copy to recover again, but never a majority (`replica/fenced.go`).
+- A peer that lacked an address book answered every announcement, and so did the node with the longer log. With both the book and
+  the entries lost, the two answered each other without end (1 of 40,000 schedules).
 
 ## Limits
 
+- After a rollback of the whole mesh with no restore, a later disk's record of its peers' reports shows them their rollback, and they
+  stop although that node is only recovering. That is deliberate: they have lost acknowledged records.
 - An abandoned log that returns between a restore's order and its seals can be pulled by nodes that lack any later entry. They
   then hold on a split view until they are restarted after the restore.
 - If damage erases the forked entries of an abandoned backup, nothing shows the fork, and its records keep the wrong epoch IDs. The

@@ -36,7 +36,7 @@ func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenc
 		return nil, err
 	}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ListEvidenceResponse, error)) {
-		v.Log.Sync(func(err error) { done(buildEvidencePage(v, int(offset)), err) })
+		v.Log.SyncEvidence(func(err error) { done(buildEvidencePage(v, int(offset)), err) })
 	})
 }
 

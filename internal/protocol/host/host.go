@@ -85,6 +85,8 @@ type Host struct {
 	Active bool
 	// Vector points to the incarnations that this node has fenced.
 	Vector *quorum.Vector
+	// RestoreID points to the ID of the group's latest restore order.
+	RestoreID *uint64
 
 	err            error
 	isStopping     bool

@@ -174,7 +174,8 @@ func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
 	}
 	// A replacement gets its recovery replies only after this node has its address.
 	lacksAddressBook := m.AddressBookVersion > l.addressBook.book.Version
-	if l.Observe(from, &m.Checkpoint) && m.Checkpoint.Size < l.host.Registry.Size() || lacksAddressBook {
+	// A node with the shorter log must not answer, or two nodes would answer each other forever.
+	if l.Observe(from, &m.Checkpoint) && (m.Checkpoint.Size < l.host.Registry.Size() || lacksAddressBook) {
 		l.host.Send(from, l.buildGossip())
 	}
 }

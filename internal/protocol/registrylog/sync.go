@@ -1,6 +1,7 @@
 package registrylog
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -29,11 +30,24 @@ type syncState struct {
 	tally   quorum.Tally
 	// size bounds the entries that were chosen before the round started.
 	size uint64
+	// restoreID is the highest restore order in the round's replies.
+	restoreID uint64
 }
 
 // Sync calls done once the local log holds every entry that was chosen before
 // this call, or with host.ErrUnavailable.
 func (l *Log) Sync(done func(error)) { l.SyncWithTimeout(syncTimeout, done) }
+
+// SyncEvidence is Sync for a reader that must see all stored evidence. It also fails
+// during a restore of the registry group, which imports lost proofs before its entry.
+func (l *Log) SyncEvidence(done func(error)) {
+	l.Sync(func(err error) {
+		if restoreID := l.sync.restoreID; err == nil && l.host.Registry.GetRestoreID(topology.RegistryGroup) < restoreID {
+			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so evidence may be missing", host.ErrUnavailable, restoreID)
+		}
+		done(err)
+	})
+}
 
 // SyncWithTimeout is Sync, and fails after the lesser of timeout and syncTimeout.
 func (l *Log) SyncWithTimeout(timeout time.Duration, done func(error)) {
@@ -63,7 +77,7 @@ func (l *Log) driveSync() {
 	}
 	if s.request == nil && s.requestedRound > s.startedRound && h.IsDue(s.nextStart) {
 		s.startedRound++
-		s.request, s.tally, s.size = &wire.Sync{ID: h.NewRequestID()}, quorum.Tally{}, 0
+		s.request, s.tally, s.size, s.restoreID = &wire.Sync{ID: h.NewRequestID()}, quorum.Tally{}, 0, 0
 		credit := min(h.Now.Sub(s.nextStart), (maxSyncBurst-1)*syncInterval)
 		s.nextStart, s.nextSend = h.Now.Add(syncInterval-credit), h.Now
 	}
@@ -78,6 +92,7 @@ func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
 	if h := l.host; l.isAcceptor() {
 		h.SendWhenDurable(from, &wire.SyncReply{
 			Dependency: h.DependOn(h.Registry.Size()), ID: m.ID, Vector: *h.Vector, HasValue: l.getAcceptor().HasValue(),
+			RestoreID: *h.RestoreID,
 		})
 	}
 }
@@ -85,6 +100,7 @@ func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
 func (l *Log) handleSyncReply(from host.Peer, m *wire.SyncReply) {
 	if s := &l.sync; s.request != nil && m.ID == s.request.ID {
 		s.tally.Add(l.host.Layout.Slot(from.Node), &m.Vector)
+		s.restoreID = max(s.restoreID, m.RestoreID)
 		if m.HasValue {
 			s.size = max(s.size, m.Checkpoint.Size+1)
 		}

@@ -81,7 +81,7 @@ func New(h *host.Host, log *registrylog.Log, fingerprintKey record.FingerprintKe
 	r := &Replica{host: h, log: log, fingerprintKey: fingerprintKey, boot: wire.BootID(h.Random.Uint64() | 1)}
 	s := &r.state
 	h.Load(stateKey, s)
-	h.Vector = &s.Fenced
+	h.Vector, h.RestoreID = &s.Fenced, &s.RestoreID
 	start := h.GetDurableEnd()
 	if !s.Recovering {
 		s.Recovering, s.Progress.Position = true, start

@@ -95,6 +95,8 @@ type SyncReply struct {
 	Vector quorum.Vector
 	// HasValue says that the next entry may already be chosen.
 	HasValue bool
+	// RestoreID is the registry group's latest restore order.
+	RestoreID uint64
 }
 
 func (*SyncReply) Kind() Kind { return kindSyncReply }
@@ -104,6 +106,7 @@ func (m *SyncReply) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	m.Vector.Code(c)
 	c.Bool(&m.HasValue)
+	codec.Uint(c, &m.RestoreID)
 }
 
 // Barrier asks an owner to hold its dependency durably.

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -255,5 +257,29 @@ func TestReplacedNodeThatStillRunsHoldsAlone(t *testing.T) {
 		survivor.restartProcess()
 		s.runFor(longWait)
 		s.restoreAfterFork()
+	})
+}
+
+func (s *scenario) syncEvidence(p *process) error {
+	result := errUnanswered
+	p.runEvent(func() { p.verifier.Log.SyncEvidence(func(err error) { result = err }) })
+	s.runFor(2 * longWait)
+	return result
+}
+
+func TestEvidenceIsNotListedDuringRestoreOfRegistry(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		s.abandonEpoch(func() {}, s.nodes...)
+		seals := s.orderRestores(2)
+		s.restartInTurn(s.getOwners(0)...)
+		for _, p := range listProcesses(s.nodes) {
+			if err := s.syncEvidence(p); !errors.Is(err, host.ErrUnavailable) {
+				reportViolation("majority reads", "%s listed evidence before the restore's end with error %v", p, err)
+			}
+		}
+		s.applyUpdate(seals)
+		if err := s.syncEvidence(s.nodes[5].getProcess()); err != nil {
+			t.Errorf("after the restore: %v", err)
+		}
 	})
 }

@@ -29,5 +29,8 @@ func init() {
 		mutant{"a forked disk set aside without a later restore", []edit{
 			{"protocol/registrylog/fork.go", "case m.RestoreID > ownRestoreID && !h.Active:", "case m.RestoreID >= ownRestoreID && !h.Active:"},
 		}},
+		mutant{"evidence listed during a restore", []edit{
+			{"protocol/registrylog/sync.go", "RestoreID: *h.RestoreID,", ""},
+		}},
 	)
 }
