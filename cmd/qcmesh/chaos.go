@@ -12,17 +12,19 @@ import (
 )
 
 func newChaosCommand(global *globalOptions) *cobra.Command {
-	config := chaos.Config{SupersededExitStatus: exitSuperseded, Progress: os.Stderr}
+	config := chaos.Config{Progress: os.Stderr}
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Inject faults into a temporary mesh under load and check the history",
-		Long: "Start a temporary mesh, and under load kill, pause, partition and duplicate its nodes and damage their disks.\n" +
+		Long: "Start a temporary mesh, and under load kill, pause, partition and duplicate its nodes and damage or swap their disks.\n" +
+			"Also seal, prune, revoke and replace, and roll back and restore groups or the whole mesh.\n" +
 			"Exit status 1 means a violation; the temporary directory is then kept.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if config.Executable, err = os.Executable(); err != nil {
 				return err
 			}
+			chaos.UseClientRelays()
 			report, err := chaos.Run(command.Context(), config)
 			if err != nil {
 				return err
@@ -35,7 +37,23 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 	command.Flags().Float64Var(&config.Rate, "rate", 300, "new valid certificates per second")
 	command.Flags().DurationVar(&config.Duration, "duration", 20*time.Second, "how long to inject faults")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the load and the faults")
+	command.AddCommand(newChaosAdminCommand())
 	return command
+}
+
+func newChaosAdminCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:                chaos.AdminCommand + " ARGUMENT...",
+		Short:              "Run a qcmesh command on the mesh of a chaos run",
+		Hidden:             true,
+		DisableFlagParsing: true,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			chaos.UseClientRelays()
+			root := newRootCommand()
+			root.SetArgs(arguments)
+			return root.ExecuteContext(command.Context())
+		},
+	}
 }
 
 func newChaosNodeCommand() *cobra.Command {

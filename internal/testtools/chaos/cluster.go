@@ -2,29 +2,33 @@ package chaos
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
+	"net"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
-// machinesPerNode leaves room for a duplicate of each node.
+// machinesPerNode leaves room for a second copy of each node.
 const machinesPerNode = 2
 
-// node is a node ID and the machines that it can run on. machines[0] has the
-// ports in the client directory's endpoint list.
+// node is a node ID and the machines that it can run on.
 type node struct {
+	id       topology.NodeID
 	machines [machinesPerNode]*machine
-	// current is where the node runs. While it is duplicated, predecessor runs the
-	// older copy. Relays read both.
+	// current is the machine that the node's address leads to. While the node is
+	// duplicated, the address also leads to predecessor. Relays read both.
 	current, predecessor atomic.Pointer[machine]
-	backupDirectory      string
+	// identityDirectory is the node's directory as the administrator last issued it.
+	identityDirectory string
+	// backupDirectory is the data that an old-disk fault installs, and
+	// snapshotDirectory the data that a rollback installs.
+	backupDirectory, snapshotDirectory string
 	// isFaulty is set while a fault other than a partition affects the node.
 	isFaulty bool
 	// isStale is set from the loss of acknowledged writes until the recovery.
@@ -32,6 +36,10 @@ type node struct {
 }
 
 func (n *node) getMachine() *machine { return n.current.Load() }
+
+func (n *node) getSpareMachine() *machine {
+	return n.machines[1-slices.Index(n.machines[:], n.getMachine())]
+}
 
 // chooseMachine returns the target of a new connection to the node.
 func (n *node) chooseMachine() *machine {
@@ -41,44 +49,52 @@ func (n *node) chooseMachine() *machine {
 	return n.getMachine()
 }
 
-// copyDisk takes a crash-consistent snapshot of a running node.
-func (n *node) copyDisk(target string) error {
-	m := n.getMachine()
-	m.pauseProcess()
-	defer m.resumeProcess()
-	return replaceDirectory(target, m.getDataDirectory())
+// installNode gives m the node's identity and a copy of dataDirectory, and no
+// anchor or other file that an earlier process wrote.
+func (n *node) installNode(m *machine, dataDirectory string) error {
+	if err := replaceDirectory(m.getNodeDirectory(), n.identityDirectory); err != nil {
+		return err
+	}
+	return replaceDirectory(m.getDataDirectory(), dataDirectory)
 }
 
 // cluster is a temporary mesh. Only one goroutine at a time may use it.
 type cluster struct {
-	mesh    *deployment.Mesh
-	layout  topology.Layout
-	network *network
-	nodes   []*node
+	// directory is the administrator's mesh directory. No node runs from it.
+	directory string
+	// addresses are those of the address book. They lead to relays.
+	addresses []topology.Address
+	layout    topology.Layout
+	network   *network
+	nodes     []*node
 }
 
 // newCluster creates a mesh on ports that are reserved for every machine.
 func newCluster(ctx context.Context, config *Config, directory string, basePort int) (*cluster, error) {
-	err := deployment.Init(deployment.Options{Directory: directory, NodeCount: config.NodeCount, Replicas: config.Replicas, BasePort: basePort})
+	err := deployment.Init(deployment.Options{
+		Directory: directory, NodeCount: config.NodeCount, Replicas: config.Replicas, BasePort: basePort,
+		Hosts: []deployment.Host{{Name: meshHost}},
+	})
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{layout: topology.Layout{Replicas: config.Replicas}, network: newNetwork(ctx)}
-	if c.mesh, err = deployment.LoadMesh(directory); err != nil {
-		return nil, err
-	}
-	hosts := []deployment.Host{deployment.GetHost(c.mesh.AddressBook.Nodes[0])}
-	addresses, err := deployment.PlaceNodes(nil, hosts, machinesPerNode*config.NodeCount, config.Replicas, basePort)
+	mesh, err := deployment.LoadMesh(directory)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range c.mesh.ListNodes() {
-		nodeDirectory := deployment.GetNodeDirectory(directory, id)
-		n := &node{backupDirectory: filepath.Join(nodeDirectory, "backup")}
-		for index, subdirectory := range [machinesPerNode]string{".", "duplicate"} {
+	listenAddresses, err := deployment.PlaceNodes(nil, []deployment.Host{{Name: "127.0.0.1"}}, machinesPerNode*config.NodeCount, config.Replicas, basePort)
+	if err != nil {
+		return nil, err
+	}
+	c := &cluster{directory: directory, addresses: mesh.AddressBook.Nodes, layout: topology.Layout{Replicas: config.Replicas}, network: newNetwork(ctx)}
+	for _, id := range mesh.ListNodes() {
+		getPath := func(name string) string { return filepath.Join(directory, "machines", id.String(), name) }
+		n := &node{id: id, identityDirectory: getPath("identity"), backupDirectory: getPath("backup"), snapshotDirectory: getPath("snapshot")}
+		for index, name := range [machinesPerNode]string{"first", "second"} {
+			machineIndex := index*config.NodeCount + int(id)
 			n.machines[index] = &machine{
-				id: id, executable: config.Executable, directory: filepath.Join(nodeDirectory, subdirectory),
-				listen: addresses[index*config.NodeCount+int(id)],
+				executable: config.Executable, directory: getPath(name),
+				machineSettings: machineSettings{ID: id, Listen: listenAddresses[machineIndex], RelayAddress: getRelayAddress(machineIndex)},
 			}
 		}
 		n.current.Store(n.machines[0])
@@ -87,42 +103,59 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 	return c, nil
 }
 
-// connectMachine gives m, once, an address book of its own relays. All books
-// have one version, so gossip replaces none of them.
-func (c *cluster) connectMachine(m *machine) error {
-	path := filepath.Join(m.directory, settingsFile)
-	if _, err := os.Stat(path); err == nil {
-		return nil
-	}
-	book := topology.AddressBook{Version: c.mesh.AddressBook.Version}
+// openRelays lets source reach every node at its ports in the address book.
+func (c *cluster) openRelays(source *machine) error {
 	for _, n := range c.nodes {
-		api, apiErr := c.network.openRelay(m, func() (*machine, string) {
-			target := n.chooseMachine()
-			return target, target.listen.API
-		})
-		peer, peerErr := c.network.openRelay(m, func() (*machine, string) {
-			target := n.chooseMachine()
-			return target, target.listen.Peer
-		})
-		if err := errors.Join(apiErr, peerErr); err != nil {
-			return fmt.Errorf("open a relay: %w", err)
+		for _, selectEndpoint := range []func(topology.Address) string{
+			func(address topology.Address) string { return address.API },
+			func(address topology.Address) string { return address.Peer },
+		} {
+			_, port, _ := net.SplitHostPort(selectEndpoint(c.addresses[n.id]))
+			_, err := c.network.openRelay(source, net.JoinHostPort(source.RelayAddress.String(), port), func() (*machine, string) {
+				target := n.chooseMachine()
+				return target, selectEndpoint(target.Listen)
+			})
+			if err != nil {
+				return fmt.Errorf("open a relay: %w", err)
+			}
 		}
-		book.Nodes = append(book.Nodes, topology.Address{API: api, Peer: peer})
 	}
-	content, err := json.Marshal(machineSettings{c.mesh.Directory, m.id, m.listen, c.mesh.Authority.Sign(&book)})
-	return errors.Join(err, os.MkdirAll(m.directory, 0o700), os.WriteFile(path, content, 0o600))
+	return nil
+}
+
+// startMachine starts the node that is installed on m.
+func (c *cluster) startMachine(m *machine, rules processRules) error {
+	if !m.isConnected {
+		if err := errors.Join(c.openRelays(m), m.writeSettings()); err != nil {
+			return err
+		}
+		m.isConnected = true
+	}
+	return m.startProcess(rules)
+}
+
+// moveAddress makes the address of n lead to target. As when an IP address moves,
+// the connections to the previous machine are reset.
+func (c *cluster) moveAddress(n *node, target *machine) {
+	c.network.resetConnections(n.current.Swap(target))
+}
+
+// copyIssuedDirectory must not run concurrently with a change of the address book.
+func (c *cluster) copyIssuedDirectory(n *node) error {
+	return replaceDirectory(n.identityDirectory, deployment.GetNodeDirectory(c.directory, n.id))
 }
 
 func (c *cluster) startAll() error {
+	if err := c.openRelays(&machine{machineSettings: machineSettings{RelayAddress: clientRelayAddress}}); err != nil {
+		return err
+	}
 	for _, n := range c.nodes {
-		if err := c.connectMachine(n.getMachine()); err != nil {
-			return err
-		}
 		// The first backup is a disk that `qcmesh init` has only formatted.
-		if err := replaceDirectory(n.backupDirectory, n.getMachine().getDataDirectory()); err != nil {
+		formatted := deployment.GetDataDirectory(c.directory, n.id)
+		if err := errors.Join(c.copyIssuedDirectory(n), replaceDirectory(n.backupDirectory, formatted), n.installNode(n.getMachine(), formatted)); err != nil {
 			return err
 		}
-		if err := n.getMachine().startProcess(); err != nil {
+		if err := c.startMachine(n.getMachine(), processRules{}); err != nil {
 			return err
 		}
 	}

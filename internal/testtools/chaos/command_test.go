@@ -1,6 +1,8 @@
 package chaos_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/chaos"
@@ -12,8 +14,12 @@ func TestMain(m *testing.M) { meshtest.Main(m) }
 func TestShortRunKeepsEveryPromise(t *testing.T) {
 	var report chaos.Report
 	meshtest.RunCommand(t, 0, "chaos", "--json", "--nodes=10", "--duration=8s", "--rate=100", "--seed=1").DecodeJSON(&report)
-	if report.AcceptedCount != 800 || len(report.Faults) == 0 || report.ConflictToStored.Count == 0 {
-		t.Errorf("expected 800 acceptances, faults and stored evidence:\n%s", &report)
+	// The checker allows a new certificate's refusal only in a range that the run has sealed.
+	if report.AcceptedCount+report.RefusedCount != 800 || report.AcceptedCount == 0 || len(report.Faults) == 0 || report.ConflictToStored.Count == 0 {
+		t.Errorf("expected 800 decided certificates, acceptances, faults and stored evidence:\n%s", &report)
+	}
+	if !slices.ContainsFunc(report.Faults, func(fault *chaos.Fault) bool { return strings.HasPrefix(fault.Kind, "rollback") }) {
+		t.Errorf("expected a rollback:\n%s", &report)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 )
 
 // scope says which nodes a fault may target.
@@ -19,6 +20,10 @@ const (
 	scopeStaleDisks
 	// scopeRecoveredOwner is like scopeStaleDisks, for one owner that has recovered.
 	scopeRecoveredOwner
+	// scopeCurrentDisks is like scopeOwners, for owners that have recovered.
+	scopeCurrentDisks
+	// scopeCurrentPair is one such owner, and one such node of any group.
+	scopeCurrentPair
 	// scopeNetwork is some of a group's owners, and perhaps other nodes.
 	scopeNetwork
 	// scopeMinority is the largest minority of a group's owners.
@@ -26,18 +31,28 @@ const (
 	// scopeGroup is all of a group's owners that have no other fault.
 	scopeGroup
 	scopeMesh
+	// scopeRegistry is no node: the fault is a command that changes the registry.
+	scopeRegistry
 )
 
 func (s scope) isPartition() bool { return s == scopeNetwork || s == scopeMinority }
 func (s scope) isDiskLoss() bool  { return s == scopeStaleDisks || s == scopeRecoveredOwner }
 
-// faultAction changes the state of the targets.
-type faultAction func(i *injector, targets []*node) error
+// isExclusive reports whether the fault keeps others of that sort from its targets.
+func (s scope) isExclusive() bool { return !s.isPartition() && s != scopeRegistry }
+
+// faultAction changes the state of the fault's targets.
+type faultAction func(i *injector, fault *Fault) error
 
 type faultKind struct {
-	name         string
-	scope        scope
+	name  string
+	scope scope
+	// Either action may be nil. If inject starts Fault.task, heal follows its end.
 	inject, heal faultAction
+	// duration is 0 for a random one.
+	duration time.Duration
+	// next starts on the same targets when this fault is healed.
+	next *faultKind
 }
 
 var (
@@ -47,8 +62,8 @@ var (
 )
 
 var faultKinds = []faultKind{
-	{"kill", scopeOwners, applyToEach(killAndBackUp), applyToEach(restartNode)},
-	{"pause", scopeOwners, applyToEach(pauseNode), applyToEach(resumeNode)},
+	{name: "kill", scope: scopeOwners, inject: applyToEach(killAndBackUp), heal: applyToEach(restartNode)},
+	{name: "pause", scope: scopeOwners, inject: applyToEach(pauseNode), heal: applyToEach(resumeNode)},
 	partition,
 	newPartition("outbound partition", func(inside, outside *machine) []link { return []link{{inside, outside}} }),
 	newPartition("inbound partition", func(inside, outside *machine) []link { return []link{{outside, inside}} }),
@@ -56,17 +71,27 @@ var faultKinds = []faultKind{
 	newMarkerFault("full disk", fullDiskMarker),
 	newMarkerFault("failing fsync", failingSyncMarker),
 	oldDisk,
+	newDiskLoss("old disk without an anchor", func(_ *injector, n *node, _ string) error { return n.installNode(n.getMachine(), n.backupDirectory) }),
 	newDiskLoss("empty disk", func(_ *injector, _ *node, data string) error { return os.RemoveAll(data) }),
 	newDiskLoss("corrupt disk", func(i *injector, _ *node, data string) error { return corruptDirectory(data, i.random) }),
-	{"duplicated node", scopeRecoveredOwner, applyToEach(startDuplicate), applyToEach(retirePredecessor)},
-	{"majority swap", scopeMinority, partition.inject, partition.heal}, // see injector.swapMajority
-	{"power loss", scopeGroup, slowDisk.inject, cutPower},
-	{"whole-mesh restart", scopeMesh, applyToEach(killAndBackUp), applyToEach(restartNode)},
+	swappedDisks,
+	foreignDisk,
+	duplicatedNode,
+	strayCopy,
+	memorySnapshot,
+	{name: "majority swap", scope: scopeMinority, inject: partition.inject, heal: partition.heal}, // see injector.swapMajority
+	{name: "power loss", scope: scopeGroup, inject: slowDisk.inject, heal: cutPower},
+	{name: "whole-mesh restart", scope: scopeMesh, inject: applyToEach(killAndBackUp), heal: applyToEach(restartNode)},
+	replacedNode,
+	revokedNode,
+	revokedClient,
+	newSealCommand("seal"),
+	newSealCommand("prune"),
 }
 
 func applyToEach(action func(*injector, *node) error) faultAction {
-	return func(i *injector, targets []*node) error {
-		for _, n := range targets {
+	return func(i *injector, fault *Fault) error {
+		for _, n := range fault.targets {
 			if err := action(i, n); err != nil {
 				return err
 			}
@@ -77,13 +102,18 @@ func applyToEach(action func(*injector, *node) error) faultAction {
 
 // killAndBackUp renews some backups, so that old disks have different ages.
 func killAndBackUp(i *injector, n *node) error {
-	if n.getMachine().killProcess(); i.random.IntN(3) > 0 {
+	n.getMachine().killProcess()
+	if i.random.IntN(3) > 0 {
 		return nil
 	}
 	return replaceDirectory(n.backupDirectory, n.getMachine().getDataDirectory())
 }
 
-func restartNode(_ *injector, n *node) error { return n.getMachine().startProcess() }
+// restartNode kills the node first if it runs.
+func restartNode(i *injector, n *node) error {
+	n.getMachine().killProcess()
+	return i.startMachine(n.getMachine(), processRules{})
+}
 
 func pauseNode(_ *injector, n *node) error {
 	n.getMachine().pauseProcess()
@@ -97,10 +127,10 @@ func resumeNode(_ *injector, n *node) error {
 
 func newPartition(name string, selectLinks func(inside, outside *machine) []link) faultKind {
 	changeBlocks := func(change int) faultAction {
-		return func(i *injector, targets []*node) error {
-			others := slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool { return slices.Contains(targets, n) })
+		return func(i *injector, fault *Fault) error {
+			others := slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool { return slices.Contains(fault.targets, n) })
 			var links []link
-			for _, inside := range listMachines(targets) {
+			for _, inside := range listMachines(fault.targets) {
 				for _, outside := range listMachines(others) {
 					links = append(links, selectLinks(inside, outside)...)
 				}
@@ -112,52 +142,31 @@ func newPartition(name string, selectLinks func(inside, outside *machine) []link
 			return nil
 		}
 	}
-	return faultKind{name, scopeNetwork, changeBlocks(1), changeBlocks(-1)}
+	return faultKind{name: name, scope: scopeNetwork, inject: changeBlocks(1), heal: changeBlocks(-1)}
 }
 
 func newMarkerFault(name, marker string) faultKind {
 	getPath := func(n *node) string { return filepath.Join(n.getMachine().directory, marker) }
-	return faultKind{name, scopeOwners,
-		applyToEach(func(_ *injector, n *node) error { return os.WriteFile(getPath(n), nil, 0o600) }),
-		applyToEach(func(_ *injector, n *node) error { return os.Remove(getPath(n)) }),
+	return faultKind{
+		name: name, scope: scopeOwners,
+		inject: applyToEach(func(_ *injector, n *node) error { return os.WriteFile(getPath(n), nil, 0o600) }),
+		heal:   applyToEach(func(_ *injector, n *node) error { return os.Remove(getPath(n)) }),
 	}
 }
 
 // cutPower ends a slow disk by killing all targets at once, which loses the
 // writes that they had not finished, and restarts them.
-func cutPower(i *injector, targets []*node) error {
-	for _, n := range targets {
+func cutPower(i *injector, fault *Fault) error {
+	for _, n := range fault.targets {
 		n.getMachine().process.Signal(syscall.SIGKILL)
 	}
-	return errors.Join(applyToEach(killAndBackUp)(i, targets), slowDisk.heal(i, targets), applyToEach(restartNode)(i, targets))
+	return errors.Join(applyToEach(killAndBackUp)(i, fault), slowDisk.heal(i, fault), applyToEach(restartNode)(i, fault))
 }
 
 func newDiskLoss(name string, damageDisk func(i *injector, n *node, dataDirectory string) error) faultKind {
 	inject := func(i *injector, n *node) error {
 		n.getMachine().killProcess()
-		n.isStale = true
 		return damageDisk(i, n, n.getMachine().getDataDirectory())
 	}
-	return faultKind{name, scopeStaleDisks, applyToEach(inject), applyToEach(restartNode)}
-}
-
-// startDuplicate starts a second process from a copy of a running node's disk.
-// The new copy is expected to supersede the older one.
-func startDuplicate(i *injector, n *node) error {
-	original := n.getMachine()
-	duplicate := n.machines[1-slices.Index(n.machines[:], original)]
-	if err := errors.Join(i.connectMachine(duplicate), n.copyDisk(duplicate.getDataDirectory())); err != nil {
-		return err
-	}
-	n.isStale = true
-	n.predecessor.Store(original)
-	n.current.Store(duplicate)
-	return duplicate.startProcess()
-}
-
-// retirePredecessor ends the older copy if other faults kept it from learning
-// that it is superseded.
-func retirePredecessor(_ *injector, n *node) error {
-	n.predecessor.Swap(nil).killProcess()
-	return nil
+	return faultKind{name: name, scope: scopeStaleDisks, inject: applyToEach(inject), heal: applyToEach(restartNode)}
 }

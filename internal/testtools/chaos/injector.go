@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
@@ -22,7 +24,7 @@ const (
 	tickInterval      = 10 * time.Millisecond
 )
 
-// Fault is an entry of the fault log. Times count from the start of the load.
+// Fault is an entry of the fault log. Times count from the start of the run.
 type Fault struct {
 	Kind    string            `json:"kind"`
 	Nodes   []topology.NodeID `json:"nodes"`
@@ -31,32 +33,44 @@ type Fault struct {
 
 	kind    *faultKind
 	targets []*node
+	// task is the fault's command, if it has one. The fault lasts at least as long.
+	task *task
 }
 
 // injector applies a seeded sequence of overlapping faults to a cluster.
 type injector struct {
 	*cluster
+	operator
 	config *Config
-	load   *loadgen.Run
 	report *Report
 	random *rand.Rand
+	// start is the origin of the fault log and of every stage's history.
 	start  time.Time
+	stages []*stage
 
 	// upcoming has indexes into faultKinds. Each kind occurs once before any repeats.
 	upcoming []int
 	active   []*Fault
 	failures failureLog
+	// holds has the intervals in which rolled-back groups waited for a restore.
+	holds []history.Outage
+
+	foreignMeshDirectory     string
+	replacedNodes            map[topology.NodeID]bool
+	revokedClientDirectories []string
+	// addressBookMutex serializes the tasks that rewrite the administrator's node directories.
+	addressBookMutex sync.Mutex
 }
 
-// injectFaults runs from i.start for the configured duration, and heals everything.
-func (i *injector) injectFaults(ctx context.Context) error {
+// injectFaults runs until end, and heals everything.
+func (i *injector) injectFaults(ctx context.Context, end time.Time) error {
 	meanGap := i.chooseDuration(minMeanFaultGap, maxMeanFaultGap)
-	for nextFault := time.Duration(0); time.Since(i.start) < i.config.Duration; {
+	for nextFault := time.Duration(0); time.Now().Before(end); {
 		if err := loadgen.SleepUntil(ctx, time.Now().Add(tickInterval)); err != nil {
 			return err
 		}
 		elapsed := time.Since(i.start)
-		isDue := func(f *Fault) bool { return f.EndMs <= elapsed.Milliseconds() }
+		isDue := func(f *Fault) bool { return f.EndMs <= elapsed.Milliseconds() && !f.task.isRunning() }
 		for _, fault := range i.active {
 			if fault.kind.scope == scopeMinority && isDue(fault) {
 				if err := i.swapMajority(fault.targets); err != nil {
@@ -74,6 +88,10 @@ func (i *injector) injectFaults(ctx context.Context) error {
 			}
 		}
 	}
+	// A command that changes the registry may need every other fault to end first.
+	if err := i.healFaults(func(f *Fault) bool { return f.kind.scope != scopeRegistry }); err != nil {
+		return err
+	}
 	return i.healFaults(func(*Fault) bool { return true })
 }
 
@@ -87,28 +105,34 @@ func (i *injector) injectNextFault() error {
 	}
 	kind := &faultKinds[i.upcoming[0]]
 	if kind.scope == scopeMesh {
-		if err := i.healFaults(func(f *Fault) bool { return !f.kind.scope.isPartition() }); err != nil {
+		if err := i.healFaults(func(f *Fault) bool { return f.kind.scope.isExclusive() }); err != nil {
 			return err
 		}
 	}
 	targets := i.chooseTargets(kind.scope)
-	if len(targets) == 0 {
+	if len(targets) == 0 && kind.scope != scopeRegistry {
 		i.upcoming = append(i.upcoming[1:], i.upcoming[0])
 		return nil
 	}
 	i.upcoming = i.upcoming[1:]
-	duration := i.chooseDuration(minFaultDuration, maxFaultDuration)
-	if kind.scope == scopeRecoveredOwner || kind.scope == scopeNetwork && i.random.IntN(3) == 0 {
-		duration = longFaultDuration
+	return i.startFault(kind, targets, i.chooseFaultDuration(kind))
+}
+
+func (i *injector) chooseFaultDuration(kind *faultKind) time.Duration {
+	switch {
+	case kind.duration > 0:
+		return kind.duration
+	case kind.scope == scopeNetwork && i.random.IntN(3) == 0:
+		return longFaultDuration
 	}
-	return i.startFault(kind, targets, duration)
+	return i.chooseDuration(minFaultDuration, maxFaultDuration)
 }
 
 // swapMajority runs just before an isolated minority returns. It isolates the
 // other owners but one, and rolls that one back. The next majority then has none
 // of the writes that the last one acknowledged, unless it recovers them.
 func (i *injector) swapMajority(minority []*node) error {
-	others := slices.DeleteFunc(i.shuffleOwners(i.layout.Group(minority[0].getMachine().id)),
+	others := slices.DeleteFunc(i.shuffleOwners(i.layout.Group(minority[0].id)),
 		func(n *node) bool { return slices.Contains(minority, n) })
 	i.network.dropStalledStreams()
 	err := i.startFault(&partition, others[1:], maxFaultDuration)
@@ -118,69 +142,110 @@ func (i *injector) swapMajority(minority []*node) error {
 	return i.startFault(&oldDisk, others[:1], 0)
 }
 
-func (i *injector) startFault(kind *faultKind, targets []*node, duration time.Duration) error {
+func (i *injector) logFault(kind *faultKind, targets []*node, duration time.Duration) *Fault {
 	elapsed := time.Since(i.start)
 	fault := &Fault{Kind: kind.name, StartMs: elapsed.Milliseconds(), EndMs: (elapsed + duration).Milliseconds(), kind: kind, targets: targets}
 	for _, n := range targets {
-		fault.Nodes = append(fault.Nodes, n.getMachine().id)
-		n.isFaulty = n.isFaulty || !kind.scope.isPartition()
+		fault.Nodes = append(fault.Nodes, n.id)
 	}
 	slices.Sort(fault.Nodes)
-	i.active, i.report.Faults = append(i.active, fault), append(i.report.Faults, fault)
-	fmt.Fprintf(i.config.Progress, "%6.2f s  %s of %v for %v\n", elapsed.Seconds(), kind.name, fault.Nodes, duration.Round(time.Millisecond))
-	return i.applyAction(kind.inject, targets)
+	i.report.Faults = append(i.report.Faults, fault)
+	fmt.Fprintf(i.config.Progress, "%6.2f s  %s: %v for %v\n", elapsed.Seconds(), kind.name, fault.Nodes, duration.Round(time.Millisecond))
+	return fault
 }
 
-func (i *injector) healFaults(isSelected func(*Fault) bool) error {
-	if err := i.inspectProcesses(); err != nil {
-		return err
+func (i *injector) startFault(kind *faultKind, targets []*node, duration time.Duration) error {
+	fault := i.logFault(kind, targets, duration)
+	for _, n := range targets {
+		n.isFaulty = n.isFaulty || kind.scope.isExclusive()
+		n.isStale = n.isStale || kind.scope.isDiskLoss()
 	}
-	for _, fault := range i.active {
-		if !isSelected(fault) {
-			continue
+	i.active = append(i.active, fault)
+	return i.applyAction(kind.inject, fault)
+}
+
+// healFaults also heals the selected faults that follow a healed one. It waits for
+// a running command only when no other selected fault is left.
+func (i *injector) healFaults(isSelected func(*Fault) bool) error {
+	for {
+		if err := i.inspectProcesses(); err != nil {
+			return err
 		}
-		for _, n := range fault.targets {
-			n.isFaulty = n.isFaulty && fault.kind.scope.isPartition()
+		index := slices.IndexFunc(i.active, func(f *Fault) bool { return !f.task.isRunning() && isSelected(f) })
+		if index < 0 {
+			index = slices.IndexFunc(i.active, isSelected)
 		}
-		fault.EndMs = min(fault.EndMs, time.Since(i.start).Milliseconds())
-		if err := i.applyAction(fault.kind.heal, fault.targets); err != nil {
+		if index < 0 {
+			return nil
+		}
+		fault := i.active[index]
+		i.active = slices.Delete(i.active, index, index+1)
+		if err := i.healFault(fault); err != nil {
 			return err
 		}
 	}
-	i.active = slices.DeleteFunc(i.active, isSelected)
-	return nil
 }
 
-func (i *injector) applyAction(action faultAction, targets []*node) error {
-	start := time.Since(i.load.History.Origin)
-	err := action(i, targets)
-	i.failures.recordChange(i.findFailures(), start, time.Since(i.load.History.Origin))
+func (i *injector) healFault(fault *Fault) error {
+	if fault.task != nil {
+		i.report.addViolation(RuleProgress, fault.task.awaitResult(progressTimeout))
+	}
+	for _, n := range fault.targets {
+		n.isFaulty = n.isFaulty && !fault.kind.scope.isExclusive()
+	}
+	fault.EndMs = time.Since(i.start).Milliseconds()
+	if err := i.applyAction(fault.kind.heal, fault); err != nil || fault.kind.next == nil {
+		return err
+	}
+	return i.startFault(fault.kind.next, fault.targets, i.chooseFaultDuration(fault.kind.next))
+}
+
+func (i *injector) applyAction(action faultAction, fault *Fault) error {
+	if action == nil {
+		return nil
+	}
+	start := time.Since(i.start)
+	err := action(i, fault)
+	i.failures.recordChange(i.findFailures(), start, time.Since(i.start))
 	return err
 }
 
-// inspectProcesses notes recoveries and exits. Only the older copy of a
-// duplicated node may exit; any other node is reported and started again.
+// inspectProcesses notes recoveries, and checks each process against its rules.
 func (i *injector) inspectProcesses() error {
 	for _, n := range i.nodes {
-		current := n.getMachine()
-		if n.isStale && current.hasRecovered() && n.predecessor.Load() == nil {
+		if n.isStale && !n.isFaulty && n.getMachine().hasRecovered() {
 			n.isStale = false
 			i.report.Situations[situationStaleRecovery]++
 		}
-		if m := n.predecessor.Load(); m != nil && m.process != nil && m.process.HasExited() {
-			if m.process.Wait().ExitCode() == i.config.SupersededExitStatus {
-				i.report.Situations[situationSuperseded]++
-			} else {
-				i.report.addViolation(RuleCrash, m.process.DescribeExit())
-			}
-			m.process = nil
-		}
-		if current.isResponsive() && current.process.HasExited() {
-			i.report.addViolation(RuleCrash, current.process.DescribeExit())
-			if err := current.startProcess(); err != nil {
-				return err
-			}
+	}
+	for _, m := range listMachines(i.nodes) {
+		if err := i.inspectProcess(m); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// inspectProcess reports a process that had to keep running, and starts it again.
+func (i *injector) inspectProcess(m *machine) error {
+	p := m.process
+	if !m.isResponsive() {
+		return nil
+	}
+	if p.rules.mustNotRecover && p.wasReady.Load() {
+		p.rules.mustNotRecover = false
+		i.report.AddViolation(RuleReadiness, "%s was ready at %v, as a stray copy or on a foreign or rolled-back disk; see %s", m.ID, time.Since(i.start), p.LogPath)
+	}
+	if !p.HasExited() {
+		return nil
+	}
+	if !p.rules.mayExit || p.Wait().ExitCode() <= 0 {
+		i.report.addViolation(RuleCrash, p.DescribeExit())
+	}
+	if !p.rules.mayExit {
+		return i.startMachine(m, p.rules)
+	}
+	i.report.Situations[situationExit]++
+	m.process = nil
 	return nil
 }

@@ -3,15 +3,18 @@ package chaos
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 )
 
@@ -21,40 +24,67 @@ const activationWriteTime = 2 * maxDiskDelay
 
 // machine is a set of ports and a disk on which one node can run.
 type machine struct {
-	id         topology.NodeID
+	machineSettings
 	executable string
-	directory  string
-	listen     topology.Address
+	// directory is a mesh directory with only this node, as on a verifier's host.
+	directory   string
+	isConnected bool // its relays are open
 
 	process  *process // nil unless it runs
 	isPaused bool
 }
 
+// processRules say what a fault allows or forbids for one process. The zero value
+// is for a process that must keep running.
+type processRules struct {
+	// mayExit allows an exit with an error message, but no panic.
+	mayExit        bool
+	mustNotRecover bool
+}
+
 // process is one start of a node.
 type process struct {
 	*deployment.Process
-	hasRecovered atomic.Bool
+	rules processRules
+	// wasReady is set when the node reports ready, and hasRecovered once that is on its disk.
+	wasReady, hasRecovered atomic.Bool
 }
 
-func (m *machine) getDataDirectory() string { return filepath.Join(m.directory, dataSubdirectory) }
+func (m *machine) getNodeDirectory() string { return deployment.GetNodeDirectory(m.directory, m.ID) }
+func (m *machine) getDataDirectory() string { return deployment.GetDataDirectory(m.directory, m.ID) }
 func (m *machine) isResponsive() bool       { return m.process != nil && !m.isPaused }
 func (m *machine) hasRecovered() bool       { return m.process != nil && m.process.hasRecovered.Load() }
 
-func (m *machine) startProcess() error {
+func (m *machine) writeSettings() error {
+	content, err := json.Marshal(m.machineSettings)
+	return errors.Join(err, os.WriteFile(filepath.Join(m.directory, settingsFile), content, 0o600))
+}
+
+func (m *machine) startProcess(rules processRules) error {
 	command := exec.Command(m.executable, NodeCommand, m.directory)
-	child, err := deployment.StartCommand(command, m.id, filepath.Join(m.directory, "node.log"), m.listen.Metrics)
+	// A panic then ends with a signal, which tells it from an exit with an error.
+	command.Env = append(os.Environ(), "GOTRACEBACK=crash")
+	child, err := deployment.StartCommand(command, m.ID, filepath.Join(m.directory, "node.log"), m.Listen.Metrics)
 	if err != nil {
 		return err
 	}
-	started := &process{Process: child}
+	started := &process{Process: child, rules: rules}
 	m.process = started
 	go func() {
-		if started.WaitUntilReady(context.Background()) == nil {
+		if started.WaitUntilReady(context.Background()) == nil && !started.HasExited() {
+			started.wasReady.Store(true)
 			time.Sleep(activationWriteTime)
 			started.hasRecovered.Store(true)
 		}
 	}()
 	return nil
+}
+
+// copyDisk takes a crash-consistent snapshot of the running node's data.
+func (m *machine) copyDisk(target string) error {
+	m.pauseProcess()
+	defer m.resumeProcess()
+	return replaceDirectory(target, m.getDataDirectory())
 }
 
 func (m *machine) killProcess() {
@@ -87,6 +117,7 @@ func replaceDirectory(target, source string) error {
 // zeroes up to 4 KiB of it.
 func corruptDirectory(directory string, random *rand.Rand) error {
 	entries, _ := os.ReadDir(directory)
+	entries = slices.DeleteFunc(entries, fs.DirEntry.IsDir)
 	if len(entries) == 0 {
 		return nil // emptied by an earlier fault
 	}

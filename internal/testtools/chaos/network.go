@@ -19,11 +19,13 @@ type network struct {
 	// blockCounts has the number of partitions that block each link.
 	blockCounts map[link]int
 	dropCount   int
+	// targets has the machine that each open connection of a relay leads to.
+	targets map[net.Conn]*machine
 }
 
 // newNetwork returns a network whose relays close when ctx ends.
 func newNetwork(ctx context.Context) *network {
-	n := &network{ctx: ctx, blockCounts: make(map[link]int)}
+	n := &network{ctx: ctx, blockCounts: make(map[link]int), targets: make(map[net.Conn]*machine)}
 	n.changed.L = &n.mutex
 	context.AfterFunc(ctx, func() { n.changeBlockCounts(nil, 0) })
 	return n
@@ -57,6 +59,29 @@ func (n *network) dropStalledStreams() {
 	n.dropCount++
 }
 
+// resetConnections closes the connections that others have opened to target.
+func (n *network) resetConnections(target *machine) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for inbound, m := range n.targets {
+		if m == target {
+			inbound.Close()
+		}
+	}
+}
+
+// trackConnection makes resetConnections close inbound, until untrack is called.
+func (n *network) trackConnection(inbound net.Conn, target *machine) (untrack func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.targets[inbound] = target
+	return func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		delete(n.targets, inbound)
+	}
+}
+
 func (n *network) waitUntilOpen(l link) (isDropped bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -69,8 +94,8 @@ func (n *network) waitUntilOpen(l link) (isDropped bool) {
 
 // openRelay returns an endpoint whose connections count as coming from source,
 // and go to the machine and endpoint that chooseTarget returns for each.
-func (n *network) openRelay(source *machine, chooseTarget func() (*machine, string)) (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (n *network) openRelay(source *machine, listenEndpoint string, chooseTarget func() (*machine, string)) (string, error) {
+	listener, err := net.Listen("tcp", listenEndpoint)
 	if err != nil {
 		return "", err
 	}
@@ -89,6 +114,7 @@ func (n *network) openRelay(source *machine, chooseTarget func() (*machine, stri
 }
 
 func (n *network) relayConnection(inbound net.Conn, l link, endpoint string) {
+	defer n.trackConnection(inbound, l.to)()
 	n.waitUntilOpen(l)
 	outbound, err := new(net.Dialer).DialContext(n.ctx, "tcp", endpoint)
 	if err != nil {

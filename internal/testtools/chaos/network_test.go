@@ -16,7 +16,7 @@ func TestBlockedLinkDeliversOnlyAfterItHeals(t *testing.T) {
 	}
 	defer listener.Close()
 	n, source, target := newNetwork(t.Context()), new(machine), new(machine)
-	relay, err := n.openRelay(source, func() (*machine, string) { return target, listener.Addr().String() })
+	relay, err := n.openRelay(source, "127.0.0.1:0", func() (*machine, string) { return target, listener.Addr().String() })
 	if err != nil {
 		t.Fatal(err)
 	}

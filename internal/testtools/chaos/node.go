@@ -6,12 +6,13 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"syscall"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	nodeprocess "github.com/wilhaven/qcmesh/internal/node"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
@@ -24,7 +25,6 @@ const NodeCommand = "chaos-node"
 // The files of a machine's directory. A disk fault lasts while its marker exists.
 const (
 	settingsFile      = "settings.json"
-	dataSubdirectory  = "data"
 	slowDiskMarker    = "slow-disk"
 	fullDiskMarker    = "full-disk"
 	failingSyncMarker = "failing-sync"
@@ -32,13 +32,13 @@ const (
 
 const maxDiskDelay = 150 * time.Millisecond
 
-// machineSettings replaces parts of a node's configuration.
+// machineSettings is what a node's process needs besides its directory.
 type machineSettings struct {
-	MeshDirectory string
-	ID            topology.NodeID
-	Listen        topology.Address
-	// AddressBook lists this machine's own relays.
-	AddressBook authority.Signed
+	ID topology.NodeID
+	// Listen replaces the configured bind addresses.
+	Listen topology.Address
+	// RelayAddress is the address of meshHost on this machine.
+	RelayAddress netip.Addr
 }
 
 // RunNode runs the production server on the machine in directory: behind relays,
@@ -52,15 +52,11 @@ func RunNode(ctx context.Context, directory string, logger *slog.Logger) error {
 	if err := json.Unmarshal(content, &settings); err != nil {
 		return err
 	}
-	config, err := deployment.LoadNodeConfig(settings.MeshDirectory, settings.ID)
+	config, err := deployment.LoadNodeConfig(directory, settings.ID)
 	if err != nil {
 		return err
 	}
-	config.Listen, config.SignedAddressBook = settings.Listen, settings.AddressBook
-	config.DataDirectory = filepath.Join(directory, dataSubdirectory)
-	if err := config.Genesis.Anchor.Open(settings.AddressBook, &config.AddressBook); err != nil {
-		return err
-	}
+	config.Listen, net.DefaultResolver = settings.Listen, newFixedResolver(settings.RelayAddress)
 	return nodeprocess.RunWithFileSystem(ctx, config, logger, faultyFS{markerDirectory: directory})
 }
 

@@ -132,9 +132,10 @@ func (c *cluster) findOutages(periods failureLog) (outages []history.Outage) {
 		}
 		outages = t.appendOutages(outages, history.Outage{Group: group, Verifier: history.AnyVerifier}, func(index int) int { return groupEnds[index] })
 		for _, n := range c.nodes {
-			verifier := n.machines[0]
-			outages = t.appendOutages(outages, history.Outage{Group: group, Verifier: history.SelectVerifier(verifier.id)}, func(index int) int {
-				if end := t.findAcceptance(index, verifier, owners); end > groupEnds[index] {
+			outages = t.appendOutages(outages, history.Outage{Group: group, Verifier: history.SelectVerifier(n.id)}, func(index int) int {
+				// The verifier's address may lead to either machine.
+				end := min(t.findAcceptance(index, n.machines[0], owners), t.findAcceptance(index, n.machines[1], owners))
+				if end > groupEnds[index] {
 					return end
 				}
 				return index

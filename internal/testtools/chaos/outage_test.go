@@ -14,7 +14,7 @@ import (
 func newTestCluster(t *testing.T) *cluster {
 	c := &cluster{layout: topology.Layout{Replicas: 5}, network: newNetwork(t.Context())}
 	for id := range topology.NodeID(5) {
-		c.nodes = append(c.nodes, &node{machines: [machinesPerNode]*machine{{id: id, process: new(process)}, {id: id}}})
+		c.nodes = append(c.nodes, &node{id: id, machines: [machinesPerNode]*machine{{process: new(process)}, {}}})
 	}
 	return c
 }
@@ -35,7 +35,7 @@ func TestFindOutages(t *testing.T) {
 		"minority paused":                {paused: []int{0, 1}, expected: listOutages(0, 1)},
 		"majority paused":                {paused: []int{0, 1, 2}, expected: wholeGroup},
 		"two copies count once":          {paused: []int{0, 1, 2}, duplicated: []int{3}, expected: wholeGroup},
-		"copy replaces a paused node":    {paused: []int{0, 1, 2}, duplicated: []int{2}, expected: listOutages(0, 1, 2)},
+		"copy replaces a paused node":    {paused: []int{0, 1, 2}, duplicated: []int{2}, expected: listOutages(0, 1)},
 		"verifier can still forward":     {blocked: [][2]int{{0, 1}, {0, 2}, {0, 3}}},
 		"verifier isolated one way":      {blocked: [][2]int{{1, 0}, {2, 0}, {3, 0}, {4, 0}}, expected: listOutages(0)},
 		"pauses and partition, combined": {paused: []int{0, 1}, blocked: [][2]int{{2, 3}, {2, 4}}, expected: wholeGroup},

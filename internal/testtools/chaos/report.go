@@ -12,38 +12,47 @@ import (
 
 // Rules that a chaos run checks in addition to those of the history.
 const (
-	// RuleCrash forbids any exit of a node, except that of a superseded copy.
+	// RuleCrash forbids any panic, and any exit of a node, except that of a second
+	// copy, of a revoked node or of a node on a foreign disk.
 	RuleCrash history.Rule = "crash"
 	// RuleProgress requires that, once the faults have ended, every node recovers,
-	// every request is decided, and every equivocation becomes stored evidence.
+	// every command succeeds, every request is decided, every revoked client is
+	// rejected, and every equivocation on an unsealed key becomes stored evidence.
 	RuleProgress history.Rule = "progress"
+	// RuleReadiness forbids the recovery of a stray copy, of a node on a foreign disk,
+	// and of a rolled-back majority before its restore.
+	RuleReadiness history.Rule = "false-readiness"
 )
 
 // Situation names a dangerous state that a run should reach.
 type Situation string
 
 const (
-	situationOverlap         Situation = "faults that overlapped an earlier one in a group"
-	situationStaleRecovery   Situation = "recoveries from an old, empty, corrupt or copied disk"
-	situationSuperseded      Situation = "duplicated nodes whose older copy exited by itself"
-	situationRollback        Situation = "conflicts sent after an owner lost its disk since the first answer"
-	situationRace            Situation = "conflicts sent before the first digest was answered"
-	situationNoMajority      Situation = "requests sent while their group had no majority"
-	situationIsolated        Situation = "requests sent to a verifier that was down or cut off from a working majority"
-	situationPendingEvidence Situation = "answers with evidence that was not stored yet"
-	situationQuarantine      Situation = "quorums refused because of evidence from another committee"
-	situationQuorumLost      Situation = "refusals of a quorum that may have been accepted earlier"
+	situationOverlap          Situation = "faults that overlapped an earlier one in a group"
+	situationStaleRecovery    Situation = "recoveries from an old, empty, corrupt or copied disk"
+	situationExit             Situation = "exits of a second copy, a revoked node or a node on a foreign disk"
+	situationRevertedSnapshot Situation = "memory snapshots that resumed after a later copy had recovered"
+	situationHold             Situation = "rollbacks that were held until their restore"
+	situationSealed           Situation = "timed requests refused because of a seal or a prune"
+	situationRollback         Situation = "conflicts sent after an owner lost its disk since the first answer"
+	situationRace             Situation = "conflicts sent before the first digest was answered"
+	situationNoMajority       Situation = "requests sent while their group had no majority"
+	situationIsolated         Situation = "requests sent to a verifier that was down or cut off from a working majority"
+	situationPendingEvidence  Situation = "answers with evidence that was not stored yet"
+	situationQuarantine       Situation = "quorums refused because of evidence from another committee"
+	situationQuorumLost       Situation = "refusals of a quorum that may have been accepted earlier"
 )
 
 var situations = []Situation{
-	situationOverlap, situationStaleRecovery, situationSuperseded, situationRollback, situationRace,
+	situationOverlap, situationStaleRecovery, situationExit, situationRevertedSnapshot, situationHold, situationSealed,
+	situationRollback, situationRace,
 	situationNoMajority, situationIsolated, situationPendingEvidence, situationQuarantine, situationQuorumLost,
 }
 
 // Report is the outcome of a run.
 type Report struct {
 	Seed uint64 `json:"seed"`
-	// Directory holds the mesh, its logs and the history, if there is a violation.
+	// Directory holds the mesh, its logs and the histories, if there is a violation.
 	Directory  string            `json:"directory,omitempty"`
 	Faults     []*Fault          `json:"faults"`
 	Situations map[Situation]int `json:"situations"`
@@ -75,15 +84,20 @@ func (f *Fault) affectsGroup(layout topology.Layout, group topology.GroupID) boo
 	return slices.ContainsFunc(f.Nodes, func(id topology.NodeID) bool { return layout.Group(id) == group })
 }
 
-// countSituations adds the situations that follow from the fault log and h.
-func (r *Report) countSituations(h *history.History) {
-	layout := topology.Layout{Replicas: h.Replicas}
+// countSituations adds the situations that follow from the fault log and the stages.
+func (r *Report) countSituations(layout topology.Layout, stages []*history.History) {
 	for index, fault := range r.Faults {
 		r.countSituation(situationOverlap, slices.ContainsFunc(r.Faults[:index], func(earlier *Fault) bool {
 			return earlier.EndMs > fault.StartMs &&
 				slices.ContainsFunc(fault.Nodes, func(id topology.NodeID) bool { return earlier.affectsGroup(layout, layout.Group(id)) })
 		}))
 	}
+	for _, recorded := range stages {
+		r.countRequestSituations(layout, recorded)
+	}
+}
+
+func (r *Report) countRequestSituations(layout topology.Layout, h *history.History) {
 	// Each contested key has its own committee, and operations are in schedule order.
 	contested := make(map[uint32][2]*history.Operation)
 	for index := range h.Operations {
@@ -94,7 +108,8 @@ func (r *Report) countSituations(h *history.History) {
 		r.countSituation(situationNoMajority, hasOutage(history.AnyVerifier))
 		r.countSituation(situationIsolated, o.Verifier != history.AnyVerifier && hasOutage(o.Verifier))
 		r.countSituation(situationPendingEvidence, o.EvidencePending != 0)
-		r.countSituation(situationQuarantine, o.Kind == history.KindProbe && o.IsRefused())
+		r.countSituation(situationQuarantine, o.Kind == history.KindProbe && o.IsRefused() && o.Reason != certificate.ReasonSealed)
+		r.countSituation(situationSealed, o.Kind != history.KindUntimed && o.Reason == certificate.ReasonSealed)
 		r.countSituation(situationQuorumLost, o.Reason == certificate.ReasonQuorumLost && o.Valid.Count() >= int(o.Threshold))
 		if pair := contested[o.Committee]; o.Kind == history.KindConflict && pair[o.Digest] == nil {
 			pair[o.Digest] = o
@@ -102,7 +117,7 @@ func (r *Report) countSituations(h *history.History) {
 		}
 	}
 	for _, pair := range contested {
-		answeredMs, conflictMs := (pair[0].End - h.TimedStart).Milliseconds(), (pair[1].Start - h.TimedStart).Milliseconds()
+		answeredMs, conflictMs := pair[0].End.Milliseconds(), pair[1].Start.Milliseconds()
 		r.countSituation(situationRace, pair[1].Start < pair[0].End)
 		r.countSituation(situationRollback, slices.ContainsFunc(r.Faults, func(f *Fault) bool {
 			return f.kind.scope.isDiskLoss() && answeredMs < f.StartMs && f.StartMs < conflictMs && f.affectsGroup(layout, pair[0].Group)
@@ -121,13 +136,16 @@ func (r *Report) String() string {
 	for _, kind := range faultKinds {
 		fmt.Fprintf(&text, "%7d  %s\n", counts[kind.name], kind.name)
 	}
+	for _, kind := range rollbackKinds {
+		fmt.Fprintf(&text, "%7d  %s\n", counts[kind.name], kind.name)
+	}
 	fmt.Fprintln(&text, "\nSituations reached:")
 	for _, situation := range situations {
 		fmt.Fprintf(&text, "%7d  %s\n", r.Situations[situation], situation)
 	}
 	fmt.Fprintf(&text, "\n%s", &r.Report)
 	if r.Directory != "" {
-		fmt.Fprintf(&text, "The disks, logs and history are in %s\n", r.Directory)
+		fmt.Fprintf(&text, "The disks, logs and histories are in %s\n", r.Directory)
 	}
 	return text.String()
 }

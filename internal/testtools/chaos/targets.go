@@ -10,10 +10,13 @@ import (
 // chooseTargets aims at the owners of the next contested key, and sometimes at
 // the registry group. It returns none if no node is eligible.
 func (i *injector) chooseTargets(scope scope) []*node {
-	if scope == scopeMesh {
+	switch scope {
+	case scopeMesh:
 		return i.nodes
+	case scopeRegistry:
+		return nil
 	}
-	group, found := i.load.FindContestedGroup(time.Since(i.start))
+	group, found := i.getStage().FindContestedGroup(time.Since(i.getStage().start))
 	if !found || i.random.IntN(8) == 0 {
 		group = topology.RegistryGroup
 	}
@@ -29,12 +32,32 @@ func (i *injector) chooseTargets(scope scope) []*node {
 		count = min(count, i.countSpareDisks(owners))
 	case scopeRecoveredOwner:
 		count = min(1, i.countSpareDisks(owners))
+	case scopeCurrentPair:
+		return i.choosePair(owners)
 	}
-	owners = slices.DeleteFunc(owners, func(n *node) bool {
-		// After a disk fault a node recovers again within its process, so ask it.
-		return n.isFaulty || scope == scopeRecoveredOwner && n.getMachine().process.CheckReady(i.network.ctx) != nil
-	})
+	owners = i.selectEligible(owners, scope)
 	return owners[:min(count, len(owners))]
+}
+
+func (i *injector) selectEligible(nodes []*node, scope scope) []*node {
+	needsCurrentDisk := scope == scopeCurrentDisks || scope == scopeCurrentPair
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool {
+		// After a disk fault a node recovers again within its process, so ask it.
+		return n.isFaulty || needsCurrentDisk && n.isStale ||
+			(needsCurrentDisk || scope == scopeRecoveredOwner) && n.getMachine().process.CheckReady(i.network.ctx) != nil
+	})
+}
+
+func (i *injector) choosePair(owners []*node) []*node {
+	owners = i.selectEligible(owners, scopeCurrentPair)
+	if len(owners) == 0 {
+		return nil
+	}
+	others := slices.DeleteFunc(i.selectEligible(i.nodes, scopeCurrentPair), func(n *node) bool { return n == owners[0] })
+	if len(others) == 0 {
+		return nil
+	}
+	return []*node{owners[0], others[i.random.IntN(len(others))]}
 }
 
 // chooseSide returns one side of a partition: some or all of owners, and in half

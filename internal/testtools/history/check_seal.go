@@ -20,6 +20,11 @@ type Seal struct {
 	ErasedGroups []topology.GroupID `json:",omitempty"`
 }
 
+// Covers reports whether the key of operation is in the sealed range.
+func (s *Seal) Covers(operation *Operation) bool {
+	return s.Committee == operation.Committee && operation.Round <= s.ThroughRound
+}
+
 // sealEffect says whether one effect of the seals applied to a request.
 type sealEffect struct{ isAllowed, isRequired bool }
 
@@ -45,7 +50,7 @@ func (c *checker) checkSeals(e event) {
 	erased := sealEffect{isAllowed: c.hasUnrecordedRestore}
 	seals := c.histories[e.source].Seals
 	for index := range seals {
-		if seal := &seals[index]; seal.Committee == e.Committee && e.Round <= seal.ThroughRound {
+		if seal := &seals[index]; seal.Covers(e.Operation) {
 			sealed.add(seal, e)
 			if slices.Contains(seal.ErasedGroups, e.Group) {
 				erased.add(seal, e)

@@ -1,0 +1,175 @@
+package chaos
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
+	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
+)
+
+const (
+	// witnessDelay is several report intervals. Witnesses cannot detect a shorter rollback.
+	witnessDelay = time.Second
+	// holdDuration is how long clients and peers may try a group that waits for a restore.
+	holdDuration = time.Second
+)
+
+// rollbackKind is a fault beyond the stale-disk bound. It happens between two
+// stages, and ends with `qcmesh restore`.
+type rollbackKind struct {
+	name string
+	// scope is scopeOwners for exactly a majority, scopeGroup or scopeMesh.
+	scope        scope
+	keepsAnchors bool
+}
+
+var rollbackKinds = []rollbackKind{
+	{"rollback of a majority", scopeOwners, true},
+	{"rollback of a majority without anchors", scopeOwners, false},
+	{"rollback of a group", scopeGroup, true},
+	{"rollback of a group without anchors", scopeGroup, false},
+	{"rollback of the mesh", scopeMesh, true},
+	{"rollback of the mesh without anchors", scopeMesh, false},
+}
+
+// takeSnapshots saves the disks to which the next rollback returns.
+func (i *injector) takeSnapshots() (err error) {
+	for _, n := range i.nodes {
+		err = errors.Join(err, n.getMachine().copyDisk(n.snapshotDirectory))
+	}
+	return err
+}
+
+func (i *injector) chooseRollbackTargets(scope scope) (targets []*node, groups []topology.GroupID) {
+	if scope == scopeMesh {
+		for group := range topology.GroupID(i.getGroupCount()) {
+			groups = append(groups, group)
+		}
+		return i.nodes, groups
+	}
+	group := topology.GroupID(i.random.IntN(i.getGroupCount()))
+	targets = i.shuffleOwners(group)
+	if scope == scopeOwners {
+		targets = targets[:i.layout.Majority()]
+	}
+	return targets, []topology.GroupID{group}
+}
+
+// rollBackAndRestore needs a mesh that is ready and has no open request. The
+// exported evidence then has every proof that a client has seen as stored, so the
+// checker can require all of it after the restore.
+func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) error {
+	evidencePath := filepath.Join(i.directory, fmt.Sprintf("evidence-%d.json", len(i.stages)))
+	exported, err := i.runCommand(ctx, "", "evidence", "export")
+	if err != nil {
+		return &progressError{err}
+	}
+	if err := errors.Join(os.WriteFile(evidencePath, exported, 0o600), loadgen.SleepUntil(ctx, time.Now().Add(witnessDelay))); err != nil {
+		return err
+	}
+	targets, groups := i.chooseRollbackTargets(kind.scope)
+	fault := i.logFault(&faultKind{name: kind.name, scope: kind.scope}, targets, 0)
+	defer func() { fault.EndMs = time.Since(i.start).Milliseconds() }()
+	// Nothing remembers a later state when every machine has lost its anchor too. The
+	// operator must then keep the clients away until the restore has finished.
+	isDetectable := kind.keepsAnchors || len(targets) < len(i.nodes)
+	if err := i.applyAction(newRollbackAction(kind, processRules{mustNotRecover: isDetectable}), fault); err != nil {
+		return err
+	}
+	if !isDetectable {
+		return i.restoreGroups(ctx, groups, evidencePath)
+	}
+
+	holdStart := time.Since(i.start)
+	requests := startTask(ctx, func(ctx context.Context) error { return i.sendWithListings(ctx, i.getStage().SendAudit) })
+	i.report.addViolation(RuleProgress, i.waitUntilRestoreIsRequested(ctx, targets, groups))
+	err = errors.Join(loadgen.SleepUntil(ctx, time.Now().Add(holdDuration)), i.inspectProcesses())
+	for _, n := range targets {
+		n.getMachine().process.rules = processRules{}
+	}
+	for _, group := range groups {
+		i.holds = append(i.holds, history.Outage{Group: group, Verifier: history.AnyVerifier, Start: holdStart, End: time.Since(i.start)})
+	}
+	if err == nil {
+		err = i.restoreGroups(ctx, groups, evidencePath)
+	}
+	<-requests.done // Every request ends at its own deadline.
+	return errors.Join(err, requests.awaitResult(0))
+}
+
+func newRollbackAction(kind rollbackKind, rules processRules) faultAction {
+	installSnapshot := applyToEach(func(_ *injector, n *node) error {
+		if kind.keepsAnchors {
+			return replaceDirectory(n.getMachine().getDataDirectory(), n.snapshotDirectory)
+		}
+		return n.installNode(n.getMachine(), n.snapshotDirectory)
+	})
+	start := applyToEach(func(i *injector, n *node) error { return i.startMachine(n.getMachine(), rules) })
+	return func(i *injector, fault *Fault) error {
+		// The backups that this takes are later than the restored state, and may come back as old disks.
+		return errors.Join(applyToEach(killAndBackUp)(i, fault), installSnapshot(i, fault), start(i, fault))
+	}
+}
+
+// waitUntilRestoreIsRequested returns once `qcmesh restore` would select exactly
+// groups, or a target has recovered, which inspectProcesses reports.
+func (i *injector) waitUntilRestoreIsRequested(ctx context.Context, targets []*node, groups []topology.GroupID) error {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	return retryUntilSuccess(ctx, func() error {
+		if slices.ContainsFunc(targets, func(n *node) bool { return n.getMachine().process.wasReady.Load() }) {
+			return nil
+		}
+		output, err := i.runCommand(ctx, "", append(i.listRestoreArguments(), "--dry-run", "--json")...)
+		if err != nil {
+			return err
+		}
+		var plan struct{ Groups []topology.GroupID }
+		if err := json.Unmarshal(output, &plan); err != nil {
+			return err
+		}
+		if !slices.Equal(plan.Groups, groups) {
+			return fmt.Errorf("groups %v wait for a restore, expected %v", plan.Groups, groups)
+		}
+		i.report.Situations[situationHold]++
+		return nil
+	})
+}
+
+func (i *injector) listRestoreArguments() []string {
+	arguments := []string{"restore", "--timeout", progressTimeout.String()}
+	return arguments
+}
+
+// restoreGroups runs the restore once, as soon as its preconditions hold.
+func (i *injector) restoreGroups(ctx context.Context, groups []topology.GroupID, evidencePath string) error {
+	groupList := strings.ReplaceAll(strings.Trim(fmt.Sprint(groups), "[]"), " ", ",")
+	arguments := append(i.listRestoreArguments(), "--group", groupList, "--evidence", evidencePath)
+	preconditionCtx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	if err := i.retryCommand(preconditionCtx, "", append(arguments, "--dry-run")...); err != nil {
+		return &progressError{err}
+	}
+	seal := history.Seal{Start: time.Since(i.start), End: math.MaxInt64, ThroughRound: math.MaxUint64, ErasedGroups: groups}
+	_, err := i.runCommand(ctx, "", arguments...)
+	if err == nil {
+		seal.End = time.Since(i.start)
+	}
+	for _, s := range i.stages {
+		s.recordRestore(seal)
+	}
+	if err != nil {
+		return &progressError{err}
+	}
+	return nil
+}
