@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	exitSuccess = 0
-	exitError   = 2
+	exitSuccess    = 0
+	exitNegative   = 1
+	exitError      = 2
+	exitSuperseded = 78
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }

@@ -83,6 +83,7 @@ var faultKinds = []faultKind{
 	{name: "power loss", scope: scopeGroup, inject: slowDisk.inject, heal: cutPower},
 	{name: "whole-mesh restart", scope: scopeMesh, inject: applyToEach(killAndBackUp), heal: applyToEach(restartNode)},
 	replacedNode,
+	revokedNode,
 	revokedClient,
 	newSealCommand("seal"),
 	newSealCommand("prune"),

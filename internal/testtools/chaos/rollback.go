@@ -146,8 +146,12 @@ func (i *injector) waitUntilRestoreIsRequested(ctx context.Context, targets []*n
 	})
 }
 
+// listRestoreArguments confirms every replaced machine, because none runs between stages.
 func (i *injector) listRestoreArguments() []string {
 	arguments := []string{"restore", "--timeout", progressTimeout.String()}
+	for id := range i.replacedNodes {
+		arguments = append(arguments, "--confirm-stopped", id.String())
+	}
 	return arguments
 }
 
