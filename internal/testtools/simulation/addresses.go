@@ -22,7 +22,8 @@ type placement struct {
 	// address is the copy's listening address. It is empty for a stray copy.
 	address string
 	// addressBook is the one in the copy's configuration.
-	addressBook authority.Signed
+	addressBook   authority.Signed
+	keyGeneration topology.KeyGeneration
 }
 
 func (p *placement) isStray() bool { return p.address == "" }
@@ -34,11 +35,16 @@ func (m *mesh) placeNodes(ids ...topology.NodeID) authority.Signed {
 	for _, id := range ids {
 		book.Nodes[id].Peer = fmt.Sprintf("%s.version-%d", id, book.Version)
 	}
-	signed := addressBookCache.getValue(string(codec.Append(nil, book)), func() authority.Signed { return meshAuthority.Sign(book) })
+	signed := m.signAddressBook()
 	for _, id := range ids {
-		m.nodes[id].placement = placement{book.Nodes[id].Peer, signed}
+		m.nodes[id].placement = placement{book.Nodes[id].Peer, signed, book.Nodes[id].Keys.MinGeneration}
 	}
 	return signed
+}
+
+func (m *mesh) signAddressBook() authority.Signed {
+	book := &m.addressBook
+	return addressBookCache.getValue(string(codec.Append(nil, book)), func() authority.Signed { return meshAuthority.Sign(book) })
 }
 
 func (m *mesh) placeAllNodes() {
@@ -73,7 +79,7 @@ func (n *node) repairRoutes() {
 func (n *node) startStray(content image) *process {
 	n.mesh.logf("%s gets a stray copy", n.id)
 	n.mesh.mark(strayCopy)
-	return startProcess(n, &disk{image: content, placement: placement{addressBook: n.addressBook}})
+	return startProcess(n, &disk{image: content, placement: placement{addressBook: n.addressBook, keyGeneration: n.keyGeneration}})
 }
 
 // switchOff stops the copy on d for good.
@@ -127,11 +133,12 @@ func (g *faultGenerator) startStrays(p *process) {
 	}
 }
 
-// replaceMachine is `topology replace`: the node gets a new address and an empty
-// disk. The old machine may start again, and few nodes may learn the address.
+// replaceMachine is `topology replace` of the first release, which kept the old
+// key valid: the node gets a new address and an empty disk. The old machine may
+// start again, and few nodes may learn the address.
 func (g *faultGenerator) replaceMachine(p *process) {
 	n := p.node
-	if len(n.disks) > 1 || !g.canBecomeStale(n) {
+	if len(n.disks) > 1 || !g.canBecomeStale(n) || n.keyGeneration > 0 {
 		return
 	}
 	g.mark(replacedMachine)
@@ -143,14 +150,23 @@ func (g *faultGenerator) replaceMachine(p *process) {
 		g.schedule(oldMachineLifetime, func() { n.switchOff(oldMachine) })
 	}
 	g.scheduleStart(n)
+	g.publishAddressBook(signed)
+}
+
+// publishAddressBook installs signed at none, some or all of the nodes.
+func (g *faultGenerator) publishAddressBook(signed authority.Signed) {
 	informedRate := drawElement(g.random, 0, 0.5, 1)
 	for _, other := range g.nodes {
 		if informed := other.findProcess(0); informed != nil && g.drawBool(informedRate) {
-			informed.runEvent(func() {
-				if err := informed.verifier.Log.InstallAddressBook(signed); err != nil {
-					reportViolation("the address book", "%s rejected version %d: %v", informed, g.addressBook.Version, err)
-				}
-			})
+			informed.installAddressBook(signed)
 		}
 	}
+}
+
+func (p *process) installAddressBook(signed authority.Signed) {
+	p.runEvent(func() {
+		if err := p.verifier.Log.InstallAddressBook(signed); err != nil {
+			reportViolation("the address book", "%s rejected version %d: %v", p, p.mesh.addressBook.Version, err)
+		}
+	})
 }

@@ -37,6 +37,8 @@ const (
 	obsoleteDisk
 	strayCopy
 	replacedMachine
+	revokedCopy
+	revokedSender
 	foreignDisk
 	adoptedDisk
 	oldDiskWithAnchor
@@ -80,6 +82,8 @@ var situationNames = [situationCount]string{
 	obsoleteDisk:             "a disk with abandoned registry entries was set aside",
 	strayCopy:                "a stray copy of a node ran",
 	replacedMachine:          "a node moved to a new machine",
+	revokedCopy:              "a copy with a revoked key exited",
+	revokedSender:            "a message from a revoked key was dropped",
 	foreignDisk:              "a node was started on another node's or mesh's disk",
 	adoptedDisk:              "a node started on its own disk without an identity",
 	oldDiskWithAnchor:        "a data directory was rolled back without its anchor",

@@ -38,6 +38,7 @@ var faultKinds = []func(*faultGenerator, *process){
 	(*faultGenerator).duplicateDisk,
 	(*faultGenerator).startStrays,
 	(*faultGenerator).replaceMachine,
+	(*faultGenerator).revokeMachine,
 	(*faultGenerator).blockSync,
 	(*faultGenerator).failDisk,
 	(*faultGenerator).partitionNetwork,

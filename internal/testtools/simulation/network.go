@@ -122,8 +122,12 @@ func (n *network) deliver(p *packet) {
 	}
 	n.observeDelivery(p, receiver)
 	receiver.runEvent(func() {
+		from := host.Peer{Node: p.from.node.id, Link: p.from.link}
+		if !receiver.admitPeer(from, p.from) {
+			return
+		}
 		n.buffer = wire.Append(&n.coder, n.buffer[:0], p.message)
-		receiver.verifier.HandleMessage(host.Peer{Node: p.from.node.id, Link: p.from.link}, n.buffer)
+		receiver.verifier.HandleMessage(from, n.buffer)
 		clear(n.buffer) // exposes a handler that retains the bytes
 	})
 }

@@ -96,7 +96,7 @@ func (n *node) restartProcess() {
 // that still runs counts only in a group of two, where one peer holds its fence.
 func (n *node) isStale() bool {
 	return n.current == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
-		return d.address != n.address || d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
+		return n.hasReplaced(d) || d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
 	})
 }
 

@@ -75,8 +75,9 @@ func startProcess(n *node, d *disk) *process {
 			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
-		Coordinator: coordinator.Config{Signatures: cachingVerifier{}, WorkerCount: 2},
-		AddressBook: d.addressBook,
+		Coordinator:   coordinator.Config{Signatures: cachingVerifier{}, WorkerCount: 2},
+		AddressBook:   d.addressBook,
+		KeyGeneration: d.keyGeneration,
 	}, p.getTime())
 	p.runEvent(func() {})
 	return p
@@ -110,6 +111,7 @@ func (p *process) runEvent(handle func()) {
 	handle()
 	v.Flush()
 	m.checker.observeLog(p)
+	p.checkOwnKey()
 	if v.Active && p.disk.isStray() {
 		reportViolation("fencing", "the stray copy %s became active", p)
 	}
@@ -191,6 +193,8 @@ func (p *process) beginExit(err error) {
 	m.logf("%s fails: %v", p, err)
 	isSuperseded := errors.Is(err, host.ErrSuperseded)
 	switch {
+	case isSuperseded && p.isKeyRevoked():
+		m.mark(revokedCopy)
 	case isSuperseded && p.activationEnd != 0 && !p.hadDuplicate:
 		reportViolation("fencing", "%s was superseded, although it was the only copy", p)
 	case isSuperseded:
@@ -223,7 +227,7 @@ func (p *process) crash() {
 	case p.disk.isStray(), p.resumeCount > 0 && !isSuperseded:
 	case errors.Is(p.verifier.Err(), host.ErrObsoleteDisk):
 		p.disk.image = emptyImage
-	case isSuperseded && p.disk.address != n.address,
+	case isSuperseded && n.hasReplaced(p.disk),
 		(isSuperseded || p.hasRecovered) && p.disk != n.current:
 		n.removeDisk(p.disk)
 	}

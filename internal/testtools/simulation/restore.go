@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -38,7 +37,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 			if owner.findVoter() != nil {
 				reportViolation("P5", "%s recovered although %d disks of its group are stale", owner.id, len(owners))
 			}
-			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore") {
+			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !status.NeedsRestore {
 				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", owner.id, status.WaitingFor)
 			}
 		}

@@ -1,0 +1,15 @@
+package main
+
+func init() {
+	mutants = append(mutants,
+		mutant{"messages from a revoked key", []edit{
+			{"protocol/revocation.go", "!v.Log.GetKeys(from.Node).IsRevoked(generation)", "true"},
+		}},
+		mutant{"a revoked node that keeps running", []edit{
+			{"protocol/revocation.go", "!keys.IsRevoked(v.keyGeneration)", "true"},
+		}},
+		mutant{"a recovery that ignores revoked keys", []edit{
+			{"protocol/replica/recovery.go", "r.log.GetSignedAddressBook()", "wire.AddressBook{}"},
+		}},
+	)
+}
