@@ -2,13 +2,9 @@ package main
 
 import (
 	"log/slog"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
@@ -34,11 +30,7 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// By default a write to a closed standard error ends the process.
-			signal.Ignore(syscall.SIGPIPE)
-			logWriter := logging.NewWriter(os.Stderr)
-			command.Root().SetErr(logWriter)
-			logger := logging.NewLogger(logWriter, logLevel)
+			logger := newServerLogger(command, logLevel)
 			return node.Run(command.Context(), config, logger)
 		},
 	}
