@@ -140,11 +140,11 @@ func (m *mesh) runReportedResume(n *node) {
 	m.mark(reportedSnapshot)
 }
 
+// waitForResumeError requires that p, which can reach its witnesses, stops voting.
 func (m *mesh) waitForResumeError(p *process) {
-	m.runUntil(func() error {
-		if !errors.Is(p.verifier.Err(), host.ErrResumed) {
-			return fmt.Errorf("%s has the error %v, expected it to notice its snapshot", p, p.verifier.Err())
+	for deadline := m.now + 10*witnessDelay; !errors.Is(p.verifier.Err(), host.ErrResumed); m.runFor(pollInterval) {
+		if m.now > deadline {
+			reportViolation("P5", "%s has the error %v, expected it to notice its snapshot", p, p.verifier.Err())
 		}
-		return nil
-	})
+	}
 }

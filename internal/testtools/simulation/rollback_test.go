@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -67,22 +68,34 @@ func TestAnchorsRevealRollbackOfLastAcceptance(t *testing.T) {
 	})
 }
 
-// Each owner loses power between its activation and the sync that records it.
+// Slow syncs keep one in flight while the owners activate and write again.
 func TestAnchorIsNeverAheadOfDisk(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
-		for range 40 {
+		s.maxSyncDelay = shortWait / 3
+		x := certificateX
+		for range 20 {
 			for _, n := range s.nodes {
 				n.restartProcess()
 			}
-			for end := s.now + s.drawDuration(shortWait/2); s.now < end; s.runFor(shortWait / 300) {
+			for step := range 200 {
+				if s.runFor(shortWait / 60); step%20 == 0 {
+					x.key.Round++
+					s.nodes[0].getProcess().submit(x)
+				}
 				for _, n := range s.nodes {
-					if p := n.getProcess(); p.verifier.Replica.GetStatus().KnownStale {
-						t.Fatalf("%s is known to be stale after a plain restart", p)
-					}
+					n.getProcess().checkAnchor()
 				}
 			}
 		}
 	})
+}
+
+func (p *process) checkAnchor() {
+	anchor := p.disk.machine.getAnchor()
+	isOwn := p.verifier.Active && anchor.Incarnation == p.verifier.Vector[p.verifier.Slot]
+	if anchor.Position > p.disk.end || isOwn && p.disk.end < p.activationEnd {
+		reportViolation("the anchor", "%s has the anchor %+v, but a power loss would leave its log at %d", p, anchor, p.disk.end)
+	}
 }
 
 func collectImages(nodes []*node) (images []image) {
@@ -111,24 +124,24 @@ func rollBackMachines(nodes []*node, backups []image) {
 }
 
 // restoreGroup ends the hold of a group, so that the scenario can settle.
-func (s *scenario) restoreGroup(group int) {
+func (s *scenario) restoreGroup(group topology.GroupID) {
 	s.stopFaults()
 	s.runUntil(s.checker.checkLogsEqual)
-	restore := registry.Restore{ID: s.restores.chooseID(), Group: s.nodes[group*s.layout.Replicas].group}
+	restore := registry.Restore{ID: s.restores.chooseID(), Group: group}
 	s.orderRestore(restore)
 	s.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
 }
 
-// runActivationScenario has two active groups and a third that script activates. Group 1
-// reports to group 0 before that, and to group 2 afterwards.
-func runActivationScenario(t *testing.T, script func(*scenario)) {
+// runActivationScenario has active groups up to last, and one more that script may activate.
+// Group last reports to group 0 before that, and to the added group afterwards.
+func runActivationScenario(t *testing.T, last topology.GroupID, script func(*scenario)) {
 	t.Parallel()
-	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: 3, addedGroupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: int(last) + 2, addedGroupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
 	if err := catchViolation(func() {
 		s.waitUntilSettled()
 		s.runFor(longWait)
 		script(s)
-		s.restoreGroup(1)
+		s.restoreGroup(last)
 		s.repairMesh()
 	}); err != nil {
 		t.Fatal(err)
@@ -136,7 +149,7 @@ func runActivationScenario(t *testing.T, script func(*scenario)) {
 }
 
 func TestRollbackToBeforeActivationAsksNewWitnesses(t *testing.T) {
-	runActivationScenario(t, func(s *scenario) {
+	runActivationScenario(t, 1, func(s *scenario) {
 		owners := s.getOwners(1)
 		for _, n := range owners {
 			s.dropPackets(hasType[*wire.Report], matchSender(n), matchReceiver(s.getOwners(0)...))
@@ -146,13 +159,38 @@ func TestRollbackToBeforeActivationAsksNewWitnesses(t *testing.T) {
 		accepted := s.acceptInNewEpoch(1)
 		s.runFor(witnessDelay)
 		s.dropPackets(hasType[*wire.LogEntries])
+		// The answers come too late for a group that is only in the address book.
+		answers := s.holdPackets(hasType[*wire.WitnessReply], matchSender(s.getOwners(2)...))
+		rollBackMachines(owners, backups)
+		s.runFor(2 * longWait)
+		s.releasePackets(answers)
+		s.requireHold(owners, accepted)
+	})
+}
+
+// The backups are from when the mesh had one group, so only the address book names the witnesses.
+func TestRollbackToSingleGroupAsksAddedGroup(t *testing.T) {
+	runActivationScenario(t, 0, func(s *scenario) {
+		owners := s.getOwners(0)
+		backups := collectImages(owners)
+		s.applyUpdate(&registry.Update{GroupCount: 2})
+		accepted := s.acceptInNewEpoch(0)
+		s.runFor(witnessDelay)
+		s.dropPackets(hasType[*wire.LogEntries])
 		rollBackMachines(owners, backups)
 		s.requireHold(owners, accepted)
 	})
 }
 
+func TestColdStartDoesNotNeedAddedGroup(t *testing.T) {
+	runActivationScenario(t, 0, func(s *scenario) {
+		s.isolateNodes(s.getOwners(1)...)
+		s.restartGroup(0)
+	})
+}
+
 func TestRollbackAfterActivationAsksPreviousWitnesses(t *testing.T) {
-	runActivationScenario(t, func(s *scenario) {
+	runActivationScenario(t, 1, func(s *scenario) {
 		owners := s.getOwners(1)
 		backups := collectImages(owners)
 		accepted := s.acceptInNewEpoch(1)
@@ -169,18 +207,20 @@ func TestRollbackAfterActivationAsksPreviousWitnesses(t *testing.T) {
 }
 
 func TestColdStartDoesNotNeedPreviousWitnessesForever(t *testing.T) {
-	runActivationScenario(t, func(s *scenario) {
+	runActivationScenario(t, 1, func(s *scenario) {
 		s.applyUpdate(&registry.Update{GroupCount: 3})
 		s.runFor(5 * longWait)
 		s.isolateNodes(s.getOwners(0)...)
-		for _, n := range s.getOwners(1) {
-			n.crash()
-		}
-		for _, n := range s.getOwners(1) {
-			n.start()
-		}
-		s.waitForRecovery(s.getOwners(1)...)
+		s.restartGroup(1)
 	})
+}
+
+func (s *scenario) restartGroup(group topology.GroupID) {
+	owners := s.getOwners(group)
+	for _, n := range owners {
+		n.restartProcess()
+	}
+	s.waitForRecovery(owners...)
 }
 
 // Only owners 0 to 2 store X. Owner 2 is then resumed without it, and forms a majority

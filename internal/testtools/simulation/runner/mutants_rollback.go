@@ -18,6 +18,7 @@ func init() {
 		mutant{"rollback: an anchor that names an incarnation before the disk does", []edit{{anchor, " && end >= activation.Position", ""}}},
 		mutant{"rollback: an anchor ahead of the sync", []edit{{anchor, "min(end, r.host.GetProgressEnd())", "r.host.GetProgressEnd()"}}},
 		mutant{"rollback: witnesses chosen by an old registry log", []edit{{witnessQuery, "max(h.GetGroupCount(), w.groupCount)", "h.GetGroupCount()"}}},
+		mutant{"rollback: no query to a group that only the address book has", []edit{{witnessQuery, "isNextAdded && ", "false && isNextAdded && "}}},
 		mutant{"rollback: no query to the previous witnesses", []edit{
 			{witnessQuery, "isNextActive && w.reportedToNext.Count() == h.Layout.Replicas", "isNextActive"},
 		}},
