@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -44,7 +46,9 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 
 func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 	replica := v.Replica.GetStatus()
-	if err := v.Err(); err != nil {
+	if err := v.Err(); errors.Is(err, host.ErrResumed) {
+		replica.WaitingFor = "a new recovery: " + err.Error()
+	} else if err != nil {
 		replica.WaitingFor, replica.NeedsRestore = "a working disk: "+err.Error(), false
 	}
 	pendingCount, storedCount := v.Log.CountProofs()

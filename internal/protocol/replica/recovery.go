@@ -298,7 +298,8 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	case lacksWitnesses:
 		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^answered)), false
 	}
-	return fmt.Sprintf("`qcmesh restore`: the disks of %s are known to be stale, so acknowledged records may be lost",
+	return fmt.Sprintf("`qcmesh restore`: the disks of %s are known to be stale, so acknowledged records may be lost; "+
+		"if those nodes' latest data directories still exist, start the nodes on them instead",
 		r.listOwners(h.Group, r.getKnownStale())), true
 }
 
