@@ -35,7 +35,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/registrylog/proposer.go", ", Incarnation: h.Vector[h.Slot]", ""},
 	}},
 	{"copying from a superseded peer that still runs", []edit{
-		{"protocol/replica/recovery.go", "s.Fenced[slot] > a.reservations[slot].Incarnation", "false"},
+		{"protocol/replica/recovery.go", "s.Fenced[slot] > a.reservations[slot].Incarnation", "false && s.Fenced[slot] > 0"},
 	}},
 	{"a copied vote acknowledged below the promise", []edit{
 		{"protocol/registrylog/proposer.go", "m.State.Promised != request.Ballot", "m.State.Promised != request.Ballot && m.State.Accepted != request.Ballot"},

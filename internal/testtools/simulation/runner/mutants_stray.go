@@ -5,8 +5,8 @@ func init() {
 		mutant{"reservations for a copy at any address", []edit{
 			{"protocol/replica/recovery.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
 		}},
-		mutant{"recovery replies for a copy at any address", []edit{
-			{"protocol/replica/stray.go", "return host.Peer{Node: from.Node}", "return from"},
+		mutant{"witness replies for a copy at any address", []edit{
+			{"protocol/replica/witnessquery.go", "from = getAddressedPeer(from)", ""},
 		}},
 		mutant{"a recovering node that supersedes its peers", []edit{
 			{"protocol/replica/witness.go", "case !h.Active:", "case false:"},
