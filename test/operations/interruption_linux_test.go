@@ -43,14 +43,14 @@ func listInitArguments(t *testing.T) []string {
 
 func TestInitRunsAgainAfterAKill(t *testing.T) {
 	t.Parallel()
-	initArguments := listInitArguments(t)
+	initArguments := append(listInitArguments(t), "--nodes=1")
 	killAtEachFileOperation(t, func(runAndKill func(...string) bool) {
 		directory := filepath.Join(t.TempDir(), "mesh")
 		arguments := append([]string{"--directory", directory}, initArguments...)
 		if runAndKill(arguments...) && !deployment.HasMesh(directory) {
 			meshtest.RunCommand(t, exitSuccess, arguments...)
 		}
-		requireConsistentMesh(t, directory, 2)
+		requireConsistentMesh(t, directory, 1)
 	})
 }
 

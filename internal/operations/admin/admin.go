@@ -51,7 +51,7 @@ func Open(meshDirectory string) (*Admin, error) {
 	}
 	credentials, err := identity.LoadCredentials(deployment.GetAdminDirectory(meshDirectory))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; run `qcmesh identity issue administrator/NAME --output DIR`, and copy its cert.pem and key.pem to the admin directory", err)
 	}
 	return &Admin{mesh: mesh, identity: credentials.Identity(), Observer: Observer{
 		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},

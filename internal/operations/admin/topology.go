@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -138,7 +139,8 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: warnings}, nil
 }
 
-// fetchStatusesForChange fails if a node has a newer address book than the admin directory.
+// fetchStatusesForChange fails if a node has a newer address book than the admin
+// directory, or if the mesh has another one with the same version.
 func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, error) {
 	statuses := a.fetchStatuses(ctx, a.listNodes())
 	for _, status := range statuses {
@@ -147,7 +149,28 @@ func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, erro
 				a.mesh.AddressBook.Version, status.node, version, deployment.StaleAdminAdvice)
 		}
 	}
-	return statuses, ctx.Err()
+	return statuses, cmp.Or(a.checkAddressBookAccepted(ctx, statuses), ctx.Err())
+}
+
+// checkAddressBookAccepted fails if all nodes that have the version of the admin
+// directory's address book reject that book. If only some do, the next change ends the conflict.
+func (a *Admin) checkAddressBookAccepted(ctx context.Context, statuses []statusReply) (rejection error) {
+	request := &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: a.mesh.Authority.Sign(&a.mesh.AddressBook)}
+	var nodes []topology.NodeID
+	for _, status := range statuses {
+		if status.response.GetAddressBookVersion() == a.mesh.AddressBook.Version {
+			nodes = append(nodes, status.node)
+		}
+	}
+	for _, result := range callEach(ctx, &a.Observer, nodes, nodeClient.InstallAddressBook, request) {
+		if result.err == nil {
+			return nil
+		}
+		if isPermanent(result.err) {
+			rejection = fmt.Errorf("the admin directory is out of date: %s: %w; %s", result.node, result.err, deployment.StaleAdminAdvice)
+		}
+	}
+	return rejection
 }
 
 // publishChange adopts and publishes the address book that a.mesh has just written.
@@ -174,6 +197,9 @@ func (a *Admin) publishAddressBook(ctx context.Context) (nodeCount int) {
 // ActivateGroups waits until the added groups are ready, then lets new committee
 // epochs use them, and returns them.
 func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) {
+	if _, err := a.fetchStatusesForChange(ctx); err != nil {
+		return nil, err
+	}
 	a.publishAddressBook(ctx)
 	state, err := a.fetchRegistryForGroups(ctx)
 	if err != nil {
@@ -181,6 +207,9 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 	}
 	if err := a.waitForNodes(ctx, a.listNodes()[state.GroupCount()*a.layout.Replicas:], checkReady); err != nil {
 		return nil, fmt.Errorf("every added node must be ready: %w", err)
+	}
+	if err := a.mesh.FinishPendingAddition(); err != nil {
+		return nil, err
 	}
 	groups := a.listGroups()
 	_, err = a.Apply(ctx, &registry.Update{GroupCount: len(groups)})

@@ -41,12 +41,28 @@ func (m *Mesh) AddNodes(nodeCount int, hosts []Host, publish func()) (ids []topo
 		}
 		ids = m.ListNodes()[requested.FirstNode:][:nodeCount]
 		publish()
-		if err := os.Remove(m.getPendingAdditionPath()); err != nil {
-			return err
-		}
-		return atomicfile.SyncDirectory(adminDirectory)
+		return m.removePendingAddition()
 	})
 	return ids, err
+}
+
+// FinishPendingAddition forgets an interrupted addition whose nodes are in the
+// address book, so that the next AddNodes does not return nodes that are in use.
+func (m *Mesh) FinishPendingAddition() error {
+	return atomicfile.WithDirectoryLock(GetAdminDirectory(m.Directory), func() error {
+		pending, err := m.readPendingAddition()
+		if err != nil || pending.NodeCount == 0 || pending.FirstNode >= len(m.AddressBook.Nodes) {
+			return err
+		}
+		return m.removePendingAddition()
+	})
+}
+
+func (m *Mesh) removePendingAddition() error {
+	if err := os.Remove(m.getPendingAdditionPath()); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(GetAdminDirectory(m.Directory))
 }
 
 func (m *Mesh) getPendingAdditionPath() string {

@@ -96,9 +96,20 @@ func (s *meshSettings) getGenesis() registry.Genesis {
 
 type nodeSettings struct {
 	meshSettings
+	// Node is empty in a directory that the first release wrote.
+	Node   string           `json:"node,omitempty"`
 	Listen topology.Address `json:"listen"`
 	// AnchorPath, if relative, starts at the node's directory.
 	AnchorPath string `json:"anchorPath,omitempty"`
+}
+
+// findOwner returns the node for which the settings were written, or "" if that is unknown.
+func (s *nodeSettings) findOwner(addresses []topology.Address) string {
+	index := slices.IndexFunc(addresses, func(address topology.Address) bool { return address.API == s.Listen.API })
+	if s.Node != "" || index < 0 {
+		return s.Node
+	}
+	return topology.NodeID(index).String()
 }
 
 // clientSettings is a client directory's config.json.
@@ -128,6 +139,14 @@ type NodeConfig struct {
 
 // LoadNodeConfig reads the directory of node id, and nothing else.
 func LoadNodeConfig(meshDirectory string, id topology.NodeID) (*NodeConfig, error) {
+	config, err := readNodeDirectory(meshDirectory, id)
+	if err != nil && isPresent(GetNodeDirectory(meshDirectory, id)) {
+		err = fmt.Errorf("%w; correct that file, copy it from nodes/%s on the administrator's machine, or run `qcmesh topology replace %[2]s`", err, id)
+	}
+	return config, err
+}
+
+func readNodeDirectory(meshDirectory string, id topology.NodeID) (*NodeConfig, error) {
 	directory := GetNodeDirectory(meshDirectory, id)
 	var settings nodeSettings
 	err := readSettings(directory, &settings)
@@ -157,6 +176,9 @@ func LoadNodeConfig(meshDirectory string, id topology.NodeID) (*NodeConfig, erro
 	nodes := config.AddressBook.Nodes
 	if int(id) >= len(nodes) {
 		return nil, fmt.Errorf("the address book in %s has %d nodes, which excludes %s", directory, len(nodes), id)
+	}
+	if owner := settings.findOwner(nodes); owner != "" && owner != id.String() {
+		return nil, fmt.Errorf("%s is the configuration of %s, expected that of %s", filepath.Join(directory, configFile), owner, id)
 	}
 	ownHost := GetHost(nodes[id])
 	for _, address := range nodes {

@@ -39,7 +39,7 @@ func LoadMesh(meshDirectory string) (*Mesh, error) {
 	mesh.Genesis = mesh.settings.getGenesis()
 	privateKey, err := identity.ReadPrivateKey[ed25519.PrivateKey](filepath.Join(directory, authorityKeyFile))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; restore it from a backup of this admin directory", err)
 	}
 	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, PrivateKey: privateKey}
 	if mesh.Authority.Anchor() != mesh.Genesis.Anchor {
@@ -47,7 +47,7 @@ func LoadMesh(meshDirectory string) (*Mesh, error) {
 			filepath.Join(directory, authorityKeyFile), configFile)
 	}
 	if mesh.CA, err = identity.LoadCA(directory); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("load the CA, which only a backup of this admin directory can replace: %w", err)
 	}
 	if _, err := readAddressBook(directory, mesh.Authority.Anchor(), &mesh.AddressBook); err != nil {
 		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory", err, addressBookFile)
@@ -111,7 +111,7 @@ func (m *Mesh) writeNode(id topology.NodeID) error {
 	if err := m.issueIdentity(directory, subject, hosts...); err != nil {
 		return err
 	}
-	settings := nodeSettings{meshSettings: m.settings, Listen: getListenAddress(address)}
+	settings := nodeSettings{meshSettings: m.settings, Node: id.String(), Listen: getListenAddress(address)}
 	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
 }
 

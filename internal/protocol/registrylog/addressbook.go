@@ -3,6 +3,7 @@ package registrylog
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -55,9 +56,22 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 		return nil
 	}
 	isNewer, err := l.adoptAddressBook(signed)
+	if err == nil && !isNewer {
+		return l.checkAddressBookConflict(signed)
+	}
 	if isNewer {
 		l.host.Put(addressBookKey, 0, &l.addressBook.message)
 		l.sendToNeighbors(&l.addressBook.message)
+	}
+	return err
+}
+
+// checkAddressBookConflict fails if signed has the current version but other nodes.
+func (l *Log) checkAddressBookConflict(signed authority.Signed) error {
+	var book topology.AddressBook
+	err := l.host.Genesis.Anchor.Open(signed, &book)
+	if current := l.addressBook.book; err == nil && book.Version == current.Version && !slices.Equal(book.Nodes, current.Nodes) {
+		return fmt.Errorf("this node has a different address book with version %d, from another copy of the admin directory", book.Version)
 	}
 	return err
 }
