@@ -71,6 +71,8 @@ costs, but did not reach those rates on 14 shared CPUs.
 
 ## Baseline
 
+The [direct reference](direct-reference.md) has since replaced this program.
+
 At 40,000 records a second:
 
 | Processes | Variant | p50 ms | p99 ms | CPU µs |

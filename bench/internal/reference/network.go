@@ -14,8 +14,9 @@ import (
 const (
 	maxEventCount = 64
 	maxReadBytes  = 64 << 10
-	// maxOutputBytes bounds the queue for a paused or unreachable receiver.
-	maxOutputBytes = 1 << 20
+	// maxOutputBytes bounds the queue for a paused or unreachable receiver. It holds
+	// more than stallTimeout of one group's load at 40,000 records a second.
+	maxOutputBytes = 64 << 20
 	reconnectDelay = 100 * time.Millisecond
 	// stallTimeout closes a connection whose data is not acknowledged. Otherwise TCP's
 	// exponential backoff would keep it unusable long after a partition has ended.
@@ -170,7 +171,11 @@ func (n *network) writeOutput(c *connection) {
 		return
 	}
 	byteCount, isOpen := transferBytes(unix.SYS_WRITE, c.socket, c.output)
-	c.output = c.output[:copy(c.output, c.output[byteCount:])]
+	if byteCount == len(c.output) {
+		c.output = c.output[:0]
+	} else {
+		c.output = c.output[byteCount:]
+	}
 	if isBlocked := len(c.output) > 0; isOpen && isBlocked != c.isWaitingForWrite {
 		events := uint32(unix.EPOLLIN)
 		if isBlocked {
