@@ -41,7 +41,7 @@ func TestProcessBehindItsAnchorRecoversWithoutARestart(t *testing.T) {
 	meshtest.WaitUntil(t, func() error {
 		log, err := os.ReadFile(process.LogPath)
 		if _, since, _ := strings.Cut(string(log), host.ErrResumed.Error()); err == nil && !strings.Contains(since, `"recovered"`) {
-			return fmt.Errorf("the log has no recovery after %q", host.ErrResumed)
+			return fmt.Errorf("the log has no recovery after the error: %w", host.ErrResumed)
 		}
 		return err
 	})

@@ -43,8 +43,8 @@ func (i image) removeIdentity() image {
 }
 
 // requireRejection starts node id of this mesh or of the other on content, which it must
-// refuse without a write. It returns the node's error.
-func (m *mesh) requireRejection(id topology.NodeID, isOtherMesh bool, content image) error {
+// refuse without a write. It returns the node's error message.
+func (m *mesh) requireRejection(id topology.NodeID, isOtherMesh bool, content image) string {
 	p := &process{mesh: m, node: m.nodes[id], disk: &disk{image: content}}
 	p.store = openStore(p)
 	config := protocol.Config{AddressBook: m.nodes[id].addressBook, Host: host.Config{
@@ -58,7 +58,7 @@ func (m *mesh) requireRejection(id topology.NodeID, isOtherMesh bool, content im
 	if v.Flush(); !errors.Is(v.Err(), host.ErrForeignStore) || p.store.end != content.end {
 		reportViolation("the store's identity", "%s wrote %d bytes to a foreign disk, and has the error %v", id, p.store.end-content.end, v.Err())
 	}
-	return v.Err()
+	return v.Err().Error()
 }
 
 // swapDisks starts p's node and another on each other's disks, and p's disk in another

@@ -23,10 +23,7 @@ func TestForeignDiskIsRejected(t *testing.T) {
 		}
 		recordSpace := s.checker.findEpoch(scenarioKey).ID
 		withoutState := content.removeIdentity().removeRecords(func(key storage.Key) bool { return key.Space == host.SpaceReplica })
-		for _, test := range []struct {
-			err      error
-			expected string
-		}{
+		for _, test := range []struct{ message, expected string }{
 			{s.requireRejection(1, false, content), "belongs to node-0, expected node-1"},
 			{s.requireRejection(0, true, content), "belongs to node-0 of another mesh"},
 			// Without an identity, each kind of content must suffice.
@@ -36,8 +33,8 @@ func TestForeignDiskIsRejected(t *testing.T) {
 			{s.requireRejection(3, false, keepSpace(host.SpaceReplica)), "a node of group 0"},
 			{s.requireRejection(3, false, withoutState), "records of group 0"},
 		} {
-			if !strings.Contains(test.err.Error(), test.expected) {
-				t.Errorf("error is %q, expected it to contain %q", test.err, test.expected)
+			if !strings.Contains(test.message, test.expected) {
+				t.Errorf("error is %q, expected it to contain %q", test.message, test.expected)
 			}
 		}
 	})
