@@ -11,7 +11,7 @@ Ten seconds at that rate need 38 million signatures.
 | Option | Per signature |
 |---|---|
 | `crypto/ed25519` (`BenchmarkSign/standard`) | 29 to 33 µs |
-| Nonces r, r+1, ...: one point addition, and one inversion per 512 (chosen) | 1.0 to 1.3 µs |
+| Nonces r, r+1, ...: one point addition, and one inversion per 512 (chosen at first; see [load-keys.md](load-keys.md)) | 1.0 to 1.3 µs |
 | One fixed nonce per signer | Not built: every R would repeat, which no verifier sees in production. |
 
 Related nonces reveal the private key, so the signer is unexported and takes only throwaway keys. The first plan had one nonce sequence

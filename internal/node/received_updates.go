@@ -27,7 +27,8 @@ func (s *server) getReceivedUpdatesDirectory() string {
 
 // saveReceivedUpdate ignores an update that the registry would reject as unsigned.
 func (s *server) saveReceivedUpdate(signed authority.Signed) error {
-	if s.config.Genesis.Anchor.Open(signed, new(registry.Update)) != nil {
+	isAuthentic := s.config.Genesis.Anchor.Open(signed, new(registry.Update)) == nil
+	if !isAuthentic {
 		return nil
 	}
 	directory := s.getReceivedUpdatesDirectory()

@@ -123,10 +123,10 @@ func (a *Admin) appendJournal(logSize uint64, partIndex int, signed authority.Si
 // appendIfMissing is appendJournal for an update that comes from a node. It
 // ignores one that this mesh's authority did not sign, as the registry does.
 func (a *Admin) appendIfMissing(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) error {
-	if _, isPresent := index.updateNames[hashUpdate(signed)]; isPresent || a.mesh.Genesis.Anchor.Open(signed, new(registry.Update)) != nil {
-		return nil
+	if index.updateNames[hashUpdate(signed)] == "" && a.mesh.Genesis.Anchor.Open(signed, new(registry.Update)) == nil {
+		return a.appendJournal(logSize, partIndex, signed)
 	}
-	return a.appendJournal(logSize, partIndex, signed)
+	return nil
 }
 
 // readJournal fails on a damaged entry, which may have registered an epoch.

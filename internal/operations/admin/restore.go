@@ -117,7 +117,7 @@ func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptio
 	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return !options.AllGroups && !slices.Contains(selected, group) })
 	if len(groups) == 0 {
 		return nil, errors.New("no running group waits for a restore; start all owners of the restored groups, " +
-			"or name the groups with --group or --all, since nodes cannot detect a rollback of the whole mesh")
+			"or name the groups with --group or --all, since nodes cannot detect a rollback that includes their anchors and witnesses")
 	}
 	return groups, nil
 }

@@ -40,7 +40,8 @@ func BenchmarkSign(b *testing.B) {
 }
 
 func TestKeysDependOnTheSecret(t *testing.T) {
-	if deriveKey([]byte("x"), "a") != deriveKey([]byte("x"), "a") || deriveKey([]byte("x"), "a") == deriveKey([]byte("y"), "a") {
+	key := deriveKey([]byte("x"), "a")
+	if key != deriveKey([]byte("x"), "a") || key == deriveKey([]byte("y"), "a") {
 		t.Error("expected equal keys exactly for equal secrets")
 	}
 }
