@@ -3,17 +3,12 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
-
-// oldMachineLifetime bounds the run of a replaced machine. It exits by itself only
-// if its address book still leads to a node that has the new one.
-const oldMachineLifetime = 10 * time.Second
 
 var addressBookCache cache[string, authority.Signed]
 
@@ -71,6 +66,22 @@ func (n *node) findAddressedProcess(sender *process) *process {
 func (n *node) repairRoutes() {
 	if n.routes != ^uint64(0) && n.routes != 0 {
 		n.routes = -(n.routes & 1)
+	}
+	n.mesh.schedule(0, n.switchOffIsolatedCopy)
+}
+
+// switchOffIsolatedCopy stops a surplus copy whose peers have all moved. No message
+// can tell it to exit. Every other surplus copy must exit by itself.
+func (n *node) switchOffIsolatedCopy() {
+	for _, d := range n.disks {
+		if len(n.disks) == 1 || d.process == nil || d.address == n.address && (d == n.current || d.process == n.findAddressedProcess(d.process)) {
+			continue
+		}
+		known := d.process.verifier.Log.GetAddressBook().Nodes
+		if n.mesh.countOwners(n.group, func(peer *node) bool { return peer != n && known[peer.id].Peer == peer.address }) == 0 {
+			n.switchOff(d)
+			return
+		}
 	}
 }
 
@@ -147,7 +158,6 @@ func (g *faultGenerator) replaceMachine(p *process) {
 	n.replaceDisk(emptyImage)
 	if g.drawBool(0.5) {
 		n.disks = append(n.disks, oldMachine)
-		g.schedule(oldMachineLifetime, func() { n.switchOff(oldMachine) })
 	}
 	g.scheduleStart(n)
 	g.publishAddressBook(signed)
