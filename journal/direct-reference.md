@@ -33,6 +33,8 @@ CPU is the replicas' scheduler time per record. The tails are mostly that other 
   changed in the same step, so the guess is not confirmed.
 - A 1 MiB queue per connection overflowed at 40,000 records a second on the busy machine. It dropped requests for the CPU time too, and the run reported
   20 µs per record, less than the busy waits alone. The queue is now 64 MiB.
+- That overload was not the machine's fault: 40,000 busy waits of 25 µs fill one thread, so `compare` now runs three groups. With the larger queue, repeating
+  every late record to all replicas cut goodput to under 10,000 a second. A vote is now repeated only on a connection that may have lost it.
 
 ## Partitions
 

@@ -30,6 +30,9 @@ var Systems = []string{systemQcmesh, systemPeerPacked, systemPortable, systemPee
 
 const (
 	nodeCount = 5
+	// A reference replica has one thread, which the signature checks of 40,000 records
+	// a second would fill. Three groups stand in for a verifier's worker threads.
+	referenceNodeCount = 15
 	// answerTimeout ends an overloaded run soon after its schedule.
 	answerTimeout     = 2 * time.Second
 	readinessTimeout  = time.Minute
@@ -57,7 +60,7 @@ func (r *runner) runSystem(ctx context.Context, t trial) (*harness.Result, error
 	serverFlags := []string{"--server-cpus", r.Servers.CPUs, "--directory", r.Servers.Directory}
 	switch t.System {
 	case systemReference:
-		return r.runLoad(ctx, t, "reference", serverFlags...)
+		return r.runLoad(ctx, t, "reference", append(serverFlags, "--nodes", strconv.Itoa(referenceNodeCount))...)
 	case systemPeerPacked:
 		return r.runLoad(ctx, t, "peer", serverFlags...)
 	case systemPeerPlain:

@@ -84,7 +84,7 @@ func (g *generator) runSchedule(ctx context.Context) error {
 		elapsed := now.Sub(g.recorded.Origin)
 		for ; g.sentCount < len(operations) && operations[g.sentCount].Scheduled <= elapsed; g.sentCount++ {
 			operations[g.sentCount].Start = elapsed
-			g.sendRecord(g.sentCount, elapsed)
+			g.sendRecord(g.sentCount, elapsed, time.Time{})
 		}
 		g.retryRecords(elapsed)
 		g.probeReplicas(now)
@@ -110,7 +110,9 @@ func (g *generator) runSchedule(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (g *generator) sendRecord(index int, elapsed time.Duration) {
+// sendRecord makes an attempt. A repeated direct vote goes only to connections with a loss
+// since lastSentAt, because duplicates would add to the load of an overloaded replica.
+func (g *generator) sendRecord(index int, elapsed time.Duration, lastSentAt time.Time) {
 	group := g.replicas[g.recorded.Operations[index].Group*ReplicaCount:][:ReplicaCount]
 	sent, firstSlot := attempt{index: index, retryAt: elapsed + retryDelay}, g.random.IntN(ReplicaCount)
 	if g.ViaCoordinator {
@@ -122,7 +124,8 @@ func (g *generator) sendRecord(index int, elapsed time.Duration) {
 		g.network.send(&sent.coordinator.connection, g.request.setHeader(kindCoordinate, uint64(index)))
 	} else {
 		for step := range ReplicaCount {
-			if slot := (firstSlot + step) % ReplicaCount; !g.acknowledged[index].Has(slot) {
+			slot := (firstSlot + step) % ReplicaCount
+			if !g.acknowledged[index].Has(slot) && !group[slot].lastLossAt.Before(lastSentAt) {
 				g.network.send(&group[slot].connection, g.request.setHeader(kindVote, uint64(index)))
 			}
 		}
@@ -160,7 +163,7 @@ func (g *generator) retryRecords(elapsed time.Duration) {
 			if oldest.coordinator != nil {
 				oldest.coordinator.isResponsive = false
 			}
-			g.sendRecord(oldest.index, elapsed)
+			g.sendRecord(oldest.index, elapsed, g.recorded.Origin.Add(oldest.retryAt-retryDelay))
 		}
 	}
 }

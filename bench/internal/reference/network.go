@@ -30,8 +30,10 @@ type connection struct {
 	// peer is valid for an outgoing connection.
 	peer netip.AddrPort
 	// node is the load generator's index of the peer.
-	node          int
-	nextDialAt    time.Time
+	node       int
+	nextDialAt time.Time
+	// lastLossAt is the last time at which a message may have been lost.
+	lastLossAt    time.Time
 	input, output []byte
 	// needsFlush is set while the connection is in network.unflushed.
 	needsFlush        bool
@@ -122,6 +124,7 @@ func (n *network) attachSocket(c *connection, socket int) {
 func (n *network) closeConnection(c *connection) {
 	delete(n.connections, c.socket)
 	unix.Close(c.socket)
+	c.lastLossAt = time.Now()
 	c.socket, c.input, c.output, c.isWaitingForWrite = closedSocket, c.input[:0], c.output[:0], false
 }
 
@@ -140,6 +143,7 @@ func (n *network) send(c *connection, m message) {
 		n.dial(c)
 	}
 	if c.socket == closedSocket || len(c.output) >= maxOutputBytes {
+		c.lastLossAt = time.Now()
 		return
 	}
 	c.output = append(c.output, m...)
