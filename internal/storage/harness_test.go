@@ -21,7 +21,7 @@ const (
 // smallLimits makes a few kilobytes of records reach rotation, flush, merge and eviction.
 var smallLimits = limits{
 	segmentSize:          12 << 10,
-	journalSize:          4 * sectorSize,
+	journalStepSize:      4 * sectorSize,
 	maxJournalCommitSize: 2 << 10,
 	minFlushEntryCount:   16,
 	maxFlushEntryCount:   64,

@@ -9,6 +9,8 @@ import (
 const (
 	journalNameFormat = "%016x.journal"
 	frameHeaderSize   = 20
+	// A journal grows while it stays below 1/logBytesPerJournalByte of the log.
+	logBytesPerJournalByte = 16
 )
 
 // journal is the file that makes small commits durable until their records are in a segment.
@@ -97,6 +99,23 @@ func (d *storeDirectory) createJournal(size int64) (created journal, err error) 
 		return journal{}, err
 	}
 	return created, nil
+}
+
+// growJournalIfDue adds a step to the journal. A larger one makes fewer commits write a batch.
+func (w *logWriter) growJournalIfDue() error {
+	s, limits := w.store, w.store.options.limits
+	size := w.journal.size + limits.journalStepSize
+	if size > limits.maxJournalSize || Position(size*logBytesPerJournalByte) > s.manifest.Load().getLogSize(s.getWrittenEnd()) {
+		return nil
+	}
+	if err := s.directory.writeAt(w.journal.file, make([]byte, limits.journalStepSize), w.journal.size); err != nil {
+		return err
+	}
+	if err := w.journal.file.Sync(); err != nil {
+		return err
+	}
+	w.journal.size = size
+	return s.updateManifest(func(next *manifest) { next.journal.size = size })
 }
 
 // readFrames returns the frames in file, which is a handle on the journal.

@@ -71,9 +71,26 @@ func TestSmallCommitsAreStoredDensely(t *testing.T) {
 	for _, name := range fileSystem.findNames("") {
 		fileBytes += len(fileSystem.getFile(name))
 	}
-	if limit := commitCount * 750 * 103 / 100; fileBytes > limit {
+	// The smallest journal has 48 frames, and each batch has less than a sector of padding.
+	if limit := commitCount*750 + (commitCount/48+1)*sectorSize; fileBytes > limit {
 		t.Errorf("files have %d bytes, expected at most %d", fileBytes, limit)
 	}
+}
+
+func TestJournalGrowsWithTheLog(t *testing.T) {
+	t.Parallel()
+	fileSystem, load, thresholds := formatMemoryFS(t, 1), newWorkload(1, 30), smallLimits
+	thresholds.journalStepSize, thresholds.maxJournalSize = sectorSize, 3*sectorSize
+	store := openStore(t, "store", fileSystem, &thresholds)
+	defer store.closeStore()
+	load.putValue(store, Key{}, 2*sectorSize*logBytesPerJournalByte-sectorSize)
+	for _, image := range collectCrashImages(fileSystem, load, func() { load.writeSingleCommits(store, 16) }) {
+		verifyCrashImage(t, image, OriginFormatted)
+	}
+	requireEqual(t, "journal size", store.manifest.Load().journal.size, 2*sectorSize)
+	load.putValue(store, Key{}, 4*sectorSize*logBytesPerJournalByte)
+	load.writeSingleCommits(store, 16)
+	requireEqual(t, "journal size", store.manifest.Load().journal.size, thresholds.maxJournalSize)
 }
 
 func TestDamagedJournal(t *testing.T) {

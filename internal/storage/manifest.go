@@ -15,7 +15,7 @@ const (
 	// unjournaledFormatVersion has no journal and no store ID, and pads batches to minPaddingUnit.
 	// Open upgrades it.
 	unjournaledFormatVersion = 2
-	maxJournalSize           = 64 << 20
+	maxDecodedJournalSize    = 64 << 20
 	// These limits keep offset arithmetic on decoded fields from overflowing.
 	maxPosition      = 1 << 62
 	maxRunEntryCount = 1 << 48
@@ -108,6 +108,14 @@ func (m *manifest) getNames() map[string]bool {
 		names[listed.getName()] = true
 	}
 	return names
+}
+
+// getLogSize returns the size of the segments, if the records of the active one end at writtenEnd.
+func (m *manifest) getLogSize(writtenEnd Position) (size Position) {
+	for _, listed := range m.segments {
+		size += listed.end - listed.base
+	}
+	return size + max(writtenEnd, m.getActiveSegment().end) - m.getActiveSegment().end
 }
 
 // closeFiles ignores errors: everything that was reported durable has been synced.
@@ -213,7 +221,7 @@ func decodeManifest(block []byte) (*manifest, error) {
 	case formatVersion:
 		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
 		result.journal.salt = decoder.readField("journal salt", 0, math.MaxUint64)
-		result.journal.size = int64(decoder.readField("journal size", 0, maxJournalSize))
+		result.journal.size = int64(decoder.readField("journal size", 0, maxDecodedJournalSize))
 	default:
 		return nil, fmt.Errorf("format version is %d, but this program reads only versions %d and %d", result.version, unjournaledFormatVersion, formatVersion)
 	}

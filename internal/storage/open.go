@@ -30,8 +30,9 @@ type limits struct {
 	segmentSize Position
 	// A commit with less than maxJournalCommitSize bytes goes to the journal while that has room.
 	// See journal/commit-journal.md.
-	journalSize          int64
 	maxJournalCommitSize Position
+	// The journal starts with one journalStepSize, and grows by such steps with the log.
+	journalStepSize, maxJournalSize int64
 	// The index is flushed at maxFlushEntryCount entries or maxReplaySize bytes of log, and from
 	// minFlushEntryCount entries if the last flush was at least flushInterval ago.
 	minFlushEntryCount, maxFlushEntryCount uint64
@@ -51,7 +52,8 @@ type limits struct {
 
 var defaultLimits = limits{
 	segmentSize:          64 << 20,
-	journalSize:          1 << 20,
+	journalStepSize:      256 << 10,
+	maxJournalSize:       1 << 20,
 	maxJournalCommitSize: maxDirectSize - frameHeaderSize - checksumSize,
 	minFlushEntryCount:   16 << 10,
 	maxFlushEntryCount:   128 << 10,
@@ -71,7 +73,7 @@ var defaultLimits = limits{
 func drawLimits() *limits {
 	drawn := defaultLimits
 	drawn.segmentSize -= rand.N(drawn.segmentSize / 4)
-	drawn.journalSize -= rand.N(drawn.journalSize/sectorSize/4) * sectorSize
+	drawn.journalStepSize -= rand.N(drawn.journalStepSize/sectorSize/4) * sectorSize
 	drawn.minFlushEntryCount -= rand.N(drawn.minFlushEntryCount / 4)
 	drawn.maxFlushEntryCount -= rand.N(drawn.maxFlushEntryCount / 4)
 	drawn.maxReplaySize -= rand.N(drawn.maxReplaySize / 4)
@@ -168,7 +170,7 @@ func (r *recovery) recoverStore() (err error) {
 		return err
 	}
 	// Each Open starts a new journal, so a write that a killed process left in flight cannot reach it.
-	if r.manifest.journal, err = r.directory.createJournal(r.limits.journalSize); err != nil {
+	if r.manifest.journal, err = r.directory.createJournal(r.limits.journalStepSize); err != nil {
 		return err
 	}
 	r.manifest.id = r.directory.id

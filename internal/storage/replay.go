@@ -113,7 +113,7 @@ func (r *recovery) readJournals(wrap func(retryingFile) File) (frames []frame, e
 		if err != nil {
 			return nil, err
 		}
-		found.size = min(size, maxJournalSize)
+		found.size = min(size, maxDecodedJournalSize)
 		decoded, err := found.readFrames(wrap(file))
 		if file.Close(); err != nil {
 			return nil, err

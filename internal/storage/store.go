@@ -20,6 +20,7 @@ type Store struct {
 	directory *storeDirectory
 	options   Options
 	writer    *logWriter
+	committer atomic.Pointer[Committer]
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex             sync.Mutex
@@ -31,7 +32,10 @@ type Store struct {
 	pruneRequested    bool
 	rotationRequested bool
 	flushTarget       uint64 // The highest argument of requestFlush.
-	writtenSequence   uint64 // Entries of recent below it have their records in segments.
+	writerOwner       writerOwner
+	isWriterWaiting   bool     // The writer goroutine is next to own the logWriter.
+	reportedEnd       Position // The result of Committer.Collect.
+	writtenSequence   uint64   // Entries of recent below it have their records in segments.
 	failure           error
 
 	// Written under mutex, and read without it.
@@ -68,6 +72,7 @@ func startStore(state *recovery, direct WritableFile, options Options) *Store {
 		directory:       state.directory,
 		options:         options,
 		buffer:          logBuffer{end: state.end, cut: state.end, batchEnd: state.end, retention: options.limits.valueRetention},
+		reportedEnd:     state.end,
 		recent:          state.recent,
 		origin:          state.manifest.origin,
 		pruned:          roundLimits{},
@@ -247,11 +252,7 @@ func (s *Store) GetStats() Stats {
 		BytesWritten: s.directory.bytesWritten.Load(),
 	}
 	writtenEnd, current := s.getWrittenEnd(), s.manifest.Load()
-	base := current.getActiveSegment().base
-	stats.DiskBytes = uint64(current.journal.size) + uint64(max(alignToSector(writtenEnd), base)-base)
-	for _, sealed := range current.getSealedSegments() {
-		stats.DiskBytes += uint64(sealed.end - sealed.base)
-	}
+	stats.DiskBytes = uint64(current.journal.size) + uint64(current.getLogSize(writtenEnd))
 	for _, listed := range current.runs {
 		stats.DiskBytes += uint64(listed.getFileSize())
 	}
@@ -272,6 +273,10 @@ func (s *Store) Close() error {
 	close(s.stop)
 	s.mutex.Unlock()
 	s.progress.Broadcast()
+	if committer := s.committer.Load(); committer != nil {
+		committer.finishInFlight()
+		defer committer.releaseDescriptors() //nolint:errcheck // No write is in flight.
+	}
 	s.writerSignal.notify()
 	s.workers.Wait()
 

@@ -59,7 +59,8 @@ var mediumLimits = limits{
 	scrubInterval:        time.Millisecond,
 	segmentSize:          256 << 10,
 	monitorInterval:      time.Millisecond,
-	journalSize:          64 << 10,
+	journalStepSize:      16 << 10,
+	maxJournalSize:       64 << 10,
 	maxJournalCommitSize: 8 << 10,
 	minFlushEntryCount:   1500,
 	maxFlushEntryCount:   3000,
@@ -187,7 +188,7 @@ func TestPruneFreesLogAndIndexSpace(t *testing.T) {
 	for _, name := range fileSystem.findNames("") {
 		fileBytes += len(fileSystem.getFile(name))
 	}
-	if limit := int(end)/8 + int(defaultLimits.journalSize); fileBytes > limit || int(store.GetStats().DiskBytes) > limit {
+	if limit := int(end)/8 + int(defaultLimits.journalStepSize); fileBytes > limit || int(store.GetStats().DiskBytes) > limit {
 		t.Fatalf("files have %d bytes and stats are %+v, expected at most %d bytes", fileBytes, store.GetStats(), limit)
 	}
 	requireNoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("a pruned record was visited") }))

@@ -11,11 +11,7 @@ import (
 // that only a later read finds makes the disk stale then, possibly together with other disks of
 // its group. A larger store is skipped, so that a start does not take longer as history grows.
 func (r *recovery) verifyFiles() error {
-	var logSize Position
-	for _, listed := range r.manifest.segments {
-		logSize += listed.end - listed.base
-	}
-	if logSize > r.limits.maxVerifiedSize {
+	if r.manifest.getLogSize(0) > r.limits.maxVerifiedSize {
 		return nil
 	}
 	for _, listed := range r.manifest.segments {

@@ -13,7 +13,11 @@ type logWriter struct {
 	direct        WritableFile
 	journalOffset int64 // Offset of the next frame.
 	extents       []extent
-	frame         []byte
+	// frame is the last frame, which belongs at frameOffset.
+	frame       []byte
+	frameOffset int64
+	// unfinished is the commit of frame if the Committer's write did not cover it, and otherwise empty.
+	unfinished commit
 
 	// The end of the segment's records at the last flush request.
 	flushSequence uint64
@@ -31,8 +35,13 @@ func (w *logWriter) runLoop() {
 	s := w.store
 	for range s.writerSignal {
 		isLast := s.isClosing()
-		if err := w.commitRecords(isLast); err != nil {
+		s.acquireWriter()
+		err := w.commitRecords(isLast)
+		if err != nil {
 			s.recordFailure(err)
+		}
+		s.releaseWriter()
+		if err != nil {
 			if s.options.OnFailure != nil && !s.isClosing() {
 				s.options.OnFailure(s.getFailure())
 			}
@@ -42,6 +51,25 @@ func (w *logWriter) runLoop() {
 			return
 		}
 	}
+}
+
+// acquireWriter gives the logWriter to the writer goroutine, after any commit of the Committer.
+func (s *Store) acquireWriter() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.writerOwner != ownerNone {
+		s.isWriterWaiting = true
+		s.progress.Wait()
+	}
+	s.writerOwner, s.isWriterWaiting = ownerGoroutine, false
+}
+
+func (s *Store) releaseWriter() {
+	s.mutex.Lock()
+	s.writerOwner = ownerNone
+	s.mutex.Unlock()
+	s.progress.Broadcast()
+	s.committer.Load().signalDescriptor()
 }
 
 // fitsJournal reports whether the records since the last cut may become a frame. It requires Store.mutex.
@@ -64,6 +92,12 @@ func (w *logWriter) cutCommit() commit {
 // commitRecords makes the buffered records durable, then serves the requests that waited for them.
 func (w *logWriter) commitRecords(isLast bool) error {
 	s := w.store
+	if w.unfinished != (commit{}) {
+		if err := w.writeFrame(w.unfinished); err != nil {
+			return err
+		}
+		w.unfinished = commit{}
+	}
 	s.mutex.Lock()
 	origin, failure, rotationRequested := s.origin, s.failure, s.rotationRequested
 	if failure != nil {
@@ -82,6 +116,7 @@ func (w *logWriter) commitRecords(isLast bool) error {
 	if needsBatch && len(w.extents) > 0 {
 		err = w.writeBatch(next)
 	} else if hasRecords {
+		w.encodeFrame(next)
 		err = w.writeFrame(next)
 	}
 	if err == nil && origin != s.manifest.Load().origin {
@@ -90,11 +125,20 @@ func (w *logWriter) commitRecords(isLast bool) error {
 	if err != nil {
 		return err
 	}
+	s.mutex.Lock()
+	s.reportedEnd = next.end
+	s.mutex.Unlock()
 	if hasRecords && s.options.OnDurable != nil && !s.isClosing() {
 		s.options.OnDurable(next.end)
 	}
 	if needsBatch && next.end > w.active.base && (rotationRequested || next.end >= w.active.base+s.options.limits.segmentSize) {
+		s.committer.Load().signalDescriptor()
 		if err := w.rotateSegment(alignToSector(next.end)); err != nil {
+			return err
+		}
+	}
+	if needsBatch && !isLast {
+		if err := w.growJournalIfDue(); err != nil {
 			return err
 		}
 	}
@@ -103,7 +147,6 @@ func (w *logWriter) commitRecords(isLast bool) error {
 		s.rotationRequested = false
 		s.mutex.Unlock()
 	}
-	s.progress.Broadcast()
 	return nil
 }
 
@@ -121,21 +164,20 @@ func (w *logWriter) cutBatch(next commit) {
 	w.extents = s.buffer.appendExtents(w.extents[:0], alignToSector(s.getWrittenEnd()), alignToSector(next.end))
 }
 
-// stageFrame passes the frame of next to w.direct, whose Sync makes it durable.
-func (w *logWriter) stageFrame(next commit) error {
+// encodeFrame sets w.frame to the frame of next, and reserves its sectors in the journal.
+func (w *logWriter) encodeFrame(next commit) {
 	s := w.store
 	for _, records := range w.extents {
 		records.seal(w.active.salt, next, alignToSector(s.getWrittenEnd()), 0)
 	}
 	w.frame = w.journal.encodeFrame(w.frame, w.journalOffset, w.active.salt, w.extents)
 	clear(w.extents)
-	offset := w.journalOffset
+	w.frameOffset = w.journalOffset
 	w.journalOffset += int64(len(w.frame))
-	return s.directory.writeAt(w.direct, w.frame, offset)
 }
 
 func (w *logWriter) writeFrame(next commit) error {
-	if err := w.stageFrame(next); err != nil {
+	if err := w.store.directory.writeAt(w.direct, w.frame, w.frameOffset); err != nil {
 		return err
 	}
 	if err := w.direct.Sync(); err != nil {

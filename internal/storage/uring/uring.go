@@ -1,13 +1,16 @@
-// Package uring writes to a file through Linux's io_uring. The calling goroutine
-// waits in Go's network poller, so it occupies no thread.
+// Package uring writes to a file through Linux's io_uring, so that the caller occupies no thread
+// while it waits.
+//
+// A write is a splice from a pipe. io_uring's own write operation would complete on the submitting
+// thread, and so wait while Go uses that thread for another goroutine's blocking system call.
+// A kernel worker performs and completes a splice. See journal/direct-commit.md.
 package uring
 
 import (
 	"errors"
 	"fmt"
-	"io"
+	"math"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,10 +21,11 @@ import (
 
 // These constants and structures are those of linux/io_uring.h.
 const (
-	operationWrite = 23         // IORING_OP_WRITE
-	flagAsync      = 1 << 4     // IOSQE_ASYNC
-	offsetQueues   = 0          // IORING_OFF_SQ_RING
-	offsetEntries  = 0x10000000 // IORING_OFF_SQES
+	operationSplice         = 30         // IORING_OP_SPLICE
+	registerEventDescriptor = 4          // IORING_REGISTER_EVENTFD
+	flagAsync               = 1 << 4     // IOSQE_ASYNC
+	offsetQueues            = 0          // IORING_OFF_SQ_RING
+	offsetEntries           = 0x10000000 // IORING_OFF_SQES
 	// requiredFeatures is IORING_FEAT_SINGLE_MMAP and IORING_FEAT_NATIVE_WORKERS.
 	requiredFeatures = 1<<0 | 1<<9
 )
@@ -43,10 +47,15 @@ type submission struct {
 	_                uint16
 	descriptor       int32
 	offset           int64
-	address          uint64
+	sourceOffset     uint64
 	length           uint32
-	_                [36]byte
+	_                [16]byte
+	sourceDescriptor int32
+	_                [16]byte
 }
+
+// errRestart is the kernel's ERESTARTSYS, which a splice returns when its worker is told to exit.
+const errRestart = syscall.Errno(512)
 
 // The layout of struct io_uring_cqe.
 const completionSize, completionResultOffset = 16, 8
@@ -55,39 +64,68 @@ const completionSize, completionResultOffset = 16, 8
 type Ring struct {
 	parameters
 	descriptor int
-	file       *os.File
-	poller     syscall.RawConn
-	pinner     runtime.Pinner
+	// file and poller are nil in a ring with an event descriptor.
+	file   *os.File
+	poller syscall.RawConn
+	// pipe has the read end and the write end. It is empty between writes.
+	pipe       [2]int
+	pipedCount int
 	// The kernel shares these mappings. The submission queue's index array is
 	// zero from the start, which selects the only entry.
 	queues, entry []byte
 }
 
-// New returns a ring. It fails where io_uring is disabled, as in many containers.
-func New() (*Ring, error) {
+// New returns a ring whose caller waits in Go's network poller. It fails where io_uring is
+// disabled, as in many containers.
+func New() (*Ring, error) { return newRing((*Ring).registerWithPoller) }
+
+// NewWithEventDescriptor is New for a caller that waits for an eventfd, which each completion signals.
+func NewWithEventDescriptor(eventDescriptor int) (*Ring, error) {
+	return newRing(func(r *Ring) error {
+		argument := int32(eventDescriptor)
+		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, uintptr(r.descriptor), registerEventDescriptor, uintptr(unsafe.Pointer(&argument)), 1, 0, 0)
+		if errno != 0 {
+			return os.NewSyscallError("io_uring_register", errno)
+		}
+		return nil
+	})
+}
+
+func newRing(register func(*Ring) error) (*Ring, error) {
 	r := new(Ring)
 	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&r.parameters)), 0)
 	if errno != 0 {
 		return nil, os.NewSyscallError("io_uring_setup", errno)
 	}
 	r.descriptor = int(descriptor)
-	err := unix.SetNonblock(r.descriptor, true) // makes NewFile register it with the poller
-	if r.file = os.NewFile(descriptor, "io_uring"); err == nil {
-		err = r.mapQueues()
+	if err := unix.Pipe2(r.pipe[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return nil, errors.Join(os.NewSyscallError("pipe2", err), unix.Close(r.descriptor))
 	}
+	err := r.mapQueues()
 	if err == nil {
 		err = r.submitEntries(0) // a seccomp filter may deny only this system call
 	}
 	if err == nil {
-		err = r.file.SetReadDeadline(time.Time{}) // fails if the registration did, which NewFile ignores
-	}
-	if err == nil {
-		r.poller, err = r.file.SyscallConn()
+		err = register(r)
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+func (r *Ring) registerWithPoller() (err error) {
+	// NewFile registers a nonblocking descriptor.
+	if err := unix.SetNonblock(r.descriptor, true); err != nil {
+		return err
+	}
+	r.file = os.NewFile(uintptr(r.descriptor), "io_uring")
+	// SetReadDeadline fails if the registration did, which NewFile ignores.
+	if err := r.file.SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
+	r.poller, err = r.file.SyscallConn()
+	return err
 }
 
 func (r *Ring) mapQueues() (err error) {
@@ -109,19 +147,27 @@ func (r *Ring) getWord(offset uint32) *atomic.Uint32 {
 // WriteAt writes a prefix of data, which must not be empty, and returns its length.
 // After an error, the ring may only be closed.
 func (r *Ring) WriteAt(file *os.File, data []byte, offset int64) (int, error) {
-	r.pinner.Pin(&data[0])
-	defer r.pinner.Unpin()
-	if err := r.submitWrite(file, data, offset); err != nil {
+	if err := r.SubmitWrite(file, data, offset); err != nil {
 		return 0, err
 	}
-	return r.completeWrite(file, data, offset)
+	count, err := r.WaitForResult()
+	if count == 0 && err == nil {
+		return file.WriteAt(data, offset)
+	}
+	return count, err
 }
 
-func (r *Ring) submitWrite(file *os.File, data []byte, offset int64) error {
-	// With flagAsync a kernel worker does the whole write, so io_uring_enter cannot block.
+// SubmitWrite copies as much of data as the pipe takes, usually 64 KiB, and starts to write it.
+// It does not block. file must stay open until the result is taken.
+func (r *Ring) SubmitWrite(file *os.File, data []byte, offset int64) error {
+	count, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(r.pipe[1]), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	if errno != 0 {
+		return os.NewSyscallError("write to a pipe", errno)
+	}
+	r.pipedCount = int(count)
 	*(*submission)(unsafe.Pointer(&r.entry[0])) = submission{
-		operation: operationWrite, flags: flagAsync, descriptor: int32(file.Fd()),
-		offset: offset, address: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint32(len(data)),
+		operation: operationSplice, flags: flagAsync, descriptor: int32(file.Fd()), offset: offset,
+		sourceDescriptor: int32(r.pipe[0]), sourceOffset: math.MaxUint64, length: uint32(count),
 	}
 	r.getWord(r.submissions.tail).Add(1)
 	return r.submitEntries(1)
@@ -134,30 +180,43 @@ func (r *Ring) submitEntries(count uintptr) error {
 	return nil
 }
 
-// completeWrite takes the arguments of submitWrite, and keeps file open until the kernel has used it.
-func (r *Ring) completeWrite(file *os.File, data []byte, offset int64) (int, error) {
-	switch result, err := r.awaitResult(); {
-	case err != nil:
-		return 0, err
-	case result == -int32(unix.ECANCELED) || result == -int32(unix.EINTR):
-		// Not a disk fault: the kernel could not start a worker, or the submitting thread exited.
-		return file.WriteAt(data, offset)
-	case result < 0:
-		return 0, syscall.Errno(-result)
-	case result == 0:
-		return 0, io.ErrShortWrite
-	default:
-		return int(result), nil
-	}
+// IsComplete reports whether the submitted write has a result.
+func (r *Ring) IsComplete() bool {
+	return r.getWord(r.completions.head).Load() != r.getWord(r.completions.tail).Load()
 }
 
-func (r *Ring) awaitResult() (int32, error) {
-	head, tail := r.getWord(r.completions.head), r.getWord(r.completions.tail)
-	if err := r.poller.Read(func(uintptr) bool { return head.Load() != tail.Load() }); err != nil {
-		return 0, err
+// WaitForResult is TakeResult once IsComplete holds.
+func (r *Ring) WaitForResult() (int, error) {
+	if r.poller != nil {
+		if err := r.poller.Read(func(uintptr) bool { return r.IsComplete() }); err != nil {
+			return 0, err
+		}
 	}
-	defer head.Add(1)
-	return int32(r.getWord(r.completions.entries + head.Load()%r.completionCount*completionSize + completionResultOffset).Load()), nil
+	for !r.IsComplete() {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(r.descriptor), Events: unix.POLLIN}}, -1); err != nil && !errors.Is(err, unix.EINTR) {
+			return 0, os.NewSyscallError("poll", err)
+		}
+	}
+	return r.TakeResult()
+}
+
+// TakeResult returns the number of bytes written. It requires IsComplete. The count is 0, without
+// an error, if the write failed for another reason than the disk: the kernel could not start a
+// worker, the submitting thread exited, or the file system cannot splice.
+func (r *Ring) TakeResult() (int, error) {
+	head := r.getWord(r.completions.head)
+	result := int32(r.getWord(r.completions.entries + head.Load()%r.completionCount*completionSize + completionResultOffset).Load())
+	head.Add(1)
+	count := int(max(result, 0))
+	if count < r.pipedCount {
+		_, _ = unix.Read(r.pipe[0], make([]byte, r.pipedCount)) // EAGAIN means that the pipe is empty already.
+	}
+	switch errno := syscall.Errno(max(-result, 0)); errno {
+	case 0, unix.ECANCELED, unix.EINTR, errRestart, unix.EINVAL:
+		return count, nil
+	default:
+		return 0, errno
+	}
 }
 
 // Close releases the ring.
@@ -166,6 +225,10 @@ func (r *Ring) Close() (err error) {
 		if mapping != nil {
 			err = errors.Join(err, unix.Munmap(mapping))
 		}
+	}
+	err = errors.Join(err, unix.Close(r.pipe[0]), unix.Close(r.pipe[1]))
+	if r.file == nil {
+		return errors.Join(err, unix.Close(r.descriptor))
 	}
 	return errors.Join(err, r.file.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"unsafe"
@@ -74,13 +75,53 @@ func TestCanceledWriteIsRepeated(t *testing.T) {
 		submitted := make(chan error, 1)
 		go func() {
 			runtime.LockOSThread() // the thread exits with the goroutine
-			submitted <- ring.submitWrite(file, data, offset)
+			submitted <- ring.SubmitWrite(file, data, offset)
 		}()
 		if err := <-submitted; err != nil {
 			return 0, err
 		}
-		return ring.completeWrite(file, data, offset)
+		if count, err := ring.WaitForResult(); count > 0 || err != nil {
+			return count, err
+		}
+		return ring.WriteAt(file, data, offset)
 	})
+}
+
+// Populating a mapping stands in for a disk read: both keep the thread in the kernel, where it does
+// none of io_uring's work. A slow disk can outlast the call, so one attempt in several suffices.
+func TestWriteCompletesWhileTheSubmittingThreadIsBlocked(t *testing.T) {
+	ring, target := openRingAndFile(t, os.O_WRONLY)
+	file, err := os.OpenFile(target.Name(), os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)
+	if err != nil {
+		t.Skipf("O_DIRECT is unavailable: %v", err)
+	}
+	defer file.Close()
+	const pageSize, mappingSize = 4096, 128 << 20
+	for range 100 {
+		submitted, wasComplete := make(chan error, 1), make(chan bool)
+		var isResultSeen atomic.Bool
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			submitted <- ring.SubmitWrite(file, make([]byte, pageSize), 0)
+			wasPending := !ring.IsComplete()
+			mapping, _ := unix.Mmap(-1, 0, mappingSize, unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
+			wasComplete <- wasPending && isResultSeen.Load()
+			_ = unix.Munmap(mapping)
+		}()
+		if err := <-submitted; err != nil {
+			t.Fatal(err)
+		}
+		count, err := ring.WaitForResult()
+		isResultSeen.Store(true)
+		if count != pageSize || err != nil {
+			t.Fatalf("the write returned %d and error %v, expected %d", count, err, pageSize)
+		}
+		if <-wasComplete {
+			return
+		}
+	}
+	t.Error("no write completed while its thread was blocked")
 }
 
 // denySystemCall makes the system call with number fail on the calling goroutine until it exits.

@@ -1,0 +1,149 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/storage/uring"
+)
+
+// writerOwner says who may use the logWriter.
+type writerOwner uint8
+
+const (
+	ownerNone writerOwner = iota
+	ownerGoroutine
+	ownerCommitter
+)
+
+// Committer lets an event loop commit without a hand-off to the writer goroutine. The loop calls
+// Submit instead of Store.Commit, and Collect whenever the descriptor is readable. Neither waits for the disk.
+//
+// The loop's thread submits a small commit to io_uring itself. The writer goroutine does all other
+// commits, and signals the same descriptor. Options.OnDurable reports only those, so leave it nil.
+//
+// One goroutine at a time may call the methods, and none during or after Store.Close, which
+// releases the descriptor. All other commits wait while a completion is not collected.
+type Committer struct {
+	store      *Store
+	descriptor int // An eventfd.
+	// ring and journalFile are nil if io_uring is unavailable or Options.FS wraps the journal.
+	ring        *uring.Ring
+	journalFile *os.File
+
+	isRequested bool // A Submit found a commit in progress.
+	isInFlight  bool
+	inFlight    commit
+}
+
+// NewCommitter returns the store's Committer. It may be called once.
+func (s *Store) NewCommitter() (*Committer, error) {
+	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	c := &Committer{store: s, descriptor: descriptor}
+	if direct, isDirect := s.writer.direct.(*directFile); isDirect {
+		if c.ring, err = uring.NewWithEventDescriptor(descriptor); err == nil {
+			c.journalFile = direct.file
+		}
+	}
+	if !s.committer.CompareAndSwap(nil, c) {
+		return nil, errors.Join(errors.New("storage: the store has a Committer already"), c.releaseDescriptors())
+	}
+	return c, nil
+}
+
+// GetDescriptor returns a descriptor for epoll, level- or edge-triggered. It becomes readable when
+// the result of Collect may have changed.
+func (c *Committer) GetDescriptor() int { return c.descriptor }
+
+// Submit starts to make all Puts so far durable. If a commit is in progress, the Collect that
+// finds it complete starts the next one, with all Puts up to then.
+func (c *Committer) Submit() {
+	s, w := c.store, c.store.writer
+	s.mutex.Lock()
+	if c.isRequested = s.writerOwner != ownerNone || s.isWriterWaiting; c.isRequested || s.buffer.getUncutSize() == 0 {
+		s.mutex.Unlock()
+		return
+	}
+	if c.ring == nil || s.failure != nil || s.origin != s.manifest.Load().origin || !w.fitsJournal() {
+		s.mutex.Unlock()
+		s.writerSignal.notify()
+		return
+	}
+	s.writerOwner, c.inFlight, c.isInFlight = ownerCommitter, w.cutCommit(), true
+	s.mutex.Unlock()
+	w.encodeFrame(c.inFlight)
+	if err := c.ring.SubmitWrite(c.journalFile, w.frame, w.frameOffset); err != nil {
+		c.finishCommit(0, err)
+	}
+}
+
+// Collect makes the descriptor unreadable, and returns the end of the durable Puts. An error is the
+// one that Options.OnFailure reports.
+func (c *Committer) Collect() (durable Position, err error) {
+	s := c.store
+	var counter [8]byte
+	_, _ = unix.Read(c.descriptor, counter[:]) // EAGAIN means that it was unreadable already.
+	if c.isInFlight && c.ring.IsComplete() {
+		c.finishCommit(c.ring.TakeResult())
+	}
+	if c.isRequested {
+		c.Submit()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reportedEnd, s.failure
+}
+
+// finishCommit takes the result of the write in flight.
+func (c *Committer) finishCommit(count int, err error) {
+	s, w := c.store, c.store.writer
+	c.isInFlight = false
+	s.directory.bytesWritten.Add(uint64(count))
+	isDurable := false
+	switch {
+	case err != nil:
+		s.recordFailure(&fs.PathError{Op: "write", Path: c.journalFile.Name(), Err: err})
+	case count < len(w.frame):
+		w.unfinished, c.isRequested = c.inFlight, true
+	default:
+		isDurable = w.publishCommit(c.inFlight, false) == nil
+	}
+	s.mutex.Lock()
+	if isDurable {
+		s.reportedEnd = c.inFlight.end
+	} else {
+		s.writerSignal.notify()
+	}
+	// The writer goroutine must repeat an unfinished frame before Submit starts the next.
+	s.writerOwner, s.isWriterWaiting = ownerNone, s.isWriterWaiting || !isDurable
+	s.mutex.Unlock()
+	s.progress.Broadcast()
+}
+
+// signalDescriptor does nothing on a nil Committer.
+func (c *Committer) signalDescriptor() {
+	if c != nil {
+		_, _ = unix.Write(c.descriptor, binary.NativeEndian.AppendUint64(nil, 1)) // Fails only if the counter would overflow.
+	}
+}
+
+// finishInFlight waits for the commit in flight, if there is one.
+func (c *Committer) finishInFlight() {
+	if c.isInFlight {
+		c.finishCommit(c.ring.WaitForResult())
+	}
+}
+
+func (c *Committer) releaseDescriptors() (err error) {
+	if c.ring != nil {
+		err = c.ring.Close()
+	}
+	return errors.Join(err, unix.Close(c.descriptor))
+}

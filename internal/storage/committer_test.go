@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// collectThrough follows the descriptor, as an event loop does, until end is durable or the store fails.
+func collectThrough(t *testing.T, committer *Committer, end Position) error {
+	t.Helper()
+	for {
+		descriptors := []unix.PollFd{{Fd: int32(committer.GetDescriptor()), Events: unix.POLLIN}}
+		if count, err := unix.Poll(descriptors, int(testTimeout.Milliseconds())); errors.Is(err, unix.EINTR) {
+			continue
+		} else if count != 1 {
+			t.Fatalf("the descriptor did not become readable for position %d: %v", end, err)
+		}
+		if durable, err := committer.Collect(); durable >= end || err != nil {
+			return err
+		}
+	}
+}
+
+func openWithCommitter(t *testing.T, fileSystem FS) (string, *testStore, *Committer) {
+	directory := t.TempDir()
+	store := openStore(t, directory, fileSystem, &mediumLimits)
+	committer, err := store.NewCommitter()
+	requireNoError(t, err)
+	return directory, store, committer
+}
+
+// Small and large commits overlap with one another, with rotations and with the relocations of prunes.
+func TestCommitterMakesEveryPutDurable(t *testing.T) {
+	t.Parallel()
+	for name, fileSystem := range map[string]FS{"io_uring": OSFS{}, "writer goroutine": newMemoryFS(1)} {
+		t.Run(name, func(t *testing.T) {
+			directory, store, committer := openWithCommitter(t, fileSystem)
+			load := newWorkload(1, 200)
+			for step := range uint64(300) {
+				var end Position
+				for range 1 + load.random.IntN(3) {
+					end = load.putValue(store, load.generateKey(), []int{100, 700, 5000, 20000}[load.random.IntN(7)%4])
+					committer.Submit()
+				}
+				if step%100 == 50 {
+					load.pruneThrough(store, Key{Round: step})
+				}
+				requireNoError(t, collectThrough(t, committer, end))
+				requireEqual(t, "the reported end is durable", store.getDurable() >= end, true)
+			}
+			load.putValue(store, Key{Space: 9}, 10)
+			committer.Submit() // Close must finish this commit.
+			store.closeStore()
+			load.durableCount = len(load.puts)
+			store = openStore(t, directory, fileSystem, &mediumLimits)
+			defer store.closeStore()
+			load.verifyPrefix(store)
+		})
+	}
+}
+
+func TestCommitterWritesFramesWithoutTheWriterGoroutine(t *testing.T) {
+	directory, store, committer := openWithCommitter(t, nil)
+	defer store.closeStore()
+	if committer.ring == nil {
+		t.Skipf("io_uring is unavailable: %v", store.GetUringError())
+	}
+	load := newWorkload(1, 200)
+	for round := range uint64(4) {
+		end := load.putValue(store, Key{Round: round}, 700)
+		committer.Submit()
+		if round == 3 {
+			requireEqual(t, "OnDurable calls", len(store.reported), 0)
+			// As after a write that the kernel canceled.
+			_, _ = committer.ring.WaitForResult()
+			_, err := store.writer.journal.file.WriteAt(padding, store.writer.frameOffset)
+			requireNoError(t, errors.Join(err, store.writer.journal.file.Sync()))
+			committer.finishCommit(0, nil)
+		}
+		requireNoError(t, collectThrough(t, committer, end))
+	}
+	load.durableCount = len(load.puts)
+	crashed := filepath.Join(t.TempDir(), "data")
+	requireNoError(t, os.CopyFS(crashed, os.DirFS(directory)))
+	recovered := openStore(t, crashed, nil, &mediumLimits)
+	defer recovered.closeStore()
+	load.verifyPrefix(recovered)
+}
+
+func TestCommitterReportsAFailedWrite(t *testing.T) {
+	directory, store, committer := openWithCommitter(t, nil)
+	defer store.Close()
+	if committer.ring == nil {
+		t.Skipf("io_uring is unavailable: %v", store.GetUringError())
+	}
+	readOnly, err := os.Open(filepath.Join(directory, store.writer.journal.getName()))
+	requireNoError(t, err)
+	defer readOnly.Close()
+	committer.journalFile = readOnly
+	end := store.Put(Key{}, 1, []byte("value"))
+	committer.Submit()
+	requireEqual(t, "Collect reports EBADF", errors.Is(collectThrough(t, committer, end), syscall.EBADF), true)
+	durable, _ := committer.Collect()
+	requireEqual(t, "durable end", durable, 0)
+}
