@@ -2,26 +2,18 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strconv"
-
-	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/storage"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 const (
-	logPageBytes   = 2 << 20
-	markPageLength = 1 << 16
+	logPageBytes = 2 << 20
 	// maxImportedProofs bounds the time for which an import holds the event loop.
 	maxImportedProofs = 256
 )
@@ -98,69 +90,4 @@ func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegi
 			v.Log.Sync(respond)
 		}
 	})
-}
-
-// markScan is what a search of the log needs; it runs off the event loop.
-type markScan struct {
-	store  host.Store
-	end    storage.Position
-	epochs []*registry.Epoch
-	signer certificate.PublicKey
-}
-
-func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
-	var signer certificate.PublicKey
-	if err := apiconvert.CopyField(signer[:], request.PublicKey, "publicKey"); err != nil {
-		return nil, newArgumentError(err)
-	}
-	start, err := parsePageToken(request.PageToken)
-	if err != nil {
-		return nil, err
-	}
-	scan, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*markScan, error)) {
-		if v.Replica.IsServing() {
-			done(&markScan{v.Store, v.GetDurableEnd(), v.Registry.Epochs(), signer}, nil)
-		} else {
-			done(nil, fmt.Errorf("%w: %s is not active", host.ErrUnavailable, v.ID))
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	page, err := scan.readPage(min(storage.Position(start), scan.end))
-	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
-	}
-	return page, nil
-}
-
-func (m *markScan) readPage(start storage.Position) (*qcmeshv1.ScanMarksResponse, error) {
-	summaries, next, err := host.ScanRecords(m.store, nil, start, m.end, markPageLength)
-	if err != nil {
-		return nil, err
-	}
-	var positions []storage.Position
-	for _, summary := range summaries {
-		if int(summary.Key.Space) < len(m.epochs) && m.epochs[summary.Key.Space].FindMember(&m.signer) >= 0 {
-			positions = append(positions, summary.Position)
-		}
-	}
-	page := new(qcmeshv1.ScanMarksResponse)
-	if next < m.end {
-		page.NextPageToken = strconv.FormatUint(uint64(next), 10)
-	}
-	var decodeErr error
-	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
-		var stored record.Record
-		decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored))
-		epoch := m.epochs[key.Space]
-		for _, mark := range stored.Marks {
-			if mark.Members.Has(epoch.FindMember(&m.signer)) {
-				page.Marks = append(page.Marks, &qcmeshv1.KeyMark{
-					Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round, Mark: convertMark(mark, epoch.Members),
-				})
-			}
-		}
-	})
-	return page, errors.Join(err, decodeErr)
 }

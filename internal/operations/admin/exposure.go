@@ -86,12 +86,23 @@ func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, er
 			continue
 		}
 		scan.epochs[getEpochName(epoch)], groups = epoch, append(groups, epoch.Stripes...)
-		if epoch.IsRestored() || epoch.IsPruned(0) {
-			exposure.IncompleteEpochs = append(exposure.IncompleteEpochs, getEpochName(epoch))
-		}
 	}
 	slices.Sort(groups)
 	exposure.IncompleteGroups = scan.scanGroups(ctx, slices.Compact(groups))
+	// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return nil, err
+	}
+	for _, epoch := range state.Epochs() {
+		name := getEpochName(epoch)
+		if scan.epochs[name] == nil {
+			continue
+		}
+		scan.epochs[name] = epoch
+		if epoch.IsRestored() || epoch.IsPruned(0) {
+			exposure.IncompleteEpochs = append(exposure.IncompleteEpochs, name)
+		}
+	}
 	exposure.Incomplete = len(exposure.IncompleteGroups)+len(exposure.IncompleteEpochs) > 0
 	exposure.Releases = scan.listReleases(state)
 	return exposure, ctx.Err()
@@ -121,8 +132,7 @@ func (s *exposureScan) scanGroups(ctx context.Context, groups []topology.GroupID
 	return slices.DeleteFunc(groups, func(group topology.GroupID) bool { return scanCounts[group] >= majority })
 }
 
-// scanOwner does not retry: a page token is a position on one disk, and after a
-// failure the owner may run on another.
+// scanOwner does not retry, because the group's other owners can complete the majority.
 func (s *exposureScan) scanOwner(ctx context.Context, owner topology.NodeID) error {
 	target, request := s.admin.getNodeClient(owner), &qcmeshv1.ScanMarksRequest{PublicKey: s.signer[:]}
 	for {

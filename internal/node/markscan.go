@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const markPageLength = 1 << 16
+
+// markScan is what a search of the log needs; it runs off the event loop.
+type markScan struct {
+	store  host.Store
+	end    wire.Cursor
+	epochs []*registry.Epoch
+	signer certificate.PublicKey
+}
+
+func formatMarkPageToken(next wire.Cursor) string {
+	return fmt.Sprintf("%d-%x", next.Position, uint64(next.Boot))
+}
+
+func parseMarkPageToken(token string) (wire.Cursor, error) {
+	positionText, bootText, hasBoot := strings.Cut(token, "-")
+	position, err := parsePageToken(positionText)
+	if err != nil || !hasBoot {
+		return wire.Cursor{}, err
+	}
+	boot, err := strconv.ParseUint(bootText, 16, 64)
+	if err != nil || positionText == "" {
+		return wire.Cursor{}, newArgumentError(fmt.Errorf("pageToken %.40q is not a nextPageToken", token))
+	}
+	return wire.Cursor{Boot: wire.BootID(boot), Position: storage.Position(position)}, nil
+}
+
+func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
+	var signer certificate.PublicKey
+	if err := apiconvert.CopyField(signer[:], request.PublicKey, "publicKey"); err != nil {
+		return nil, newArgumentError(err)
+	}
+	start, err := parseMarkPageToken(request.PageToken)
+	if err != nil {
+		return nil, err
+	}
+	scan, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*markScan, error)) {
+		if v.Replica.IsServing() {
+			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
+			done(&markScan{v.Store, end, v.Registry.Epochs(), signer}, nil)
+		} else {
+			done(nil, fmt.Errorf("%w: %s is not active", host.ErrUnavailable, v.ID))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	page, err := scan.readPage(start, markPageLength)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	return page, nil
+}
+
+// readPage returns the marks in up to limit records from start. A position is valid within one
+// boot only, because the node may restart on another disk, so any other start repeats the scan.
+func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksResponse, error) {
+	var from storage.Position
+	if start.Boot == m.end.Boot {
+		from = min(start.Position, m.end.Position)
+	}
+	summaries, next, err := host.ScanRecords(m.store, nil, from, m.end.Position, limit)
+	if err != nil {
+		return nil, err
+	}
+	var positions []storage.Position
+	for _, summary := range summaries {
+		if int(summary.Key.Space) < len(m.epochs) && m.epochs[summary.Key.Space].FindMember(&m.signer) >= 0 {
+			positions = append(positions, summary.Position)
+		}
+	}
+	page := new(qcmeshv1.ScanMarksResponse)
+	var decodeErr error
+	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
+		var stored record.Record
+		decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored))
+		epoch := m.epochs[key.Space]
+		for _, mark := range stored.Marks {
+			if mark.Members.Has(epoch.FindMember(&m.signer)) {
+				page.Marks = append(page.Marks, &qcmeshv1.KeyMark{
+					Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round, Mark: convertMark(mark, epoch.Members),
+				})
+			}
+		}
+	})
+	// A prune may have moved records beyond m.end before the reads above reached them.
+	if next < max(m.end.Position, m.store.GetRelocationEnd()) {
+		page.NextPageToken = formatMarkPageToken(wire.Cursor{Boot: m.end.Boot, Position: next})
+	}
+	return page, errors.Join(err, decodeErr)
+}
