@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 
@@ -41,7 +42,7 @@ func (f *fixture) requireAcceptancesSealAndPrune() {
 		signed.Signatures = signed.Signatures[:1]
 		result, err := verifier.Verify(meshtest.NewContext(f.t), signed)
 		meshtest.RequireNoError(f.t, err)
-		isPruned, name := round < firstUnprunedRound, signed.Key.String()
+		isPruned, name := round < firstUnprunedRound, fmt.Sprint("eur round ", round)
 		meshtest.RequireEqual(f.t, "verdict of "+name, result.Verdict, certificate.VerdictRefuse)
 		meshtest.RequireEqual(f.t, "seal of "+name, result.Reason == certificate.ReasonSealed, round < firstUnsealedRound)
 		meshtest.RequireEqual(f.t, "historyIncomplete of "+name, result.HistoryIncomplete, isPruned)

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -100,7 +101,7 @@ func checkClientIsRejected(ctx context.Context, clientDirectory string) error {
 		for _, endpoint := range config.Endpoints {
 			_, err := revoked.Service(endpoint).GetStatus(ctx, &qcmeshv1.GetStatusRequest{})
 			if connect.CodeOf(err) != connect.CodePermissionDenied {
-				return fmt.Errorf("the revoked identity in %s got error %v from %s, expected a rejection", clientDirectory, err, endpoint)
+				return errors.Join(fmt.Errorf("%s does not reject the revoked identity in %s", endpoint, clientDirectory), err)
 			}
 		}
 		return nil

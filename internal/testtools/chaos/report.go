@@ -28,23 +28,24 @@ const (
 type Situation string
 
 const (
-	situationOverlap          Situation = "faults that overlapped an earlier one in a group"
-	situationStaleRecovery    Situation = "recoveries from an old, empty, corrupt or copied disk"
-	situationExit             Situation = "exits of a second copy, a revoked node or a node on a foreign disk"
-	situationRevertedSnapshot Situation = "memory snapshots that resumed after a later copy had recovered"
-	situationHold             Situation = "rollbacks that were held until their restore"
-	situationSealed           Situation = "timed requests refused because of a seal or a prune"
-	situationRollback         Situation = "conflicts sent after an owner lost its disk since the first answer"
-	situationRace             Situation = "conflicts sent before the first digest was answered"
-	situationNoMajority       Situation = "requests sent while their group had no majority"
-	situationIsolated         Situation = "requests sent to a verifier that was down or cut off from a working majority"
-	situationPendingEvidence  Situation = "answers with evidence that was not stored yet"
-	situationQuarantine       Situation = "quorums refused because of evidence from another committee"
-	situationQuorumLost       Situation = "refusals of a quorum that may have been accepted earlier"
+	situationOverlap            Situation = "faults that overlapped an earlier one in a group"
+	situationStaleRecovery      Situation = "recoveries from an old, empty, corrupt or copied disk"
+	situationExit               Situation = "exits of a second copy, a revoked node or a node on a foreign disk"
+	situationRevertedSnapshot   Situation = "memory snapshots that resumed after a later copy had recovered"
+	situationHold               Situation = "rollbacks that were held and asked for a restore"
+	situationInterruptedRestore Situation = "restores that were killed and run again"
+	situationSealed             Situation = "timed requests refused because of a seal or a prune"
+	situationRollback           Situation = "conflicts sent after an owner lost its disk since the first answer"
+	situationRace               Situation = "conflicts sent before the first digest was answered"
+	situationNoMajority         Situation = "requests sent while their group had no majority"
+	situationIsolated           Situation = "requests sent to a verifier that was down or cut off from a working majority"
+	situationPendingEvidence    Situation = "answers with evidence that was not stored yet"
+	situationQuarantine         Situation = "quorums refused because of evidence from another committee"
+	situationQuorumLost         Situation = "refusals of a quorum that may have been accepted earlier"
 )
 
 var situations = []Situation{
-	situationOverlap, situationStaleRecovery, situationExit, situationRevertedSnapshot, situationHold, situationSealed,
+	situationOverlap, situationStaleRecovery, situationExit, situationRevertedSnapshot, situationHold, situationInterruptedRestore, situationSealed,
 	situationRollback, situationRace,
 	situationNoMajority, situationIsolated, situationPendingEvidence, situationQuarantine, situationQuorumLost,
 }

@@ -22,24 +22,30 @@ const (
 	witnessDelay = time.Second
 	// holdDuration is how long clients and peers may try a group that waits for a restore.
 	holdDuration = time.Second
+	// maxInterruptedRestoreTime is about the time of a whole restore.
+	maxInterruptedRestoreTime = 800 * time.Millisecond
 )
 
 // rollbackKind is a fault beyond the stale-disk bound. It happens between two
-// stages, and ends with `qcmesh restore`.
+// stages, and ends with `qcmesh restore` unless it is undone.
 type rollbackKind struct {
 	name string
 	// scope is scopeOwners for exactly a majority, scopeGroup or scopeMesh.
 	scope        scope
 	keepsAnchors bool
+	// isUndone brings the current disks back, after which nothing may be lost or sealed.
+	isUndone bool
 }
 
 var rollbackKinds = []rollbackKind{
-	{"rollback of a majority", scopeOwners, true},
-	{"rollback of a majority without anchors", scopeOwners, false},
-	{"rollback of a group", scopeGroup, true},
-	{"rollback of a group without anchors", scopeGroup, false},
-	{"rollback of the mesh", scopeMesh, true},
-	{"rollback of the mesh without anchors", scopeMesh, false},
+	{name: "rollback of a majority", scope: scopeOwners, keepsAnchors: true},
+	{name: "rollback of a majority without anchors", scope: scopeOwners},
+	{name: "rollback of a group", scope: scopeGroup, keepsAnchors: true},
+	{name: "rollback of a group without anchors", scope: scopeGroup},
+	{name: "rollback of the mesh", scope: scopeMesh, keepsAnchors: true},
+	{name: "rollback of the mesh without anchors", scope: scopeMesh},
+	{name: "rollback of a group, undone", scope: scopeGroup, keepsAnchors: true, isUndone: true},
+	{name: "rollback of the mesh, undone", scope: scopeMesh, keepsAnchors: true, isUndone: true},
 }
 
 // takeSnapshots saves the disks to which the next rollback returns.
@@ -100,7 +106,9 @@ func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) er
 	for _, group := range groups {
 		i.holds = append(i.holds, history.Outage{Group: group, Verifier: history.AnyVerifier, Start: holdStart, End: time.Since(i.start)})
 	}
-	if err == nil {
+	if err == nil && kind.isUndone {
+		err = i.applyAction(applyToEach(undoRollback), fault)
+	} else if err == nil {
 		err = i.restoreGroups(ctx, groups, evidencePath)
 	}
 	<-requests.done // Every request ends at its own deadline.
@@ -109,6 +117,11 @@ func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) er
 
 func newRollbackAction(kind rollbackKind, rules processRules) faultAction {
 	installSnapshot := applyToEach(func(_ *injector, n *node) error {
+		if kind.isUndone {
+			if err := replaceDirectory(n.backupDirectory, n.getMachine().getDataDirectory()); err != nil {
+				return err
+			}
+		}
 		if kind.keepsAnchors {
 			return replaceDirectory(n.getMachine().getDataDirectory(), n.snapshotDirectory)
 		}
@@ -119,6 +132,11 @@ func newRollbackAction(kind rollbackKind, rules processRules) faultAction {
 		// The backups that this takes are later than the restored state, and may come back as old disks.
 		return errors.Join(applyToEach(killAndBackUp)(i, fault), installSnapshot(i, fault), start(i, fault))
 	}
+}
+
+func undoRollback(i *injector, n *node) error {
+	n.getMachine().killProcess()
+	return errors.Join(replaceDirectory(n.getMachine().getDataDirectory(), n.backupDirectory), restartNode(i, n))
 }
 
 // waitUntilRestoreIsRequested returns once `qcmesh restore` would select exactly
@@ -155,7 +173,8 @@ func (i *injector) listRestoreArguments() []string {
 	return arguments
 }
 
-// restoreGroups runs the restore once, as soon as its preconditions hold.
+// restoreGroups starts as soon as the preconditions hold. It kills half of the first
+// attempts at a random time, and any other attempt must succeed.
 func (i *injector) restoreGroups(ctx context.Context, groups []topology.GroupID, evidencePath string) error {
 	groupList := strings.ReplaceAll(strings.Trim(fmt.Sprint(groups), "[]"), " ", ",")
 	arguments := append(i.listRestoreArguments(), "--group", groupList, "--evidence", evidencePath)
@@ -165,6 +184,12 @@ func (i *injector) restoreGroups(ctx context.Context, groups []topology.GroupID,
 		return &progressError{err}
 	}
 	seal := history.Seal{Start: time.Since(i.start), End: math.MaxInt64, ThroughRound: math.MaxUint64, ErasedGroups: groups}
+	if i.random.IntN(2) == 0 {
+		interruptedCtx, cancel := context.WithTimeout(ctx, i.chooseDuration(0, maxInterruptedRestoreTime))
+		defer cancel()
+		_, err := i.runCommand(interruptedCtx, "", arguments...)
+		i.report.countSituation(situationInterruptedRestore, err != nil)
+	}
 	_, err := i.runCommand(ctx, "", arguments...)
 	if err == nil {
 		seal.End = time.Since(i.start)
