@@ -49,5 +49,5 @@ The same chaos code on the first release's protocol, with 10 nodes and one run p
 | Rollback of the mesh, and its restore | `false-readiness`, `lost-evidence` |
 | Seals, and a rollback of the mesh that is undone | Ten rules, among them `P2`, `P3` and `ignored-seal` |
 
-With the fixes for those in place, 5 of the first 22 seeds found a new fault. During a restore of the whole mesh, the registry group answered
+With the fixes for those in place, 5 of the first 24 seeds found a new fault. During a restore of the whole mesh, the registry group answered
 majority reads before the exported evidence was imported. `ListEvidence`, and so `evidence export`, returned a short list as complete.
