@@ -34,11 +34,14 @@ const (
 	ReasonUnknownCommittee
 	ReasonEvidencePending
 	ReasonOverloaded
+	// ReasonRollbackDetected comes from whoever counts the owners' votes: the group
+	// no longer has an acceptance or a registry entry that it had confirmed.
+	ReasonRollbackDetected
 )
 
 func (r Reason) String() string {
 	return formatEnum(r, "quorum_met", "below_threshold", "quorum_lost", "sealed",
-		"no_majority", "unknown_committee", "evidence_pending", "overloaded")
+		"no_majority", "unknown_committee", "evidence_pending", "overloaded", "rollback_detected")
 }
 
 // SignerStatus says whether a signature counted, and if not, why.
@@ -97,6 +100,15 @@ type Result struct {
 	RetryAfter time.Duration
 }
 
+// NewHold returns a hold with the retry delay that suits reason.
+func NewHold(reason Reason) Result {
+	delay := 100 * time.Millisecond
+	if reason == ReasonUnknownCommittee || reason == ReasonRollbackDetected {
+		delay = 500 * time.Millisecond
+	}
+	return Result{Verdict: VerdictHold, Reason: reason, RetryAfter: delay}
+}
+
 // NeedsReconciliation reports whether the result is a refusal of a key on which
 // another payment service may have acted.
 func (r *Result) NeedsReconciliation() bool {
@@ -122,6 +134,8 @@ func (r *Result) Message() string {
 		return "The quorum depends on a signer whose evidence is not in the registry log yet."
 	case ReasonOverloaded:
 		return "The verifier is over a request limit for this key, client or signer."
+	case ReasonRollbackDetected:
+		return "The key's owners have restarted and lack what they confirmed earlier; an operator must run `qcmesh restore`."
 	}
 	return fmt.Sprintf("The verdict is %s, for reason %s.", r.Verdict, r.Reason)
 }

@@ -1,6 +1,6 @@
 // Package client is the Go client of a qcmesh verifier mesh. It sends each
-// certificate straight to an owner of its decision key, hedges to another owner
-// when the first falls silent, and retries holds.
+// certificate to all owners of its decision key, takes the first majority of votes
+// that agree, and retries holds. No single verifier can delay or forge a verdict.
 //
 //	config, err := client.LoadConfig("qcmesh-data/client")
 //	mesh, err := client.New(config)
@@ -22,13 +22,14 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/endpoint"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
-	"github.com/wilhaven/qcmesh/internal/rpc/routing"
+	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
@@ -38,18 +39,20 @@ const DefaultTimeout = 30 * time.Second
 // ErrRejected is wrapped by the error of a request that must not be repeated: its
 // certificate is malformed, or the client's identity is revoked. After any other
 // error of Verify or Submit the outcome is unknown, as after a hold.
-var ErrRejected = routing.ErrRejected
-
-const (
-	maxConnections     = 1024
-	maxConcurrentDials = 4
-)
+var ErrRejected = collector.ErrRejected
 
 // Config says how to reach a mesh.
 type Config struct {
 	// Endpoints are the host:port addresses of any of the mesh's verifiers. The
 	// client learns the others from them.
 	Endpoints []string `json:"endpoints"`
+	// Replicas is the mesh's group size, which fixes how many votes are a majority.
+	// If it is 0, the client asks the verifiers.
+	Replicas int `json:"replicas"`
+	// Coordinated sends each certificate to one owner, which asks the others, and takes
+	// that owner's word. It suits bulk work: the mesh checks a fifth of the signatures,
+	// and the client needs a fifth of the connections, but a verdict takes two round trips.
+	Coordinated bool `json:"coordinated"`
 	// TLS must present a client certificate and trust the mesh's CA.
 	TLS *tls.Config `json:"-"`
 }
@@ -80,12 +83,10 @@ func LoadConfig(directory string) (Config, error) {
 
 // Client is safe for concurrent use. Create one per identity and keep it.
 type Client struct {
-	topology *topologyCache
-	router   *routing.Router
-	http     *http.Client
-	// ctx bounds background work, and ends with Close.
-	ctx    context.Context
-	cancel context.CancelFunc
+	// routing is shared, except for its TLS, with the clients of WithIdentity.
+	routing router.Config
+	router  *router.Router
+	http    *http.Client
 }
 
 // New returns a client. It connects when it is first used.
@@ -96,63 +97,68 @@ func New(config Config) (*Client, error) {
 	if err := endpoint.ValidateList(config.Endpoints); err != nil {
 		return nil, err
 	}
-	return newClient(newTopologyCache(config.Endpoints), config.TLS), nil
+	if config.Replicas < 0 || config.Replicas > topology.MaxReplicas {
+		return nil, fmt.Errorf("replicas is %d, expected 0 to %d", config.Replicas, topology.MaxReplicas)
+	}
+	directory := collector.NewDirectory(config.Endpoints, config.Replicas)
+	return newClient(router.Config{TLS: config.TLS, Directory: directory, IsCoordinated: config.Coordinated}), nil
 }
 
 // WithIdentity returns a client with its own identity and connections, which
 // shares this client's knowledge of the topology. Close each separately.
-func (c *Client) WithIdentity(config *tls.Config) *Client { return newClient(c.topology, config) }
+func (c *Client) WithIdentity(config *tls.Config) *Client {
+	routing := c.routing
+	routing.TLS = config
+	return newClient(routing)
+}
 
-func newClient(topology *topologyCache, config *tls.Config) *Client {
-	c := &Client{topology: topology, http: &http.Client{Transport: &http.Transport{
-		TLSClientConfig:     config.Clone(),
+func newClient(routing router.Config) *Client {
+	return &Client{routing: routing, router: router.New(routing), http: &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     router.RejectRevokedNodes(routing.TLS, routing.Directory),
 		ForceAttemptHTTP2:   true,
 		TLSHandshakeTimeout: 10 * time.Second,
 		IdleConnTimeout:     time.Minute,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
 	}}}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.router = routing.NewRouter(routing.Config{TLS: config, MaxConnections: maxConnections, Locate: c.locate, GetSite: topology.getSite})
-	return c
 }
 
 // Verify returns the verdict on a certificate, retrying until it is accepted or
 // refused. If ctx ends first, Verify returns the last hold, or an error if no
 // verifier answered. Neither permits a payment or rules one out.
 func (c *Client) Verify(ctx context.Context, quorumCertificate *certificate.Certificate) (*certificate.Result, error) {
-	return c.awaitCall(ctx, &routing.Call{Certificate: quorumCertificate, Policy: routing.PolicyRetry})
+	return c.awaitCall(ctx, &collector.Call{Certificate: quorumCertificate, Retries: true})
 }
 
-// VerifyAt makes one attempt at one verifier, which forwards it if it must.
+// VerifyAt makes one attempt at one verifier, and takes its word for the verdict.
 func (c *Client) VerifyAt(ctx context.Context, endpoint string, quorumCertificate *certificate.Certificate) (*certificate.Result, error) {
-	return c.awaitCall(ctx, &routing.Call{Certificate: quorumCertificate, Route: routing.Route{Endpoints: []string{endpoint}}})
+	return c.awaitCall(ctx, &collector.Call{Certificate: quorumCertificate, Endpoint: endpoint})
 }
 
 // Submit is Verify for callers with many requests in flight. It calls done once,
 // possibly before it returns. done must not block, and the certificate must not
 // change until then.
 func (c *Client) Submit(quorumCertificate *certificate.Certificate, deadline time.Time, done func(*certificate.Result, error)) {
-	c.startCall(&routing.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done, Policy: routing.PolicyRetry})
+	c.startCall(&collector.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done, Retries: true})
 }
 
-// SubmitOnce is Submit with one attempt: no hedge and no retry.
+// SubmitOnce is Submit with one attempt and no retry.
 func (c *Client) SubmitOnce(quorumCertificate *certificate.Certificate, deadline time.Time, done func(*certificate.Result, error)) {
-	c.startCall(&routing.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done})
+	c.startCall(&collector.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done})
 }
 
-func (c *Client) startCall(call *routing.Call) bool {
+func (c *Client) startCall(call *collector.Call) bool {
 	if err := call.Certificate.Validate(); err != nil {
 		call.Done(nil, fmt.Errorf("%w: invalid certificate: %w", ErrRejected, err))
 		return false
-	}
-	if call.Endpoints == nil {
-		call.Route = c.locate(call.Certificate.Key)
 	}
 	c.router.Start(call)
 	return true
 }
 
-func (c *Client) awaitCall(ctx context.Context, call *routing.Call) (result *certificate.Result, err error) {
+func (c *Client) awaitCall(ctx context.Context, call *collector.Call) (result *certificate.Result, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	done := make(chan struct{})
 	call.Deadline = getDeadline(ctx)
 	call.Done = func(callResult *certificate.Result, callErr error) {
@@ -177,29 +183,10 @@ func getDeadline(ctx context.Context) time.Time {
 	return time.Now().Add(DefaultTimeout)
 }
 
-// Connect refreshes the topology and opens a connection to each group, so that
-// later requests wait for no handshake. It is optional, and a verifier that is
-// down does not make it fail.
-func (c *Client) Connect(ctx context.Context) error {
-	if err := c.refreshTopology(ctx); err != nil {
-		return err
-	}
-	var dials errgroup.Group
-	dials.SetLimit(maxConcurrentDials)
-	for _, endpoints := range shuffle(c.topology.current.Load().groups) {
-		dials.Go(func() error {
-			done := make(chan struct{})
-			c.router.Connect(endpoints, time.Now().Add(topologyTimeout), func(error) { close(done) })
-			select {
-			case <-done:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
-	}
-	return dials.Wait()
-}
+// Connect refreshes the topology and opens the connections that requests use, so
+// that they wait for no handshake. It is optional, and a verifier that is down
+// does not make it fail.
+func (c *Client) Connect(ctx context.Context) error { return c.router.Connect(ctx) }
 
 // Service returns the whole API of one verifier, for the methods besides Verify.
 func (c *Client) Service(endpoint string) qcmeshv1connect.VerifierServiceClient {
@@ -208,7 +195,6 @@ func (c *Client) Service(endpoint string) qcmeshv1connect.VerifierServiceClient 
 
 // Close closes the connections. Open calls end with an error or their last hold.
 func (c *Client) Close() error {
-	c.cancel()
 	c.router.Close()
 	c.http.CloseIdleConnections()
 	return nil

@@ -38,7 +38,7 @@ func (b *backend) Submit(request *api.Request) {
 		default:
 			// A hold does not carry its cause, which may be an expired TLS certificate.
 			b.logger.Warn("no verifier answered; responding with a hold", "error", err)
-			request.Respond(new(coordinator.NewHold(certificate.ReasonNoMajority)))
+			request.Respond(new(certificate.NewHold(certificate.ReasonNoMajority)))
 		}
 	})
 	if request.Slot.Release != nil {

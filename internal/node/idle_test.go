@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/routing"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport/transporttest"
 )
@@ -50,9 +50,9 @@ func TestFramedConnectionCountsAsIdle(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	network := transporttest.NewNetwork(t, routing.Protocol)
+	network := transporttest.NewNetwork(t, framedProtocols[clientwire.VoteProtocol])
 	address := network.AcceptConnections(func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
-	go transport.NewConn(routing.Protocol).Dial(ctx, address, network.ClientTLS, transporttest.Handler{})
+	go transport.NewConn(framedProtocols[clientwire.VoteProtocol]).Dial(ctx, address, network.ClientTLS, transporttest.Handler{})
 	select {
 	case <-closed:
 	case <-ctx.Done():

@@ -6,7 +6,6 @@ import (
 	"net"
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
-	"github.com/wilhaven/qcmesh/internal/rpc/routing"
 )
 
 // protocolListener completes the TLS handshakes of the API port. It serves a framed
@@ -49,7 +48,7 @@ func (l *protocolListener) acceptConnections() {
 func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, api.ReadTimeout)
 	defer cancel()
-	if conn.HandshakeContext(ctx) == nil && conn.ConnectionState().NegotiatedProtocol == routing.Protocol.Name {
+	if conn.HandshakeContext(ctx) == nil && framedProtocols[conn.ConnectionState().NegotiatedProtocol] != nil {
 		go l.serveFrames(conn)
 	} else if !l.deliverResult(acceptResult{conn: conn}) {
 		conn.Close()

@@ -16,8 +16,14 @@ import (
 
 // verdictMetrics counts the answers that this node gave.
 type verdictMetrics struct {
-	counts   [certificate.ReasonOverloaded + 1]atomic.Uint64
+	counts   [certificate.ReasonRollbackDetected + 1]atomic.Uint64
 	duration prometheus.Histogram
+}
+
+// voteMetrics counts this node's votes and abstentions by reason. Index 0 counts
+// rejected and misrouted requests.
+type voteMetrics struct {
+	counts [certificate.ReasonRollbackDetected + 1]atomic.Uint64
 }
 
 var verdictByReason = map[certificate.Reason]certificate.Verdict{
@@ -29,6 +35,7 @@ var verdictByReason = map[certificate.Reason]certificate.Verdict{
 	certificate.ReasonUnknownCommittee: certificate.VerdictHold,
 	certificate.ReasonEvidencePending:  certificate.VerdictHold,
 	certificate.ReasonOverloaded:       certificate.VerdictHold,
+	certificate.ReasonRollbackDetected: certificate.VerdictHold,
 }
 
 func (m *verdictMetrics) observe(result *certificate.Result, duration time.Duration) {
@@ -91,7 +98,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	verdicts := prometheus.NewDesc("qcmesh_verdicts_total", "Answers given as coordinator.", []string{"verdict", "reason"}, nil)
+	votes := prometheus.NewDesc("qcmesh_votes_total", "Votes and abstentions given as one owner. A vote is not a verdict.", []string{"reason"}, nil)
 	for reason, verdict := range verdictByReason {
+		metrics <- prometheus.MustNewConstMetric(votes, prometheus.CounterValue, float64(c.server.votes.counts[reason].Load()), reason.String())
 		count := float64(c.server.verdicts.counts[reason].Load())
 		metrics <- prometheus.MustNewConstMetric(verdicts, prometheus.CounterValue, count, verdict.String(), reason.String())
 	}

@@ -21,10 +21,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
-	"github.com/wilhaven/qcmesh/internal/rpc/routing"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/signature"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -35,9 +35,8 @@ const (
 	// signatureCacheBytes has room for the tables of about 28,000 signers.
 	signatureCacheBytes = 128 << 20
 
-	maxForwardedConnections = 256
-	maxAdminRequestBytes    = 4 << 20
-	openRetryDelay          = time.Second
+	maxAdminRequestBytes = 4 << 20
+	openRetryDelay       = time.Second
 )
 
 // ErrSuperseded is the error of a node that must not be restarted, because
@@ -46,13 +45,13 @@ var ErrSuperseded = host.ErrSuperseded
 
 type server struct {
 	api.Verifier
-	config       *deployment.NodeConfig
-	logger       *slog.Logger
-	layout       topology.Layout
-	loop         *eventloop.Loop
-	forwarder    *routing.Router
-	forwardLimit forwardLimit
-	verdicts     verdictMetrics
+	config    *deployment.NodeConfig
+	logger    *slog.Logger
+	layout    topology.Layout
+	loop      *eventloop.Loop
+	forwarder *forwarder
+	votes     voteMetrics
+	verdicts  verdictMetrics
 
 	idleConnections       idleConnections
 	expiringConnections   expiringConnections
@@ -118,9 +117,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 
 	s := &server{config: config, logger: logger, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop}
 	s.Backend = httpBackend{s}
-	s.forwarder = routing.NewRouter(routing.Config{
-		TLS: loop.GetNodeRevocations().RestrictConfig(config.Credentials.ClientConfig()), MaxConnections: maxForwardedConnections, GetSite: newSiteLookup(loop),
-	})
+	s.forwarder = s.newForwarder()
 	defer s.forwarder.Close()
 
 	errorLog := logging.NewErrorLog(logger, "HTTP server error")
@@ -154,7 +151,7 @@ func ignoreServerClosed(err error) error {
 	return err
 }
 
-// newAPIServer serves gRPC and Connect JSON. Its TLS configuration also offers the framed protocol.
+// newAPIServer serves gRPC and Connect JSON. Its TLS configuration also offers the framed protocols.
 func (s *server) newAPIServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("/", s.authorize(api.NewHandler(s, qcmeshv1connect.AdminServiceName), identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
@@ -165,7 +162,7 @@ func (s *server) newAPIServer() *http.Server {
 	mux.Handle("/debug/pprof/trace", s.authorize(http.HandlerFunc(pprof.Trace), identity.RoleAdministrator))
 
 	tlsConfig := s.config.Credentials.ServerConfig()
-	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{routing.Protocol.Name, "h2", "http/1.1"}, true
+	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{clientwire.VoteProtocol, clientwire.VerifyProtocol, "h2", "http/1.1"}, true
 	httpServer := api.NewServer(mux)
 	httpServer.Protocols.SetHTTP2(true)
 	httpServer.TLSConfig, httpServer.ConnState = tlsConfig, s.trackConnection

@@ -25,6 +25,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/replica"
+	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -55,6 +56,7 @@ type Verifier struct {
 	Log         *registrylog.Log
 	Replica     *replica.Replica
 	Coordinator *coordinator.Coordinator
+	Voter       *voter.Voter
 
 	keyGeneration topology.KeyGeneration
 	decoder       wire.Decoder
@@ -78,6 +80,7 @@ func New(config Config, now time.Time) *Verifier {
 	v.stopIfRevoked()
 	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
+	v.Voter = voter.New(v.Host, v.Log, v.Replica, v.Coordinator)
 	return v
 }
 
@@ -158,9 +161,11 @@ func (v *Verifier) Flush() {
 		v.resumeDeferred()
 		if v.Err() == nil && !v.IsStopping() {
 			v.Log.Flush()
-			v.Replica.Flush()
 		}
 		v.Coordinator.Flush()
+		if v.Err() == nil && !v.IsStopping() {
+			v.Replica.Flush() // starts the reads that the coordinator has just requested
+		}
 		isPending = v.DeliverLoopback(v.HandleMessages)
 	}
 	if v.Err() == nil {

@@ -19,8 +19,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
-	"github.com/wilhaven/qcmesh/internal/rpc/routing"
+	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -62,7 +64,8 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		for _, config := range []*tls.Config{{}, loadTLSConfig(t, deployment.GetNodeDirectory(otherDirectory, 1))} {
 			config.RootCAs = clientConfig.RootCAs
 			requireConnectionClosed(t, node.Listen.Peer, wire.Protocol, config)
-			requireConnectionClosed(t, node.Listen.API, routing.Protocol.Name, config)
+			requireConnectionClosed(t, node.Listen.API, clientwire.VoteProtocol, config)
+			requireConnectionClosed(t, node.Listen.API, clientwire.VerifyProtocol, config)
 		}
 	})
 	t.Run("administrator methods", func(t *testing.T) {
@@ -81,14 +84,14 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		}
 	})
 	t.Run("forwarding", func(t *testing.T) {
-		router := routing.NewRouter(routing.Config{TLS: clientConfig, MaxConnections: 1})
-		defer router.Close()
+		forwarder := router.New(router.Config{TLS: clientConfig, Directory: collector.NewDirectory(mesh.endpoints, 0)})
+		defer forwarder.Close()
 		signed, done := meshtest.SignFirst(committee, 1), make(chan error, 1)
-		router.Start(&routing.Call{
-			Certificate: signed, Client: "other-client", Route: routing.Route{Endpoints: mesh.endpoints[:1]}, Deadline: time.Now().Add(meshtest.Timeout),
+		forwarder.Start(&collector.Call{
+			Certificate: signed, Client: "other-client", Deadline: time.Now().Add(meshtest.Timeout),
 			Done: func(_ *certificate.Result, err error) { done <- err },
 		})
-		if err := <-done; !strings.Contains(fmt.Sprint(err), "cannot forward") {
+		if err := <-done; !strings.Contains(fmt.Sprint(err), "cannot ask for another") {
 			t.Fatalf("error is %v, expected a rejection of the forwarded request", err)
 		}
 		meshtest.RequireEqual(t, "statement count", len(mesh.getRecord(0, signed.Key).Statements), 0)

@@ -36,6 +36,13 @@ func Evidence(evidence *certificate.Evidence, c *Coder) {
 	}
 }
 
+// SignerResult codes a signer's status without its public key.
+func SignerResult(signer *certificate.SignerResult, c *Coder) {
+	Uint(c, &signer.Status)
+	c.String(&signer.ID)
+	c.String(&signer.SharedAncestor)
+}
+
 // Result codes a result without the signers' public keys, which the receiver
 // has in its certificate.
 func Result(result *certificate.Result, c *Coder) {
@@ -43,11 +50,7 @@ func Result(result *certificate.Result, c *Coder) {
 	Uint(c, &result.Reason)
 	Uint(c, &result.Weight)
 	Uint(c, &result.Threshold)
-	Slice(c, &result.Signers, func(signer *certificate.SignerResult, c *Coder) {
-		Uint(c, &signer.Status)
-		c.String(&signer.ID)
-		c.String(&signer.SharedAncestor)
-	})
+	Slice(c, &result.Signers, SignerResult)
 	Slice(c, &result.PossiblyAcceptedDigests, Digest)
 	c.Bool(&result.HistoryIncomplete)
 	Uint(c, &result.RetryAfter)

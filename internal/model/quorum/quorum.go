@@ -33,6 +33,9 @@ func (v *Vector) Join(other *Vector) {
 	}
 }
 
+// Fences reports whether v shows that the owner at slot has restarted since it sent other.
+func (v *Vector) Fences(slot int, other *Vector) bool { return v[slot] > other[slot] }
+
 // Code implements codec.Value. Trailing zero elements are omitted.
 func (v *Vector) Code(c *codec.Coder) {
 	count := len(v)
@@ -86,4 +89,25 @@ func (t *Tally) GetValid() Slots {
 		}
 	}
 	return valid
+}
+
+// FindCompatible returns count of the candidates such that isCompatible holds for
+// each two of them in both orders, or the empty set.
+func FindCompatible(candidates Slots, count int, isCompatible func(a, b int) bool) Slots {
+	for ; candidates.Count() >= count; candidates &= candidates - 1 {
+		first := candidates.First()
+		if count == 1 {
+			return bitset.Only(first)
+		}
+		var partners Slots
+		for other := range (candidates &^ bitset.Only(first)).All() {
+			if isCompatible(first, other) && isCompatible(other, first) {
+				partners |= bitset.Only(other)
+			}
+		}
+		if rest := FindCompatible(partners, count-1, isCompatible); rest != 0 {
+			return rest | bitset.Only(first)
+		}
+	}
+	return 0
 }

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/routing"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
@@ -43,7 +43,7 @@ var HandlerOptions = connect.WithHandlerOptions(
 // NewHandler serves service, health and reflection. Reflection also lists
 // otherServiceNames. Requests must reach the handler through Caller.Serve.
 func NewHandler(service qcmeshv1connect.VerifierServiceHandler, otherServiceNames ...string) http.Handler {
-	options := connect.WithHandlerOptions(HandlerOptions, connect.WithReadMaxBytes(routing.MaxRequestBytes))
+	options := connect.WithHandlerOptions(HandlerOptions, connect.WithReadMaxBytes(clientwire.MaxRequestBytes))
 	serviceNames := append([]string{qcmeshv1connect.VerifierServiceName, grpchealth.HealthV1ServiceName}, otherServiceNames...)
 	reflector := grpcreflect.NewStaticReflector(serviceNames...)
 	mux := http.NewServeMux()

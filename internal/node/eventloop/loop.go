@@ -277,6 +277,11 @@ func (l *Loop) Verify(requests ...*coordinator.Request) {
 	l.inbox.addBounded(len(requests), func(index int) event { return event{request: requests[index]} })
 }
 
+// Submit runs handle on the loop. It blocks while the loop is behind.
+func (l *Loop) Submit(handle func(v *protocol.Verifier)) {
+	l.inbox.addBounded(1, func(int) event { return event{run: func() { handle(l.verifier) }} })
+}
+
 // Call runs start on the loop, and waits until it calls done or ctx ends.
 func Call[T any](ctx context.Context, l *Loop, start func(v *protocol.Verifier, done func(T, error))) (T, error) {
 	type outcome struct {
@@ -284,8 +289,7 @@ func Call[T any](ctx context.Context, l *Loop, start func(v *protocol.Verifier, 
 		err   error
 	}
 	finished := make(chan outcome, 1)
-	run := func() { start(l.verifier, func(value T, err error) { finished <- outcome{value, err} }) }
-	l.inbox.addBounded(1, func(int) event { return event{run: run} })
+	l.Submit(func(v *protocol.Verifier) { start(v, func(value T, err error) { finished <- outcome{value, err} }) })
 	select {
 	case result := <-finished:
 		return result.value, result.err

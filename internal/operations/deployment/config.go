@@ -116,6 +116,7 @@ func (s *nodeSettings) findOwner(addresses []topology.Address) string {
 type clientSettings struct {
 	// Endpoints lists the API addresses in node order.
 	Endpoints []string `json:"endpoints"`
+	Replicas  int      `json:"replicas"`
 }
 
 // NodeConfig is everything that one verifier needs to run.

@@ -72,7 +72,7 @@ func HasAdminDirectory(meshDirectory string) bool {
 }
 
 func (m *Mesh) writeEndpoints(clientDirectory string) error {
-	var settings clientSettings
+	settings := clientSettings{Replicas: m.Genesis.Replicas}
 	for _, address := range m.AddressBook.Nodes {
 		settings.Endpoints = append(settings.Endpoints, address.API)
 	}

@@ -120,8 +120,23 @@ func (b *batch) check(mesh string, verifier SignatureVerifier) {
 	checks := b.checks
 	for _, o := range b.operations {
 		checks = o.collectStatements(checks)
+		o.dropInvalidProofs(mesh)
 	}
 	clear(b.checks)
+}
+
+// dropInvalidProofs keeps the client's proofs that are authentic and accuse a
+// member whose signature in the certificate is valid.
+func (o *operation) dropInvalidProofs(mesh string) {
+	unproven := o.statements.Members
+	o.Repair.Proofs = slices.DeleteFunc(o.Repair.Proofs, func(proof certificate.Evidence) bool {
+		index := o.epoch.FindMember(&proof.PublicKey)
+		if index < 0 || !unproven.Has(index) {
+			return true
+		}
+		unproven &^= bitset.Only(index)
+		return proof.VerifyForMesh(mesh) != nil
+	})
 }
 
 func (o *operation) needsCheck(signatureIndex int) bool {

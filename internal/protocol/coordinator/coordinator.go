@@ -1,6 +1,7 @@
-// Package coordinator is the request path. A certificate passes admission
-// (admission.go), has its signatures checked once (check.go), and is merged at
-// a majority of its key's owners, whose replies decide it (decide.go).
+// Package coordinator is a verifier's request path. A certificate passes admission
+// (admission.go) and has its signatures checked (check.go). The verifier then either
+// gives its own vote as one owner (vote.go), or coordinates: it merges the
+// certificate at a majority of the owners, whose replies decide it (decide.go).
 package coordinator
 
 import (
@@ -10,8 +11,11 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/replica"
@@ -36,6 +40,10 @@ type Request struct {
 	// Client is the identity of the payment service.
 	Client    string
 	Responder Responder
+	// Voter, if set, asks for this owner's vote and not for a verdict. Responder then
+	// gets only holds. Repair belongs to such a request.
+	Voter  Voter
+	Repair clientwire.Repair
 	// WaitTime is the part of RequestTimeout that passed before Verify.
 	WaitTime time.Duration
 	// IsOverClientLimit is set before a hold that any request of this client
@@ -44,6 +52,17 @@ type Request struct {
 	// IsCongested is set before any other result if the client should keep fewer
 	// requests open.
 	IsCongested bool
+}
+
+// GetLoad returns what the answer tells a client about its share of the verifier.
+func (r *Request) GetLoad() clientwire.Load {
+	switch {
+	case r.IsOverClientLimit:
+		return clientwire.LoadShed
+	case r.IsCongested:
+		return clientwire.LoadCongested
+	}
+	return clientwire.LoadNormal
 }
 
 // Responder receives exactly one call per request, on the event loop. It must
@@ -82,17 +101,21 @@ type Coordinator struct {
 	quota         quota
 	inFlightCount int
 	batches       []*batch // idle ones, one per free worker
-	// merging has the operations that have started a merge.
+	// merging has the operations whose signatures are checked.
 	merging     []*operation
 	byRequestID map[wire.RequestID]*operation
 	progress    mergeProgress
-	reads       []*read
-	lookupCount int
-	flushedSize uint64
+	// unsyncedVotes is ordered by position.
+	unsyncedVotes []unsyncedVote
+	nextAnnounce  time.Time
+	reads         []*read
+	lookupCount   int
+	flushedSize   uint64
 
 	// These are reused, so that a request allocates nothing.
 	idle, answered []*operation
 	merge          wire.Merge
+	coder          codec.Coder
 	result         certificate.Result
 }
 
@@ -110,18 +133,9 @@ func New(h *host.Host, log *registrylog.Log, owner *replica.Replica, config Conf
 	return c
 }
 
-// NewHold returns a hold with the retry delay that suits reason.
-func NewHold(reason certificate.Reason) certificate.Result {
-	delay := 100 * time.Millisecond
-	if reason == certificate.ReasonUnknownCommittee {
-		delay = 500 * time.Millisecond
-	}
-	return certificate.Result{Verdict: certificate.VerdictHold, Reason: reason, RetryAfter: delay}
-}
-
 func (c *Coordinator) buildHold(reason certificate.Reason) *certificate.Result {
 	signers := c.result.Signers[:0]
-	c.result = NewHold(reason)
+	c.result = certificate.NewHold(reason)
 	c.result.Signers = signers
 	return &c.result
 }
@@ -133,17 +147,31 @@ func (c *Coordinator) Verify(request *Request) {
 		c.admit(request, epoch, arrival)
 		return
 	}
-	c.syncEpoch(request.Certificate.Key, RequestTimeout-request.WaitTime, func(epoch *registry.Epoch, err error) {
-		switch {
-		case epoch != nil:
+	c.FindEpoch(request.Certificate.Key, RequestTimeout-request.WaitTime, func(epoch *registry.Epoch, failure certificate.Reason) {
+		if epoch != nil {
 			c.admit(request, epoch, arrival)
+		} else {
+			request.Responder.Respond(c.buildHold(failure))
+		}
+	})
+}
+
+// FindEpoch calls done with key's committee epoch, or with nil and the reason for
+// a hold. It reports an unknown epoch only after a majority read of the registry log.
+func (c *Coordinator) FindEpoch(key certificate.Key, timeout time.Duration, done func(*registry.Epoch, certificate.Reason)) {
+	if epoch := c.host.Registry.FindEpoch(key.Committee, key.Epoch); epoch != nil {
+		done(epoch, 0)
+		return
+	}
+	c.syncEpoch(key, timeout, func(epoch *registry.Epoch, err error) {
+		switch {
 		case errors.Is(err, errTooManyLookups):
-			request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
+			done(epoch, certificate.ReasonOverloaded)
 		case err != nil:
 			// The epoch may be registered, so the client should try another verifier.
-			request.Responder.Respond(c.buildHold(certificate.ReasonNoMajority))
+			done(epoch, certificate.ReasonNoMajority)
 		default:
-			request.Responder.Respond(c.buildHold(certificate.ReasonUnknownCommittee))
+			done(epoch, certificate.ReasonUnknownCommittee)
 		}
 	})
 }
@@ -199,6 +227,13 @@ func (c *Coordinator) clearInFlight(o *operation) {
 }
 
 func (c *Coordinator) finish(o *operation, result *certificate.Result) {
+	c.releaseOperation(o)
+	o.Responder.Respond(result)
+	c.recycleOperation(o)
+}
+
+// releaseOperation precedes the operation's answer, and recycleOperation follows it.
+func (c *Coordinator) releaseOperation(o *operation) {
 	c.clearInFlight(o)
 	if o.attempt.id != 0 {
 		delete(c.byRequestID, o.attempt.id)
@@ -208,10 +243,36 @@ func (c *Coordinator) finish(o *operation, result *certificate.Result) {
 	}
 	o.IsCongested = c.admission.isCongested(o.permit)
 	c.admission.release(o.permit)
-	o.Responder.Respond(result)
-	signatures := o.statements.Signatures
+}
+
+func (c *Coordinator) recycleOperation(o *operation) {
+	signatures, signers := o.statements.Signatures, o.vote.Signers
 	*o = operation{}
-	o.statements.Signatures, c.idle = signatures, append(c.idle, o)
+	o.statements.Signatures, o.vote.Signers, c.idle = signatures, signers, append(c.idle, o)
+}
+
+// sampleLatency tells admission how long an operation took that waited only for
+// processors, disks and the network.
+func (c *Coordinator) sampleLatency(o *operation) {
+	if o.isInFlight && !o.permit.isRepeat {
+		c.admission.capacity.addSample(RequestTimeout-o.WaitTime-o.deadline.Sub(c.host.Now), c.admission.openCount)
+	}
+}
+
+// loadRecordLater passes the operation's record to resume, unless the operation
+// times out first. The operation must have an attempt ID.
+func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *record.Record)) {
+	id := o.attempt.id
+	o.isLoading = true
+	isQueued := c.replica.LoadRecordLater(o.permit.key, func(stored *record.Record) {
+		if o.attempt.id == id {
+			o.isLoading = false
+			resume(o, stored)
+		}
+	})
+	if !isQueued {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+	}
 }
 
 // Handle processes a reply to a merge or a read and ignores any other message.
@@ -230,6 +291,7 @@ func (c *Coordinator) Flush() {
 		c.flushedSize = size
 		c.revisitMerges()
 	}
+	c.sendDurableVotes()
 	c.startChecks()
 }
 

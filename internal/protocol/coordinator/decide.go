@@ -40,9 +40,10 @@ type operation struct {
 	accused bitset.Set
 	// isInFlight lasts from then until a majority has replied.
 	isInFlight bool
-	// isLoading means that the first attempt waits for a read of the key's record.
+	// isLoading means that the operation waits for a read of the key's record.
 	isLoading bool
 	checked
+	voting
 
 	attempt attempt
 	// conflicts and marks accumulate over all attempts.
@@ -79,25 +80,30 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 
 func (c *Coordinator) beginMerging(o *operation) {
 	o.index, c.merging = len(c.merging), append(c.merging, o)
-	facts := c.getFacts(o)
-	if facts.Valid == 0 || verdict.Evaluate(&facts).Counted.Count() >= o.epoch.Threshold {
+	switch {
+	case o.Voter != nil:
+		c.beginVoting(o)
+	case c.needsQuota(o):
+		o.attempt.id = c.host.NewRequestID()
+		c.loadRecordLater(o, c.startWithinQuota)
+	default:
 		c.startAttempt(o)
-		return
 	}
-	// The quota applies only to a new key, since a known one may yield evidence.
-	id := c.host.NewRequestID()
-	o.attempt.id, o.isLoading = id, true
-	c.replica.FindRecordLater(o.permit.key, func(exists bool) {
-		if o.attempt.id != id {
-			return // the request has timed out
-		}
-		o.isLoading = false
-		if exists || c.consumeQuota(o) {
-			c.startAttempt(o)
-		} else {
-			c.finish(o, c.buildHold(certificate.ReasonOverloaded))
-		}
-	})
+}
+
+// startWithinQuota applies the quota only to a new key, since a known one may yield evidence.
+func (c *Coordinator) startWithinQuota(o *operation, stored *record.Record) {
+	if len(stored.Sets) > 0 || c.consumeQuota(o) {
+		c.startAttempt(o)
+	} else {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+	}
+}
+
+// needsQuota reports whether the certificate would be stored without reaching its threshold.
+func (c *Coordinator) needsQuota(o *operation) bool {
+	facts := c.getFacts(o)
+	return facts.Valid != 0 && verdict.Evaluate(&facts).Counted.Count() < o.epoch.Threshold
 }
 
 // consumeQuota charges the signers of a certificate that would create a record
@@ -184,14 +190,18 @@ func (c *Coordinator) addReply(o *operation, slot int, m *wire.MergeReply) {
 }
 
 func (c *Coordinator) revisitMerge(o *operation) {
-	if !o.isLoading {
+	switch {
+	case o.isLoading:
+	case o.Voter != nil:
+		c.advanceVote(o)
+	default:
 		c.decide(o)
 	}
 	switch {
 	case o.isFinished():
 	case c.host.IsDue(o.deadline):
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
-	case !o.isLoading && c.host.IsDue(o.attempt.nextSend):
+	case o.Voter == nil && !o.isLoading && c.host.IsDue(o.attempt.nextSend):
 		c.sendAttempt(o, c.progress.getBehind(o.attempt.id, c.host.Now))
 	}
 }
@@ -209,9 +219,7 @@ func (c *Coordinator) decide(o *operation) {
 	if valid.Count() < majority || c.log.GetSplitView() != nil {
 		return
 	}
-	if o.isInFlight && !o.permit.isRepeat {
-		c.admission.capacity.addSample(RequestTimeout-o.WaitTime-o.deadline.Sub(c.host.Now), c.admission.openCount)
-	}
+	c.sampleLatency(o)
 	c.clearInFlight(o)
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)
@@ -267,6 +275,17 @@ func (c *Coordinator) buildResult(o *operation, facts *verdict.Facts, decision v
 		result.Verdict, result.RetryAfter = decision.Verdict, 0
 	}
 	result.Weight, result.Threshold = decision.Counted.Count(), o.epoch.Threshold
+	c.describeSigners(o, facts, decision)
+	if decision.Verdict == certificate.VerdictRefuse {
+		o.reportHistory(result)
+	}
+	return result
+}
+
+// describeSigners fills c.result.Signers with the status of each signature, and returns it.
+func (c *Coordinator) describeSigners(o *operation, facts *verdict.Facts, decision verdict.Decision) *[]certificate.SignerResult {
+	result := &c.result
+	result.Signers = result.Signers[:0]
 	for index := range o.Certificate.Signatures {
 		var signer certificate.SignerResult
 		if memberIndex := int(o.members[index]); memberIndex < 0 {
@@ -276,10 +295,7 @@ func (c *Coordinator) buildResult(o *operation, facts *verdict.Facts, decision v
 		}
 		result.Signers = append(result.Signers, signer)
 	}
-	if decision.Verdict == certificate.VerdictRefuse {
-		o.reportHistory(result)
-	}
-	return result
+	return &result.Signers
 }
 
 // reportHistory tells the receiver of a refusal what may have been paid.

@@ -74,17 +74,25 @@ func (l *Log) addProof(evidence *certificate.Evidence) *pendingProof {
 
 // SubmitConflicts turns the conflict slots of the record at round into evidence.
 func (l *Log) SubmitConflicts(epoch *registry.Epoch, round uint64, r *record.Record) {
-	key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: round}
-	for index := range (r.GetConflicting() &^ epoch.Accused).All() {
-		statements := r.GetStatements(index)
-		evidence := certificate.NewEvidence(l.host.Genesis.Anchor.Mesh, epoch.Members[index].PublicKey, key, statements[0], statements[1])
-		l.submitProof(&evidence)
+	for _, evidence := range l.ListConflictProofs(epoch, round, r, r.GetConflicting()&^epoch.Accused) {
+		l.SubmitProof(&evidence)
 	}
 }
 
-// submitProof saves authentic evidence and sends it to the registry group until
+// ListConflictProofs returns the proofs against members, whose slots in r are conflicts.
+func (l *Log) ListConflictProofs(epoch *registry.Epoch, round uint64, r *record.Record, members bitset.Set) []certificate.Evidence {
+	var proofs []certificate.Evidence
+	key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: round}
+	for index := range members.All() {
+		statements := r.GetStatements(index)
+		proofs = append(proofs, certificate.NewEvidence(l.host.Genesis.Anchor.Mesh, epoch.Members[index].PublicKey, key, statements[0], statements[1]))
+	}
+	return proofs
+}
+
+// SubmitProof saves authentic evidence and sends it to the registry group until
 // the log holds evidence against its signer, also across restarts.
-func (l *Log) submitProof(evidence *certificate.Evidence) {
+func (l *Log) SubmitProof(evidence *certificate.Evidence) {
 	if l.host.Registry.FindEvidence(evidence.PublicKey) != nil {
 		return
 	}

@@ -130,7 +130,7 @@ func (l *Log) ImportEvidence(proofs []certificate.Evidence, done func(error)) {
 		}
 	}
 	for index := range proofs {
-		l.submitProof(&proofs[index])
+		l.SubmitProof(&proofs[index])
 	}
 	isPending := func(proof certificate.Evidence) bool { return !l.isQuarantined(proof.PublicKey) }
 	l.addWaiter(&waiter{

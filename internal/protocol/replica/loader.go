@@ -42,17 +42,23 @@ func (r *Replica) decodeRecord(key storage.Key, value []byte) *record.Record {
 	return &r.scratch
 }
 
-// loadRecordLater calls done in a later event, with the record as it is then.
-func (r *Replica) loadRecordLater(key storage.Key, done func(*record.Record)) {
-	if l := &r.loader; len(l.queue) < maxQueuedLoads {
-		l.queue = append(l.queue, load{key: key, done: done})
+// FindCachedRecord is loadRecord, but returns nil instead of waiting for the disk.
+func (r *Replica) FindCachedRecord(key storage.Key) *record.Record {
+	if value, isCached := r.host.GetCached(key); isCached {
+		return r.decodeRecord(key, value)
 	}
+	return nil
 }
 
-// FindRecordLater tells done in a later event whether a record exists at key. If
-// the disk is overloaded or fails, done is never called.
-func (r *Replica) FindRecordLater(key storage.Key, done func(exists bool)) {
-	r.loadRecordLater(key, func(stored *record.Record) { done(len(stored.Sets) > 0) })
+// LoadRecordLater calls done in a later event, with the record as it is then. It
+// never calls done if it returns false, or if the node fails first.
+func (r *Replica) LoadRecordLater(key storage.Key, done func(*record.Record)) (isQueued bool) {
+	l := &r.loader
+	if len(l.queue) >= maxQueuedLoads {
+		return false
+	}
+	l.queue = append(l.queue, load{key: key, done: done})
+	return true
 }
 
 func (r *Replica) startLoads() {

@@ -43,12 +43,12 @@ func (r *Replica) handleMerge(from host.Peer, m *wire.Merge) {
 	if epoch == nil || !r.IsServing() {
 		return
 	}
-	if value, isCached := r.host.GetCached(m.Key); isCached {
-		r.answerMerge(from, epoch, m, r.decodeRecord(m.Key, value))
+	if stored := r.FindCachedRecord(m.Key); stored != nil {
+		r.answerMerge(from, epoch, m, stored)
 		return
 	}
 	retained := wire.Clone(m)
-	r.loadRecordLater(m.Key, func(stored *record.Record) { r.answerMerge(from, epoch, retained, stored) })
+	r.LoadRecordLater(m.Key, func(stored *record.Record) { r.answerMerge(from, epoch, retained, stored) })
 }
 
 // answerMerge joins m into stored, and replies once the result is durable.
@@ -57,17 +57,24 @@ func (r *Replica) answerMerge(from host.Peer, epoch *registry.Epoch, m *wire.Mer
 	if !r.IsServing() || h.IsBacklogged() {
 		return
 	}
-	reply := &r.mergeReply
-	*reply = wire.MergeReply{ID: m.ID}
-	if !epoch.IsPruned(m.Key.Round) {
-		r.joinMerge(epoch, m, stored, reply)
-	}
+	reply := r.MergeRecord(epoch, m, stored)
 	if reply.Endorsed && len(reply.Marks) == 0 && len(reply.Conflicts) == 0 && len(reply.Proofs) == 0 {
 		r.addEndorsement(from, m.ID)
 		return
 	}
 	reply.Dependency = h.DependOn(epoch.Version)
 	r.sendMergeReply(from)
+}
+
+// MergeRecord joins m into stored, the record at its key, and writes the result.
+// The node must be serving. The reply is valid until the next merge, and may be
+// relied on only once the write is durable.
+func (r *Replica) MergeRecord(epoch *registry.Epoch, m *wire.Merge, stored *record.Record) *wire.MergeReply {
+	r.mergeReply = wire.MergeReply{ID: m.ID}
+	if !epoch.IsPruned(m.Key.Round) {
+		r.joinMerge(epoch, m, stored, &r.mergeReply)
+	}
+	return &r.mergeReply
 }
 
 func (r *Replica) sendMergeReply(to host.Peer) {
@@ -143,7 +150,7 @@ func (r *Replica) handleRead(from host.Peer, m *wire.Read) {
 	if epoch == nil {
 		return
 	}
-	r.loadRecordLater(m.Key, func(stored *record.Record) {
+	r.LoadRecordLater(m.Key, func(stored *record.Record) {
 		if !r.IsServing() {
 			return
 		}

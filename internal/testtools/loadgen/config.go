@@ -69,6 +69,8 @@ type Config struct {
 	// because it amplifies overload; turn it on to test admission control. See
 	// journal/load-generator.md.
 	RetryWithoutBackoff bool
+	// Coordinated is client.Config.Coordinated.
+	Coordinated bool
 
 	ShardIndex, ShardCount int
 	// StartAt is the start of the timed part, or zero to start when ready. Shards

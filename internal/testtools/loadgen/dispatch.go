@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// ratePerPacer is the request rate that one goroutine sends with time to spare.
-	ratePerPacer  = 30_000
+	// ratePerPacer is the request rate that one goroutine sends with time to spare. A
+	// lightly loaded client makes its five writes on the caller's goroutine.
+	ratePerPacer  = 3000
 	warmUpTimeout = time.Second
 )
 

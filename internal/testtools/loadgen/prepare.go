@@ -40,6 +40,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	if err != nil {
 		return nil, err
 	}
+	clientConfig.Coordinated = config.Coordinated
 	run := &Run{progress: progress, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
 	if run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config); err != nil {

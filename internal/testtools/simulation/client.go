@@ -43,7 +43,7 @@ func (c *call) Respond(result *certificate.Result) {
 
 // Redirect counts as a hold: a retry stands in for forwarding.
 func (c *call) Redirect(topology.GroupID, time.Time) {
-	hold := coordinator.NewHold(certificate.ReasonNoMajority)
+	hold := certificate.NewHold(certificate.ReasonNoMajority)
 	c.Respond(&hold)
 }
 

@@ -89,6 +89,8 @@ const (
 	Reason_REASON_UNKNOWN_COMMITTEE Reason = 6
 	Reason_REASON_EVIDENCE_PENDING  Reason = 7
 	Reason_REASON_OVERLOADED        Reason = 8
+	// The key's owners have restarted and lack what they confirmed earlier.
+	Reason_REASON_ROLLBACK_DETECTED Reason = 9
 )
 
 // Enum value maps for Reason.
@@ -103,6 +105,7 @@ var (
 		6: "REASON_UNKNOWN_COMMITTEE",
 		7: "REASON_EVIDENCE_PENDING",
 		8: "REASON_OVERLOADED",
+		9: "REASON_ROLLBACK_DETECTED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":       0,
@@ -114,6 +117,7 @@ var (
 		"REASON_UNKNOWN_COMMITTEE": 6,
 		"REASON_EVIDENCE_PENDING":  7,
 		"REASON_OVERLOADED":        8,
+		"REASON_ROLLBACK_DETECTED": 9,
 	}
 )
 
@@ -2257,7 +2261,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eVERDICT_ACCEPT\x10\x01\x12\x12\n" +
 	"\x0eVERDICT_REFUSE\x10\x02\x12\x10\n" +
-	"\fVERDICT_HOLD\x10\x03*\xe8\x01\n" +
+	"\fVERDICT_HOLD\x10\x03*\x86\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_QUORUM_MET\x10\x01\x12\x1a\n" +
@@ -2267,7 +2271,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x12REASON_NO_MAJORITY\x10\x05\x12\x1c\n" +
 	"\x18REASON_UNKNOWN_COMMITTEE\x10\x06\x12\x1b\n" +
 	"\x17REASON_EVIDENCE_PENDING\x10\a\x12\x15\n" +
-	"\x11REASON_OVERLOADED\x10\b*\x8d\x02\n" +
+	"\x11REASON_OVERLOADED\x10\b\x12\x1c\n" +
+	"\x18REASON_ROLLBACK_DETECTED\x10\t*\x8d\x02\n" +
 	"\fSignerStatus\x12\x1d\n" +
 	"\x19SIGNER_STATUS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15SIGNER_STATUS_COUNTED\x10\x01\x12 \n" +

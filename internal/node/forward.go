@@ -1,0 +1,55 @@
+package node
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/protocol/voter"
+	"github.com/wilhaven/qcmesh/internal/rpc/router"
+)
+
+// forwarder asks a key's owners for their votes, when this node cannot coordinate it.
+type forwarder struct {
+	*router.Router
+	directory *collector.Directory
+	limit     forwardLimit
+	// addressBook is the last one that directory got. It is owned by the event loop.
+	addressBook *topology.AddressBook
+}
+
+func (s *server) newForwarder() *forwarder {
+	directory := collector.NewDirectory(nil, s.layout.Replicas)
+	return &forwarder{directory: directory, Router: router.New(router.Config{
+		TLS: s.loop.GetNodeRevocations().RestrictConfig(s.config.Credentials.ClientConfig()), Directory: directory,
+	})}
+}
+
+// Redirect collects the votes of group. The owners never pass the request on.
+func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
+	s, f := v.server, v.server.forwarder
+	if book := s.loop.GetAddressBook(); book != f.addressBook {
+		f.addressBook = book
+		f.directory.SetNodes(book.Version, voter.ListNodes(book, 0, len(book.Nodes)))
+	}
+	if !f.limit.acquire(v.Client) {
+		v.IsOverClientLimit = true
+		v.Respond(new(certificate.NewHold(certificate.ReasonOverloaded)))
+		return
+	}
+	if v.releaseSlot != nil {
+		v.releaseSlot() // calls for a failed group must not delay the others
+	}
+	f.Start(&collector.Call{
+		Certificate: &v.Certificate, Client: v.Client, Stripes: topology.Stripes{group}, Deadline: arrival.Add(collector.AttemptTimeout),
+		Done: func(result *certificate.Result, err error) {
+			f.limit.release(v.Client)
+			if err != nil {
+				result = new(certificate.NewHold(certificate.ReasonNoMajority))
+			}
+			s.verdicts.observe(result, time.Since(v.receivedAt))
+			v.sink.deliver(v.id, result)
+		},
+	})
+}

@@ -1,0 +1,53 @@
+package clientwire
+
+import (
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+)
+
+// MaxAuditedAcceptances bounds AuditRequest.Acceptances.
+const MaxAuditedAcceptances = 4
+
+// Acceptance is a digest that a client saw accepted.
+type Acceptance struct {
+	Key    certificate.Key
+	Digest certificate.Digest
+}
+
+// AuditRequest asks an owner whether it still has what a client remembers of its group.
+type AuditRequest struct {
+	ID          RequestID
+	Checkpoint  Checkpoint
+	Acceptances []Acceptance
+}
+
+func (*AuditRequest) getKind() kind { return kindAuditRequest }
+
+// Code implements codec.Value.
+func (m *AuditRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	m.Checkpoint.Code(c)
+	codec.Slice(c, &m.Acceptances, func(acceptance *Acceptance, c *codec.Coder) {
+		codec.Key(&acceptance.Key, c)
+		codec.Digest(&acceptance.Digest, c)
+	})
+}
+
+// AuditReply answers an AuditRequest.
+type AuditReply struct {
+	ID            RequestID
+	HasCheckpoint bool
+	// Confirmed has the indexes of the acceptances that the owner has a mark for,
+	// or whose keys were pruned or restored.
+	Confirmed bitset.Set
+}
+
+func (*AuditReply) getKind() kind { return kindAuditReply }
+
+// Code implements codec.Value.
+func (m *AuditReply) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	c.Bool(&m.HasCheckpoint)
+	codec.Uint(c, &m.Confirmed)
+}

@@ -1,0 +1,106 @@
+// Package clientwire defines the two framed protocols of the API port, which the
+// Go client and a verifier that asks for votes speak. TLS negotiates the protocol
+// by name. Each frame is one message in the encoding of package codec, and replies
+// come in any order.
+//
+// In VoteProtocol a frame starts with its kind, one byte:
+//
+//	VoteRequest   Proofs (any number), then one Vote or Abstention
+//	AuditRequest  one AuditReply or Abstention
+//	Lookup        one LookupReply or Abstention
+//
+// In VerifyProtocol a Request gets one Response.
+package clientwire
+
+import (
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+)
+
+// The ALPN names of the protocols.
+const (
+	VoteProtocol   = "qcmesh-vote/1"
+	VerifyProtocol = "qcmesh-verify/2"
+)
+
+// MaxRequestBytes is the size limit of a request, in every protocol.
+const MaxRequestBytes = 64 << 10
+
+// RequestID matches a reply to its request on one connection.
+type RequestID uint64
+
+// Load tells a client how its open requests compare with its share of the verifier.
+type Load uint8
+
+const (
+	// LoadNormal permits more open requests.
+	LoadNormal Load = iota
+	// LoadCongested asks for fewer.
+	LoadCongested
+	// LoadShed comes with a hold that any request of this client would get.
+	LoadShed
+)
+
+// Message is a message of VoteProtocol.
+type Message interface {
+	codec.Value
+	getKind() kind
+}
+
+type kind uint8
+
+// The values are part of the wire format: only append.
+const (
+	kindVoteRequest kind = iota + 1
+	kindVote
+	kindAbstention
+	kindProofs
+	kindAuditRequest
+	kindAuditReply
+	kindLookup
+	kindLookupReply
+)
+
+// Append appends the frame of message to buffer.
+func Append(c *codec.Coder, buffer []byte, message Message) []byte {
+	return c.Append(append(buffer, byte(message.getKind())), message)
+}
+
+// Decoder parses frames without allocating for the messages that every
+// certificate needs. The zero value is ready for use.
+type Decoder struct {
+	coder   codec.Coder
+	request VoteRequest
+	vote    Vote
+}
+
+// Decode parses one frame. A VoteRequest or a Vote may alias frame, and is valid
+// until the next call. Any other message is the caller's to keep.
+func (d *Decoder) Decode(frame []byte) (Message, error) {
+	if len(frame) == 0 {
+		return nil, fmt.Errorf("%w: the frame is empty", codec.ErrMalformed)
+	}
+	var message Message
+	switch kind(frame[0]) {
+	case kindVoteRequest:
+		message = &d.request
+	case kindVote:
+		message = &d.vote
+	case kindAbstention:
+		message = new(Abstention)
+	case kindProofs:
+		message = new(Proofs)
+	case kindAuditRequest:
+		message = new(AuditRequest)
+	case kindAuditReply:
+		message = new(AuditReply)
+	case kindLookup:
+		message = new(Lookup)
+	case kindLookupReply:
+		message = new(LookupReply)
+	default:
+		return nil, fmt.Errorf("%w: unknown message kind %d", codec.ErrMalformed, frame[0])
+	}
+	return message, d.coder.Decode(frame[1:], message)
+}

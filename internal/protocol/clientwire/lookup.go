@@ -1,0 +1,86 @@
+package clientwire
+
+import (
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// MaxLookupReplyBytes bounds a LookupReply, the largest frame that a client receives.
+const MaxLookupReplyBytes = 16 << 20
+
+// Lookup asks any verifier where keys belong.
+type Lookup struct {
+	ID RequestID
+	// Key selects one placement, and the addresses of the key's owners. Such a reply
+	// fits in a new connection's first round trip. An unregistered epoch gets an Abstention.
+	// If Key.Committee is empty, the reply is instead a page of the epochs that
+	// are not entirely sealed, from FirstEpochID on.
+	Key          certificate.Key
+	FirstEpochID uint32
+	// AddressBookVersion is that of the last complete list of nodes that the client
+	// has. A page includes the list only if the verifier's is newer.
+	AddressBookVersion uint64
+}
+
+func (*Lookup) getKind() kind { return kindLookup }
+
+// Code implements codec.Value.
+func (m *Lookup) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Key(&m.Key, c)
+	codec.Uint(c, &m.FirstEpochID)
+	codec.Uint(c, &m.AddressBookVersion)
+}
+
+// Node says where a verifier's API port is.
+type Node struct {
+	ID       topology.NodeID
+	Endpoint string
+	// MinKeyGeneration revokes the node's TLS keys of lower generations.
+	MinKeyGeneration topology.KeyGeneration
+}
+
+// Placement lists the groups of a committee epoch.
+type Placement struct {
+	Committee string
+	Epoch     uint64
+	Stripes   topology.Stripes
+}
+
+// LookupReply answers a Lookup.
+type LookupReply struct {
+	ID                 RequestID
+	Replicas           int
+	AddressBookVersion uint64
+	Nodes              []Node
+	Placements         []Placement
+	// NextEpochID continues a page. It equals EpochCount on the last one.
+	NextEpochID, EpochCount uint32
+}
+
+func (*LookupReply) getKind() kind { return kindLookupReply }
+
+// Code implements codec.Value.
+func (m *LookupReply) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	if codec.Uint(c, &m.Replicas); m.Replicas < 1 || m.Replicas > topology.MaxReplicas {
+		c.Fail("replicas is %d, expected 1 to %d", m.Replicas, topology.MaxReplicas)
+	}
+	codec.Uint(c, &m.AddressBookVersion)
+	codec.Slice(c, &m.Nodes, func(node *Node, c *codec.Coder) {
+		codec.Uint(c, &node.ID)
+		c.String(&node.Endpoint)
+		codec.Uint(c, &node.MinKeyGeneration)
+	})
+	codec.Slice(c, &m.Placements, func(placement *Placement, c *codec.Coder) {
+		c.String(&placement.Committee)
+		codec.Uint(c, &placement.Epoch)
+		codec.Slice(c, (*[]topology.GroupID)(&placement.Stripes), func(group *topology.GroupID, c *codec.Coder) { codec.Uint(c, group) })
+		if len(placement.Stripes) == 0 {
+			c.Fail("committee %q epoch %d has no stripe", placement.Committee, placement.Epoch)
+		}
+	})
+	codec.Uint(c, &m.NextEpochID)
+	codec.Uint(c, &m.EpochCount)
+}

@@ -1,0 +1,261 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+// phase says what an attempt waits for.
+type phase uint8
+
+const (
+	phaseVoting phase = iota
+	phaseAuditing
+	phaseCoordinated
+)
+
+// attempt is one try for a verdict. All its requests have its ID, and each owner
+// has at most one of them open.
+type attempt struct {
+	id       clientwire.RequestID
+	index    int // in Collector.attempts
+	call     *Call
+	flow     *flow // nil for a call with an Endpoint
+	deadline time.Time
+	phase    phase
+	// awaited has, by slot, the link on which a reply is outstanding.
+	awaited [topology.MaxReplicas]*Link
+
+	// votes has, by slot, the latest vote of each owner in voted.
+	votes  []clientwire.Vote
+	voted  quorum.Slots
+	repair repairState
+	audit  auditProgress
+
+	// failure is the most informative reason for which an owner did not vote.
+	failure outcome
+	isShed  bool
+}
+
+func (c *Collector) openAttempt(call *Call, f *flow) *attempt {
+	a := new(attempt)
+	if last := len(c.idleAttempts) - 1; last >= 0 {
+		a, c.idleAttempts = c.idleAttempts[last], c.idleAttempts[:last]
+	}
+	a.id, a.index, a.call, a.flow, a.deadline = c.newRequestID(), len(c.attempts), call, f, c.limitToAttempt(call.Deadline)
+	c.attempts, c.byID[a.id], call.attempt = append(c.attempts, a), a, a
+	c.setTimer(&call.timer, a.deadline)
+	return a
+}
+
+func (c *Collector) startAttempt(call *Call, f *flow) {
+	f.openCount++
+	f.group.attemptCount++
+	a := c.openAttempt(call, f)
+	if !c.IsCoordinated || !c.askCoordinator(a) {
+		c.startVoting(a)
+	}
+}
+
+func (c *Collector) startVoting(a *attempt) {
+	g := a.flow.group
+	a.phase, a.awaited = phaseVoting, [topology.MaxReplicas]*Link{}
+	a.votes = slices.Grow(a.votes[:0], len(g.owners))[:len(g.owners)]
+	everyOwner := bitset.Only(len(g.owners)) - 1
+	c.askOwners(a, everyOwner, false)
+	c.advanceVoting(a)
+}
+
+// askOwners sends the attempt's request to the owners at slots that are not skipped.
+func (c *Collector) askOwners(a *attempt, slots quorum.Slots, isNeeded bool) {
+	c.voteRequest = clientwire.VoteRequest{ID: a.id, Client: a.call.Client, Certificate: *a.call.Certificate, Repair: a.repair.Repair}
+	frame := c.encode(&c.voteRequest)
+	for slot := range slots.All() {
+		if link := a.flow.group.getVoteLink(c, slot, isNeeded); link != nil {
+			a.awaited[slot] = link
+			a.repair.recordRequest(slot)
+			c.sendRequest(link, frame)
+		}
+	}
+}
+
+func (a *attempt) getAwaited() (slots quorum.Slots) {
+	for slot, link := range &a.awaited {
+		if link != nil {
+			slots |= bitset.Only(slot)
+		}
+	}
+	return slots
+}
+
+// findAwaiting returns the attempt that waits for link's reply to id, and the
+// slot of link. The attempt is nil if it has ended.
+func (c *Collector) findAwaiting(link *Link, id clientwire.RequestID) (*attempt, int) {
+	if a := c.byID[id]; a != nil {
+		if slot := slices.Index(a.awaited[:], link); slot >= 0 {
+			return a, slot
+		}
+	}
+	return nil, 0
+}
+
+// takeAnswer is findAwaiting for the last reply to a request.
+func (c *Collector) takeAnswer(link *Link, id clientwire.RequestID) (*attempt, int) {
+	a, slot := c.findAwaiting(link, id)
+	if a != nil {
+		a.awaited[slot] = nil
+	}
+	return a, slot
+}
+
+func (c *Collector) handleVote(link *Link, vote *clientwire.Vote) {
+	a, slot := c.takeAnswer(link, vote.ID)
+	if a == nil {
+		return
+	}
+	if a.phase != phaseVoting || !isWellFormed(vote, len(a.call.Certificate.Signatures)) {
+		c.failSlot(a, slot, outcome{err: fmt.Errorf("%s sent an invalid vote", link.Node)}, clientwire.LoadNormal)
+		return
+	}
+	kept := &a.votes[slot]
+	marks, signers := append(kept.Marks[:0], vote.Marks...), append(kept.Signers[:0], vote.Signers...)
+	*kept = *vote
+	kept.Marks, kept.Signers = marks, signers
+	a.voted |= bitset.Only(slot)
+	c.advanceVoting(a)
+}
+
+// advanceVoting takes the verdict if the votes so far give one. Otherwise it asks
+// again where that can help, and ends the attempt once no majority is possible.
+func (c *Collector) advanceVoting(a *attempt) {
+	g := a.flow.group
+	if deciding := findDecidingVotes(a.votes, a.getUsableVotes(), g.layout.Majority()); deciding != 0 {
+		c.decide(a, deciding)
+		return
+	}
+	c.repairVotes(a)
+	if (a.voted | a.getAwaited()).Count() < g.layout.Majority() {
+		// Owners that have failed lately are the only chance left.
+		c.askOwners(a, (bitset.Only(len(g.owners))-1)&^a.repair.asked, true)
+	}
+	if awaited := a.getAwaited(); awaited == 0 || (a.voted|awaited).Count() < g.layout.Majority() && a.hasAnswer() {
+		c.failAttempt(a)
+	}
+}
+
+// hasAnswer reports whether a verifier has answered, so that a failure is a hold and not an error.
+func (a *attempt) hasAnswer() bool {
+	return a.voted != 0 || a.failure.result != nil || errors.Is(a.failure.err, ErrRejected)
+}
+
+// failSlot records that the owner at slot will not answer its open request.
+func (c *Collector) failSlot(a *attempt, slot int, failure outcome, load clientwire.Load) {
+	if rankFailure(failure) >= rankFailure(a.failure) {
+		a.failure = failure
+	}
+	a.isShed = a.isShed || load == clientwire.LoadShed
+	switch a.phase {
+	case phaseVoting:
+		c.advanceVoting(a)
+	case phaseAuditing:
+		c.failAttempt(a)
+	case phaseCoordinated:
+		c.abandonCoordinator(a, slot)
+	}
+}
+
+// rankFailure orders the owners' failures by how much they tell the caller.
+func rankFailure(failure outcome) int {
+	switch {
+	case errors.Is(failure.err, ErrRejected):
+		return 3
+	case failure.result == nil:
+		return 0
+	case failure.result.Reason == certificate.ReasonNoMajority:
+		return 1
+	}
+	return 2
+}
+
+func (c *Collector) handleAttemptTimeout(a *attempt) {
+	switch {
+	case !c.isDue(a.deadline):
+		c.checkCoordinator(a)
+	case c.isDue(a.call.Deadline):
+		// The caller's deadline says nothing about the group, so the flow stays as it is.
+		a.call.record(a.getFailure())
+		c.finish(a.call, context.DeadlineExceeded)
+	default:
+		c.failAttempt(a)
+	}
+}
+
+func (a *attempt) getFailure() outcome {
+	switch {
+	case rankFailure(a.failure) > 0:
+		return a.failure
+	case a.voted != 0:
+		return newHold(certificate.ReasonNoMajority)
+	case a.failure.err != nil:
+		return a.failure
+	}
+	return outcome{err: context.DeadlineExceeded}
+}
+
+// failAttempt ends an attempt that reached no verdict.
+func (c *Collector) failAttempt(a *attempt) {
+	failure, f := a.getFailure(), a.flow
+	switch {
+	case f == nil:
+	case a.isShed:
+		c.adjustWindow(f, clientwire.LoadShed)
+	case rankFailure(failure) <= 1 && a.voted.Count() < f.group.layout.Majority():
+		c.pauseFlow(f, failure.clone())
+		c.refreshIfDue(true) // the owners may have been replaced
+	}
+	c.endAttempt(a, failure)
+}
+
+// succeed ends an attempt with the result that a majority or a coordinator gave.
+func (c *Collector) succeed(a *attempt, result *certificate.Result, load clientwire.Load) {
+	for index := range min(len(result.Signers), len(a.call.Certificate.Signatures)) {
+		result.Signers[index].PublicKey = a.call.Certificate.Signatures[index].PublicKey
+	}
+	if a.flow != nil {
+		c.adjustWindow(a.flow, load)
+	}
+	c.endAttempt(a, outcome{result: result})
+}
+
+func (c *Collector) endAttempt(a *attempt, o outcome) {
+	call := a.call
+	c.abandonAttempt(a)
+	c.conclude(call, o)
+}
+
+// abandonAttempt releases a. Later replies to its requests are ignored.
+func (c *Collector) abandonAttempt(a *attempt) {
+	last := c.attempts[len(c.attempts)-1]
+	last.index, c.attempts[a.index] = a.index, last
+	c.attempts = c.attempts[:len(c.attempts)-1]
+	delete(c.byID, a.id)
+	a.call.attempt = nil
+	if f := a.flow; f != nil {
+		f.openCount--
+		f.group.attemptCount--
+		c.scheduleFlow(f)
+	}
+	*a = attempt{votes: a.votes}
+	if len(c.idleAttempts) <= max(len(c.attempts), 1) { // memory shrinks again after a burst
+		c.idleAttempts = append(c.idleAttempts, a)
+	}
+}

@@ -1,0 +1,124 @@
+package collector
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+// sampleAgeBits makes each remembered acceptance about 32 times as old as the one before.
+const sampleAgeBits = 5
+
+// auditState is what a client remembers of a group. When every machine of a mesh is
+// rolled back together, clients are the only memory left. The audit is best
+// effort, and holds only this client's calls, because clients may lie.
+type auditState struct {
+	// incarnations are those under which the group last had everything below.
+	incarnations quorum.Vector
+	restoreID    uint64
+	// checkpoint was durable at a majority of the group.
+	checkpoint      clientwire.Checkpoint
+	acceptances     []clientwire.Acceptance
+	acceptanceCount uint64
+}
+
+// auditProgress collects the replies of the owners whose votes would decide an attempt.
+type auditProgress struct {
+	deciding      quorum.Slots
+	hasCheckpoint bool
+	unconfirmed   bitset.Set
+}
+
+// joinVotes returns the incarnations and the restore that the deciding votes know.
+func joinVotes(votes []clientwire.Vote, deciding quorum.Slots) (incarnations quorum.Vector, restoreID uint64) {
+	for slot := range deciding.All() {
+		incarnations.Join(&votes[slot].Vector)
+		restoreID = max(restoreID, votes[slot].RestoreID)
+	}
+	return incarnations, restoreID
+}
+
+// isAuditDue reports whether a majority of the owners has restarted since the last
+// verdict. Fewer cannot have lost an acceptance, and a restore seals what it may have lost.
+func (g *group) isAuditDue(votes []clientwire.Vote, deciding quorum.Slots) bool {
+	incarnations, restoreID := joinVotes(votes, deciding)
+	restartCount := 0
+	for slot := range g.owners {
+		if incarnations[slot] != g.audit.incarnations[slot] {
+			restartCount++
+		}
+	}
+	return g.audit.checkpoint.Size > 0 && restoreID <= g.audit.restoreID && restartCount >= g.layout.Majority()
+}
+
+func (c *Collector) startAudit(a *attempt, deciding quorum.Slots) {
+	g := a.flow.group
+	a.phase, a.awaited = phaseAuditing, [topology.MaxReplicas]*Link{}
+	a.audit = auditProgress{deciding: deciding, unconfirmed: bitset.Only(len(g.audit.acceptances)) - 1}
+	// A new ID separates the replies from the votes that are still outstanding.
+	delete(c.byID, a.id)
+	a.id = c.newRequestID()
+	c.byID[a.id] = a
+	frame := c.encode(&clientwire.AuditRequest{ID: a.id, Checkpoint: g.audit.checkpoint, Acceptances: g.audit.acceptances})
+	for slot := range deciding.All() {
+		if a.awaited[slot] = g.getVoteLink(c, slot, true); a.awaited[slot] == nil {
+			c.failAttempt(a)
+			return
+		}
+		c.sendRequest(a.awaited[slot], frame)
+	}
+}
+
+// handleAuditReply requires each remembered fact at one owner of the majority.
+func (c *Collector) handleAuditReply(link *Link, reply *clientwire.AuditReply) {
+	a, _ := c.takeAnswer(link, reply.ID)
+	if a == nil || a.phase != phaseAuditing {
+		return
+	}
+	progress := &a.audit
+	progress.hasCheckpoint = progress.hasCheckpoint || reply.HasCheckpoint
+	progress.unconfirmed &^= reply.Confirmed
+	if progress.hasCheckpoint && progress.unconfirmed == 0 {
+		c.deliverVerdict(a, progress.deciding)
+	} else if a.getAwaited() == 0 {
+		hold := newHold(certificate.ReasonRollbackDetected)
+		c.pauseFlow(a.flow, hold.clone())
+		c.endAttempt(a, hold)
+	}
+}
+
+// rememberVerdict adds the verdict of a to what the next audit checks.
+func (g *group) rememberVerdict(a *attempt, deciding quorum.Slots) {
+	s := &g.audit
+	incarnations, restoreID := joinVotes(a.votes, deciding)
+	if restoreID > s.restoreID {
+		*s = auditState{restoreID: restoreID}
+	}
+	s.incarnations = incarnations
+	shortest := deciding.First()
+	for slot := range deciding.All() {
+		if a.votes[slot].Checkpoint.Size < a.votes[shortest].Checkpoint.Size {
+			shortest = slot
+		}
+	}
+	if checkpoint := a.votes[shortest].Checkpoint; checkpoint.Size > s.checkpoint.Size {
+		s.checkpoint = checkpoint
+	}
+	if a.votes[shortest].Verdict != certificate.VerdictAccept {
+		return
+	}
+	accepted := clientwire.Acceptance{Key: a.call.Certificate.Key, Digest: a.call.Certificate.HeadDigest}
+	if s.acceptances == nil {
+		s.acceptances = slices.Repeat([]clientwire.Acceptance{accepted}, clientwire.MaxAuditedAcceptances)
+	}
+	s.acceptanceCount++
+	for index := range s.acceptances {
+		if s.acceptanceCount%(1<<(index*sampleAgeBits)) == 0 {
+			s.acceptances[index] = accepted
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package voter
+
+import (
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+)
+
+// maxPageStripes bounds a page to about 50 KB, and its time on the event loop.
+const maxPageStripes = 32 << 10
+
+func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
+	if m.Key.Committee == "" {
+		session.Send(v.buildPage(m))
+		return
+	}
+	v.coordinator.FindEpoch(m.Key, coordinator.RequestTimeout, func(epoch *registry.Epoch, failure certificate.Reason) {
+		if epoch == nil {
+			session.Send(&clientwire.Abstention{ID: m.ID, Reason: failure})
+			return
+		}
+		reply, layout := v.newLookupReply(m), v.host.Layout
+		reply.Placements = []clientwire.Placement{getPlacement(epoch)}
+		first := int(layout.Owner(epoch.Stripes.Locate(m.Key), 0))
+		reply.Nodes = ListNodes(v.log.GetAddressBook(), first, first+layout.Replicas)
+		session.Send(reply)
+	})
+}
+
+func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
+	return &clientwire.LookupReply{
+		ID: m.ID, Replicas: v.host.Layout.Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
+		EpochCount: uint32(len(v.host.Registry.Epochs())),
+	}
+}
+
+func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
+	reply, book, epochs := v.newLookupReply(m), v.log.GetAddressBook(), v.host.Registry.Epochs()
+	if book.Version > m.AddressBookVersion {
+		reply.Nodes = ListNodes(book, 0, len(book.Nodes))
+	}
+	reply.NextEpochID = min(m.FirstEpochID, reply.EpochCount)
+	for stripeCount := 0; reply.NextEpochID < reply.EpochCount && stripeCount < maxPageStripes; reply.NextEpochID++ {
+		if epoch := epochs[reply.NextEpochID]; !epoch.IsSealed(registry.AllRounds) {
+			reply.Placements = append(reply.Placements, getPlacement(epoch))
+			stripeCount += len(epoch.Stripes)
+		}
+	}
+	return reply
+}
+
+func getPlacement(epoch *registry.Epoch) clientwire.Placement {
+	return clientwire.Placement{Committee: epoch.Name, Epoch: epoch.Number, Stripes: epoch.Stripes}
+}
+
+// ListNodes returns those nodes of book whose IDs are at least first and below end.
+func ListNodes(book *topology.AddressBook, first, end int) []clientwire.Node {
+	var nodes []clientwire.Node
+	for id := first; id < min(end, len(book.Nodes)); id++ {
+		address := &book.Nodes[id]
+		nodes = append(nodes, clientwire.Node{ID: topology.NodeID(id), Endpoint: address.API, MinKeyGeneration: address.Keys.MinGeneration})
+	}
+	return nodes
+}

@@ -1,0 +1,130 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/rpc/transport"
+)
+
+const (
+	// Connect dials this many groups at once, and waits this long for each.
+	maxConnectingGroups = 4
+	connectTimeout      = 2 * time.Second
+	maxQueuedBytes      = 32 << 20
+)
+
+// clientProtocols describes the client's end of each protocol of package clientwire.
+var clientProtocols = map[string]*transport.Protocol{
+	clientwire.VoteProtocol:   {Name: clientwire.VoteProtocol, MaxFrameBytes: clientwire.MaxLookupReplyBytes, MaxQueuedBytes: maxQueuedBytes},
+	clientwire.VerifyProtocol: {Name: clientwire.VerifyProtocol, MaxFrameBytes: clientwire.MaxRequestBytes, MaxQueuedBytes: maxQueuedBytes},
+}
+
+// connection carries one link, and is its transport.Handler.
+type connection struct {
+	router *Router
+	link   *collector.Link
+	conn   *transport.Conn
+	// dialed is closed once the handshake has ended, in success or in failure.
+	dialed   chan struct{}
+	isDialed bool // owned by the connection's handler
+}
+
+// environment implements collector.Environment.
+type environment struct{ router *Router }
+
+func (e environment) Open(link *collector.Link) {
+	c := &connection{router: e.router, link: link, conn: transport.NewConn(clientProtocols[link.Protocol]), dialed: make(chan struct{})}
+	link.Connection = c
+	config := addNodeCheck(e.router.tls, c.handleConnect)
+	go c.conn.Dial(e.router.ctx, link.Endpoint, config, c)
+}
+
+func (e environment) Send(link *collector.Link, frame []byte) {
+	conn := link.Connection.(*connection).conn
+	if conn.Send(func(buffer []byte) []byte { return append(buffer, frame...) }) {
+		e.router.unflushed = append(e.router.unflushed, conn)
+	}
+}
+
+func (environment) Close(link *collector.Link) { link.Connection.(*connection).conn.Close() }
+
+func (c *connection) handleConnect(node topology.NodeID, generation topology.KeyGeneration) error {
+	defer c.router.endEvent()
+	return c.router.beginEvent().HandleConnect(c.link, node, generation)
+}
+
+// HandleFrame implements transport.Handler.
+func (c *connection) HandleFrame(payload []byte) error {
+	defer c.router.endEvent()
+	return c.router.beginEvent().HandleFrame(c.link, payload)
+}
+
+// HandleIdle implements transport.Handler.
+func (c *connection) HandleIdle() {
+	if !c.isDialed {
+		c.isDialed = true
+		close(c.dialed)
+	}
+}
+
+// HandleClose implements transport.Handler.
+func (c *connection) HandleClose(err error) {
+	c.HandleIdle()
+	c.router.beginEvent().HandleClose(c.link, err)
+	c.router.endEvent()
+}
+
+// Connect reads the directory, and opens the connections that calls would use. A
+// verifier that is down does not make it fail.
+func (r *Router) Connect(ctx context.Context) error {
+	if err := r.refreshDirectory(ctx); err != nil {
+		return fmt.Errorf("get topology: %w", err)
+	}
+	groups := r.directory.ListGroups()
+	rand.Shuffle(len(groups), func(a, b int) { groups[a], groups[b] = groups[b], groups[a] })
+	var dials errgroup.Group
+	dials.SetLimit(maxConnectingGroups)
+	for _, group := range groups {
+		dials.Go(func() error { return r.connectGroup(ctx, group) })
+	}
+	return dials.Wait()
+}
+
+func (r *Router) refreshDirectory(ctx context.Context) error {
+	done := make(chan error, 1)
+	r.beginEvent().Refresh(func(err error) { done <- err })
+	r.endEvent()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Router) connectGroup(ctx context.Context, group topology.GroupID) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	links := r.beginEvent().Connect(group)
+	r.endEvent()
+	timeout := time.After(connectTimeout)
+	for _, link := range links {
+		select {
+		case <-link.Connection.(*connection).dialed:
+		case <-timeout:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package router runs a collector on real connections and a real clock.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/rpc/transport"
+)
+
+// coalescingThreshold is the number of open attempts from which another goroutine
+// writes, so that several frames share a system call. Below it, waking that
+// goroutine would cost more than the caller's own non-blocking writes.
+const coalescingThreshold = 8
+
+// Config holds a router's inputs.
+type Config struct {
+	TLS       *tls.Config
+	Directory *collector.Directory
+	// IsCoordinated sends each call to one owner, which asks the others.
+	IsCoordinated bool
+}
+
+// Router holds the calls and connections of one identity. It is safe for concurrent use.
+type Router struct {
+	tls       *tls.Config
+	directory *collector.Directory
+	ctx       context.Context // ends with Close
+	cancel    context.CancelFunc
+
+	mutex     sync.Mutex
+	collector *collector.Collector
+	// timer runs the collector's Tick at tickAt, which is zero while it is stopped.
+	timer  *time.Timer
+	tickAt time.Time
+	// unflushed are the connections that the current event has queued frames on.
+	unflushed []*transport.Conn
+}
+
+// New returns a router without connections.
+func New(config Config) *Router {
+	r := &Router{tls: config.TLS, directory: config.Directory}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.collector = collector.New(collector.Config{
+		Directory: config.Directory, Environment: environment{r}, IsCoordinated: config.IsCoordinated,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	r.timer = time.AfterFunc(time.Hour, r.handleTimer)
+	r.timer.Stop()
+	return r
+}
+
+// beginEvent gives the caller the collector until endEvent.
+func (r *Router) beginEvent() *collector.Collector {
+	r.mutex.Lock()
+	r.collector.SetTime(time.Now())
+	return r.collector
+}
+
+// endEvent releases the collector, and then transmits the event's frames and
+// completes its calls.
+func (r *Router) endEvent() {
+	var callBuffer [4]*collector.Call
+	var connBuffer [8]*transport.Conn
+	r.collector.Tick()
+	r.scheduleTick()
+	finished, unflushed := r.collector.TakeFinished(callBuffer[:0]), append(connBuffer[:0], r.unflushed...)
+	clear(r.unflushed)
+	r.unflushed = r.unflushed[:0]
+	flush := (*transport.Conn).Flush
+	if r.collector.CountOpenAttempts() >= coalescingThreshold {
+		flush = (*transport.Conn).ScheduleFlush
+	}
+	r.mutex.Unlock()
+	for _, conn := range unflushed {
+		flush(conn)
+	}
+	for _, call := range finished {
+		call.Complete()
+	}
+}
+
+// scheduleTick leaves a timer that is early as it is, which saves a reset per call.
+func (r *Router) scheduleTick() {
+	switch next, isWaiting := r.collector.GetNextTick(); {
+	case !isWaiting && !r.tickAt.IsZero():
+		r.tickAt = time.Time{}
+		r.timer.Stop()
+	case isWaiting && (r.tickAt.IsZero() || next.Before(r.tickAt)):
+		r.tickAt = next
+		r.timer.Reset(time.Until(next))
+	}
+}
+
+func (r *Router) handleTimer() {
+	r.beginEvent()
+	r.tickAt = time.Time{}
+	r.endEvent()
+}
+
+// Start begins call and returns without blocking.
+func (r *Router) Start(call *collector.Call) {
+	r.beginEvent().Start(call)
+	r.endEvent()
+}
+
+// Cancel ends call as its deadline would, with cause as the error.
+func (r *Router) Cancel(call *collector.Call, cause error) {
+	r.beginEvent().Cancel(call, cause)
+	r.endEvent()
+}
+
+// Close fails the open calls and closes the connections.
+func (r *Router) Close() {
+	r.beginEvent().Close()
+	r.endEvent()
+	r.cancel()
+}
