@@ -124,6 +124,30 @@ func TestWriteCompletesWhileTheSubmittingThreadIsBlocked(t *testing.T) {
 	t.Error("no write completed while its thread was blocked")
 }
 
+// A commit relies on O_DSYNC, which the splice must obey as a write does.
+func TestWriteObeysTheFlagsOfTheFile(t *testing.T) {
+	for flags, expected := range map[int]unix.Cachestat_t{
+		syscall.O_DSYNC:                    {Cache: 1},
+		syscall.O_DSYNC | syscall.O_DIRECT: {},
+	} {
+		ring, file := openRingAndFile(t, os.O_WRONLY|flags)
+		var fileSystem unix.Statfs_t
+		if err := unix.Fstatfs(int(file.Fd()), &fileSystem); err != nil || fileSystem.Type != unix.EXT4_SUPER_MAGIC && fileSystem.Type != unix.XFS_SUPER_MAGIC {
+			t.Skipf("file system %#x may cache in another way than ext4 and XFS (error %v)", fileSystem.Type, err)
+		}
+		if _, err := ring.WriteAt(file, make([]byte, os.Getpagesize()), 0); err != nil {
+			t.Fatal(err)
+		}
+		var actual unix.Cachestat_t
+		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &actual, 0); err != nil {
+			t.Skipf("cachestat is unavailable: %v", err)
+		}
+		if actual.Cache > expected.Cache || actual.Dirty > 0 || actual.Writeback > 0 {
+			t.Errorf("after a write with flags %#x the page cache has %+v, expected %+v", flags, actual, expected)
+		}
+	}
+}
+
 // denySystemCall makes the system call with number fail on the calling goroutine until it exits.
 func denySystemCall(t *testing.T, number uint32) {
 	t.Helper()
