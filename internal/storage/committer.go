@@ -31,9 +31,9 @@ const (
 type Committer struct {
 	store      *Store
 	descriptor int // An eventfd.
-	// ring and journalFile are nil if io_uring is unavailable or Options.FS wraps the journal.
-	ring        *uring.Ring
-	journalFile *os.File
+	// ring and direct are nil if io_uring is unavailable or Options.FS wraps the journal.
+	ring   *uring.Ring
+	direct *directFile
 
 	isRequested bool // A Submit found a commit in progress.
 	isInFlight  bool
@@ -49,7 +49,7 @@ func (s *Store) NewCommitter() (*Committer, error) {
 	c := &Committer{store: s, descriptor: descriptor}
 	if direct, isDirect := s.writer.direct.(*directFile); isDirect {
 		if c.ring, err = uring.NewWithEventDescriptor(descriptor); err == nil {
-			c.journalFile = direct.file
+			c.direct = direct
 		}
 	}
 	if !s.committer.CompareAndSwap(nil, c) {
@@ -59,7 +59,7 @@ func (s *Store) NewCommitter() (*Committer, error) {
 }
 
 // GetDescriptor returns a descriptor for epoll, level- or edge-triggered. It becomes readable when
-// the result of Collect may have changed.
+// the result of Collect may have changed. A completion can also end epoll_wait with EINTR.
 func (c *Committer) GetDescriptor() int { return c.descriptor }
 
 // Submit starts to make all Puts so far durable. If a commit is in progress, the Collect that
@@ -79,7 +79,11 @@ func (c *Committer) Submit() {
 	s.writerOwner, c.inFlight, c.isInFlight = ownerCommitter, w.cutCommit(), true
 	s.mutex.Unlock()
 	w.encodeFrame(c.inFlight)
-	if err := c.ring.SubmitWrite(c.journalFile, w.frame, w.frameOffset); err != nil {
+	_, err := c.direct.WriteAt(w.frame, w.frameOffset)
+	if err == nil {
+		err = c.ring.SubmitWrite(c.direct.file, c.direct.takePending(), w.frameOffset)
+	}
+	if err != nil {
 		c.finishCommit(0, err)
 	}
 }
@@ -109,7 +113,7 @@ func (c *Committer) finishCommit(count int, err error) {
 	isDurable := false
 	switch {
 	case err != nil:
-		s.recordFailure(&fs.PathError{Op: "write", Path: c.journalFile.Name(), Err: err})
+		s.recordFailure(&fs.PathError{Op: "write", Path: c.direct.file.Name(), Err: err})
 	case count < len(w.frame):
 		w.unfinished, c.isRequested = c.inFlight, true
 	default:

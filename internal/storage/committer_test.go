@@ -101,7 +101,7 @@ func TestCommitterReportsAFailedWrite(t *testing.T) {
 	readOnly, err := os.Open(filepath.Join(directory, store.writer.journal.getName()))
 	requireNoError(t, err)
 	defer readOnly.Close()
-	committer.journalFile = readOnly
+	committer.direct = &directFile{file: readOnly, pending: make([]byte, 0, maxDirectSize)}
 	end := store.Put(Key{}, 1, []byte("value"))
 	committer.Submit()
 	requireEqual(t, "Collect reports EBADF", errors.Is(collectThrough(t, committer, end), syscall.EBADF), true)

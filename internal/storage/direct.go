@@ -69,9 +69,15 @@ func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), nil
 }
 
-func (f *directFile) Sync() error {
+// takePending returns the collected writes, which stay valid until the next WriteAt.
+func (f *directFile) takePending() []byte {
 	data := f.pending
 	f.pending = f.pending[:0]
+	return data
+}
+
+func (f *directFile) Sync() error {
+	data := f.takePending()
 	if f.ring == nil {
 		_, err := f.file.WriteAt(data, f.offset)
 		return err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/storage/uring"
 )
 
 // FS is the file system under a store. Implementations must be safe for concurrent use.
@@ -59,7 +60,8 @@ type File interface {
 	ReadCachedAt(buffer []byte, offset int64) bool
 }
 
-// OSFS is the operating system's file system, and the default FS.
+// OSFS is the operating system's file system, and the default FS. The calls that may wait for the
+// disk while the store commits go through uring.RunBlocking.
 type OSFS struct{}
 
 // MakeDirectory implements FS.
@@ -104,7 +106,9 @@ func (OSFS) ListDirectory(directory string) ([]string, error) {
 }
 
 // SyncDirectory implements FS.
-func (OSFS) SyncDirectory(directory string) error { return atomicfile.SyncDirectory(directory) }
+func (OSFS) SyncDirectory(directory string) error {
+	return uring.RunBlocking(func() error { return atomicfile.SyncDirectory(directory) })
+}
 
 // GetFreeBytes implements FS.
 func (OSFS) GetFreeBytes(directory string) (uint64, error) {
@@ -122,19 +126,39 @@ func (OSFS) Create(path string) (File, error) { return openOSFile(path, os.O_CRE
 func (OSFS) Open(path string) (File, error) { return openOSFile(path, 0) }
 
 // Rename implements FS.
-func (OSFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (OSFS) Rename(oldPath, newPath string) error {
+	return uring.RunBlocking(func() error { return os.Rename(oldPath, newPath) })
+}
 
 // Remove implements FS.
-func (OSFS) Remove(path string) error { return os.Remove(path) }
+func (OSFS) Remove(path string) error {
+	return uring.RunBlocking(func() error { return os.Remove(path) })
+}
 
 type osFile struct{ *os.File }
+
+func openPath(path string, flags int) (file *os.File, err error) {
+	err = uring.RunBlocking(func() (err error) {
+		file, err = os.OpenFile(path, flags, 0o600)
+		return err
+	})
+	return file, err
+}
+
+func transferBytes(transfer func([]byte, int64) (int, error), buffer []byte, offset int64) (count int, err error) {
+	err = uring.RunBlocking(func() (err error) {
+		count, err = transfer(buffer, offset)
+		return err
+	})
+	return count, err
+}
 
 func openOSFile(path string, flags int) (File, error) {
 	// An access time update can make a read wait for the file system's journal.
 	// Only the file's owner may turn it off.
-	file, err := os.OpenFile(path, flags|os.O_RDWR|syscall.O_NOATIME, 0o600)
+	file, err := openPath(path, flags|os.O_RDWR|syscall.O_NOATIME)
 	if errors.Is(err, syscall.EPERM) {
-		file, err = os.OpenFile(path, flags|os.O_RDWR, 0o600)
+		file, err = openPath(path, flags|os.O_RDWR)
 	}
 	if err != nil {
 		return nil, err
@@ -142,7 +166,19 @@ func openOSFile(path string, flags int) (File, error) {
 	return osFile{file}, nil
 }
 
-func (f osFile) Sync() error {
+func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return transferBytes(f.File.ReadAt, buffer, offset)
+}
+
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	return transferBytes(f.File.WriteAt, data, offset)
+}
+
+// Close frees the blocks of a deleted file.
+func (f osFile) Close() error { return uring.RunBlocking(f.File.Close) }
+func (f osFile) Sync() error  { return uring.RunBlocking(f.syncData) }
+
+func (f osFile) syncData() error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err

@@ -22,9 +22,9 @@ type uncachedFile struct {
 
 // OpenUncached implements FS. On a file system without O_DIRECT, it evicts the file from the page cache.
 func (OSFS) OpenUncached(path string) (File, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECT, 0)
+	file, err := openPath(path, os.O_RDONLY|syscall.O_DIRECT)
 	if errors.Is(err, syscall.EINVAL) {
-		if file, err = os.Open(path); err != nil {
+		if file, err = openPath(path, os.O_RDONLY); err != nil {
 			return nil, err
 		}
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.
@@ -40,7 +40,11 @@ func (OSFS) OpenUncached(path string) (File, error) {
 	return &uncachedFile{osFile{file}, sectors}, nil
 }
 
-func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return transferBytes(f.readThroughSectors, buffer, offset)
+}
+
+func (f *uncachedFile) readThroughSectors(buffer []byte, offset int64) (count int, err error) {
 	for count < len(buffer) {
 		start := offset + int64(count)
 		skipped := int(start % sectorSize)

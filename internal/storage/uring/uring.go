@@ -1,16 +1,12 @@
 // Package uring writes to a file through Linux's io_uring, so that the caller occupies no thread
 // while it waits.
-//
-// A write is a splice from a pipe. io_uring's own write operation would complete on the submitting
-// thread, and so wait while Go uses that thread for another goroutine's blocking system call.
-// A kernel worker performs and completes a splice. See journal/direct-commit.md.
 package uring
 
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -21,7 +17,7 @@ import (
 
 // These constants and structures are those of linux/io_uring.h.
 const (
-	operationSplice         = 30         // IORING_OP_SPLICE
+	operationWrite          = 23         // IORING_OP_WRITE
 	registerEventDescriptor = 4          // IORING_REGISTER_EVENTFD
 	flagAsync               = 1 << 4     // IOSQE_ASYNC
 	offsetQueues            = 0          // IORING_OFF_SQ_RING
@@ -47,15 +43,10 @@ type submission struct {
 	_                uint16
 	descriptor       int32
 	offset           int64
-	sourceOffset     uint64
+	address          uint64
 	length           uint32
-	_                [16]byte
-	sourceDescriptor int32
-	_                [16]byte
+	_                [36]byte
 }
-
-// errRestart is the kernel's ERESTARTSYS, which a splice returns when its worker is told to exit.
-const errRestart = syscall.Errno(512)
 
 // The layout of struct io_uring_cqe.
 const completionSize, completionResultOffset = 16, 8
@@ -67,9 +58,9 @@ type Ring struct {
 	// file and poller are nil in a ring with an event descriptor.
 	file   *os.File
 	poller syscall.RawConn
-	// pipe has the read end and the write end. It is empty between writes.
-	pipe       [2]int
-	pipedCount int
+	pinner runtime.Pinner
+	// threadID identifies the thread that submitted the write in flight, and is 0 if there is none.
+	threadID int
 	// The kernel shares these mappings. The submission queue's index array is
 	// zero from the start, which selects the only entry.
 	queues, entry []byte
@@ -98,9 +89,6 @@ func newRing(register func(*Ring) error) (*Ring, error) {
 		return nil, os.NewSyscallError("io_uring_setup", errno)
 	}
 	r.descriptor = int(descriptor)
-	if err := unix.Pipe2(r.pipe[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
-		return nil, errors.Join(os.NewSyscallError("pipe2", err), unix.Close(r.descriptor))
-	}
 	err := r.mapQueues()
 	if err == nil {
 		err = r.submitEntries(0) // a seccomp filter may deny only this system call
@@ -157,20 +145,27 @@ func (r *Ring) WriteAt(file *os.File, data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// SubmitWrite copies as much of data as the pipe takes, usually 64 KiB, and starts to write it.
-// It does not block. file must stay open until the result is taken.
+// SubmitWrite starts to write data, and does not block. Until the result is taken, data must not
+// change and file must stay open.
 func (r *Ring) SubmitWrite(file *os.File, data []byte, offset int64) error {
-	count, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(r.pipe[1]), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
-	if errno != 0 {
-		return os.NewSyscallError("write to a pipe", errno)
-	}
-	r.pipedCount = int(count)
+	r.pinner.Pin(&data[0])
+	// With flagAsync a kernel worker issues the write, so io_uring_enter cannot block.
 	*(*submission)(unsafe.Pointer(&r.entry[0])) = submission{
-		operation: operationSplice, flags: flagAsync, descriptor: int32(file.Fd()), offset: offset,
-		sourceDescriptor: int32(r.pipe[0]), sourceOffset: math.MaxUint64, length: uint32(count),
+		operation: operationWrite, flags: flagAsync, descriptor: int32(file.Fd()),
+		offset: offset, address: uint64(uintptr(unsafe.Pointer(&data[0]))), length: uint32(len(data)),
 	}
 	r.getWord(r.submissions.tail).Add(1)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	r.threadID = unix.Gettid()
+	addSubmitter(r.threadID)
 	return r.submitEntries(1)
+}
+
+func (r *Ring) releaseWrite() {
+	r.pinner.Unpin()
+	removeSubmitter(r.threadID)
+	r.threadID = 0
 }
 
 func (r *Ring) submitEntries(count uintptr) error {
@@ -202,18 +197,15 @@ func (r *Ring) WaitForResult() (int, error) {
 
 // TakeResult returns the number of bytes written. It requires IsComplete. The count is 0, without
 // an error, if the write failed for another reason than the disk: the kernel could not start a
-// worker, the submitting thread exited, or the file system cannot splice.
+// worker, or the submitting thread exited.
 func (r *Ring) TakeResult() (int, error) {
 	head := r.getWord(r.completions.head)
 	result := int32(r.getWord(r.completions.entries + head.Load()%r.completionCount*completionSize + completionResultOffset).Load())
 	head.Add(1)
-	count := int(max(result, 0))
-	if count < r.pipedCount {
-		_, _ = unix.Read(r.pipe[0], make([]byte, r.pipedCount)) // EAGAIN means that the pipe is empty already.
-	}
+	r.releaseWrite()
 	switch errno := syscall.Errno(max(-result, 0)); errno {
-	case 0, unix.ECANCELED, unix.EINTR, errRestart, unix.EINVAL:
-		return count, nil
+	case 0, unix.ECANCELED, unix.EINTR:
+		return int(max(result, 0)), nil
 	default:
 		return 0, errno
 	}
@@ -226,7 +218,7 @@ func (r *Ring) Close() (err error) {
 			err = errors.Join(err, unix.Munmap(mapping))
 		}
 	}
-	err = errors.Join(err, unix.Close(r.pipe[0]), unix.Close(r.pipe[1]))
+	r.releaseWrite()
 	if r.file == nil {
 		return errors.Join(err, unix.Close(r.descriptor))
 	}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"unsafe"
@@ -87,64 +86,28 @@ func TestCanceledWriteIsRepeated(t *testing.T) {
 	})
 }
 
-// Populating a mapping stands in for a disk read: both keep the thread in the kernel, where it does
-// none of io_uring's work. A slow disk can outlast the call, so one attempt in several suffices.
-func TestWriteCompletesWhileTheSubmittingThreadIsBlocked(t *testing.T) {
-	ring, target := openRingAndFile(t, os.O_WRONLY)
-	file, err := os.OpenFile(target.Name(), os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)
-	if err != nil {
-		t.Skipf("O_DIRECT is unavailable: %v", err)
+func TestRunBlockingAvoidsTheSubmittingThread(t *testing.T) {
+	ring, file := openRingAndFile(t, os.O_WRONLY)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	isOnThisThread := func() bool {
+		var threadID int
+		if err := RunBlocking(func() error { threadID = unix.Gettid(); return unix.EIO }); !errors.Is(err, unix.EIO) {
+			t.Errorf("RunBlocking returned %v, expected the call's EIO", err)
+		}
+		return threadID == unix.Gettid()
 	}
-	defer file.Close()
-	const pageSize, mappingSize = 4096, 128 << 20
-	for range 100 {
-		submitted, wasComplete := make(chan error, 1), make(chan bool)
-		var isResultSeen atomic.Bool
-		go func() {
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			submitted <- ring.SubmitWrite(file, make([]byte, pageSize), 0)
-			wasPending := !ring.IsComplete()
-			mapping, _ := unix.Mmap(-1, 0, mappingSize, unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
-			wasComplete <- wasPending && isResultSeen.Load()
-			_ = unix.Munmap(mapping)
-		}()
-		if err := <-submitted; err != nil {
-			t.Fatal(err)
-		}
-		count, err := ring.WaitForResult()
-		isResultSeen.Store(true)
-		if count != pageSize || err != nil {
-			t.Fatalf("the write returned %d and error %v, expected %d", count, err, pageSize)
-		}
-		if <-wasComplete {
-			return
-		}
+	if err := ring.SubmitWrite(file, []byte{1}, 0); err != nil {
+		t.Fatal(err)
 	}
-	t.Error("no write completed while its thread was blocked")
-}
-
-// A commit relies on O_DSYNC, which the splice must obey as a write does.
-func TestWriteObeysTheFlagsOfTheFile(t *testing.T) {
-	for flags, expected := range map[int]unix.Cachestat_t{
-		syscall.O_DSYNC:                    {Cache: 1},
-		syscall.O_DSYNC | syscall.O_DIRECT: {},
-	} {
-		ring, file := openRingAndFile(t, os.O_WRONLY|flags)
-		var fileSystem unix.Statfs_t
-		if err := unix.Fstatfs(int(file.Fd()), &fileSystem); err != nil || fileSystem.Type != unix.EXT4_SUPER_MAGIC && fileSystem.Type != unix.XFS_SUPER_MAGIC {
-			t.Skipf("file system %#x may cache in another way than ext4 and XFS (error %v)", fileSystem.Type, err)
-		}
-		if _, err := ring.WriteAt(file, make([]byte, os.Getpagesize()), 0); err != nil {
-			t.Fatal(err)
-		}
-		var actual unix.Cachestat_t
-		if err := unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &actual, 0); err != nil {
-			t.Skipf("cachestat is unavailable: %v", err)
-		}
-		if actual.Cache > expected.Cache || actual.Dirty > 0 || actual.Writeback > 0 {
-			t.Errorf("after a write with flags %#x the page cache has %+v, expected %+v", flags, actual, expected)
-		}
+	if isOnThisThread() {
+		t.Error("the call ran on the thread that has a write in flight")
+	}
+	if _, err := ring.WaitForResult(); err != nil {
+		t.Fatal(err)
+	}
+	if !isOnThisThread() {
+		t.Error("the call changed threads although no write was in flight")
 	}
 }
 
