@@ -46,3 +46,22 @@ That row's p99 looked like a regression in three alternating rounds. Side by sid
   One commit per 256 KiB is therefore buffered. p99 with 16 clients was 209 ms before that fix and 225 after.
 - Three losses of power on all five machines under `load --audit` lost nothing. That fault keeps direct writes whether or not the device flushed them,
   so it tests the mix with buffered writes, and not `O_DSYNC` itself. Only ext4 on one kernel was run.
+
+Direct writes now go to a journal at every rate, and the lock and the prewritten zeros are gone: see commit-journal.md.
+
+## A commit waited for another goroutine's read
+
+io_uring completes a direct write on the thread that submitted it. Go reuses that thread once the writer waits, and a thread in a disk read does none of
+that work. In a test program, a 4 KiB commit took 84 to 131 ms, exactly as long as a 1 GiB read on its thread.
+
+CPU is µs per certificate at 333/s, with all meshes side by side on a busy machine, in two runs. Release bbf142f had 2,857 and 2,531.
+
+| Option | Commit during that read | CPU |
+|---|---|---|
+| Unchanged | 84 to 131 ms | 2,691, 2,321 |
+| The writer goroutine locked to its thread | not measured | 3,100, 2,832 |
+| A splice from a pipe, which a kernel worker completes (bench/rejected/splice-commit.patch) | 0.6 to 2.8 ms, during a long `mmap` instead | 3,152, 2,945 |
+| A blocking file call that finds itself on the submitting thread moves to another (kept) | 0.4 to 2.2 ms | as bbf142f in three later pairs |
+
+The splice looked free in a loop of 1,000 commits, and was adopted. Only the whole server showed its 100 µs per commit. Its p50 was 0.1 ms lower at most.
+The kept option covers the store's own file calls. A long uninterruptible call elsewhere in the process can still delay a commit, unless it also uses `uring.RunBlocking`.
