@@ -29,6 +29,13 @@ have to excuse lost evidence. Instead the audit runs against the groups while th
 The checker used to skip every answer with `sealed` and `historyIncomplete`. It now knows each command's start and end. It requires both
 flags after the end, forbids them before the start, and checks the weight of a sealed refusal too.
 
+## Direct votes
+
+The P2 check assumed that a majority must reach one coordinator. With direct votes it raised false alarms in four of four runs: a client that
+reaches both sides of a partition collects a majority. It now models the client as a machine, and a verifier as asking the owners itself, with no
+forwarding. Partitions would also have stopped mattering, because each certificate reached all five owners. Half of them, and every majority
+swap, now cut off the clients too.
+
 ## Memory snapshots
 
 Reverting a process needs ptrace and code per architecture. Chaos stops the process instead, runs a copy of its machine, and then resumes

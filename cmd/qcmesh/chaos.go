@@ -48,7 +48,7 @@ func newChaosAdminCommand() *cobra.Command {
 		Hidden:             true,
 		DisableFlagParsing: true,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			chaos.UseClientRelays()
+			chaos.UseAdminRelays()
 			root := newRootCommand()
 			root.SetArgs(arguments)
 			return root.ExecuteContext(command.Context())

@@ -65,6 +65,8 @@ func (c *Config) getLoadConfig(stageIndex int) loadgen.Config {
 	load.ClientCount, load.CommitteeCount, load.SignerCount, load.StripeCount = 10, 100, 100, 2
 	load.ConflictRate, load.MaxConflictGap, load.EquivocatorCommitteeCount = 8, 3*time.Second, 2
 	load.RecheckShare, load.DirectShare = 0.1, 0.5
+	// One stage in three has its certificates coordinated by an owner.
+	load.Coordinated = (c.Seed+uint64(stageIndex))%3 == 0
 	return load
 }
 

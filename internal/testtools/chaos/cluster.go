@@ -67,6 +67,8 @@ type cluster struct {
 	layout    topology.Layout
 	network   *network
 	nodes     []*node
+	// clientMachine stands for the load's clients in links. It has no process.
+	clientMachine *machine
 }
 
 // newCluster creates a mesh on ports that are reserved for every machine.
@@ -87,6 +89,7 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 		return nil, err
 	}
 	c := &cluster{directory: directory, addresses: mesh.AddressBook.Nodes, layout: topology.Layout{Replicas: config.Replicas}, network: newNetwork(ctx)}
+	c.clientMachine = &machine{machineSettings: machineSettings{RelayAddress: clientRelayAddress}}
 	for _, id := range mesh.ListNodes() {
 		getPath := func(name string) string { return filepath.Join(directory, "machines", id.String(), name) }
 		n := &node{id: id, identityDirectory: getPath("identity"), backupDirectory: getPath("backup"), snapshotDirectory: getPath("snapshot")}
@@ -146,7 +149,8 @@ func (c *cluster) copyIssuedDirectory(n *node) error {
 }
 
 func (c *cluster) startAll() error {
-	if err := c.openRelays(&machine{machineSettings: machineSettings{RelayAddress: clientRelayAddress}}); err != nil {
+	adminMachine := &machine{machineSettings: machineSettings{RelayAddress: adminRelayAddress}}
+	if err := errors.Join(c.openRelays(c.clientMachine), c.openRelays(adminMachine)); err != nil {
 		return err
 	}
 	for _, n := range c.nodes {

@@ -56,7 +56,8 @@ type faultKind struct {
 }
 
 var (
-	partition = newPartition("partition", func(inside, outside *machine) []link { return []link{{inside, outside}, {outside, inside}} })
+	// isolation is a two-way partition that always separates the clients from its targets too.
+	isolation = newPartition("partition", 1, selectBothDirections)
 	slowDisk  = newMarkerFault("slow disk", slowDiskMarker)
 	oldDisk   = newDiskLoss("old disk", func(_ *injector, n *node, data string) error { return replaceDirectory(data, n.backupDirectory) })
 )
@@ -64,9 +65,9 @@ var (
 var faultKinds = []faultKind{
 	{name: "kill", scope: scopeOwners, inject: applyToEach(killAndBackUp), heal: applyToEach(restartNode)},
 	{name: "pause", scope: scopeOwners, inject: applyToEach(pauseNode), heal: applyToEach(resumeNode)},
-	partition,
-	newPartition("outbound partition", func(inside, outside *machine) []link { return []link{{inside, outside}} }),
-	newPartition("inbound partition", func(inside, outside *machine) []link { return []link{{outside, inside}} }),
+	newPartition("partition", clientPartitionShare, selectBothDirections),
+	newPartition("outbound partition", clientPartitionShare, func(inside, outside *machine) []link { return []link{{inside, outside}} }),
+	newPartition("inbound partition", clientPartitionShare, func(inside, outside *machine) []link { return []link{{outside, inside}} }),
 	slowDisk,
 	newMarkerFault("full disk", fullDiskMarker),
 	newMarkerFault("failing fsync", failingSyncMarker),
@@ -79,7 +80,7 @@ var faultKinds = []faultKind{
 	duplicatedNode,
 	strayCopy,
 	memorySnapshot,
-	{name: "majority swap", scope: scopeMinority, inject: partition.inject, heal: partition.heal}, // see injector.swapMajority
+	{name: "majority swap", scope: scopeMinority, inject: isolation.inject, heal: isolation.heal}, // see injector.swapMajority
 	{name: "power loss", scope: scopeGroup, inject: slowDisk.inject, heal: cutPower},
 	{name: "whole-mesh restart", scope: scopeMesh, inject: applyToEach(killAndBackUp), heal: applyToEach(restartNode)},
 	replacedNode,
@@ -125,24 +126,36 @@ func resumeNode(_ *injector, n *node) error {
 	return nil
 }
 
-func newPartition(name string, selectLinks func(inside, outside *machine) []link) faultKind {
-	changeBlocks := func(change int) faultAction {
-		return func(i *injector, fault *Fault) error {
-			others := slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool { return slices.Contains(fault.targets, n) })
-			var links []link
-			for _, inside := range listMachines(fault.targets) {
-				for _, outside := range listMachines(others) {
-					links = append(links, selectLinks(inside, outside)...)
-				}
-			}
-			if change < 0 && i.random.IntN(2) == 0 {
-				i.network.dropStalledStreams()
-			}
-			i.network.changeBlockCounts(links, change)
-			return nil
+// clientPartitionShare of the partitions put the clients outside. In the others,
+// the clients reach both sides, and collect votes from owners that cannot meet.
+const clientPartitionShare = 0.5
+
+func selectBothDirections(inside, outside *machine) []link {
+	return []link{{inside, outside}, {outside, inside}}
+}
+
+func newPartition(name string, clientShare float64, selectLinks func(inside, outside *machine) []link) faultKind {
+	inject := func(i *injector, fault *Fault) error {
+		others := listMachines(slices.DeleteFunc(slices.Clone(i.nodes), func(n *node) bool { return slices.Contains(fault.targets, n) }))
+		if i.random.Float64() < clientShare {
+			others = append(others, i.clientMachine)
 		}
+		for _, inside := range listMachines(fault.targets) {
+			for _, outside := range others {
+				fault.blockedLinks = append(fault.blockedLinks, selectLinks(inside, outside)...)
+			}
+		}
+		i.network.changeBlockCounts(fault.blockedLinks, 1)
+		return nil
 	}
-	return faultKind{name: name, scope: scopeNetwork, inject: changeBlocks(1), heal: changeBlocks(-1)}
+	heal := func(i *injector, fault *Fault) error {
+		if i.random.IntN(2) == 0 {
+			i.network.dropStalledStreams()
+		}
+		i.network.changeBlockCounts(fault.blockedLinks, -1)
+		return nil
+	}
+	return faultKind{name: name, scope: scopeNetwork, inject: inject, heal: heal}
 }
 
 func newMarkerFault(name, marker string) faultKind {

@@ -35,6 +35,8 @@ type Fault struct {
 	targets []*node
 	// task is the fault's command, if it has one. The fault lasts at least as long.
 	task *task
+	// blockedLinks is set in a partition.
+	blockedLinks []link
 }
 
 // injector applies a seeded sequence of overlapping faults to a cluster.
@@ -135,7 +137,7 @@ func (i *injector) swapMajority(minority []*node) error {
 	others := slices.DeleteFunc(i.shuffleOwners(i.layout.Group(minority[0].id)),
 		func(n *node) bool { return slices.Contains(minority, n) })
 	i.network.dropStalledStreams()
-	err := i.startFault(&partition, others[1:], maxFaultDuration)
+	err := i.startFault(&isolation, others[1:], maxFaultDuration)
 	if err != nil || others[0].isFaulty || i.countSpareDisks(slices.Concat(minority, others)) == 0 {
 		return err
 	}

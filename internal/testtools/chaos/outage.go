@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -76,14 +75,14 @@ func (t *timeline) findDelivery(index int, source, target *machine) int {
 	return index
 }
 
-// findDecision returns when coordinator has a majority's replies to a request
-// that it has at index. Two copies of an owner count once.
-func (t *timeline) findDecision(index int, coordinator *machine, owners []*node) int {
+// findDecision returns when collector, a client or a verifier, has a majority's
+// replies to a request that it has at index. Two copies of an owner count once.
+func (t *timeline) findDecision(index int, collector *machine, owners []*node) int {
 	replies := make([]int, 0, topology.MaxReplicas)
 	for _, owner := range owners {
 		earliest := len(t.periods)
 		for _, m := range owner.machines {
-			earliest = min(earliest, t.findDelivery(t.findDelivery(index, coordinator, m), m, coordinator))
+			earliest = min(earliest, t.findDelivery(t.findDelivery(index, collector, m), m, collector))
 		}
 		replies = append(replies, earliest)
 	}
@@ -91,16 +90,13 @@ func (t *timeline) findDecision(index int, coordinator *machine, owners []*node)
 	return replies[t.majority-1]
 }
 
-// findAcceptance returns when verifier, or any verifier if it is nil, can accept
-// a request that is sent at index. A request is forwarded at most once.
-func (t *timeline) findAcceptance(index int, verifier *machine, owners []*node) int {
+// findAcceptance returns when client can have an acceptance from one of verifiers,
+// which asks the owners itself, of a request that is sent at index.
+func (t *timeline) findAcceptance(index int, client *machine, verifiers []*machine, owners []*node) int {
 	earliest := len(t.periods)
-	for _, coordinator := range listMachines(owners) {
-		receiver := cmp.Or(verifier, coordinator)
-		decision := t.findDecision(t.findDelivery(index, receiver, coordinator), coordinator, owners)
-		if earliest = min(earliest, t.findDelivery(decision, coordinator, receiver)); earliest == index {
-			break
-		}
+	for _, verifier := range verifiers {
+		decision := t.findDecision(t.findDelivery(index, client, verifier), verifier, owners)
+		earliest = min(earliest, t.findDelivery(decision, verifier, client))
 	}
 	return earliest
 }
@@ -128,13 +124,13 @@ func (c *cluster) findOutages(periods failureLog) (outages []history.Outage) {
 	for group := range topology.GroupID(c.getGroupCount()) {
 		owners, groupEnds := c.getOwners(group), make([]int, len(periods))
 		for index := range periods {
-			groupEnds[index] = t.findAcceptance(index, nil, owners)
+			groupEnds[index] = min(t.findDecision(index, c.clientMachine, owners), t.findAcceptance(index, c.clientMachine, listMachines(c.nodes), owners))
 		}
 		outages = t.appendOutages(outages, history.Outage{Group: group, Verifier: history.AnyVerifier}, func(index int) int { return groupEnds[index] })
 		for _, n := range c.nodes {
 			outages = t.appendOutages(outages, history.Outage{Group: group, Verifier: history.SelectVerifier(n.id)}, func(index int) int {
 				// The verifier's address may lead to either machine.
-				end := min(t.findAcceptance(index, n.machines[0], owners), t.findAcceptance(index, n.machines[1], owners))
+				end := t.findAcceptance(index, c.clientMachine, n.machines[:], owners)
 				if end > groupEnds[index] {
 					return end
 				}

@@ -12,7 +12,7 @@ import (
 )
 
 func newTestCluster(t *testing.T) *cluster {
-	c := &cluster{layout: topology.Layout{Replicas: 5}, network: newNetwork(t.Context())}
+	c := &cluster{layout: topology.Layout{Replicas: 5}, network: newNetwork(t.Context()), clientMachine: new(machine)}
 	for id := range topology.NodeID(5) {
 		c.nodes = append(c.nodes, &node{id: id, machines: [machinesPerNode]*machine{{process: new(process)}, {}}})
 	}
@@ -30,15 +30,19 @@ func TestFindOutages(t *testing.T) {
 	for name, test := range map[string]struct {
 		paused, duplicated []int
 		blocked            [][2]int
+		unreachable        []int // for the clients
 		expected           []history.Outage
 	}{
 		"minority paused":                {paused: []int{0, 1}, expected: listOutages(0, 1)},
 		"majority paused":                {paused: []int{0, 1, 2}, expected: wholeGroup},
 		"two copies count once":          {paused: []int{0, 1, 2}, duplicated: []int{3}, expected: wholeGroup},
 		"copy replaces a paused node":    {paused: []int{0, 1, 2}, duplicated: []int{2}, expected: listOutages(0, 1)},
-		"verifier can still forward":     {blocked: [][2]int{{0, 1}, {0, 2}, {0, 3}}},
+		"verifier reaches a majority":    {blocked: [][2]int{{0, 1}, {0, 2}}},
+		"verifier reaches a minority":    {blocked: [][2]int{{0, 1}, {0, 2}, {0, 3}}, expected: listOutages(0)},
+		"clients reach one verifier":     {unreachable: []int{0, 1, 2, 3}, expected: listOutages(0, 1, 2, 3)},
+		"only clients reach a majority":  {paused: []int{0, 1}, blocked: [][2]int{{2, 3}, {2, 4}}, expected: listOutages(0, 1, 2, 3, 4)},
 		"verifier isolated one way":      {blocked: [][2]int{{1, 0}, {2, 0}, {3, 0}, {4, 0}}, expected: listOutages(0)},
-		"pauses and partition, combined": {paused: []int{0, 1}, blocked: [][2]int{{2, 3}, {2, 4}}, expected: wholeGroup},
+		"pauses and partition, combined": {paused: []int{0, 1}, blocked: [][2]int{{2, 3}, {2, 4}}, unreachable: []int{2}, expected: wholeGroup},
 	} {
 		c := newTestCluster(t)
 		for _, id := range test.paused {
@@ -49,6 +53,9 @@ func TestFindOutages(t *testing.T) {
 		}
 		for _, ids := range test.blocked {
 			c.network.changeBlockCounts([]link{{c.nodes[ids[0]].machines[0], c.nodes[ids[1]].machines[0]}}, 1)
+		}
+		for _, id := range test.unreachable {
+			c.network.changeBlockCounts([]link{{c.clientMachine, c.nodes[id].machines[0]}}, 1)
 		}
 		if actual := c.findOutages(failureLog{{1, c.findFailures()}}); !slices.Equal(actual, test.expected) {
 			t.Errorf("%s: outages are %v, expected %v", name, actual, test.expected)

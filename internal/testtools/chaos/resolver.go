@@ -16,9 +16,12 @@ import (
 // address book that the administrator's commands sign.
 const meshHost = "mesh.chaos.test"
 
-// clientRelayAddress is the address of meshHost for the clients and the
-// administrator, which no partition affects.
-var clientRelayAddress = netip.AddrFrom4([4]byte{127, 77, 0, 1})
+// The addresses of meshHost for the load's clients, and for the administrator's
+// commands, which no partition affects.
+var (
+	clientRelayAddress = netip.AddrFrom4([4]byte{127, 77, 0, 1})
+	adminRelayAddress  = netip.AddrFrom4([4]byte{127, 77, 0, 2})
+)
 
 func getRelayAddress(machineIndex int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 77, 1, byte(1 + machineIndex)})
@@ -27,6 +30,9 @@ func getRelayAddress(machineIndex int) netip.Addr {
 // UseClientRelays makes this process reach the mesh of a chaos run as a client.
 // It replaces net.DefaultResolver, so call it before any other use of the network.
 func UseClientRelays() { net.DefaultResolver = newFixedResolver(clientRelayAddress) }
+
+// UseAdminRelays is UseClientRelays for an administrator's command.
+func UseAdminRelays() { net.DefaultResolver = newFixedResolver(adminRelayAddress) }
 
 // newFixedResolver resolves every name to address, within the process.
 func newFixedResolver(address netip.Addr) *net.Resolver {
