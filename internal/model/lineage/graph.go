@@ -53,10 +53,13 @@ type Graph struct {
 	signers  []signerRecord
 	idIndex  hashIndex[string]
 	keyIndex hashIndex[certificate.PublicKey]
+	// ancestries is indexed by Node.
+	ancestries []ancestry
 
 	// Scratch arrays, indexed by Node and all zero between traversals.
-	visited   []bool
-	reachedBy []bitset.Set
+	visited    []bool
+	isFrontier []bool // a traversal ignores the parents of these nodes
+	reachedBy  []bitset.Set
 	// ancestors is the buffer of Relate.
 	ancestors []Node
 }
@@ -64,12 +67,13 @@ type Graph struct {
 // Clone returns a graph that can grow independently of g.
 func (g *Graph) Clone() *Graph {
 	return &Graph{
-		ids:      stringArena{chunks: slices.Clone(g.ids.chunks)},
-		nodes:    slices.Clone(g.nodes),
-		edges:    slices.Clone(g.edges),
-		signers:  slices.Clone(g.signers),
-		idIndex:  slices.Clone(g.idIndex),
-		keyIndex: slices.Clone(g.keyIndex),
+		ids:        stringArena{chunks: slices.Clone(g.ids.chunks)},
+		nodes:      slices.Clone(g.nodes),
+		edges:      slices.Clone(g.edges),
+		signers:    slices.Clone(g.signers),
+		idIndex:    slices.Clone(g.idIndex),
+		keyIndex:   slices.Clone(g.keyIndex),
+		ancestries: slices.Clone(g.ancestries),
 	}
 }
 
@@ -82,6 +86,7 @@ func (g *Graph) SignerCount() int { return len(g.signers) }
 // Reserve makes room for that many more nodes, signers and edges.
 func (g *Graph) Reserve(nodeCount, signerCount, edgeCount int) {
 	g.nodes = slices.Grow(g.nodes, nodeCount)
+	g.ancestries = slices.Grow(g.ancestries, nodeCount)
 	g.signers = slices.Grow(g.signers, signerCount)
 	g.edges = slices.Grow(g.edges, edgeCount)
 	g.idIndex.reserve(len(g.nodes), nodeCount, g.getIDAt)
@@ -93,15 +98,26 @@ func (g *Graph) Reserve(nodeCount, signerCount, edgeCount int) {
 func (g *Graph) AddNode(id string) Node {
 	node := Node(len(g.nodes))
 	g.nodes = append(g.nodes, nodeRecord{id: g.ids.add(id)})
+	g.ancestries = append(g.ancestries, ancestry{origins: newOriginSet(node), leader: node})
 	g.idIndex.add(int(node), g.getIDAt)
 	return node
 }
 
-// AddEdge adds an edge between two nodes of the graph.
-func (g *Graph) AddEdge(edge Edge) {
-	child, parent := &g.nodes[edge.Child], &g.nodes[edge.Parent]
-	g.edges = append(g.edges, edgeRecord{Edge: edge, nextParent: child.firstParent, nextChild: parent.firstChild})
-	child.firstParent, parent.firstChild = link(len(g.edges)), link(len(g.edges))
+// AddEdge is AddEdges for one edge.
+func (g *Graph) AddEdge(edge Edge) { g.AddEdges([]Edge{edge}) }
+
+// AddEdges adds edges between nodes of the graph. An edge whose child has no
+// children takes constant time. All others together take time that is linear in
+// the number of edges below their children.
+func (g *Graph) AddEdges(edges []Edge) {
+	var inheritances []inheritance
+	for _, edge := range edges {
+		inheritances = g.updateAncestry(inheritances, edge)
+		child, parent := &g.nodes[edge.Child], &g.nodes[edge.Parent]
+		g.edges = append(g.edges, edgeRecord{Edge: edge, nextParent: child.firstParent, nextChild: parent.firstChild})
+		child.firstParent, parent.firstChild = link(len(g.edges)), link(len(g.edges))
+	}
+	g.propagateOrigins(inheritances)
 }
 
 // SetPublicKey makes node a signer. The node must have no key yet, and no other
@@ -166,7 +182,7 @@ func (g *Graph) Children(node Node) iter.Seq[Node] {
 // ListDescendants returns, once each, the nodes that have an ancestor in
 // ancestors. That includes those nodes themselves.
 func (g *Graph) ListDescendants(ancestors []Node) []Node {
-	g.visited = extendWithZeros(g.visited, len(g.nodes))
+	g.extendFlags()
 	var descendants []Node
 	visitNode := func(node Node) {
 		if !g.visited[node] {
@@ -182,7 +198,7 @@ func (g *Graph) ListDescendants(ancestors []Node) []Node {
 			visitNode(child)
 		}
 	}
-	g.setVisited(descendants, false)
+	setFlags(g.visited, descendants, false)
 	return descendants
 }
 
@@ -196,7 +212,7 @@ func (g *Graph) appendAncestors(ancestors, descendants []Node) []Node {
 		node     Node
 		nextEdge link
 	}
-	g.visited = extendWithZeros(g.visited, len(g.nodes))
+	g.extendFlags()
 	stack := make([]frame, 0, 64)
 	visitNode := func(node Node) {
 		if !g.visited[node] {
@@ -207,7 +223,7 @@ func (g *Graph) appendAncestors(ancestors, descendants []Node) []Node {
 	for _, node := range descendants {
 		for visitNode(node); len(stack) > 0; {
 			top := &stack[len(stack)-1]
-			if top.nextEdge == 0 {
+			if top.nextEdge == 0 || g.isFrontier[top.node] {
 				ancestors = append(ancestors, top.node)
 				stack = stack[:len(stack)-1]
 				continue
@@ -217,13 +233,17 @@ func (g *Graph) appendAncestors(ancestors, descendants []Node) []Node {
 			visitNode(edge.Parent)
 		}
 	}
-	g.setVisited(ancestors, false)
+	setFlags(g.visited, ancestors, false)
 	return ancestors
 }
 
-func (g *Graph) setVisited(nodes []Node, visited bool) {
+func (g *Graph) extendFlags() {
+	g.visited, g.isFrontier = extendWithZeros(g.visited, len(g.nodes)), extendWithZeros(g.isFrontier, len(g.nodes))
+}
+
+func setFlags(flags []bool, nodes []Node, value bool) {
 	for _, node := range nodes {
-		g.visited[node] = visited
+		flags[node] = value
 	}
 }
 

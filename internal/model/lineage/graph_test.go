@@ -29,13 +29,17 @@ func buildRandomGraph(random *rand.Rand, allowsCycles bool) (*Graph, [64]uint64)
 	for _, node := range addNodes(graph, len(ancestors)) {
 		ancestors[node] = 1 << node
 	}
+	var edges []Edge
 	for range random.IntN(130) {
 		child, parent := Node(random.IntN(64)), Node(random.IntN(64))
 		if !allowsCycles {
 			child, parent = min(child, parent), max(child, parent)
 		}
-		graph.AddEdge(Edge{child, parent})
+		edges = append(edges, Edge{child, parent})
 		ancestors[child] |= 1 << parent
+	}
+	for batch := range slices.Chunk(edges, 1+random.IntN(40)) {
+		graph.AddEdges(batch)
 	}
 	for via := range ancestors {
 		for node := range ancestors {
@@ -77,25 +81,6 @@ func TestRelationsMatchTransitiveClosure(t *testing.T) {
 			checkSelection(t, relations, all)
 			checkSelection(t, relations, all&bitset.Set(random.Uint32()))
 		}
-	}
-}
-
-func TestSketchIsSoundAndReportsWhenItIsComplete(t *testing.T) {
-	outcomeCounts := make(map[bool]int)
-	for seed := range uint64(500) {
-		graph, ancestors := buildRandomGraph(rand.New(rand.NewPCG(seed, 0)), seed%2 == 0)
-		sketch := graph.BuildSketch()
-		for node := range Node(63) {
-			relations, isComplete := sketch.Relate([]Node{node, node + 1})
-			outcomeCounts[isComplete]++
-			shared := ancestors[node] & ancestors[node+1]
-			if named, found := graph.FindNode(relations.SharedAncestor(0, 1)); found && shared>>named&1 == 0 || !found && isComplete && shared != 0 {
-				t.Fatalf("seed %d: nodes %d and %d share %b, but SharedAncestor is %q", seed, node, node+1, shared, relations.SharedAncestor(0, 1))
-			}
-		}
-	}
-	if len(outcomeCounts) != 2 {
-		t.Errorf("isComplete counts are %v, expected both outcomes", outcomeCounts)
 	}
 }
 

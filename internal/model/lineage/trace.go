@@ -2,6 +2,7 @@ package lineage
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -27,7 +28,7 @@ func (g *Graph) TraceSharedAncestor(firstID, secondID string) (Trace, error) {
 		}
 		nodes[index], trace.Paths[index] = node, []string{id}
 	}
-	trace.SharedAncestor = g.Relate(nodes[:]).SharedAncestor(0, 1)
+	trace.SharedAncestor = g.relateByTraversal(nodes[:], 0b11, math.MaxInt).SharedAncestor(0, 1)
 	if ancestor, found := g.FindNode(trace.SharedAncestor); found {
 		trace.Paths = [2][]string{g.findPath(nodes[0], ancestor), g.findPath(nodes[1], ancestor)}
 	}

@@ -163,10 +163,6 @@ func (c *lineageChange) applyTo(graph *lineage.Graph) {
 		publicKey, _ := c.promoted.GetPublicKey(source)
 		graph.SetPublicKey(node, publicKey)
 	}
-	for _, edge := range c.lateEdges {
-		graph.AddEdge(edge)
-	}
-	for _, edge := range c.edges {
-		graph.AddEdge(edge)
-	}
+	graph.AddEdges(c.lateEdges)
+	graph.AddEdges(c.edges)
 }

@@ -148,8 +148,8 @@ func TestWarningsMatchTheVerifiersWeights(t *testing.T) {
 	}
 	log := registrytest.NewLog(t, 1)
 	warnings := applyPlan(t, log, update)
-	if len(warnings) < 2*preciseWarningCount {
-		t.Fatalf("%d warnings, expected enough to use the sketch", len(warnings))
+	if len(warnings) < 32 {
+		t.Fatalf("%d warnings, expected at least 32", len(warnings))
 	}
 	text := strings.Join(warnings, "\n")
 	for _, epoch := range log.Epochs() {

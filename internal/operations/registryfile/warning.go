@@ -10,16 +10,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 )
 
-// preciseWarningCount is how many warnings always give the exact weight and the
-// lowest common ancestors, at the cost of a graph traversal each. Later ones may
-// give an upper bound and roots.
-const preciseWarningCount = 16
-
 // listWarnings describes, once each, the committees that cannot reach their
 // thresholds. All members must be in graph.
 func listWarnings(graph *lineage.Graph, committees []registry.Committee) []string {
 	var warnings []string
-	sketch := graph.BuildSketch()
 	isChecked := make(map[string]bool)
 	for _, committee := range committees {
 		title := fmt.Sprintf("committee %q epoch %d", committee.Name, committee.Epoch)
@@ -33,11 +27,7 @@ func listWarnings(graph *lineage.Graph, committees []registry.Committee) []strin
 			nodes[index], _ = graph.FindNode(id)
 			everyone |= bitset.Only(index)
 		}
-		relations, isComplete := sketch.Relate(nodes)
-		isBelowThreshold := relations.SelectIndependent(everyone).Count() < committee.Threshold
-		if !isComplete && !isBelowThreshold || isBelowThreshold && len(warnings) < preciseWarningCount {
-			relations = graph.Relate(nodes)
-		}
+		relations := graph.Relate(nodes)
 		if counted := relations.SelectIndependent(everyone); counted.Count() < committee.Threshold {
 			warnings = append(warnings, fmt.Sprintf("%s cannot reach its threshold of %d: its %d members have a weight of at most %d, because %s",
 				title, committee.Threshold, len(nodes), counted.Count(), describeSharedAncestors(relations, counted, everyone&^counted)))
