@@ -29,6 +29,7 @@ func (m *mesh) placeNodes(ids ...topology.NodeID) authority.Signed {
 	book.Version++
 	for _, id := range ids {
 		book.Nodes[id].Peer = fmt.Sprintf("%s.version-%d", id, book.Version)
+		book.Nodes[id].API = book.Nodes[id].Peer
 	}
 	signed := m.signAddressBook()
 	for _, id := range ids {
@@ -53,7 +54,11 @@ func (m *mesh) placeAllNodes() {
 
 // findAddressedProcess returns the process that sender's address book leads to, or nil.
 func (n *node) findAddressedProcess(sender *process) *process {
-	address, choice := sender.verifier.Log.GetAddressBook().Nodes[n.id].Peer, int(n.routes>>sender.node.id&1)
+	return n.findProcessAt(sender.verifier.Log.GetAddressBook().Nodes[n.id].Peer, int(n.routes>>sender.node.id&1))
+}
+
+// findProcessAt returns a process that listens at address, or nil. Of two, choice selects one.
+func (n *node) findProcessAt(address string, choice int) *process {
 	for offset := range n.disks {
 		if d := n.disks[(choice+offset)%len(n.disks)]; d.process != nil && d.address == address {
 			return d.process

@@ -62,7 +62,7 @@ func (k *checker) observeCall(c *call) {
 	history := k.getHistory(c.key)
 	if count := len(history.calls); count > 0 {
 		previous := history.calls[count-1]
-		k.mesh.markIf(racingCertificates, previous.result == nil && previous.process.isRunning() && previous.digest != c.digest)
+		k.mesh.markIf(racingCertificates, previous.result == nil && previous.decider.isRunning() && previous.digest != c.digest)
 	}
 	c.start = k.getPromises(c.key)
 	history.addCall(c)
@@ -70,7 +70,19 @@ func (k *checker) observeCall(c *call) {
 }
 
 func (k *checker) checkResult(c *call) {
-	k.observeLog(c.process)
+	if p, isCoordinator := c.decider.(*process); isCoordinator {
+		k.observeLog(p)
+	}
+	if k.mesh.liars != nil {
+		k.mesh.liars.checkResult(c)
+		return
+	}
+	if c.result.Reason == certificate.ReasonRollbackDetected && !k.mesh.restores.isRolledBack {
+		reportViolation("the rollback audit", "%s raised a false alarm for %s", c.decider, c.submission)
+	}
+	if c.isDecided() {
+		c.reachedCount = c.decider.countReachedOwners(c)
+	}
 	counted := k.checkSigners(c)
 	switch history := k.getHistory(c.key); c.result.Verdict {
 	case certificate.VerdictAccept:
@@ -78,7 +90,7 @@ func (k *checker) checkResult(c *call) {
 		k.checkAcceptance(c, history)
 		history.accepted = c
 		k.checkMarkDurability(history)
-		k.mesh.markIf(acceptanceWithStaleDisk, k.mesh.countStale(c.process.node.group) > 0)
+		k.mesh.markIf(acceptanceWithStaleDisk, k.mesh.countStale(k.locateKey(c.key)) > 0)
 	case certificate.VerdictRefuse:
 		k.checkWeight(c, counted)
 		k.checkRefusal(c, history)
@@ -108,7 +120,7 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 			isJustified = c.valid&signer == 0
 		}
 		if !isJustified {
-			reportViolation("signer status", "%s reported %s as %s for %s", c.process, result.ID, result.Status, c.submission)
+			reportViolation("signer status", "%s reported %s as %s for %s", c.decider, result.ID, result.Status, c.submission)
 		}
 	}
 	return counted
@@ -118,34 +130,31 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 // those that it could know. In a settled mesh the bounds are equal.
 func (k *checker) checkWeight(c *call, counted signerSet) {
 	if quarantined := counted & c.start.stored.accused; quarantined != 0 {
-		reportViolation("P3", "%s counted the quarantined signer %d for %s", c.process, quarantined.First(), c.submission)
+		reportViolation("P3", "%s counted the quarantined signer %d for %s", c.decider, quarantined.First(), c.submission)
+	}
+	if proven := counted & c.decider.getProvenSigners(); proven != 0 {
+		reportViolation("pending evidence", "%s counted signer %d for %s, although it had a proof", c.decider, proven.First(), c.submission)
 	}
 	lowest, highest := k.logged.computeWeight(c.valid&^k.equivocators), c.start.stored.computeWeight(counted)
 	if weight := c.result.Weight; weight != counted.Count() || weight < lowest || weight > highest {
 		reportViolation("P4", "%s gave weight %d with %d counted signers to %s, expected %d to %d",
-			c.process, weight, counted.Count(), c.submission, lowest, highest)
+			c.decider, weight, counted.Count(), c.submission, lowest, highest)
 	}
 }
 
 func (k *checker) checkAcceptance(c *call, history *keyHistory) {
 	if earlier := history.accepted; earlier != nil && earlier.digest != c.digest {
-		reportViolation("P1", "%s accepted %s, and %s accepted %s", earlier.process, earlier.submission, c.process, c.submission)
+		reportViolation("P1", "%s accepted %s, and %s accepted %s", earlier.decider, earlier.submission, c.decider, c.submission)
 	}
-	reachedCount := 1
-	for _, replyEvent := range c.process.mergeReplyEvents {
-		if replyEvent > c.startEvent {
-			reachedCount++
-		}
-	}
-	if reachedCount < k.mesh.layout.Majority() {
-		reportViolation("P2", "%s accepted %s after hearing from %d owners", c.process, c.submission, reachedCount)
+	if c.reachedCount < k.mesh.layout.Majority() {
+		reportViolation("P2", "%s accepted %s after hearing from %d owners", c.decider, c.submission, c.reachedCount)
 	}
 	if c.result.Weight < k.logged.getThreshold(c.key) || c.start.stored.isSealed(c.key) {
-		reportViolation("the verdict rule", "%s accepted %s, which is sealed or below its threshold", c.process, c.submission)
+		reportViolation("the verdict rule", "%s accepted %s, which is sealed or below its threshold", c.decider, c.submission)
 	}
 	for _, refused := range c.start.refused {
 		if refused.digest == c.digest && c.valid&^refused.valid == 0 {
-			reportViolation("refusal finality", "%s refused %s, then %s accepted %s", refused.process, refused.submission, c.process, c.submission)
+			reportViolation("refusal finality", "%s refused %s, then %s accepted %s", refused.decider, refused.submission, c.decider, c.submission)
 		}
 	}
 }
@@ -157,7 +166,7 @@ func (k *checker) checkRefusal(c *call, history *keyHistory) {
 		isJustified = k.logged.isSealed(c.key) || k.findEpoch(c.key).IsRestored()
 	}
 	if !isJustified {
-		reportViolation("the verdict rule", "%s refused %s as %s", c.process, c.submission, c.result.Reason)
+		reportViolation("the verdict rule", "%s refused %s as %s", c.decider, c.submission, c.result.Reason)
 	}
 	k.mesh.markIf(lostQuorum, c.result.Reason == certificate.ReasonQuorumLost)
 }
@@ -166,18 +175,18 @@ func (k *checker) checkListedDigests(c *call, history *keyHistory) {
 	const property = "possiblyAcceptedDigests"
 	listed := c.result.PossiblyAcceptedDigests
 	if c.result.HistoryIncomplete && !k.mayLackHistory(c.key) {
-		reportViolation(property, "%s reported an incomplete history for %s", c.process, c.submission)
+		reportViolation(property, "%s reported an incomplete history for %s", c.decider, c.submission)
 	}
 	if accepted := c.start.accepted; accepted != nil && !c.result.HistoryIncomplete {
 		if !slices.Contains(listed, accepted.digest) {
-			reportViolation(property, "%s refused %s without listing %s", c.process, c.submission, accepted.submission)
+			reportViolation(property, "%s refused %s without listing %s", c.decider, c.submission, accepted.submission)
 		}
 		k.mesh.markIf(refusalAfterAcceptance, accepted.digest != c.digest)
 	}
 	threshold := k.logged.getThreshold(c.key)
 	for _, digest := range listed {
 		if !slices.ContainsFunc(history.calls, func(other *call) bool { return other.digest == digest && other.valid.Count() >= threshold }) {
-			reportViolation(property, "%s listed digest %x for %s, but it never had a quorum", c.process, digest[:2], c.key)
+			reportViolation(property, "%s listed digest %x for %s, but it never had a quorum", c.decider, digest[:2], c.key)
 		}
 	}
 }

@@ -20,44 +20,96 @@ var (
 	updateCache cache[string, authority.Signed]
 )
 
+// decider counts owners' replies: a coordinating process, or a service.
+type decider interface {
+	fmt.Stringer
+	isRunning() bool
+	// countReachedOwners returns how many owners of c's key had replies reach the
+	// decider after c began. It is valid only while the decider answers c.
+	countReachedOwners(c *call) int
+	// getProvenSigners returns the signers whose proofs came with those replies.
+	getProvenSigners() signerSet
+}
+
 // call is one request for a verdict. It implements coordinator.Responder.
 type call struct {
 	submission
-	process *process
+	mesh    *mesh
+	decider decider
 	// start is what had been promised when the call began.
 	start      promises
 	startEvent uint64
 	result     *certificate.Result // nil until answered
+	// reachedCount is the decider's countReachedOwners at a verdict.
+	reachedCount int
+	// onResult is set if the call came to an API port, which forwards where necessary.
+	onResult func(*call)
+}
+
+func (m *mesh) beginCall(d decider, s submission) *call {
+	c := &call{submission: s, mesh: m, decider: d, startEvent: m.eventCount}
+	m.logf("%s is asked for %s", d, &c.submission)
+	m.checker.observeCall(c)
+	return c
 }
 
 func (c *call) Respond(result *certificate.Result) {
 	if c.result != nil {
-		reportViolation("the responder's contract", "%s answered %s twice", c.process, c.submission)
+		reportViolation("the responder's contract", "%s answered %s twice", c.decider, c.submission)
 	}
 	copied := *result
 	copied.Signers, copied.PossiblyAcceptedDigests = slices.Clone(result.Signers), slices.Clone(result.PossiblyAcceptedDigests)
 	c.result = &copied
-	c.process.mesh.logf("%s answers %s: %s, %s", c.process, &c.submission, result.Verdict, result.Reason)
-	c.process.mesh.checker.checkResult(c)
+	c.mesh.logf("%s answers %s: %s, %s", c.decider, &c.submission, result.Verdict, result.Reason)
+	c.mesh.checker.checkResult(c)
+	if c.onResult != nil {
+		c.onResult(c)
+	}
 }
 
-// Redirect counts as a hold: a retry stands in for forwarding.
-func (c *call) Redirect(topology.GroupID, time.Time) {
-	hold := certificate.NewHold(certificate.ReasonNoMajority)
-	c.Respond(&hold)
+// Redirect counts as a hold, unless the call came to an API port.
+func (c *call) Redirect(group topology.GroupID, arrival time.Time) {
+	if c.onResult != nil {
+		c.decider.(*process).forward(c, group, arrival)
+	} else {
+		c.Respond(new(certificate.NewHold(certificate.ReasonNoMajority)))
+	}
 }
 
 func (c *call) isDecided() bool {
 	return c.result != nil && c.result.Verdict != certificate.VerdictHold
 }
 
+// countReachedOwners implements decider. A coordinator always reaches itself.
+func (p *process) countReachedOwners(c *call) int {
+	count := 1
+	for _, replyEvent := range p.mergeReplyEvents {
+		if replyEvent > c.startEvent {
+			count++
+		}
+	}
+	return count
+}
+
+// getProvenSigners implements decider. Only services get proofs ahead of a reply.
+func (*process) getProvenSigners() signerSet { return 0 }
+
+// submit makes p coordinate s.
 func (p *process) submit(s submission) *call { return p.submitCertificate(s, s.buildCertificate()) }
 
 // submitCertificate sends a certificate that s describes.
 func (p *process) submitCertificate(s submission, built certificate.Certificate) *call {
-	c := &call{submission: s, process: p, startEvent: p.mesh.eventCount}
-	p.mesh.logf("%s is asked for %s", p, &c.submission)
-	p.mesh.checker.observeCall(c)
+	return p.verify(p.mesh.beginCall(p, s), built)
+}
+
+// serve is submit at the API port: p asks for votes if it cannot coordinate.
+func (p *process) serve(s submission, onResult func(*call)) *call {
+	c := p.mesh.beginCall(p, s)
+	c.onResult = onResult
+	return p.verify(c, s.buildCertificate())
+}
+
+func (p *process) verify(c *call, built certificate.Certificate) *call {
 	p.runEvent(func() {
 		p.verifier.Coordinator.Verify(&coordinator.Request{Certificate: built, Client: "client", Responder: c})
 	})
@@ -103,16 +155,16 @@ func (m *mesh) applyUpdate(update *registry.Update) {
 	m.runUntil(func() error { return *result })
 }
 
-// decideAll submits each certificate to random owners until it is accepted or
+// decideAll submits each certificate anywhere until it is accepted or
 // refused. Like a real client, it asks again after a hold or a closed connection.
 func (m *mesh) decideAll(submissions ...submission) []*call {
 	calls := make([]*call, len(submissions))
 	m.runUntil(func() (err error) {
 		for index, s := range submissions {
-			if c := calls[index]; c == nil || !c.isDecided() && (c.result != nil || !c.process.isRunning()) {
-				calls[index] = m.drawProcess(m.checker.locateKey(s.key)).submit(s)
+			if c := calls[index]; c == nil || !c.isDecided() && (c.result != nil || !c.decider.isRunning()) {
+				calls[index] = m.submitAnywhere(s)
 			}
-			if !calls[index].isDecided() && err == nil {
+			if c := calls[index]; (c == nil || !c.isDecided()) && err == nil {
 				err = fmt.Errorf("%s is undecided", s)
 			}
 		}

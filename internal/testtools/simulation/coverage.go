@@ -46,6 +46,15 @@ const (
 	anchoredMeshRollback
 	resumedSnapshot
 	reportedSnapshot
+	directVerdict
+	coordinatedVerdict
+	forwardedVerdict
+	votesAfterCoordinator
+	obsoleteVote
+	carriedProof
+	repairedRegistryLog
+	brokenConnection
+	auditedGroup
 	situationCount
 )
 
@@ -91,6 +100,15 @@ var situationNames = [situationCount]string{
 	anchoredMeshRollback:     "anchors revealed the rollback of the whole mesh",
 	resumedSnapshot:          "a machine revealed a memory snapshot during faults",
 	reportedSnapshot:         "other nodes' reports revealed a memory snapshot",
+	directVerdict:            "a client decided on direct votes",
+	coordinatedVerdict:       "a client took a coordinator's verdict",
+	forwardedVerdict:         "a verifier decided on the votes that it had asked for",
+	votesAfterCoordinator:    "a coordinated client fell back to direct votes",
+	obsoleteVote:             "a superseded incarnation's vote arrived",
+	carriedProof:             "a client carried a proof to other owners",
+	repairedRegistryLog:      "a client asked owners for a longer registry log",
+	brokenConnection:         "a connection broke during a call",
+	auditedGroup:             "a client audited a group that had restarted",
 }
 
 func (s Situation) String() string { return situationNames[s] }

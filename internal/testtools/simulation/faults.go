@@ -83,6 +83,7 @@ func startFaults(m *mesh, duration time.Duration) {
 		m.schedule(m.drawDuration(duration), func() { g.injectFault(g.drawTarget()) })
 	}
 	g.startTriggers(m.now + duration)
+	g.startServiceFaults()
 }
 
 // startTriggers aims faults at the sender or receiver of one kind of message.
@@ -103,6 +104,9 @@ func (m *mesh) stopFaults() {
 	m.logf("the faults stop")
 	m.conditions, m.network.onSend = healthyConditions, nil
 	m.network.removeFilters()
+	for _, s := range m.services {
+		s.removeCuts()
+	}
 	for _, p := range m.processes {
 		if p.store.isReadFailing = false; p.isRunning() {
 			p.unblockSync()

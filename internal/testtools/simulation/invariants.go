@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -95,7 +96,7 @@ func (k *checker) hasMajority(group topology.GroupID, matches func(*process) boo
 func (k *checker) checkDurability(group topology.GroupID) {
 	k.checkLogDurability(group)
 	for _, history := range k.histories {
-		if history.accepted != nil && history.accepted.process.node.group == group {
+		if history.accepted != nil && k.locateKey(history.key) == group {
 			k.checkMarkDurability(history)
 		}
 	}
@@ -152,7 +153,7 @@ func (k *checker) checkSettled() error {
 			return fmt.Errorf("%s has a proposal or a proof that is not in the log", n.id)
 		}
 	}
-	if err := k.mesh.checkCopiesSettled(); err != nil {
+	if err := cmp.Or(k.mesh.checkCopiesSettled(), k.mesh.checkServicesIdle()); err != nil {
 		return err
 	}
 	if pending := k.log.GetPendingBarriers(); len(pending) > 0 {

@@ -1,4 +1,4 @@
-// Package simulation runs the production verifiers of a whole mesh on one
+// Package simulation runs the production verifiers and clients of a whole mesh on one
 // goroutine, with a simulated clock, network and disks. A seed determines the
 // mesh, the workload, the faults and the order of all events.
 //
@@ -101,6 +101,12 @@ type mesh struct {
 	// processes has every process ever started, indexed by its link minus 1.
 	processes []*process
 
+	// services has the running collectors, and clients those that the workload calls
+	// with the probability serviceRate.
+	services, clients []*service
+	serviceRate       float64
+	liars             *liars
+
 	now    time.Duration
 	events eventQueue
 	// eventCount counts the events that have started, so it orders observations.
@@ -172,6 +178,10 @@ func (m *mesh) drawBool(probability float64) bool {
 
 func (m *mesh) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(m.random.Int64N(int64(limit) + 1))
+}
+
+func (m *mesh) drawClockBase() time.Time {
+	return time.Unix(1_800_000_000, 0).Add(m.drawDuration(maxClockOffset))
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {

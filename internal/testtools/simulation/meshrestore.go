@@ -22,6 +22,8 @@ type restoreHistory struct {
 	abandonedDisks []image
 	// isForkExpected turns the comparison of the nodes' logs off.
 	isForkExpected bool
+	// isRolledBack lasts from a rollback of the whole mesh to its restore.
+	isRolledBack bool
 }
 
 func (h *restoreHistory) chooseID() uint64 {
@@ -51,6 +53,7 @@ func (m *mesh) runMeshRestore() {
 	}
 	m.applyUpdate(update)
 	m.waitUntilSettled()
+	m.restores.isRolledBack = false
 	// This epoch gets the ID of the abandoned one.
 	m.acceptInNewEpoch(m.drawGroup())
 	m.runFor(witnessDelay)
@@ -123,7 +126,7 @@ func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []imag
 	}
 	m.runFor(witnessDelay) // no connection outlives its machine's rollback
 	m.restores.abandonedLog, m.restores.sharedSize = m.checker.log, backup.checker.log.Size()
-	*m.checker = *backup.checker
+	*m.checker, m.restores.isRolledBack = *backup.checker, true
 	for _, n := range nodes {
 		n.start()
 	}

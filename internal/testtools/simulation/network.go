@@ -99,11 +99,14 @@ func (n *network) route(p *packet) {
 
 // transmit gives each packet its own delay, which reorders them.
 func (n *network) transmit(p *packet) {
-	m, limit := n.mesh, n.mesh.maxNetworkDelay
+	n.mesh.schedule(n.mesh.drawNetworkDelay(), func() { n.deliver(p) })
+}
+
+func (m *mesh) drawNetworkDelay() time.Duration {
 	if m.drawBool(m.longDelayRate) {
-		limit = maxLongDelay
+		return m.drawDuration(maxLongDelay)
 	}
-	m.schedule(m.drawDuration(limit), func() { n.deliver(p) })
+	return m.drawDuration(m.maxNetworkDelay)
 }
 
 // deliver resolves an address only now, so a packet can reach a process that

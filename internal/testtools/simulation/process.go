@@ -31,6 +31,8 @@ type process struct {
 	store    *store
 	verifier *protocol.Verifier
 	link     uint32
+	// forwarder is nil until the process first asks for votes.
+	forwarder *service
 	// clockBase is the process's time at simulated time zero.
 	clockBase time.Time
 	// tickTime is the time of the scheduled tick, or 0.
@@ -61,7 +63,7 @@ type process struct {
 
 func startProcess(n *node, d *disk) *process {
 	m := n.mesh
-	p := &process{mesh: m, node: n, disk: d, clockBase: time.Unix(1_800_000_000, 0).Add(m.drawDuration(maxClockOffset))}
+	p := &process{mesh: m, node: n, disk: d, clockBase: m.drawClockBase()}
 	m.processes = append(m.processes, p)
 	d.process, p.link, p.store = p, uint32(len(m.processes)), openStore(p)
 	for _, other := range n.disks {
@@ -222,6 +224,7 @@ func (p *process) crash() {
 	m.logf("%s stops", p)
 	m.markIf(crashDuringRecovery, !p.hasRecovered)
 	p.store.crash()
+	p.stopConnections()
 	p.disk.process = nil
 	switch isSuperseded := errors.Is(p.verifier.Err(), host.ErrSuperseded); {
 	case p.disk.isStray(), p.resumeCount > 0 && !isSuperseded:

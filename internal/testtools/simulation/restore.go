@@ -56,7 +56,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	conflicting := lost
 	conflicting.digest = buildDigest(1)
 	if early := m.drawProcess(group).submit(conflicting); m.waitForResult(early).Verdict != certificate.VerdictHold {
-		reportViolation("restore", "%s answered %s before its epochs were sealed", early.process, early.result.Verdict)
+		reportViolation("restore", "%s answered %s before its epochs were sealed", early.decider, early.result.Verdict)
 	}
 	m.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
 	m.waitUntilSettled()

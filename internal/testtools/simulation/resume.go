@@ -46,6 +46,7 @@ func (s *processSnapshot) resumeProcess(evidence resumeEvidence) {
 		p.node.crash()
 		p.disk.process = p
 	}
+	p.stopConnections()
 	s.memory.restoreMemory()
 	p.disk.image, p.store.image = s.disk, s.disk
 	p.store.records, p.store.isSyncing = slices.Clip(s.disk.records), false

@@ -108,7 +108,7 @@ func (m *mesh) requireHold(stale []*node, accepted submission) {
 		return nil
 	})
 	if c := m.drawProcess(stale[0].group).submit(accepted); m.waitForResult(c).Verdict != certificate.VerdictHold {
-		reportViolation("P5", "%s answered %s although %d disks of its group are stale", c.process, c.result.Verdict, len(stale))
+		reportViolation("P5", "%s answered %s although %d disks of its group are stale", c.decider, c.result.Verdict, len(stale))
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *scenario) expectVerdict(c *call, expected certificate.Verdict) *certifi
 	s.t.Helper()
 	result := s.waitForResult(c)
 	if result.Verdict != expected {
-		s.t.Fatalf("%s answered %s with %+v, expected %s", c.process, c.submission, result, expected)
+		s.t.Fatalf("%s answered %s with %+v, expected %s", c.decider, c.submission, result, expected)
 	}
 	return result
 }

@@ -54,6 +54,7 @@ func catchViolation(run func()) (err error) {
 
 func (m *mesh) runSchedule() {
 	w := &workload{mesh: m}
+	m.addServices()
 	isStartHealthy := m.drawBool(0.95)
 	for range 1 + m.random.IntN(2) {
 		if c := w.addCommittee(); isStartHealthy {
@@ -112,13 +113,13 @@ func (w *workload) finishUpdates() {
 	}
 }
 
-// compareVerdicts asks two random owners of a settled mesh for each certificate.
+// compareVerdicts asks a settled mesh twice for each certificate.
 func (m *mesh) compareVerdicts(submissions []submission) {
 	calls := m.decideAll(slices.Concat(submissions, submissions)...)
 	for index, s := range submissions {
 		first, second := calls[index], calls[index+len(submissions)]
 		if first.result.Verdict != second.result.Verdict || !slices.Equal(first.result.Signers, second.result.Signers) {
-			reportViolation("P4", "for %s, %s answered %+v and %s answered %+v", s, first.process, first.result, second.process, second.result)
+			reportViolation("P4", "for %s, %s answered %+v and %s answered %+v", s, first.decider, first.result, second.decider, second.result)
 		}
 	}
 }

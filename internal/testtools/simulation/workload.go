@@ -36,6 +36,7 @@ var requestKinds = []func(*workload){
 	(*workload).submitConflict,
 	(*workload).submitRace,
 	(*workload).submitAgain,
+	(*workload).submitBatch,
 	(*workload).readRecord,
 	(*workload).registerCommittee,
 	(*workload).declareParent,
@@ -90,8 +91,12 @@ func (w *workload) drawUsedKey() certificate.Key {
 	return drawElement(w.random, w.submissions...).key
 }
 
-// sendNewCertificate usually sends a quorum, and sometimes too few or forged signatures.
 func (w *workload) sendNewCertificate(key certificate.Key, digestNumber int) {
+	w.submitAnywhere(w.addSubmission(key, digestNumber))
+}
+
+// addSubmission usually draws a quorum, and sometimes too few or forged signatures.
+func (w *workload) addSubmission(key certificate.Key, digestNumber int) submission {
 	c := w.committees[slices.IndexFunc(w.committees, func(c committee) bool { return c.Name == key.Committee && c.Epoch == key.Epoch })]
 	s := submission{key: key, digest: buildDigest(digestNumber)}
 	s.valid = w.drawSubset(c.members, drawElement(w.random, 1, c.Threshold, c.Threshold, c.Threshold+1, signerCount))
@@ -100,13 +105,7 @@ func (w *workload) sendNewCertificate(key certificate.Key, digestNumber int) {
 		s.valid &^= s.forged
 	}
 	w.submissions = append(w.submissions, s)
-	w.sendCertificate(s)
-}
-
-func (w *workload) sendCertificate(s submission) {
-	if p := w.drawProcess(w.checker.locateKey(s.key)); p != nil {
-		p.submit(s)
-	}
+	return s
 }
 
 func (w *workload) sendUpdate(update *registry.Update) {
@@ -130,7 +129,22 @@ func (w *workload) submitAgain() {
 	if len(w.submissions) == 0 || w.drawBool(0.3) {
 		w.sendNewCertificate(w.drawUsedKey(), 0)
 	} else {
-		w.sendCertificate(drawElement(w.random, w.submissions...))
+		w.submitAnywhere(drawElement(w.random, w.submissions...))
+	}
+}
+
+// submitBatch has one coordinator merge several certificates in one batch of events.
+func (w *workload) submitBatch() {
+	group := w.checker.locateKey(w.drawUsedKey())
+	p := w.drawProcess(group)
+	if p == nil {
+		return
+	}
+	p.pause(0)
+	for range 4 {
+		if key := w.drawKey(); w.checker.locateKey(key) == group {
+			p.submit(w.addSubmission(key, 0))
+		}
 	}
 }
 

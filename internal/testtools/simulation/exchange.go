@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+// exchange is what the network carried for one request ID of a service. The checker
+// judges the collector by it, and reads none of the collector's own state.
+type exchange struct {
+	submission
+	// startEvent is the event in which the first request left.
+	startEvent uint64
+	// voters are the nodes whose votes have reached the service.
+	voters []*node
+	// proven are the signers whose proofs have reached the service.
+	proven signerSet
+	// served is the coordinator's call, once its response has reached the service.
+	served *call
+}
+
+type exchangeLog struct {
+	exchanges map[clientwire.RequestID]*exchange
+	// current is the exchange whose reply the collector is handling, or nil.
+	current *exchange
+}
+
+// observeRequest returns the submission of the open call whose certificate is being sent.
+func (s *service) observeRequest(id clientwire.RequestID, sent *certificate.Certificate) submission {
+	index := slices.IndexFunc(s.openCalls, func(c *call) bool {
+		return c.key == sent.Key && c.digest == sent.HeadDigest && slices.Equal(c.buildCertificate().Signatures, sent.Signatures)
+	})
+	if index < 0 {
+		reportViolation("the client's contract", "%s sent a certificate for %s that no open call has", s, sent.Key)
+	}
+	if s.exchanges[id] == nil {
+		s.exchanges[id] = &exchange{submission: s.openCalls[index].submission, startEvent: s.mesh.eventCount}
+	}
+	return s.openCalls[index].submission
+}
+
+// observeAudit continues, under a new ID, the exchange whose votes caused the audit.
+// The verdict is fixed by then, so later replies to the old ID belong to neither.
+func (s *service) observeAudit(id clientwire.RequestID) {
+	s.exchanges[id] = new(*s.current)
+	s.mesh.mark(auditedGroup)
+}
+
+func (s *service) observeResponse(id clientwire.RequestID, served *call) {
+	s.current = s.exchanges[id]
+	s.current.served = served
+}
+
+func (s *service) observeReply(sender *node, message clientwire.Message) {
+	m := s.mesh
+	if m.trace != nil {
+		m.logf("%s > %s %T %s", sender.id, s, message, byteArrayPattern.ReplaceAllString(fmt.Sprintf("%+v", message), "…"))
+	}
+	switch reply := message.(type) {
+	case *clientwire.Vote:
+		s.current = s.exchanges[reply.ID]
+		if !slices.Contains(s.current.voters, sender) {
+			s.current.voters = append(s.current.voters, sender)
+		}
+		m.markIf(obsoleteVote, reply.Vector[m.layout.Slot(sender.id)] < sender.incarnation)
+	case *clientwire.Proofs:
+		for _, proof := range reply.Evidence {
+			s.exchanges[reply.ID].proven |= findSignerByKey(proof.PublicKey)
+		}
+	case *clientwire.AuditReply:
+		s.current = s.exchanges[reply.ID]
+	}
+}
+
+// countReachedOwners implements decider. It counts only the votes on c's own
+// certificate, for a request that left after c began.
+func (s *service) countReachedOwners(c *call) int {
+	m, e := s.mesh, s.current
+	if e == nil || e.submission != c.submission || e.startEvent < c.startEvent {
+		return 0
+	}
+	if served := e.served; served != nil && served.result.Verdict == c.result.Verdict {
+		m.mark(coordinatedVerdict)
+		return served.reachedCount
+	}
+	m.markIf(directVerdict, s.host == nil)
+	m.markIf(forwardedVerdict, s.host != nil)
+	m.markIf(votesAfterCoordinator, s.collector.IsCoordinated)
+	return m.countOwners(m.checker.locateKey(c.key), func(owner *node) bool { return slices.Contains(e.voters, owner) })
+}
+
+// getProvenSigners implements decider.
+func (s *service) getProvenSigners() signerSet {
+	if s.current == nil {
+		return 0
+	}
+	return s.current.proven
+}

@@ -1,0 +1,197 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/protocol/voter"
+)
+
+// serviceTimeout is the deadline of a service's call. It allows a few attempts.
+const serviceTimeout = 4 * time.Second
+
+// service runs the production collector, as a payment service's Go client does or,
+// if host is set, as that verifier's forwarder does.
+type service struct {
+	mesh      *mesh
+	name      string
+	collector *collector.Collector
+	directory *collector.Directory
+	host      *process
+	clockBase time.Time
+	// tickTime is the time of the scheduled tick, or 0.
+	tickTime  time.Duration
+	isStopped bool
+
+	openCalls   []*call
+	connections []*connection
+	// cuts has the partitions that stall this service's connections.
+	cuts []*cut
+	// isForgingProofs adds false proofs to the requests for votes.
+	isForgingProofs bool
+	exchangeLog
+}
+
+// serviceConfig is a Go client's configuration.
+type serviceConfig struct {
+	isCoordinated bool
+	// learnsReplicas leaves the group size out, as a config.json of the first release does.
+	learnsReplicas bool
+	// seeds are the configured endpoints. The default is every node.
+	seeds []*node
+}
+
+func (m *mesh) addService(config serviceConfig) *service {
+	if config.seeds == nil {
+		config.seeds = m.nodes
+	}
+	var seeds []string
+	for _, n := range config.seeds {
+		seeds = append(seeds, n.getHostName())
+	}
+	replicas := m.layout.Replicas
+	if config.learnsReplicas {
+		replicas = 0
+	}
+	return m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, replicas), config.isCoordinated)
+}
+
+func (m *mesh) startService(name string, directory *collector.Directory, isCoordinated bool) *service {
+	s := &service{mesh: m, name: name, directory: directory, clockBase: m.drawClockBase()}
+	s.exchanges = make(map[clientwire.RequestID]*exchange)
+	s.collector = collector.New(collector.Config{
+		Directory: directory, Environment: s, IsCoordinated: isCoordinated, Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)),
+	})
+	m.services = append(m.services, s)
+	return s
+}
+
+func (s *service) String() string { return s.name }
+
+func (s *service) isRunning() bool { return !s.isStopped }
+
+func (s *service) getTime() time.Time { return s.clockBase.Add(s.mesh.now) }
+
+// runEvent drives the collector as package router does.
+func (s *service) runEvent(handle func()) {
+	if s.isStopped {
+		return
+	}
+	s.collector.SetTime(s.getTime())
+	handle()
+	s.collector.Tick()
+	s.scheduleTick()
+	for _, finished := range s.collector.TakeFinished(nil) {
+		finished.Complete()
+	}
+}
+
+func (s *service) scheduleTick() {
+	next, isWaiting := s.collector.GetNextTick()
+	tickTime := next.Sub(s.clockBase)
+	if !isWaiting || s.tickTime != 0 && s.tickTime <= tickTime {
+		return
+	}
+	s.tickTime = tickTime
+	s.mesh.schedule(tickTime-s.mesh.now, func() {
+		if s.tickTime == tickTime {
+			s.tickTime = 0
+			s.runEvent(func() {})
+		}
+	})
+}
+
+// submit is the Go client's Submit.
+func (s *service) submit(submitted submission) *call {
+	return s.startCall(submitted, &collector.Call{Retries: true, Deadline: s.getTime().Add(serviceTimeout)})
+}
+
+// submitOnce is the Go client's SubmitOnce.
+func (s *service) submitOnce(submitted submission) *call {
+	return s.startCall(submitted, &collector.Call{Deadline: s.getTime().Add(serviceTimeout)})
+}
+
+func (s *service) startCall(submitted submission, request *collector.Call) *call {
+	c := s.mesh.beginCall(s, submitted)
+	s.runCall(c, request)
+	return c
+}
+
+func (s *service) runCall(c *call, request *collector.Call) {
+	built := c.buildCertificate()
+	request.Certificate = &built
+	request.Done = func(result *certificate.Result, err error) {
+		if (result == nil) == (err == nil) || errors.Is(err, collector.ErrRejected) && s.mesh.liars == nil || s.getTime().After(request.Deadline) {
+			reportViolation("the client's contract", "%s ended %s with %+v and %v, %v after its deadline", s, c.submission, result, err, s.getTime().Sub(request.Deadline))
+		}
+		s.openCalls = slices.DeleteFunc(s.openCalls, func(open *call) bool { return open == c })
+		built = certificate.Certificate{} // exposes a collector that uses the certificate after Done
+		if err != nil {
+			result = new(certificate.NewHold(certificate.ReasonNoMajority))
+		}
+		c.Respond(result)
+	}
+	s.openCalls = append(s.openCalls, c)
+	s.runEvent(func() { s.collector.Start(request) })
+}
+
+// forward collects the votes for a call that p cannot coordinate, as package node does.
+func (p *process) forward(c *call, group topology.GroupID, arrival time.Time) {
+	m := p.mesh
+	if p.forwarder == nil {
+		p.forwarder = m.startService("the forwarder of "+p.String(), collector.NewDirectory(nil, m.layout.Replicas), false)
+		p.forwarder.host, p.forwarder.clockBase = p, p.clockBase
+	}
+	f, book := p.forwarder, p.verifier.Log.GetAddressBook()
+	f.directory.SetNodes(book.Version, voter.ListNodes(book, 0, len(book.Nodes)))
+	c.decider = f
+	deadline := arrival.Add(collector.AttemptTimeout)
+	if deadline.Before(f.getTime()) {
+		deadline = f.getTime() // p was paused
+	}
+	f.runCall(c, &collector.Call{Client: "client", Stripes: topology.Stripes{group}, Deadline: deadline})
+}
+
+// stopConnections ends what p's memory held of the API port. After a power loss no
+// client is told, until it sends again.
+func (p *process) stopConnections() {
+	m := p.mesh
+	if f := p.forwarder; f != nil {
+		f.isStopped, p.forwarder = true, nil
+		m.services = slices.DeleteFunc(m.services, func(other *service) bool { return other == f })
+	}
+	isSilent := len(m.services) > 0 && m.drawBool(0.3)
+	for _, s := range m.services {
+		for _, c := range s.connections {
+			if c.server == p {
+				c.server = nil
+				if !isSilent {
+					c.reset()
+				}
+			}
+		}
+	}
+}
+
+// checkServicesIdle returns nil if every call has ended and every frame has arrived.
+func (m *mesh) checkServicesIdle() error {
+	for _, s := range m.services {
+		if len(s.openCalls) > 0 {
+			return fmt.Errorf("%s has not finished %s", s, s.openCalls[0].submission)
+		}
+		if count := s.collector.CountOpenAttempts(); count > 0 {
+			reportViolation("the client's contract", "%s has %d attempts but no call", s, count)
+		}
+		if slices.ContainsFunc(s.connections, func(c *connection) bool { return len(c.toServer.steps) > 0 }) {
+			return fmt.Errorf("%s has a request in transit", s)
+		}
+	}
+	return nil
+}
