@@ -98,6 +98,8 @@ type Result struct {
 	HistoryIncomplete bool
 	// RetryAfter is the suggested delay after a hold.
 	RetryAfter time.Duration
+	// Receipt is set in an acceptance that was requested with a receipt.
+	Receipt *Receipt
 }
 
 // NewHold returns a hold with the retry delay that suits reason.

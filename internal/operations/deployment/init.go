@@ -162,7 +162,7 @@ func generateMesh(options Options) (*Mesh, error) {
 	return &Mesh{
 		Genesis:     settings.getGenesis(),
 		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
-		CA:          ca,
+		CA:          ca.WithReplicas(replicas),
 		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
 		settings:    settings,
 	}, nil

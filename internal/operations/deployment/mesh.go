@@ -49,6 +49,7 @@ func LoadMesh(meshDirectory string) (*Mesh, error) {
 	if mesh.CA, err = identity.LoadCA(directory); err != nil {
 		return nil, fmt.Errorf("load the CA, which only a backup of this admin directory can replace: %w", err)
 	}
+	mesh.CA = mesh.CA.WithReplicas(mesh.Genesis.Replicas)
 	if _, err := readAddressBook(directory, mesh.Authority.Anchor(), &mesh.AddressBook); err != nil {
 		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory", err, addressBookFile)
 	}

@@ -13,6 +13,8 @@ type VoteRequest struct {
 	Client      string
 	Certificate certificate.Certificate
 	Repair      Repair
+	// IncludeReceipt asks the owner to sign its vote if it endorses.
+	IncludeReceipt bool
 }
 
 // Repair carries what some owners knew to the others, so that their next votes agree.
@@ -32,6 +34,7 @@ func (m *VoteRequest) Code(c *codec.Coder) {
 	codec.Certificate(&m.Certificate, c)
 	codec.Uint(c, &m.Repair.RegistrySize)
 	codec.Slice(c, &m.Repair.Proofs, codec.Evidence)
+	c.Bool(&m.IncludeReceipt)
 }
 
 // Positions is a set of indexes into a certificate's signatures.
@@ -80,6 +83,10 @@ type Vote struct {
 
 	// Signers is an encoded SignerList. A client decodes that of one vote only.
 	Signers []byte
+	// Attestation is an encoded Attestation in an endorsement for a receipt, and otherwise
+	// empty. Attested is not sent: the client sets it once it has verified the signature.
+	Attestation []byte
+	Attested    *Attestation
 }
 
 func (*Vote) getKind() kind { return kindVote }
@@ -101,6 +108,7 @@ func (m *Vote) Code(c *codec.Coder) {
 	codec.Uint(c, &m.EpochCount)
 	codec.Uint(c, &m.AddressBookVersion)
 	c.Bytes(&m.Signers)
+	c.Bytes(&m.Attestation)
 }
 
 // SignerList describes each signature of a certificate, without its public key.

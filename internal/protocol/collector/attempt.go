@@ -61,7 +61,7 @@ func (c *Collector) startAttempt(call *Call, f *flow) {
 	f.openCount++
 	f.group.attemptCount++
 	a := c.openAttempt(call, f)
-	if !c.IsCoordinated || !c.askCoordinator(a) {
+	if !c.IsCoordinated || call.IncludeReceipt || !c.askCoordinator(a) {
 		c.startVoting(a)
 	}
 }
@@ -78,6 +78,7 @@ func (c *Collector) startVoting(a *attempt) {
 // askOwners sends the attempt's request to the owners at slots that are not skipped.
 func (c *Collector) askOwners(a *attempt, slots quorum.Slots, isNeeded bool) {
 	c.voteRequest = clientwire.VoteRequest{ID: a.id, Client: a.call.Client, Certificate: *a.call.Certificate, Repair: a.repair.Repair}
+	c.voteRequest.IncludeReceipt = a.call.IncludeReceipt
 	frame := c.encode(&c.voteRequest)
 	for slot := range slots.All() {
 		if link := a.flow.group.getVoteLink(c, slot, isNeeded); link != nil {
@@ -129,7 +130,7 @@ func (c *Collector) handleVote(link *Link, vote *clientwire.Vote) {
 	kept := &a.votes[slot]
 	marks, signers := append(kept.Marks[:0], vote.Marks...), append(kept.Signers[:0], vote.Signers...)
 	*kept = *vote
-	kept.Marks, kept.Signers = marks, signers
+	kept.Marks, kept.Signers, kept.Attestation = marks, signers, nil
 	a.voted |= bitset.Only(slot)
 	c.advanceVoting(a)
 }

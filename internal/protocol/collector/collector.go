@@ -75,6 +75,9 @@ type Call struct {
 	Deadline time.Time
 	// Retries repeats the call after a hold or an error.
 	Retries bool
+	// IncludeReceipt counts an endorsement only if it is signed (receipt.go). Such a
+	// call asks for votes also in coordinated mode, and must have no Endpoint.
+	IncludeReceipt bool
 	// Done gets the verdict or, at the deadline, the last hold. It gets an error
 	// if no verifier answered.
 	Done func(*certificate.Result, error)
@@ -108,6 +111,7 @@ type Collector struct {
 	// verifiedProofs spares the calls that share a new equivocator a second check.
 	verifiedProofs map[certificate.Evidence]struct{}
 	finished       []*Call
+	signatureCheck *SignatureCheck
 
 	// These are reused, so that a call allocates little more than its result.
 	idleAttempts []*attempt

@@ -40,7 +40,8 @@ func isAgreement(a, b *clientwire.Vote) bool {
 // or one owner's false vector would block its group.
 func findDecidingVotes(votes []clientwire.Vote, usable quorum.Slots, majority int) quorum.Slots {
 	return quorum.FindCompatible(usable, majority, func(a, b int) bool {
-		return isAgreement(&votes[a], &votes[b]) && !votes[a].Vector.Fences(b, &votes[b].Vector)
+		return canShareReceipt(votes[a].Attested, votes[b].Attested) &&
+			isAgreement(&votes[a], &votes[b]) && !votes[a].Vector.Fences(b, &votes[b].Vector)
 	})
 }
 
@@ -73,7 +74,7 @@ func (c *Collector) deliverVerdict(a *attempt, deciding quorum.Slots) {
 // seal, a mark or a gap in the history is reported if any of them reports it.
 func (c *Collector) combineVotes(a *attempt, deciding quorum.Slots) (*certificate.Result, error) {
 	first := &a.votes[deciding.First()]
-	result := &certificate.Result{Verdict: first.Verdict, Reason: first.Reason}
+	result := &certificate.Result{Verdict: first.Verdict, Reason: first.Reason, Receipt: buildReceipt(a.votes, deciding)}
 	if first.Verdict == certificate.VerdictHold {
 		*result = certificate.NewHold(first.Reason)
 	}

@@ -140,7 +140,9 @@ func (c *Collector) HandleFrame(link *Link, frame []byte) error {
 	switch m := message.(type) {
 	case *clientwire.Vote:
 		c.lookups.recordAnswer(link)
-		c.handleVote(link, m)
+		if !c.deferToSignatureCheck(link, m) {
+			c.handleVote(link, m)
+		}
 	case *clientwire.AuditReply:
 		c.handleAuditReply(link, m)
 	case *clientwire.LookupReply:

@@ -47,7 +47,7 @@ func BenchmarkHandshake(b *testing.B) {
 	} {
 		root := replaceKey(*ca.certificate, generate(), nil)
 		issue := func(name string) *Credentials {
-			return requireValue(newCredentials(root.Leaf, replaceKey(*issueCredentials(ca, name).keyPair.Leaf, generate(), root)))
+			return requireValue(newCredentials(root.Leaf, replaceKey(*issueCredentials(ca, name).getKeyPair().Leaf, generate(), root)))
 		}
 		for _, exchange := range []tls.CurveID{tls.X25519MLKEM768, tls.X25519} {
 			b.Run(keyType+"/"+exchange.String(), func(b *testing.B) {

@@ -29,6 +29,8 @@ type CA struct {
 	certificate *x509.Certificate
 	key         *ecdsa.PrivateKey
 	validity    time.Duration
+	// replicas is the group size that node certificates state, or 0 for none.
+	replicas int
 }
 
 // NewCA creates a self-signed certificate authority.
@@ -81,7 +83,9 @@ func (ca *CA) Save(directory string) error {
 
 // WithValidity returns a copy of ca that issues certificates with that lifetime.
 func (ca *CA) WithValidity(validity time.Duration) *CA {
-	return &CA{certificate: ca.certificate, key: ca.key, validity: validity}
+	copied := *ca
+	copied.validity = validity
+	return &copied
 }
 
 // NewCredentials issues a key and a certificate in memory. A node's certificate
@@ -151,6 +155,7 @@ func (ca *CA) signCertificate(template *x509.Certificate, publicKey crypto.Publi
 	if expiry := now.Add(ca.validity); ca.validity != DefaultValidity || expiry.After(template.NotAfter) {
 		template.NotAfter = expiry
 	}
+	ca.stateReplicas(template)
 	template.SerialNumber = nil // CreateCertificate generates a random one.
 	der, err := x509.CreateCertificate(rand.Reader, template, ca.certificate, publicKey, ca.key)
 	if err != nil {

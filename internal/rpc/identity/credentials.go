@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,8 +20,9 @@ type Credentials struct {
 	roots     *x509.CertPool
 	directory string // empty if the credentials exist only in memory
 
+	// keyPair is replaced under mutex, and may be read without it.
+	keyPair atomic.Pointer[tls.Certificate]
 	mutex   sync.Mutex
-	keyPair *tls.Certificate
 	// requiredHosts are the addresses at which others dial this identity.
 	requiredHosts []string
 	lastReload    reload
@@ -33,7 +35,9 @@ func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate) (*Credential
 	}
 	roots := x509.NewCertPool()
 	roots.AddCert(ca)
-	return &Credentials{identity: subject, ca: ca, roots: roots, keyPair: keyPair}, nil
+	credentials := &Credentials{identity: subject, ca: ca, roots: roots}
+	credentials.keyPair.Store(keyPair)
+	return credentials, nil
 }
 
 // LoadCredentials reads ca.pem, cert.pem and key.pem. The credentials adopt later

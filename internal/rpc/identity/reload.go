@@ -42,7 +42,7 @@ func (c *Credentials) Check() Condition {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reloadIfDue()
-	return Condition{InUse: c.checkLeaf(c.keyPair.Leaf), Files: c.lastReload.err}
+	return Condition{InUse: c.checkLeaf(c.keyPair.Load().Leaf), Files: c.lastReload.err}
 }
 
 // getKeyPair returns the newest usable key pair.
@@ -50,7 +50,7 @@ func (c *Credentials) getKeyPair() *tls.Certificate {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reloadIfDue()
-	return c.keyPair
+	return c.keyPair.Load()
 }
 
 func (c *Credentials) reloadIfDue() {
@@ -80,7 +80,7 @@ func (c *Credentials) adoptFiles() error {
 	if err := c.checkLeaf(keyPair.Leaf); err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(c.directory, certificateFile), err)
 	}
-	c.keyPair = keyPair
+	c.keyPair.Store(keyPair)
 	return nil
 }
 

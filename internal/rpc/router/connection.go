@@ -63,8 +63,16 @@ func (c *connection) handleConnect(node topology.NodeID, generation topology.Key
 
 // HandleFrame implements transport.Handler.
 func (c *connection) HandleFrame(payload []byte) error {
-	defer c.router.endEvent()
-	return c.router.beginEvent().HandleFrame(c.link, payload)
+	r := c.router
+	err := r.beginEvent().HandleFrame(c.link, payload)
+	check := r.collector.TakeSignatureCheck()
+	r.endEvent()
+	if check != nil {
+		check.Run(r.voteChecker)
+		r.beginEvent().HandleSignatureCheck(check)
+		r.endEvent()
+	}
+	return err
 }
 
 // HandleIdle implements transport.Handler.

@@ -23,14 +23,17 @@ type Config struct {
 	Directory *collector.Directory
 	// IsCoordinated sends each call to one owner, which asks the others.
 	IsCoordinated bool
+	// VoteChecker verifies the signatures of calls with IncludeReceipt.
+	VoteChecker collector.VoteChecker
 }
 
 // Router holds the calls and connections of one identity. It is safe for concurrent use.
 type Router struct {
-	tls       *tls.Config
-	directory *collector.Directory
-	ctx       context.Context // ends with Close
-	cancel    context.CancelFunc
+	tls         *tls.Config
+	directory   *collector.Directory
+	voteChecker collector.VoteChecker
+	ctx         context.Context // ends with Close
+	cancel      context.CancelFunc
 
 	mutex     sync.Mutex
 	collector *collector.Collector
@@ -43,7 +46,7 @@ type Router struct {
 
 // New returns a router without connections.
 func New(config Config) *Router {
-	r := &Router{tls: config.TLS, directory: config.Directory}
+	r := &Router{tls: config.TLS, directory: config.Directory, voteChecker: config.VoteChecker}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.collector = collector.New(collector.Config{
 		Directory: config.Directory, Environment: environment{r}, IsCoordinated: config.IsCoordinated,

@@ -1,0 +1,130 @@
+// Package attestation defines the bytes that an owner signs for a receipt, and
+// which signed votes may form one. Integers are big-endian. A vote's leaf is:
+//
+//	"qcmesh/receipt-vote/v1\n"
+//	uint8 length | mesh name
+//	32-byte genesis hash
+//	uint8 replicas
+//	uint8 length | committee name
+//	uint64 epoch
+//	uint64 round
+//	32-byte head digest
+//	uint8 threshold
+//	uint8 count | 32-byte public key of each counted signer
+//	uint8 length | client name
+//	uint32 node
+//	uint64 time, in microseconds since 1970
+//	uint64 registry size | 32-byte registry head
+//	for each slot: uint64 incarnation | uint64 minimum key generation
+//
+// The leaves of a batch form a Merkle tree (tree.go), and the owner signs:
+//
+//	"qcmesh/receipt-root/v1\n"
+//	uint16 leaf count
+//	32-byte root
+//
+// The signing key is also the node's TLS key. A message that TLS signs is longer
+// than 64 bytes in every version and this one has 57, so neither can pass for the other.
+package attestation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+const (
+	voteDomain = "qcmesh/receipt-vote/v1\n"
+	rootDomain = "qcmesh/receipt-root/v1\n"
+)
+
+// Signer holds a node's key. It is called off the event loop, and does not block.
+type Signer interface {
+	// SignMessage returns a signature of message, and the X.509 certificate of the
+	// key that made it. The caller does not modify either.
+	SignMessage(message []byte) (signature, nodeCertificate []byte, err error)
+}
+
+func appendLeaf(buffer []byte, a *certificate.Acceptance, vote *certificate.ReceiptVote) []byte {
+	buffer = appendName(append(buffer, voteDomain...), a.Mesh)
+	buffer = append(append(buffer, a.GenesisHash[:]...), byte(a.Replicas))
+	buffer = appendName(buffer, a.Committee)
+	buffer = binary.BigEndian.AppendUint64(buffer, a.Epoch)
+	buffer = binary.BigEndian.AppendUint64(buffer, a.Round)
+	buffer = append(append(buffer, a.HeadDigest[:]...), byte(a.Threshold), byte(len(a.Signers)))
+	for index := range a.Signers {
+		buffer = append(buffer, a.Signers[index][:]...)
+	}
+	buffer = appendName(buffer, a.Client)
+	buffer = binary.BigEndian.AppendUint32(buffer, vote.Node)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(vote.Time.UnixMicro()))
+	buffer = append(binary.BigEndian.AppendUint64(buffer, vote.RegistrySize), vote.RegistryHead[:]...)
+	for _, owner := range vote.Owners {
+		buffer = binary.BigEndian.AppendUint64(buffer, owner.Incarnation)
+		buffer = binary.BigEndian.AppendUint64(buffer, owner.MinKeyGeneration)
+	}
+	return buffer
+}
+
+func appendName(buffer []byte, name string) []byte {
+	return append(append(buffer, byte(len(name))), name...)
+}
+
+// BuildRootMessage returns the bytes that an owner signs for a batch.
+func BuildRootMessage(root Hash, leafCount int) []byte {
+	return append(binary.BigEndian.AppendUint16([]byte(rootDomain), uint16(leafCount)), root[:]...)
+}
+
+// Validate checks that an honest owner could have signed vote for a. It verifies no signature.
+func Validate(a *certificate.Acceptance, vote *certificate.ReceiptVote) error {
+	for _, name := range [][2]string{{"mesh", a.Mesh}, {"committee", a.Committee}, {"client", a.Client}} {
+		if err := certificate.ValidateName(name[0], name[1]); err != nil {
+			return err
+		}
+	}
+	switch {
+	case a.Replicas < 1 || a.Replicas > topology.MaxReplicas:
+		return fmt.Errorf("replicas is %d, expected 1 to %d", a.Replicas, topology.MaxReplicas)
+	case len(vote.Owners) != a.Replicas:
+		return fmt.Errorf("owners has %d elements, but replicas is %d", len(vote.Owners), a.Replicas)
+	case len(a.Signers) > certificate.MaxMembers:
+		return fmt.Errorf("signers has %d elements, at most %d are allowed", len(a.Signers), certificate.MaxMembers)
+	case a.Threshold < 1 || a.Threshold > len(a.Signers):
+		return fmt.Errorf("threshold is %d, expected 1 to the %d counted signers", a.Threshold, len(a.Signers))
+	}
+	for index, signer := range a.Signers {
+		if slices.Contains(a.Signers[:index], signer) {
+			return fmt.Errorf("signer %s is counted twice", signer)
+		}
+	}
+	return CheckPair(a.Replicas, vote, vote)
+}
+
+// IsSameAcceptance reports whether a and b are equal.
+func IsSameAcceptance(a, b *certificate.Acceptance) bool {
+	return a.Mesh == b.Mesh && a.GenesisHash == b.GenesisHash && a.Replicas == b.Replicas && a.Key == b.Key &&
+		a.HeadDigest == b.HeadDigest && a.Threshold == b.Threshold && slices.Equal(a.Signers, b.Signers) && a.Client == b.Client
+}
+
+// CheckPair returns an error if vote shows that other must not count beside it.
+// Both must have replicas elements in Owners.
+func CheckPair(replicas int, vote, other *certificate.ReceiptVote) error {
+	layout, node, otherNode := topology.Layout{Replicas: replicas}, topology.NodeID(vote.Node), topology.NodeID(other.Node)
+	slot := layout.Slot(otherNode)
+	switch known := vote.Owners[slot]; {
+	case layout.Group(node) != layout.Group(otherNode):
+		return fmt.Errorf("%s is in group %d, but %s is in group %d", node, layout.Group(node), otherNode, layout.Group(otherNode))
+	case vote.RegistrySize == other.RegistrySize && vote.RegistryHead != other.RegistryHead:
+		return fmt.Errorf("%s and %s have different registry logs of size %d", node, otherNode, vote.RegistrySize)
+	case known.Incarnation > other.Owners[slot].Incarnation:
+		return fmt.Errorf("%s had fenced the vote of %s: its incarnation is %d, expected at least %d",
+			node, otherNode, other.Owners[slot].Incarnation, known.Incarnation)
+	case known.MinKeyGeneration > other.KeyGeneration:
+		return fmt.Errorf("%s knew that the key of %s was revoked: its generation is %d, expected at least %d",
+			node, otherNode, other.KeyGeneration, known.MinKeyGeneration)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+// Package receipt checks receipts offline, and reads and writes them as JSON. A
+// receipt proves that a majority of a key's owners saved an acceptance. The check
+// needs only the mesh's CA, and no verifier or clock.
+//
+//	checker, err := receipt.LoadChecker("ca.pem")
+//	saved, err := receipt.ReadFile("receipt.json")
+//	if checker.Check(saved) == nil {
+//		// The mesh accepted saved.HeadDigest for saved.Key.
+//	}
+package receipt
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+)
+
+// minUncertifiedVotes is the majority of the default group of five. Fewer nodes must
+// not be able to make themselves a majority by claiming a small group.
+const minUncertifiedVotes = 3
+
+// ErrUnknownReplicas is wrapped by the error for a receipt of one or two votes whose
+// group size neither the CA nor Checker.Replicas confirms.
+var ErrUnknownReplicas = errors.New("no node certificate in the receipt states the group size")
+
+// Checker checks the receipts of one mesh. It is safe for concurrent use.
+type Checker struct {
+	// Mesh, if set, is the required mesh name.
+	Mesh string
+	// Replicas, if set, is the required group size. Node certificates normally state it.
+	Replicas int
+
+	authorities *x509.CertPool
+	mutex       sync.Mutex
+	// nodeKeys has the verified node certificates, by their DER encoding.
+	nodeKeys map[string]*nodeKey
+}
+
+// NewChecker returns a checker that trusts the nodes of authorities, which must be
+// the present and past CAs of one mesh.
+func NewChecker(authorities *x509.CertPool) *Checker {
+	if authorities == nil {
+		authorities = x509.NewCertPool() // a nil pool would trust the system's CAs
+	}
+	return &Checker{authorities: authorities, nodeKeys: make(map[string]*nodeKey)}
+}
+
+// LoadChecker is NewChecker for a PEM file with one or more CA certificates.
+func LoadChecker(caPath string) (*Checker, error) {
+	authorities, err := identity.ReadAuthorityPool(caPath)
+	if err != nil {
+		return nil, err
+	}
+	return NewChecker(authorities), nil
+}
+
+// Check returns nil if every vote of r is authentic, and the votes are from a majority
+// of one group and do not fence one another. It then vouches for all fields of r.
+func (c *Checker) Check(r *certificate.Receipt) error {
+	switch {
+	case r == nil || len(r.Votes) == 0:
+		return errors.New("the receipt has no votes")
+	case len(r.Votes) > topology.MaxReplicas:
+		return fmt.Errorf("votes has %d elements, at most %d are allowed", len(r.Votes), topology.MaxReplicas)
+	case c.Mesh != "" && r.Mesh != c.Mesh:
+		return fmt.Errorf("mesh is %.128q, expected %q", r.Mesh, c.Mesh)
+	case c.Replicas != 0 && r.Replicas != c.Replicas:
+		return fmt.Errorf("replicas is %d, expected %d", r.Replicas, c.Replicas)
+	}
+	isSizeConfirmed := c.Replicas != 0
+	for index := range r.Votes {
+		key, err := c.verifyVote(&r.Acceptance, &r.Votes[index])
+		if err != nil {
+			return fmt.Errorf("vote of %s: %w", topology.NodeID(r.Votes[index].Node), err)
+		}
+		isSizeConfirmed = isSizeConfirmed || key.replicas != 0
+	}
+	if err := checkMajority(r); err != nil {
+		return err
+	}
+	if !isSizeConfirmed && len(r.Votes) < minUncertifiedVotes {
+		return fmt.Errorf("%w, and %d votes cannot prove that it is %d", ErrUnknownReplicas, len(r.Votes), r.Replicas)
+	}
+	return nil
+}
+
+func checkMajority(r *certificate.Receipt) error {
+	for index := range r.Votes {
+		for otherIndex := range r.Votes {
+			vote, other := &r.Votes[index], &r.Votes[otherIndex]
+			if index != otherIndex && vote.Node == other.Node {
+				return fmt.Errorf("%s has two votes", topology.NodeID(vote.Node))
+			}
+			if err := attestation.CheckPair(r.Replicas, vote, other); err != nil {
+				return err
+			}
+		}
+	}
+	if majority := (topology.Layout{Replicas: r.Replicas}).Majority(); len(r.Votes) < majority {
+		return fmt.Errorf("the receipt has %d votes, expected at least %d of %d owners", len(r.Votes), majority, r.Replicas)
+	}
+	return nil
+}
+
+// CheckVote returns nil if a node of the mesh signed vote for acceptance. One vote
+// does not prove an acceptance; Check does.
+func (c *Checker) CheckVote(acceptance *certificate.Acceptance, vote *certificate.ReceiptVote) error {
+	_, err := c.verifyVote(acceptance, vote)
+	return err
+}
+
+func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certificate.ReceiptVote) (*nodeKey, error) {
+	if err := attestation.Validate(acceptance, vote); err != nil {
+		return nil, err
+	}
+	root, err := attestation.ComputeRoot(attestation.HashLeaf(acceptance, vote), vote.LeafIndex, vote.LeafCount, vote.Path)
+	if err != nil {
+		return nil, err
+	}
+	key, err := c.loadNodeKey(vote.NodeCertificate, vote.Time)
+	switch {
+	case err != nil:
+		return nil, err
+	case key.node != topology.NodeID(vote.Node):
+		return nil, fmt.Errorf("the certificate is that of %s", key.node)
+	case key.generation != topology.KeyGeneration(vote.KeyGeneration):
+		return nil, fmt.Errorf("keyGeneration is %d, but the certificate states %d", vote.KeyGeneration, key.generation)
+	case key.replicas != 0 && key.replicas != acceptance.Replicas:
+		return nil, fmt.Errorf("replicas is %d, but the certificate states %d", acceptance.Replicas, key.replicas)
+	}
+	return key, key.verifySignature(attestation.BuildRootMessage(root, vote.LeafCount), vote.Signature)
+}
