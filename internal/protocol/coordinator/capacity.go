@@ -3,6 +3,8 @@ package coordinator
 import (
 	"math"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	hardTargetLatency  = 600 * time.Millisecond
 	adjustmentInterval = 200 * time.Millisecond
 	minLimit           = 64
-	maxSoftLimit       = maxOpenRequests * 15 / 16
+	maxSoftLimit       = admission.MaxCertificates * 15 / 16
 	// The bounds on one adjustment. A single stall must not close the node.
 	minAdjustment, maxAdjustment = 0.5, 4
 )
@@ -45,7 +47,7 @@ func (c *capacity) adjustLimits(now time.Time, openCount int) {
 	if now.Sub(c.adjustedAt) >= adjustmentInterval && (c.sampleCount > 0 || openCount == 0) {
 		*c = capacity{
 			softLimit:  min(c.scaleLimit(c.softLimit, softTargetLatency), maxSoftLimit),
-			hardLimit:  min(c.scaleLimit(c.hardLimit, hardTargetLatency), maxOpenRequests),
+			hardLimit:  min(c.scaleLimit(c.hardLimit, hardTargetLatency), admission.MaxCertificates),
 			adjustedAt: now,
 		}
 	}

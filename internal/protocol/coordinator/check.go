@@ -19,6 +19,14 @@ const (
 	pipelineDepth     = 2
 )
 
+const (
+	// checksPerTurn ends a batch at this many signature checks per waiting client. A batch
+	// cannot be interrupted, so this bounds how long one client delays another.
+	checksPerTurn = 128
+	// checksPerProof is the cost of a proof, whose two signatures are checked singly.
+	checksPerProof = 16
+)
+
 // checked is the outcome of a certificate's signature checks.
 type checked struct {
 	// members has, for each signature, the signer's member index or -1.
@@ -64,7 +72,7 @@ func (c *Coordinator) newBatch() *batch {
 // round trip. Without load nothing waits.
 func (c *Coordinator) getMinBatchSize() int {
 	// Only a merging operation can time out, and those in flight may have later deadlines.
-	if c.host.IsDue(c.admission.earliestDeadline.Add(-resendInterval)) {
+	if c.host.IsDue(c.queue.earliestDeadline.Add(-resendInterval)) {
 		return 0
 	}
 	if c.IsOversubscribed && c.inFlightCount > 0 {
@@ -75,14 +83,15 @@ func (c *Coordinator) getMinBatchSize() int {
 
 // startChecks hands the queued requests to free workers.
 func (c *Coordinator) startChecks() {
-	if c.admission.queuedCount < c.getMinBatchSize() {
+	if c.queue.queuedCount < c.getMinBatchSize() {
 		return
 	}
-	for len(c.batches) > 0 && c.admission.queuedCount > 0 {
-		size := min(max(c.admission.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.admission.queuedCount)
+	for len(c.batches) > 0 && c.queue.queuedCount > 0 {
+		size := min(max(c.queue.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.queue.queuedCount)
 		b := popLast(&c.batches)
-		for range size {
-			o := c.admission.dequeue()
+		for checkCount := checksPerTurn * c.queue.countTurns(); checkCount > 0 && len(b.operations) < size; {
+			o := c.queue.dequeue()
+			checkCount -= len(o.Certificate.Signatures) + checksPerProof*len(o.Repair.Proofs)
 			o.accused, o.isInFlight = o.epoch.Accused, true
 			c.inFlightCount++
 			b.operations = append(b.operations, o)

@@ -21,20 +21,20 @@ func TestQueuedRequestStartsBeforeItsDeadline(t *testing.T) {
 		c := New(h, nil, nil, Config{WorkerCount: 2, IsOversubscribed: isOversubscribed})
 		addRequests := func(count int, deadline time.Time) {
 			for range count {
-				permit, _ := c.admission.acquire(storage.Key{Round: uint64(c.admission.openCount)}, "client")
-				c.admission.enqueue(&operation{epoch: new(registry.Epoch), permit: permit, deadline: deadline})
+				permit, _ := c.queue.acquire(storage.Key{Round: uint64(c.queue.openCount)}, c.queue.getClient("client"))
+				c.queue.enqueue(&operation{Request: new(Request), epoch: new(registry.Epoch), permit: permit, deadline: deadline})
 			}
 			c.startChecks()
 		}
 		addRequests(minSplitBatchSize, h.Now.Add(RequestTimeout))
 		addRequests(1, h.Now.Add(RequestTimeout))
 		deadline := h.Now.Add(RequestTimeout - time.Second) // a WaitTime of 1 s
-		if addRequests(1, deadline); c.admission.queuedCount != 2 {
-			t.Fatalf("IsOversubscribed %t: queuedCount is %d behind a batch, expected 2", isOversubscribed, c.admission.queuedCount)
+		if addRequests(1, deadline); c.queue.queuedCount != 2 {
+			t.Fatalf("IsOversubscribed %t: queuedCount is %d behind a batch, expected 2", isOversubscribed, c.queue.queuedCount)
 		}
 		h.Now = deadline.Add(-time.Millisecond)
-		if c.startChecks(); c.admission.queuedCount != 0 {
-			t.Errorf("IsOversubscribed %t: queuedCount is %d at the deadline, expected 0", isOversubscribed, c.admission.queuedCount)
+		if c.startChecks(); c.queue.queuedCount != 0 {
+			t.Errorf("IsOversubscribed %t: queuedCount is %d at the deadline, expected 0", isOversubscribed, c.queue.queuedCount)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package coordinator is a verifier's request path. A certificate passes admission
-// (admission.go) and has its signatures checked (check.go). The verifier then either
+// (queue.go) and has its signatures checked (check.go). The verifier then either
 // gives its own vote as one owner (vote.go), or coordinates: it merges the
 // certificate at a majority of the owners, whose replies decide it (decide.go).
 package coordinator
@@ -15,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
@@ -27,11 +28,7 @@ import (
 // RequestTimeout is the time after which an undecided request is held.
 const RequestTimeout = 1500 * time.Millisecond
 
-// maxEpochLookups bounds the requests that wait for an unknown epoch. They pass
-// no admission, and must not fill the queue that registry updates also use.
-const maxEpochLookups = registrylog.MaxWaiters / 2
-
-var errTooManyLookups = fmt.Errorf("%w: %d requests already wait for an unknown committee epoch", host.ErrUnavailable, maxEpochLookups)
+var errTooManyLookups = fmt.Errorf("%w: too many requests already wait for an unknown committee epoch", host.ErrUnavailable)
 
 // Request is one certificate to decide.
 type Request struct {
@@ -83,6 +80,8 @@ type SignatureVerifier interface {
 
 // Config holds a coordinator's inputs.
 type Config struct {
+	// Policy outlives the coordinator. If it is nil, the coordinator creates its own.
+	Policy     *admission.Policy
 	Signatures SignatureVerifier
 	// WorkerCount bounds the batches of signatures that are checked at once.
 	WorkerCount int
@@ -97,7 +96,7 @@ type Coordinator struct {
 	log     *registrylog.Log
 	replica *replica.Replica
 
-	admission     admission
+	queue         requestQueue
 	quota         quota
 	inFlightCount int
 	batches       []*batch // idle ones, one per free worker
@@ -109,7 +108,6 @@ type Coordinator struct {
 	unsyncedVotes []unsyncedVote
 	nextAnnounce  time.Time
 	reads         []*read
-	lookupCount   int
 	flushedSize   uint64
 
 	// These are reused, so that a request allocates nothing.
@@ -121,9 +119,13 @@ type Coordinator struct {
 
 // New returns a coordinator for the keys of owner's group.
 func New(h *host.Host, log *registrylog.Log, owner *replica.Replica, config Config) *Coordinator {
+	if config.Policy == nil {
+		config.Policy = admission.NewPolicy(admission.Config{ThreadCount: config.WorkerCount})
+	}
+	config.Policy.ReleaseAll(admission.Lookups) // those of a coordinator that failed
 	c := &Coordinator{
 		Config: config, host: h, log: log, replica: owner,
-		admission:   newAdmission(),
+		queue:       newRequestQueue(config.Policy),
 		quota:       make(quota),
 		byRequestID: make(map[wire.RequestID]*operation),
 	}
@@ -142,14 +144,15 @@ func (c *Coordinator) buildHold(reason certificate.Reason) *certificate.Result {
 
 // Verify starts to decide request.
 func (c *Coordinator) Verify(request *Request) {
-	arrival := c.host.Now.Add(-request.WaitTime)
+	arrival, sender := c.host.Now.Add(-request.WaitTime), c.queue.getClient(request.Client)
+	sender.account.RecordActivity(c.host.Now)
 	if epoch := c.host.Registry.FindEpoch(request.Certificate.Committee, request.Certificate.Epoch); epoch != nil {
-		c.admit(request, epoch, arrival)
+		c.admit(request, sender, epoch, arrival)
 		return
 	}
-	c.FindEpoch(request.Certificate.Key, RequestTimeout-request.WaitTime, func(epoch *registry.Epoch, failure certificate.Reason) {
+	c.FindEpoch(sender.account, request.Certificate.Key, RequestTimeout-request.WaitTime, func(epoch *registry.Epoch, failure certificate.Reason) {
 		if epoch != nil {
-			c.admit(request, epoch, arrival)
+			c.admit(request, sender, epoch, arrival)
 		} else {
 			request.Responder.Respond(c.buildHold(failure))
 		}
@@ -158,12 +161,12 @@ func (c *Coordinator) Verify(request *Request) {
 
 // FindEpoch calls done with key's committee epoch, or with nil and the reason for
 // a hold. It reports an unknown epoch only after a majority read of the registry log.
-func (c *Coordinator) FindEpoch(key certificate.Key, timeout time.Duration, done func(*registry.Epoch, certificate.Reason)) {
+func (c *Coordinator) FindEpoch(account *admission.Account, key certificate.Key, timeout time.Duration, done func(*registry.Epoch, certificate.Reason)) {
 	if epoch := c.host.Registry.FindEpoch(key.Committee, key.Epoch); epoch != nil {
 		done(epoch, 0)
 		return
 	}
-	c.syncEpoch(key, timeout, func(epoch *registry.Epoch, err error) {
+	c.syncEpoch(account, key, timeout, func(epoch *registry.Epoch, err error) {
 		switch {
 		case errors.Is(err, errTooManyLookups):
 			done(epoch, certificate.ReasonOverloaded)
@@ -177,32 +180,32 @@ func (c *Coordinator) FindEpoch(key certificate.Key, timeout time.Duration, done
 }
 
 // syncEpoch looks up key's committee epoch after a majority read of the log.
-func (c *Coordinator) syncEpoch(key certificate.Key, timeout time.Duration, done func(*registry.Epoch, error)) {
-	if c.lookupCount >= maxEpochLookups {
+func (c *Coordinator) syncEpoch(account *admission.Account, key certificate.Key, timeout time.Duration, done func(*registry.Epoch, error)) {
+	if !account.Acquire(admission.Lookups, 1) {
+		account.ChargeAlways(c.host.Now, admission.CostShed)
 		done(nil, errTooManyLookups)
 		return
 	}
-	c.lookupCount++
 	c.log.SyncWithTimeout(timeout, func(err error) {
-		c.lookupCount--
+		account.Release(admission.Lookups, 1)
 		done(c.host.Registry.FindEpoch(key.Committee, key.Epoch), err)
 	})
 }
 
-func (c *Coordinator) admit(request *Request, epoch *registry.Epoch, arrival time.Time) {
+func (c *Coordinator) admit(request *Request, sender *client, epoch *registry.Epoch, arrival time.Time) {
 	if c.log.GetSplitView() != nil {
 		request.Responder.Respond(c.buildHold(certificate.ReasonNoMajority))
 		return
 	}
 	if group := epoch.Stripes.Locate(request.Certificate.Key); group != c.host.Group || !c.replica.IsServing() {
+		sender.account.Charge(c.host.Now, admission.CostReply)
 		request.Responder.Redirect(group, arrival)
 		return
 	}
 	key := storage.Key{Space: epoch.ID, Round: request.Certificate.Round}
-	permit, exceeded := c.admission.acquire(key, request.Client)
+	permit, exceeded := c.queue.acquire(key, sender)
 	if exceeded != limitNone {
-		request.IsOverClientLimit = exceeded == limitClient
-		request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
+		c.shedRequest(request, sender.account, exceeded)
 		return
 	}
 	if len(c.idle) == 0 {
@@ -210,7 +213,19 @@ func (c *Coordinator) admit(request *Request, epoch *registry.Epoch, arrival tim
 	}
 	o := popLast(&c.idle)
 	o.Request, o.epoch, o.permit, o.deadline = request, epoch, permit, arrival.Add(RequestTimeout)
-	c.admission.enqueue(o)
+	c.queue.enqueue(o)
+}
+
+// shedRequest holds a request that exceeded a limit. A hold for a sprayed key is
+// charged at its real cost only, so that it does not delay the client's other keys.
+func (c *Coordinator) shedRequest(request *Request, account *admission.Account, exceeded limit) {
+	request.IsOverClientLimit = exceeded == limitClient
+	if request.IsOverClientLimit {
+		account.ChargeAlways(c.host.Now, admission.CostShed)
+	} else {
+		account.Charge(c.host.Now, admission.CostReply)
+	}
+	request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
 }
 
 func popLast[T any](values *[]T) T {
@@ -241,8 +256,8 @@ func (c *Coordinator) releaseOperation(o *operation) {
 			last.index, c.merging[o.index] = o.index, last
 		}
 	}
-	o.IsCongested = c.admission.isCongested(o.permit)
-	c.admission.release(o.permit)
+	o.IsCongested = o.permit.isCongested()
+	c.queue.release(o.permit)
 }
 
 func (c *Coordinator) recycleOperation(o *operation) {
@@ -255,7 +270,7 @@ func (c *Coordinator) recycleOperation(o *operation) {
 // processors, disks and the network.
 func (c *Coordinator) sampleLatency(o *operation) {
 	if o.isInFlight && !o.permit.isRepeat {
-		c.admission.capacity.addSample(RequestTimeout-o.WaitTime-o.deadline.Sub(c.host.Now), c.admission.openCount)
+		c.queue.capacity.addSample(RequestTimeout-o.WaitTime-o.deadline.Sub(c.host.Now), c.queue.openCount)
 	}
 }
 
@@ -275,9 +290,12 @@ func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *rec
 	}
 }
 
-// Handle processes a reply to a merge or a read and ignores any other message.
+// Handle processes a reply to a merge or a read. Another coordinator's merge only
+// tells the policy that its client depends on this node.
 func (c *Coordinator) Handle(from host.Peer, message wire.Message) {
 	switch m := message.(type) {
+	case *wire.Merge:
+		c.queue.getClient(m.Client).account.RecordActivity(c.host.Now)
 	case *wire.MergeReply:
 		c.handleMergeReply(from, m)
 	case *wire.ReadReply:
@@ -297,7 +315,7 @@ func (c *Coordinator) Flush() {
 
 // Tick handles timeouts.
 func (c *Coordinator) Tick() {
-	c.admission.capacity.adjustLimits(c.host.Now, c.admission.openCount)
+	c.queue.adjustLimits(c.host.Now)
 	c.revisitMerges()
 	c.revisitReads()
 }
@@ -310,7 +328,7 @@ func (c *Coordinator) revisitMerges() {
 }
 
 // HasOpenRequests reports whether an admitted request is still unanswered.
-func (c *Coordinator) HasOpenRequests() bool { return c.admission.openCount > 0 }
+func (c *Coordinator) HasOpenRequests() bool { return c.queue.openCount > 0 }
 
 // IsBusy reports whether a short timeout is running.
 func (c *Coordinator) IsBusy() bool { return len(c.merging) > 0 || len(c.reads) > 0 }

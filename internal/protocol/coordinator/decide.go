@@ -42,6 +42,8 @@ type operation struct {
 	isInFlight bool
 	// isLoading means that the operation waits for a read of the key's record.
 	isLoading bool
+	// isUnrecorded means that the key is sealed, and that the quota allows no new record.
+	isUnrecorded bool
 	checked
 	voting
 
@@ -91,28 +93,12 @@ func (c *Coordinator) beginMerging(o *operation) {
 	}
 }
 
-// startWithinQuota applies the quota only to a new key, since a known one may yield evidence.
 func (c *Coordinator) startWithinQuota(o *operation, stored *record.Record) {
-	if len(stored.Sets) > 0 || c.consumeQuota(o) {
+	if c.applyQuota(o, stored) {
 		c.startAttempt(o)
 	} else {
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
 	}
-}
-
-// needsQuota reports whether the certificate would be stored without reaching its threshold.
-func (c *Coordinator) needsQuota(o *operation) bool {
-	facts := c.getFacts(o)
-	return facts.Valid != 0 && verdict.Evaluate(&facts).Counted.Count() < o.epoch.Threshold
-}
-
-// consumeQuota charges the signers of a certificate that would create a record
-// without being accepted. One signer with allowance left admits all of it.
-func (c *Coordinator) consumeQuota(o *operation) (isAdmitted bool) {
-	for index := range o.statements.Members.All() {
-		isAdmitted = c.quota.consume(o.epoch.Members[index].PublicKey, c.host.Now) || isAdmitted
-	}
-	return isAdmitted
 }
 
 func (c *Coordinator) startAttempt(o *operation) {
@@ -132,7 +118,7 @@ func (c *Coordinator) sendAttempt(o *operation, skipped quorum.Slots) {
 		Dependency: h.DependOn(a.version),
 		ID:         a.id,
 		Key:        o.permit.key,
-		Statements: o.statements,
+		Statements: o.getMergedStatements(),
 		Unlogged:   a.unlogged,
 		Conflicts:  o.conflicts.Sets,
 		Client:     o.Client,

@@ -19,6 +19,8 @@ import (
 const (
 	maxOpenReads     = 1024
 	allOwnersTimeout = 100 * time.Millisecond
+	// readerAccountName is no identity's name. All reads of unknown epochs count for it.
+	readerAccountName = "(reads)"
 )
 
 // ErrUnknownCommittee reports a read of a committee epoch that is not registered.
@@ -72,7 +74,7 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 	if epoch := h.Registry.FindEpoch(key.Committee, key.Epoch); epoch != nil {
 		start(epoch, nil)
 	} else {
-		c.syncEpoch(key, RequestTimeout, start)
+		c.syncEpoch(c.Policy.GetAccount(readerAccountName), key, RequestTimeout, start)
 	}
 }
 

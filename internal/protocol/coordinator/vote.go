@@ -110,11 +110,11 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	case !c.replica.IsServing():
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 		return
-	case c.host.IsBacklogged(), len(stored.Sets) == 0 && c.needsQuota(o) && !c.consumeQuota(o):
+	case c.host.IsBacklogged(), !c.applyQuota(o, stored):
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
 		return
 	}
-	c.merge = wire.Merge{Key: o.permit.key, Statements: o.statements, Conflicts: o.conflicts.Sets, Client: o.Client}
+	c.merge = wire.Merge{Key: o.permit.key, Statements: o.getMergedStatements(), Conflicts: o.conflicts.Sets, Client: o.Client}
 	c.merge.Checkpoint.Size = o.epoch.Version
 	merged := c.replica.MergeRecord(o.epoch, &c.merge, stored)
 	o.conflicts.Join(&record.Record{Sets: merged.Conflicts})

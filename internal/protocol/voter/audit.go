@@ -7,6 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -14,6 +15,7 @@ import (
 // handleAudit reports which of a client's memories this owner shares. A client may
 // lie, so a difference changes nothing here.
 func (v *Voter) handleAudit(session Session, m *clientwire.AuditRequest) {
+	v.getAccount(session).ChargeAlways(v.host.Now, clientwire.MaxAuditedAcceptances*admission.CostDiskRead)
 	if count := len(m.Acceptances); count > clientwire.MaxAuditedAcceptances {
 		rejection := fmt.Sprintf("the audit has %d acceptances, at most %d are allowed", count, clientwire.MaxAuditedAcceptances)
 		session.Send(&clientwire.Abstention{ID: m.ID, Rejection: rejection})

@@ -1,9 +1,12 @@
 package voter
 
 import (
+	"time"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
@@ -11,12 +14,19 @@ import (
 // maxPageStripes bounds a page to about 50 KB, and its time on the event loop.
 const maxPageStripes = 32 << 10
 
+// costPerPageEntry is the CPU time to list and encode one node or placement.
+const costPerPageEntry = time.Microsecond
+
 func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
+	account := v.getAccount(session)
 	if m.Key.Committee == "" {
-		session.Send(v.buildPage(m))
+		page := v.buildPage(m)
+		account.ChargeAlways(v.host.Now, admission.CostShed+time.Duration(len(page.Nodes)+len(page.Placements))*costPerPageEntry)
+		session.Send(page)
 		return
 	}
-	v.coordinator.FindEpoch(m.Key, coordinator.RequestTimeout, func(epoch *registry.Epoch, failure certificate.Reason) {
+	account.ChargeAlways(v.host.Now, admission.CostReply)
+	v.coordinator.FindEpoch(account, m.Key, coordinator.RequestTimeout, func(epoch *registry.Epoch, failure certificate.Reason) {
 		if epoch == nil {
 			session.Send(&clientwire.Abstention{ID: m.ID, Reason: failure})
 			return
@@ -27,6 +37,12 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 		reply.Nodes = ListNodes(v.log.GetAddressBook(), first, first+layout.Replicas)
 		session.Send(reply)
 	})
+}
+
+// getAccount returns the account of the session's own identity.
+func (v *Voter) getAccount(session Session) *admission.Account {
+	client, _ := session.Authorize("") // the name is valid also with an error
+	return v.coordinator.Policy.GetAccount(client)
 }
 
 func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {

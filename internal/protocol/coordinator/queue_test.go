@@ -4,15 +4,16 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
+func newTestQueue() requestQueue { return newRequestQueue(admission.NewPolicy(admission.Config{})) }
+
 // admitRequest returns the queued operation, or nil if the request is held.
-func admitRequest(a *admission, round int, client string) *operation {
-	permit, exceeded := a.acquire(storage.Key{Round: uint64(round)}, client)
+func admitRequest(a *requestQueue, round int, client string) *operation {
+	permit, exceeded := a.acquire(storage.Key{Round: uint64(round)}, a.getClient(client))
 	if exceeded != limitNone {
 		return nil
 	}
@@ -21,7 +22,7 @@ func admitRequest(a *admission, round int, client string) *operation {
 	return o
 }
 
-func dequeueAll(a *admission) (order []*operation) {
+func dequeueAll(a *requestQueue) (order []*operation) {
 	for a.queuedCount > 0 {
 		order = append(order, a.dequeue())
 	}
@@ -29,7 +30,7 @@ func dequeueAll(a *admission) (order []*operation) {
 }
 
 func TestSprayedKeyDelaysOtherKeysByOneTurn(t *testing.T) {
-	a := newAdmission()
+	a := newTestQueue()
 	for index := range 5000 {
 		admitRequest(&a, 0, fmt.Sprint("client-", index%100))
 	}
@@ -49,7 +50,7 @@ func TestSprayedKeyDelaysOtherKeysByOneTurn(t *testing.T) {
 }
 
 func TestOneClientCannotFillKey(t *testing.T) {
-	a := newAdmission()
+	a := newTestQueue()
 	for range 5000 {
 		admitRequest(&a, 0, "greedy")
 	}
@@ -60,13 +61,13 @@ func TestOneClientCannotFillKey(t *testing.T) {
 
 func TestGreedyClientsLeaveCapacityAndTurns(t *testing.T) {
 	const greedyCount = 8
-	a := newAdmission()
-	for round := range 10 * maxOpenRequests {
+	a := newTestQueue()
+	for round := range 10 * admission.MaxCertificates {
 		admitRequest(&a, 1+round, fmt.Sprint("greedy-", round%greedyCount))
 	}
 	honest := admitRequest(&a, 0, "honest")
-	if a.openCount > maxOpenRequests {
-		t.Errorf("%d requests are open, expected at most %d", a.openCount, maxOpenRequests)
+	if a.openCount > admission.MaxCertificates {
+		t.Errorf("%d requests are open, expected at most %d", a.openCount, admission.MaxCertificates)
 	}
 	if index := slices.Index(dequeueAll(&a), honest); index < 0 || index > greedyCount {
 		t.Errorf("the honest request has index %d in the queue, expected 0 to %d", index, greedyCount)
@@ -74,7 +75,7 @@ func TestGreedyClientsLeaveCapacityAndTurns(t *testing.T) {
 }
 
 func TestClientsThatArriveInTurnLeaveCapacity(t *testing.T) {
-	a, round := newAdmission(), 1
+	a, round := newTestQueue(), 1
 	for index := range 100 {
 		for admitRequest(&a, round, fmt.Sprint("greedy-", index)) != nil {
 			round++
@@ -95,7 +96,7 @@ func TestClientsThatArriveInTurnLeaveCapacity(t *testing.T) {
 }
 
 func TestReleaseFreesAllState(t *testing.T) {
-	a := newAdmission()
+	a := newTestQueue()
 	for index := range 1000 {
 		admitRequest(&a, index%7, fmt.Sprint("client-", index%5))
 	}
@@ -104,22 +105,5 @@ func TestReleaseFreesAllState(t *testing.T) {
 	}
 	if a.openCount != 0 || len(a.keys) != 0 || len(a.repeats) != 0 || len(a.turns) != 0 {
 		t.Errorf("admission without requests has state %+v", a)
-	}
-}
-
-func TestQuotaAllowsBurstAndThenSteadyRate(t *testing.T) {
-	q, start := make(quota), time.Unix(1_800_000_000, 0)
-	for _, step := range []struct {
-		signer        byte
-		elapsed       time.Duration
-		expectedCount int
-	}{{1, 0, 1000}, {2, 0, 1000}, {1, time.Second, 200}, {1, time.Hour, 1000}} {
-		count := 0
-		for q.consume(certificate.PublicKey{step.signer}, start.Add(step.elapsed)) {
-			count++
-		}
-		if count != step.expectedCount {
-			t.Errorf("signer %d may create %d keys after %v, expected %d", step.signer, count, step.elapsed, step.expectedCount)
-		}
 	}
 }

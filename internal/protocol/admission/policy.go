@@ -1,0 +1,103 @@
+// Package admission is a verifier's overload policy. Each identity has one Account,
+// whichever protocols and connections it uses, and two mechanisms apply to it:
+//
+//   - What a request occupies (memory, a connection, a position in a queue) is a
+//     Resource. An identity may hold no more of one than remains free (share.go).
+//   - What a request consumes (CPU time, disk writes) passes a token bucket. An identity
+//     in debt is not read, so its excess waits in its own sockets, unparsed (rate.go).
+//
+// The package has no goroutine, clock or I/O, so the simulator runs it too. All
+// methods are safe for concurrent use. journal/isolation.md has the measurements.
+package admission
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// contentionPeriod is how long an identity counts as active after a request.
+const contentionPeriod = 10 * time.Second
+
+// Config describes a verifier's process. Zero values select one thread and
+// the maximum number of connections.
+type Config struct {
+	ThreadCount int
+	// ConnectionCount is how many file descriptors clients may use.
+	ConnectionCount int
+}
+
+// Policy holds the accounts of one verifier.
+type Policy struct {
+	cpuRate rate.Limit
+	pools   [resourceCount]pool
+	// accounts never loses an entry: there is one per identity that the CA issued.
+	accounts sync.Map
+	// congestionLimit is the number of undecided certificates at which senders should wait.
+	congestionLimit atomic.Int64
+	// pausedNanoseconds sums the pauses of all identities.
+	pausedNanoseconds atomic.Int64
+
+	// latest sent the latest request at latestAt, and another identity sent one at
+	// previousAt. Both times are Unix nanoseconds.
+	latest               atomic.Pointer[Account]
+	latestAt, previousAt atomic.Int64
+}
+
+// NewPolicy returns a policy without accounts.
+func NewPolicy(config Config) *Policy {
+	p := &Policy{cpuRate: cpuRatePerThread * rate.Limit(max(config.ThreadCount, 1))}
+	for resource := range p.pools {
+		p.pools[resource].capacity = resources[resource].capacity
+	}
+	connections := &p.pools[Connections]
+	connections.capacity = min(connections.capacity, cmp.Or(int64(config.ConnectionCount), connections.capacity))
+	p.SetCongestionLimit(MaxCertificates)
+	return p
+}
+
+// Account is one identity's use of a verifier.
+type Account struct {
+	Name   string
+	policy *Policy
+	held   [resourceCount]atomic.Int64
+	cpu    *rate.Limiter
+	// resumeAt is when the debt at cpu ends, in Unix nanoseconds.
+	resumeAt atomic.Int64
+	// sealedWrites bounds the records that this identity creates in sealed epochs.
+	sealedWrites *rate.Limiter
+}
+
+// GetAccount returns the same account for every call with one name.
+func (p *Policy) GetAccount(name string) *Account {
+	account, isKnown := p.accounts.Load(name)
+	if !isKnown {
+		account, _ = p.accounts.LoadOrStore(name, &Account{
+			Name: name, policy: p, cpu: rate.NewLimiter(p.cpuRate, int(cpuBurst)), sealedWrites: NewWriteLimiter(),
+		})
+	}
+	return account.(*Account)
+}
+
+// RecordActivity notes that the identity waits for an answer about a key, which makes
+// the verifier contended for all others.
+func (a *Account) RecordActivity(now time.Time) {
+	p := a.policy
+	if p.latest.Load() != a {
+		p.previousAt.Store(p.latestAt.Load())
+		p.latest.Store(a)
+	}
+	p.latestAt.Store(now.UnixNano())
+}
+
+// isContended reports whether another identity was active within contentionPeriod.
+func (a *Account) isContended(now time.Time) bool {
+	otherAt := &a.policy.latestAt
+	if a.policy.latest.Load() == a {
+		otherAt = &a.policy.previousAt
+	}
+	return now.UnixNano()-otherAt.Load() < int64(contentionPeriod)
+}

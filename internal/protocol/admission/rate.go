@@ -1,0 +1,79 @@
+package admission
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A token is a nanosecond of estimated CPU time. An identity gets half of each thread.
+	cpuRatePerThread = rate.Limit(time.Second / 2)
+	// cpuBurst is the work that an identity can put ahead of another's request.
+	cpuBurst = 10 * time.Millisecond
+
+	// Refused certificates may create 200 records a second, in bursts of 1,000.
+	writeRate  = 200
+	writeBurst = 1000
+)
+
+// Estimates of CPU time, rounded up. Signature checks have none, because identities
+// take turns at them.
+const (
+	// CostHandshake is a TLS handshake with a client certificate.
+	CostHandshake = 500 * time.Microsecond
+	// CostCall is an HTTP request and its response, without their bytes.
+	CostCall = 300 * time.Microsecond
+	// CostParsedByte is a byte of HTTP, JSON or protobuf in its most expensive form.
+	CostParsedByte = 250 * time.Nanosecond
+	// CostCopiedByte is a byte of a frame or of a response.
+	CostCopiedByte = 10 * time.Nanosecond
+	// CostReply is a framed request that needs no signature check and no disk.
+	CostReply = 5 * time.Microsecond
+	// CostDiskRead is the read of one old record.
+	CostDiskRead = 250 * time.Microsecond
+	// CostShed is a rejection, or a hold for exceeding a share. It is far above the real
+	// cost, so that a client that retries at once spends its time waiting.
+	CostShed = 100 * time.Microsecond
+)
+
+// Charge records work that the identity asked for, and returns how long the work must
+// wait. It is free while no other identity is active, so that a lone client can use the
+// whole verifier.
+func (a *Account) Charge(now time.Time, cost time.Duration) (delay time.Duration) {
+	if a.isContended(now) {
+		return a.ChargeAlways(now, cost)
+	}
+	return max(a.GetResumeTime().Sub(now), 0)
+}
+
+// ChargeAlways is Charge for work that is never free. Even a lone client's excess
+// requests would otherwise displace its admitted ones.
+func (a *Account) ChargeAlways(now time.Time, cost time.Duration) (delay time.Duration) {
+	for ; cost > 0; cost -= cpuBurst { // a limiter rejects a reservation above its burst
+		delay = a.cpu.ReserveN(now, int(min(cost, cpuBurst))).DelayFrom(now)
+	}
+	if delay > 0 {
+		resumeAt := now.Add(delay).UnixNano()
+		added := resumeAt - max(a.resumeAt.Swap(resumeAt), now.UnixNano())
+		a.policy.pausedNanoseconds.Add(max(added, 0))
+	}
+	return delay
+}
+
+// GetResumeTime returns the time before which the identity's connections must not be read.
+func (a *Account) GetResumeTime() time.Time { return time.Unix(0, a.resumeAt.Load()) }
+
+// GetPausedTime returns for how long identities were not read, summed over them.
+func (p *Policy) GetPausedTime() time.Duration { return time.Duration(p.pausedNanoseconds.Load()) }
+
+// GetCPULimit returns the estimated CPU seconds that an identity may use per second.
+func (p *Policy) GetCPULimit() float64 { return float64(p.cpuRate) / float64(time.Second) }
+
+// NewWriteLimiter returns the quota of one party for records that no acceptance needs.
+func NewWriteLimiter() *rate.Limiter { return rate.NewLimiter(writeRate, writeBurst) }
+
+// ConsumeSealedWrite takes one record in a sealed epoch from the identity's quota.
+func (a *Account) ConsumeSealedWrite(now time.Time) (isAllowed bool) {
+	return a.sealedWrites.AllowN(now, 1)
+}

@@ -1,0 +1,153 @@
+package admission
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+)
+
+// Resource is something of which a verifier has a fixed amount.
+type Resource uint8
+
+// The resources. The table below gives their units.
+const (
+	Connections Resource = iota
+	Memory
+	Calls
+	Streams
+	Rejections
+	Certificates
+	Forwards
+	Lookups
+	Reads
+	resourceCount
+)
+
+// MaxCertificates is the capacity of Certificates.
+const MaxCertificates = 4096
+
+// resources has the amounts for a whole verifier and, where that is below half
+// of it, for one identity.
+var resources = [resourceCount]struct {
+	name, unit         string
+	capacity, maxShare int64
+}{
+	Connections:  {"connections", "connections", 16384, 0},
+	Memory:       {"memory_bytes", "bytes of buffers", 384 << 20, 128 << 20},
+	Calls:        {"calls", "open calls", 16384, 0},
+	Streams:      {"streams", "open streams", 8192, 256},
+	Rejections:   {"rejections", "unread errors", 2048, 0},
+	Certificates: {"certificates", "undecided certificates", MaxCertificates, 0},
+	Forwards:     {"forwards", "forwarded certificates", 8192, 0},
+	Lookups:      {"lookups", "requests for unknown epochs", 512, 0},
+	Reads:        {"reads", "units of running reads", 1024, 0},
+}
+
+// String returns the resource's label in metrics.
+func (r Resource) String() string { return resources[r].name }
+
+type pool struct {
+	capacity int64
+	used     atomic.Int64
+	// holderCount is the number of identities that hold any of it.
+	holderCount atomic.Int64
+	denialCount atomic.Uint64
+}
+
+// getShare is the fair-share rule: the amount up to which an identity may hold no more
+// than remains free of limit. With it, n greedy identities settle at 1/(n+1) of the
+// limit each, and always leave room for another.
+func getShare(limit, heldByOthers int64) int64 { return (limit - heldByOthers + 1) / 2 }
+
+func (p *pool) getShare(resource Resource, heldByOthers int64) int64 {
+	return min(getShare(p.capacity, heldByOthers), cmp.Or(resources[resource].maxShare, p.capacity))
+}
+
+// Acquire takes amount of resource, unless that exceeds the identity's fair share.
+func (a *Account) Acquire(resource Resource, amount int) (isAcquired bool) {
+	p := &a.policy.pools[resource]
+	held, used := a.add(resource, int64(amount))
+	if held > p.getShare(resource, used-held) {
+		a.Release(resource, amount)
+		p.denialCount.Add(1)
+		return false
+	}
+	return true
+}
+
+// DescribeDenial returns the error for an Acquire of resource that failed.
+func (a *Account) DescribeDenial(resource Resource) error {
+	p := &a.policy.pools[resource]
+	share := max(p.getShare(resource, p.used.Load()-a.held[resource].Load()), 0)
+	return fmt.Errorf("identity %q: the limit of %d %s at one server is reached", a.Name, share, resources[resource].unit)
+}
+
+// Release returns what Acquire took.
+func (a *Account) Release(resource Resource, amount int) { a.add(resource, -int64(amount)) }
+
+func (a *Account) add(resource Resource, amount int64) (held, used int64) {
+	p := &a.policy.pools[resource]
+	held = a.held[resource].Add(amount)
+	if held == 0 && amount != 0 {
+		p.holderCount.Add(-1)
+	} else if held == amount && amount != 0 {
+		p.holderCount.Add(1)
+	}
+	return held, p.used.Add(amount)
+}
+
+// GetHeld returns the amount of resource that the identity holds.
+func (a *Account) GetHeld(resource Resource) int { return int(a.held[resource].Load()) }
+
+// GetCertificateShare returns the identity's share of limit undecided certificates.
+// Such a limit follows the latency, so it can be below what others already hold. An
+// identity then still gets an equal part, or it would pay for their excess.
+func (a *Account) GetCertificateShare(limit int) int {
+	p := &a.policy.pools[Certificates]
+	share := getShare(int64(limit), p.used.Load()-a.held[Certificates].Load())
+	return int(max(share, int64(limit)/(p.holderCount.Load()+1)))
+}
+
+// SetCongestionLimit sets the number of undecided certificates that GetWindow divides.
+func (p *Policy) SetCongestionLimit(limit int) { p.congestionLimit.Store(int64(limit)) }
+
+// GetWindow returns how many certificates the identity should keep undecided. A Go client
+// learns it from the load in its responses, and the HTTP API applies it for other clients.
+func (a *Account) GetWindow() int {
+	return a.GetCertificateShare(int(a.policy.congestionLimit.Load()))
+}
+
+// ReleaseAll returns all of resource, after the state machine that held it was discarded.
+func (p *Policy) ReleaseAll(resource Resource) {
+	for _, value := range p.accounts.Range {
+		account := value.(*Account)
+		account.Release(resource, account.GetHeld(resource))
+	}
+}
+
+// Usage describes one resource.
+type Usage struct {
+	Resource       Resource
+	Capacity, Used int64
+	// LargestShare is the most that one identity holds.
+	LargestShare int64
+	DenialCount  uint64
+}
+
+// ListUsage describes every resource.
+func (p *Policy) ListUsage() []Usage {
+	usage := make([]Usage, resourceCount)
+	for resource := range resourceCount {
+		pool := &p.pools[resource]
+		usage[resource] = Usage{Resource: resource, Capacity: pool.capacity, Used: pool.used.Load(), DenialCount: pool.denialCount.Load()}
+	}
+	for _, account := range p.accounts.Range {
+		for resource := range usage {
+			usage[resource].LargestShare = max(usage[resource].LargestShare, account.(*Account).held[resource].Load())
+		}
+	}
+	return usage
+}
+
+// GetCongestionLimit returns the value of the last SetCongestionLimit.
+func (p *Policy) GetCongestionLimit() int { return int(p.congestionLimit.Load()) }
