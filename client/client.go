@@ -31,6 +31,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+	"github.com/wilhaven/qcmesh/receipt"
 )
 
 // DefaultTimeout bounds a call whose context has no deadline.
@@ -101,7 +102,9 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("replicas is %d, expected 0 to %d", config.Replicas, topology.MaxReplicas)
 	}
 	directory := collector.NewDirectory(config.Endpoints, config.Replicas)
-	return newClient(router.Config{TLS: config.TLS, Directory: directory, IsCoordinated: config.Coordinated}), nil
+	return newClient(router.Config{
+		TLS: config.TLS, Directory: directory, IsCoordinated: config.Coordinated, VoteChecker: receipt.NewChecker(config.TLS.RootCAs),
+	}), nil
 }
 
 // WithIdentity returns a client with its own identity and connections, which

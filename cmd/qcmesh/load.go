@@ -53,6 +53,7 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 		},
 	}
 	addLoadFlags(command, &config)
+	command.MarkFlagsMutuallyExclusive("receipts", "retry-without-backoff")
 	addAffectedNodesFlag(command, &options)
 	command.Flags().StringVar(&historyPath, "history", "", "write the history to this `file`; replaces only a history")
 	command.Flags().BoolVar(&isAudited, "audit", false, "afterwards ask about every certificate again, to find acceptances that a fault erased")
@@ -79,6 +80,7 @@ func addLoadFlags(command *cobra.Command, c *loadgen.Config) {
 	flags.DurationVar(&c.SprayAt, "spray-at", c.SprayAt, "start of the spray within the timed part")
 	flags.BoolVar(&c.RetryWithoutBackoff, "retry-without-backoff", false, "resend at once after a hold, to test overload")
 	flags.BoolVar(&c.Coordinated, "coordinated", false, "send each certificate to one owner, which coordinates, instead of asking all owners for votes")
+	flags.BoolVar(&c.Receipts, "receipts", false, "ask for a receipt with each acceptance, and verify its signatures")
 	flags.Func("shard", "send part `i/n` of the load, with i from 0; all shards need the same other flags", func(text string) error {
 		index, count, _ := strings.Cut(text, "/")
 		var indexErr, countErr error

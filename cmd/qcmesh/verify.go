@@ -18,7 +18,7 @@ import (
 )
 
 func newVerifyCommand(global *globalOptions) *cobra.Command {
-	var clientDirectory string
+	var clientDirectory, receiptPath string
 	timeout := 5 * time.Second
 	command := &cobra.Command{
 		Use:   "verify FILE",
@@ -37,11 +37,22 @@ Exit status:
 			if err != nil {
 				return err
 			}
+			includeReceipt := command.Flags().Changed("receipt")
+			if includeReceipt { // fail before the mesh stores anything
+				if err := checkReceiptPath(receiptPath, signed); err != nil {
+					return err
+				}
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			result, err := verifyCertificate(ctx, cmp.Or(clientDirectory, deployment.GetClientDirectory(global.directory)), signed)
+			result, err := verifyCertificate(ctx, cmp.Or(clientDirectory, deployment.GetClientDirectory(global.directory)), signed, includeReceipt)
 			if err != nil {
 				return err
+			}
+			if result.Receipt != nil {
+				if err := writeReceipt(receiptPath, result.Receipt); err != nil {
+					return fmt.Errorf("the mesh accepted the certificate, but its receipt was not saved; repeat the command: %w", err)
+				}
 			}
 			failureStatus := exitHold
 			if result.NeedsReconciliation() {
@@ -56,10 +67,11 @@ Exit status:
 	}
 	command.Flags().Var((*positiveDuration)(&timeout), "timeout", "time limit for retrying holds")
 	command.Flags().StringVar(&clientDirectory, "client-directory", "", "`directory` of the client identity (default DIRECTORY/client)")
+	command.Flags().StringVar(&receiptPath, "receipt", "", "write the receipt of an acceptance to this `file`; replaces only a receipt of the same key and digest")
 	return command
 }
 
-func verifyCertificate(ctx context.Context, clientDirectory string, signed *certificate.Certificate) (*certificate.Result, error) {
+func verifyCertificate(ctx context.Context, clientDirectory string, signed *certificate.Certificate, includeReceipt bool) (*certificate.Result, error) {
 	config, err := client.LoadConfig(clientDirectory)
 	if err != nil {
 		return nil, err
@@ -69,7 +81,11 @@ func verifyCertificate(ctx context.Context, clientDirectory string, signed *cert
 		return nil, err
 	}
 	defer mesh.Close()
-	result, err := mesh.Verify(ctx, signed)
+	verify := mesh.Verify
+	if includeReceipt {
+		verify = mesh.VerifyWithReceipt
+	}
+	result, err := verify(ctx, signed)
 	if err == nil || errors.Is(err, client.ErrRejected) {
 		return result, err
 	}

@@ -29,7 +29,11 @@ func (*backend) CheckCaller(context.Context) error { return nil }
 // Submit retries holds until verifyTimeout, and then responds with the last one.
 func (b *backend) Submit(request *api.Request) {
 	deadline := time.Now().Add(verifyTimeout - request.Slot.WaitTime)
-	b.mesh.Submit(request.Certificate, deadline, func(result *certificate.Result, err error) {
+	submit := b.mesh.Submit
+	if request.IncludeReceipt {
+		submit = b.mesh.SubmitWithReceipt
+	}
+	submit(request.Certificate, deadline, func(result *certificate.Result, err error) {
 		switch {
 		case err == nil:
 			request.Respond(result)

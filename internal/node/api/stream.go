@@ -93,7 +93,7 @@ func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error 
 		}
 		select {
 		case unanswered <- struct{}{}:
-			results.submit(v.Backend, request.RequestId, request.Certificate)
+			results.submit(v.Backend, request.RequestId, request.Certificate, request.IncludeReceipt)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

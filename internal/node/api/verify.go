@@ -23,7 +23,9 @@ type Backend interface {
 // Request is one well-formed certificate of a Verify call or a stream.
 type Request struct {
 	Certificate *certificate.Certificate
-	Caller      *Caller
+	// IncludeReceipt asks for an acceptance with its receipt.
+	IncludeReceipt bool
+	Caller         *Caller
 	// Slot is the zero value on a stream.
 	Slot Slot
 
@@ -61,9 +63,9 @@ func newChannelSink(ctx context.Context, capacity int) *channelSink {
 }
 
 // submit causes exactly one delivery for message.
-func (c *channelSink) submit(backend Backend, id uint64, message *qcmeshv1.Certificate) {
+func (c *channelSink) submit(backend Backend, id uint64, message *qcmeshv1.Certificate, includeReceipt bool) {
 	converted, err := apiconvert.CertificateFromProto(message)
-	request := &Request{Certificate: converted, Caller: c.caller, Slot: c.slot, id: id, deliveries: c.deliveries}
+	request := &Request{Certificate: converted, IncludeReceipt: includeReceipt, Caller: c.caller, Slot: c.slot, id: id, deliveries: c.deliveries}
 	if err != nil {
 		request.Fail(connect.CodeInvalidArgument, err)
 		return
@@ -77,7 +79,7 @@ type Verifier struct{ Backend Backend }
 // Verify implements the method of qcmesh.v1.VerifierService.
 func (v Verifier) Verify(ctx context.Context, request *qcmeshv1.VerifyRequest) (*qcmeshv1.VerifyResponse, error) {
 	results := newChannelSink(ctx, 1)
-	results.submit(v.Backend, 0, request.Certificate)
+	results.submit(v.Backend, 0, request.Certificate, request.IncludeReceipt)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()

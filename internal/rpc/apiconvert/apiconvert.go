@@ -71,6 +71,7 @@ func ResultToProto(result *certificate.Result) *qcmeshv1.VerifyResponse {
 		Signers:           make([]*qcmeshv1.Signer, len(result.Signers)),
 		HistoryIncomplete: result.HistoryIncomplete,
 		RetryAfterMs:      uint32(result.RetryAfter.Milliseconds()),
+		Receipt:           ReceiptToProto(result.Receipt),
 	}
 	for index := range result.Signers {
 		signer := &result.Signers[index]
@@ -97,6 +98,9 @@ func ResultFromProto(message *qcmeshv1.VerifyResponse) (*certificate.Result, err
 		RetryAfter:              time.Duration(message.RetryAfterMs) * time.Millisecond,
 	}
 	var err error
+	if message.Receipt != nil {
+		result.Receipt, err = ReceiptFromProto(message.Receipt)
+	}
 	for index, signer := range message.Signers {
 		result.Signers[index] = certificate.SignerResult{ID: signer.Id, Status: certificate.SignerStatus(signer.Status), SharedAncestor: signer.SharedAncestor}
 		err = errors.Join(err, CopyField(result.Signers[index].PublicKey[:], signer.PublicKey, "signers.publicKey"))

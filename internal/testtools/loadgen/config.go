@@ -71,6 +71,8 @@ type Config struct {
 	RetryWithoutBackoff bool
 	// Coordinated is client.Config.Coordinated.
 	Coordinated bool
+	// Receipts asks for a receipt with each acceptance, except in a spray or at a chosen verifier.
+	Receipts bool
 
 	ShardIndex, ShardCount int
 	// StartAt is the start of the timed part, or zero to start when ready. Shards

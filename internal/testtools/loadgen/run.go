@@ -118,6 +118,8 @@ func (r *Run) Submit(call *Call) {
 		sender.SubmitOnce(&call.Certificate, call.Deadline, call.Done)
 	case r.config.RetryWithoutBackoff:
 		submitWithoutBackoff(sender, call)
+	case r.config.Receipts:
+		sender.SubmitWithReceipt(&call.Certificate, call.Deadline, call.Done)
 	default:
 		sender.Submit(&call.Certificate, call.Deadline, call.Done)
 	}

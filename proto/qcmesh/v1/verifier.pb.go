@@ -465,10 +465,12 @@ func (x *Signer) GetSharedAncestor() string {
 }
 
 type VerifyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificate   *Certificate           `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate *Certificate           `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// An acceptance then comes with its receipt.
+	IncludeReceipt bool `protobuf:"varint,2,opt,name=include_receipt,json=includeReceipt,proto3" json:"include_receipt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -508,6 +510,13 @@ func (x *VerifyRequest) GetCertificate() *Certificate {
 	return nil
 }
 
+func (x *VerifyRequest) GetIncludeReceipt() bool {
+	if x != nil {
+		return x.IncludeReceipt
+	}
+	return false
+}
+
 type VerifyResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=qcmesh.v1.Verdict" json:"verdict,omitempty"`
@@ -524,8 +533,10 @@ type VerifyResponse struct {
 	// The key was pruned or restored, so that list may lack a digest.
 	HistoryIncomplete bool   `protobuf:"varint,8,opt,name=history_incomplete,json=historyIncomplete,proto3" json:"history_incomplete,omitempty"`
 	RetryAfterMs      uint32 `protobuf:"varint,9,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set in an acceptance if the request has include_receipt.
+	Receipt       *Receipt `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerifyResponse) Reset() {
@@ -621,18 +632,355 @@ func (x *VerifyResponse) GetRetryAfterMs() uint32 {
 	return 0
 }
 
-type VerifyStreamRequest struct {
+func (x *VerifyResponse) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// Receipt proves offline that a majority of a key's owners saved an acceptance.
+// docs/receipts.md has the signed bytes and the check.
+type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen by the client and repeated in the response.
-	RequestId     uint64       `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Certificate   *Certificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// 1.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Mesh    string `protobuf:"bytes,2,opt,name=mesh,proto3" json:"mesh,omitempty"`
+	// 32 bytes.
+	GenesisHash []byte `protobuf:"bytes,3,opt,name=genesis_hash,json=genesisHash,proto3" json:"genesis_hash,omitempty"`
+	// The number of owners in a group.
+	Replicas  uint32 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Committee string `protobuf:"bytes,5,opt,name=committee,proto3" json:"committee,omitempty"`
+	Epoch     uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round     uint64 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
+	// 32 bytes.
+	HeadDigest []byte `protobuf:"bytes,8,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
+	Threshold  uint32 `protobuf:"varint,9,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	// The public keys of the counted signers.
+	Signers [][]byte `protobuf:"bytes,10,rep,name=signers,proto3" json:"signers,omitempty"`
+	// The identity that asked.
+	Client        string         `protobuf:"bytes,11,opt,name=client,proto3" json:"client,omitempty"`
+	Votes         []*ReceiptVote `protobuf:"bytes,12,rep,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Receipt) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Receipt) GetMesh() string {
+	if x != nil {
+		return x.Mesh
+	}
+	return ""
+}
+
+func (x *Receipt) GetGenesisHash() []byte {
+	if x != nil {
+		return x.GenesisHash
+	}
+	return nil
+}
+
+func (x *Receipt) GetReplicas() uint32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Receipt) GetCommittee() string {
+	if x != nil {
+		return x.Committee
+	}
+	return ""
+}
+
+func (x *Receipt) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Receipt) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Receipt) GetHeadDigest() []byte {
+	if x != nil {
+		return x.HeadDigest
+	}
+	return nil
+}
+
+func (x *Receipt) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *Receipt) GetSigners() [][]byte {
+	if x != nil {
+		return x.Signers
+	}
+	return nil
+}
+
+func (x *Receipt) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+func (x *Receipt) GetVotes() []*ReceiptVote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+// ReceiptVote is one owner's signed vote.
+type ReceiptVote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// N in the owner's name, node-N.
+	Node uint32 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// That of node_certificate.
+	KeyGeneration uint64 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	// By the owner's clock.
+	UnixTimeUs int64 `protobuf:"varint,3,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	// The registry log that the owner applied: its length and its 32-byte hash.
+	RegistrySize uint64 `protobuf:"varint,4,opt,name=registry_size,json=registrySize,proto3" json:"registry_size,omitempty"`
+	RegistryHead []byte `protobuf:"bytes,5,opt,name=registry_head,json=registryHead,proto3" json:"registry_head,omitempty"`
+	// One element per slot of the group.
+	Owners []*OwnerState `protobuf:"bytes,6,rep,name=owners,proto3" json:"owners,omitempty"`
+	// The vote's position in the Merkle tree of its batch.
+	LeafIndex uint32 `protobuf:"varint,7,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
+	LeafCount uint32 `protobuf:"varint,8,opt,name=leaf_count,json=leafCount,proto3" json:"leaf_count,omitempty"`
+	// The 32-byte sibling hashes, from the leaf up.
+	Path [][]byte `protobuf:"bytes,9,rep,name=path,proto3" json:"path,omitempty"`
+	// ECDSA P-256 with SHA-256, in ASN.1 DER.
+	Signature []byte `protobuf:"bytes,10,opt,name=signature,proto3" json:"signature,omitempty"`
+	// X.509, in DER.
+	NodeCertificate []byte `protobuf:"bytes,11,opt,name=node_certificate,json=nodeCertificate,proto3" json:"node_certificate,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReceiptVote) Reset() {
+	*x = ReceiptVote{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptVote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptVote) ProtoMessage() {}
+
+func (x *ReceiptVote) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptVote.ProtoReflect.Descriptor instead.
+func (*ReceiptVote) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReceiptVote) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ReceiptVote) GetKeyGeneration() uint64 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *ReceiptVote) GetUnixTimeUs() int64 {
+	if x != nil {
+		return x.UnixTimeUs
+	}
+	return 0
+}
+
+func (x *ReceiptVote) GetRegistrySize() uint64 {
+	if x != nil {
+		return x.RegistrySize
+	}
+	return 0
+}
+
+func (x *ReceiptVote) GetRegistryHead() []byte {
+	if x != nil {
+		return x.RegistryHead
+	}
+	return nil
+}
+
+func (x *ReceiptVote) GetOwners() []*OwnerState {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *ReceiptVote) GetLeafIndex() uint32 {
+	if x != nil {
+		return x.LeafIndex
+	}
+	return 0
+}
+
+func (x *ReceiptVote) GetLeafCount() uint32 {
+	if x != nil {
+		return x.LeafCount
+	}
+	return 0
+}
+
+func (x *ReceiptVote) GetPath() [][]byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ReceiptVote) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *ReceiptVote) GetNodeCertificate() []byte {
+	if x != nil {
+		return x.NodeCertificate
+	}
+	return nil
+}
+
+// OwnerState says which votes of one owner are obsolete: those of a lower
+// incarnation, and those signed with a key of a lower generation.
+type OwnerState struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation      uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	MinKeyGeneration uint64                 `protobuf:"varint,2,opt,name=min_key_generation,json=minKeyGeneration,proto3" json:"min_key_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *OwnerState) Reset() {
+	*x = OwnerState{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerState) ProtoMessage() {}
+
+func (x *OwnerState) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerState.ProtoReflect.Descriptor instead.
+func (*OwnerState) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OwnerState) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *OwnerState) GetMinKeyGeneration() uint64 {
+	if x != nil {
+		return x.MinKeyGeneration
+	}
+	return 0
+}
+
+type VerifyStreamRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Chosen by the client and repeated in the response.
+	RequestId   uint64       `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Certificate *Certificate `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// As in VerifyRequest.
+	IncludeReceipt bool `protobuf:"varint,3,opt,name=include_receipt,json=includeReceipt,proto3" json:"include_receipt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *VerifyStreamRequest) Reset() {
 	*x = VerifyStreamRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +992,7 @@ func (x *VerifyStreamRequest) String() string {
 func (*VerifyStreamRequest) ProtoMessage() {}
 
 func (x *VerifyStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +1005,7 @@ func (x *VerifyStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStreamRequest.ProtoReflect.Descriptor instead.
 func (*VerifyStreamRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{5}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VerifyStreamRequest) GetRequestId() uint64 {
@@ -674,6 +1022,13 @@ func (x *VerifyStreamRequest) GetCertificate() *Certificate {
 	return nil
 }
 
+func (x *VerifyStreamRequest) GetIncludeReceipt() bool {
+	if x != nil {
+		return x.IncludeReceipt
+	}
+	return false
+}
+
 type VerifyStreamResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -688,7 +1043,7 @@ type VerifyStreamResponse struct {
 
 func (x *VerifyStreamResponse) Reset() {
 	*x = VerifyStreamResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +1055,7 @@ func (x *VerifyStreamResponse) String() string {
 func (*VerifyStreamResponse) ProtoMessage() {}
 
 func (x *VerifyStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +1068,7 @@ func (x *VerifyStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyStreamResponse.ProtoReflect.Descriptor instead.
 func (*VerifyStreamResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{6}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VerifyStreamResponse) GetRequestId() uint64 {
@@ -776,7 +1131,7 @@ type RequestError struct {
 
 func (x *RequestError) Reset() {
 	*x = RequestError{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +1143,7 @@ func (x *RequestError) String() string {
 func (*RequestError) ProtoMessage() {}
 
 func (x *RequestError) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +1156,7 @@ func (x *RequestError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestError.ProtoReflect.Descriptor instead.
 func (*RequestError) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{7}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RequestError) GetCode() string {
@@ -828,7 +1183,7 @@ type EvidenceStatement struct {
 
 func (x *EvidenceStatement) Reset() {
 	*x = EvidenceStatement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1195,7 @@ func (x *EvidenceStatement) String() string {
 func (*EvidenceStatement) ProtoMessage() {}
 
 func (x *EvidenceStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1208,7 @@ func (x *EvidenceStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceStatement.ProtoReflect.Descriptor instead.
 func (*EvidenceStatement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{8}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EvidenceStatement) GetHeadDigest() []byte {
@@ -887,7 +1242,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1254,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1267,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{9}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Evidence) GetMesh() string {
@@ -980,7 +1335,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1347,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1360,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{10}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListEvidenceRequest) GetPageToken() string {
@@ -1026,7 +1381,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1393,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1406,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{11}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1079,7 +1434,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1446,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1459,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{12}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRecordRequest) GetCommittee() string {
@@ -1139,7 +1494,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1506,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1519,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{13}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Statement) GetPublicKey() []byte {
@@ -1204,7 +1559,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1571,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1584,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{14}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mark) GetHeadDigest() []byte {
@@ -1273,7 +1628,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1640,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1653,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRecordResponse) GetOwners() []string {
@@ -1346,7 +1701,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1713,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1726,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetTopologyRequest) GetPlacementOffset() uint32 {
@@ -1397,7 +1752,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1764,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1777,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Node) GetId() string {
@@ -1473,7 +1828,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1840,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1853,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Placement) GetCommittee() string {
@@ -1535,7 +1890,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1902,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1915,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetTopologyResponse) GetMesh() string {
@@ -1606,7 +1961,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1973,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1986,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 type Checkpoint struct {
@@ -1644,7 +1999,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +2011,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +2024,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -1727,7 +2082,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +2094,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +2107,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStatusResponse) GetNodeId() string {
@@ -1928,7 +2283,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2295,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2308,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -1996,7 +2351,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2363,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2376,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -2110,9 +2465,10 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12/\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x17.qcmesh.v1.SignerStatusR\x06status\x12'\n" +
-	"\x0fshared_ancestor\x18\x04 \x01(\tR\x0esharedAncestor\"I\n" +
+	"\x0fshared_ancestor\x18\x04 \x01(\tR\x0esharedAncestor\"r\n" +
 	"\rVerifyRequest\x128\n" +
-	"\vcertificate\x18\x01 \x01(\v2\x16.qcmesh.v1.CertificateR\vcertificate\"\xf7\x02\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x16.qcmesh.v1.CertificateR\vcertificate\x12'\n" +
+	"\x0finclude_receipt\x18\x02 \x01(\bR\x0eincludeReceipt\"\xa5\x03\n" +
 	"\x0eVerifyResponse\x12,\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x12.qcmesh.v1.VerdictR\averdict\x12)\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x11.qcmesh.v1.ReasonR\x06reason\x12\x18\n" +
@@ -2122,11 +2478,49 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\asigners\x18\x06 \x03(\v2\x11.qcmesh.v1.SignerR\asigners\x12:\n" +
 	"\x19possibly_accepted_digests\x18\a \x03(\fR\x17possiblyAcceptedDigests\x12-\n" +
 	"\x12history_incomplete\x18\b \x01(\bR\x11historyIncomplete\x12$\n" +
-	"\x0eretry_after_ms\x18\t \x01(\rR\fretryAfterMs\"n\n" +
+	"\x0eretry_after_ms\x18\t \x01(\rR\fretryAfterMs\x12,\n" +
+	"\areceipt\x18\n" +
+	" \x01(\v2\x12.qcmesh.v1.ReceiptR\areceipt\"\xdf\x02\n" +
+	"\aReceipt\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
+	"\x04mesh\x18\x02 \x01(\tR\x04mesh\x12!\n" +
+	"\fgenesis_hash\x18\x03 \x01(\fR\vgenesisHash\x12\x1a\n" +
+	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x1c\n" +
+	"\tcommittee\x18\x05 \x01(\tR\tcommittee\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05round\x18\a \x01(\x04R\x05round\x12\x1f\n" +
+	"\vhead_digest\x18\b \x01(\fR\n" +
+	"headDigest\x12\x1c\n" +
+	"\tthreshold\x18\t \x01(\rR\tthreshold\x12\x18\n" +
+	"\asigners\x18\n" +
+	" \x03(\fR\asigners\x12\x16\n" +
+	"\x06client\x18\v \x01(\tR\x06client\x12,\n" +
+	"\x05votes\x18\f \x03(\v2\x16.qcmesh.v1.ReceiptVoteR\x05votes\"\xfe\x02\n" +
+	"\vReceiptVote\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
+	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12 \n" +
+	"\funix_time_us\x18\x03 \x01(\x03R\n" +
+	"unixTimeUs\x12#\n" +
+	"\rregistry_size\x18\x04 \x01(\x04R\fregistrySize\x12#\n" +
+	"\rregistry_head\x18\x05 \x01(\fR\fregistryHead\x12-\n" +
+	"\x06owners\x18\x06 \x03(\v2\x15.qcmesh.v1.OwnerStateR\x06owners\x12\x1d\n" +
+	"\n" +
+	"leaf_index\x18\a \x01(\rR\tleafIndex\x12\x1d\n" +
+	"\n" +
+	"leaf_count\x18\b \x01(\rR\tleafCount\x12\x12\n" +
+	"\x04path\x18\t \x03(\fR\x04path\x12\x1c\n" +
+	"\tsignature\x18\n" +
+	" \x01(\fR\tsignature\x12)\n" +
+	"\x10node_certificate\x18\v \x01(\fR\x0fnodeCertificate\"\\\n" +
+	"\n" +
+	"OwnerState\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12,\n" +
+	"\x12min_key_generation\x18\x02 \x01(\x04R\x10minKeyGeneration\"\x97\x01\n" +
 	"\x13VerifyStreamRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x128\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x16.qcmesh.v1.CertificateR\vcertificate\"\xaa\x01\n" +
+	"\vcertificate\x18\x02 \x01(\v2\x16.qcmesh.v1.CertificateR\vcertificate\x12'\n" +
+	"\x0finclude_receipt\x18\x03 \x01(\bR\x0eincludeReceipt\"\xaa\x01\n" +
 	"\x14VerifyStreamResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x127\n" +
@@ -2307,7 +2701,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                 // 0: qcmesh.v1.Verdict
 	(Reason)(0),                  // 1: qcmesh.v1.Reason
@@ -2318,26 +2712,29 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*Signer)(nil),               // 6: qcmesh.v1.Signer
 	(*VerifyRequest)(nil),        // 7: qcmesh.v1.VerifyRequest
 	(*VerifyResponse)(nil),       // 8: qcmesh.v1.VerifyResponse
-	(*VerifyStreamRequest)(nil),  // 9: qcmesh.v1.VerifyStreamRequest
-	(*VerifyStreamResponse)(nil), // 10: qcmesh.v1.VerifyStreamResponse
-	(*RequestError)(nil),         // 11: qcmesh.v1.RequestError
-	(*EvidenceStatement)(nil),    // 12: qcmesh.v1.EvidenceStatement
-	(*Evidence)(nil),             // 13: qcmesh.v1.Evidence
-	(*ListEvidenceRequest)(nil),  // 14: qcmesh.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil), // 15: qcmesh.v1.ListEvidenceResponse
-	(*GetRecordRequest)(nil),     // 16: qcmesh.v1.GetRecordRequest
-	(*Statement)(nil),            // 17: qcmesh.v1.Statement
-	(*Mark)(nil),                 // 18: qcmesh.v1.Mark
-	(*GetRecordResponse)(nil),    // 19: qcmesh.v1.GetRecordResponse
-	(*GetTopologyRequest)(nil),   // 20: qcmesh.v1.GetTopologyRequest
-	(*Node)(nil),                 // 21: qcmesh.v1.Node
-	(*Placement)(nil),            // 22: qcmesh.v1.Placement
-	(*GetTopologyResponse)(nil),  // 23: qcmesh.v1.GetTopologyResponse
-	(*GetStatusRequest)(nil),     // 24: qcmesh.v1.GetStatusRequest
-	(*Checkpoint)(nil),           // 25: qcmesh.v1.Checkpoint
-	(*GetStatusResponse)(nil),    // 26: qcmesh.v1.GetStatusResponse
-	(*KeyRevocation)(nil),        // 27: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                // 28: qcmesh.v1.Usage
+	(*Receipt)(nil),              // 9: qcmesh.v1.Receipt
+	(*ReceiptVote)(nil),          // 10: qcmesh.v1.ReceiptVote
+	(*OwnerState)(nil),           // 11: qcmesh.v1.OwnerState
+	(*VerifyStreamRequest)(nil),  // 12: qcmesh.v1.VerifyStreamRequest
+	(*VerifyStreamResponse)(nil), // 13: qcmesh.v1.VerifyStreamResponse
+	(*RequestError)(nil),         // 14: qcmesh.v1.RequestError
+	(*EvidenceStatement)(nil),    // 15: qcmesh.v1.EvidenceStatement
+	(*Evidence)(nil),             // 16: qcmesh.v1.Evidence
+	(*ListEvidenceRequest)(nil),  // 17: qcmesh.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil), // 18: qcmesh.v1.ListEvidenceResponse
+	(*GetRecordRequest)(nil),     // 19: qcmesh.v1.GetRecordRequest
+	(*Statement)(nil),            // 20: qcmesh.v1.Statement
+	(*Mark)(nil),                 // 21: qcmesh.v1.Mark
+	(*GetRecordResponse)(nil),    // 22: qcmesh.v1.GetRecordResponse
+	(*GetTopologyRequest)(nil),   // 23: qcmesh.v1.GetTopologyRequest
+	(*Node)(nil),                 // 24: qcmesh.v1.Node
+	(*Placement)(nil),            // 25: qcmesh.v1.Placement
+	(*GetTopologyResponse)(nil),  // 26: qcmesh.v1.GetTopologyResponse
+	(*GetStatusRequest)(nil),     // 27: qcmesh.v1.GetStatusRequest
+	(*Checkpoint)(nil),           // 28: qcmesh.v1.Checkpoint
+	(*GetStatusResponse)(nil),    // 29: qcmesh.v1.GetStatusResponse
+	(*KeyRevocation)(nil),        // 30: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                // 31: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -2346,36 +2743,39 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	0,  // 3: qcmesh.v1.VerifyResponse.verdict:type_name -> qcmesh.v1.Verdict
 	1,  // 4: qcmesh.v1.VerifyResponse.reason:type_name -> qcmesh.v1.Reason
 	6,  // 5: qcmesh.v1.VerifyResponse.signers:type_name -> qcmesh.v1.Signer
-	5,  // 6: qcmesh.v1.VerifyStreamRequest.certificate:type_name -> qcmesh.v1.Certificate
-	8,  // 7: qcmesh.v1.VerifyStreamResponse.response:type_name -> qcmesh.v1.VerifyResponse
-	11, // 8: qcmesh.v1.VerifyStreamResponse.error:type_name -> qcmesh.v1.RequestError
-	12, // 9: qcmesh.v1.Evidence.statements:type_name -> qcmesh.v1.EvidenceStatement
-	3,  // 10: qcmesh.v1.Evidence.state:type_name -> qcmesh.v1.EvidenceState
-	13, // 11: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	17, // 12: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
-	18, // 13: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
-	21, // 14: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
-	22, // 15: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
-	25, // 16: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	28, // 17: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	27, // 18: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	7,  // 19: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	9,  // 20: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	14, // 21: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	16, // 22: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	20, // 23: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	24, // 24: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 25: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	10, // 26: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	15, // 27: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	19, // 28: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	23, // 29: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	26, // 30: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 6: qcmesh.v1.VerifyResponse.receipt:type_name -> qcmesh.v1.Receipt
+	10, // 7: qcmesh.v1.Receipt.votes:type_name -> qcmesh.v1.ReceiptVote
+	11, // 8: qcmesh.v1.ReceiptVote.owners:type_name -> qcmesh.v1.OwnerState
+	5,  // 9: qcmesh.v1.VerifyStreamRequest.certificate:type_name -> qcmesh.v1.Certificate
+	8,  // 10: qcmesh.v1.VerifyStreamResponse.response:type_name -> qcmesh.v1.VerifyResponse
+	14, // 11: qcmesh.v1.VerifyStreamResponse.error:type_name -> qcmesh.v1.RequestError
+	15, // 12: qcmesh.v1.Evidence.statements:type_name -> qcmesh.v1.EvidenceStatement
+	3,  // 13: qcmesh.v1.Evidence.state:type_name -> qcmesh.v1.EvidenceState
+	16, // 14: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	20, // 15: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
+	21, // 16: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
+	24, // 17: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
+	25, // 18: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
+	28, // 19: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	31, // 20: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	30, // 21: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	7,  // 22: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	12, // 23: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	17, // 24: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	19, // 25: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	23, // 26: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	27, // 27: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 28: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	13, // 29: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	18, // 30: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	22, // 31: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	26, // 32: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	29, // 33: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	28, // [28:34] is the sub-list for method output_type
+	22, // [22:28] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -2383,7 +2783,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 	if File_qcmesh_v1_verifier_proto != nil {
 		return
 	}
-	file_qcmesh_v1_verifier_proto_msgTypes[6].OneofWrappers = []any{
+	file_qcmesh_v1_verifier_proto_msgTypes[9].OneofWrappers = []any{
 		(*VerifyStreamResponse_Response)(nil),
 		(*VerifyStreamResponse_Error)(nil),
 	}
@@ -2393,7 +2793,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
