@@ -2,12 +2,10 @@ package node
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
 // verifySession serves one connection of the framed protocol in which this node
@@ -15,11 +13,9 @@ import (
 type verifySession struct {
 	*framedConnection
 
-	// Owned by the reader goroutine.
-	decoder    codec.Coder
-	request    clientwire.Request
-	received   []*coordinator.Request
-	receivedAt time.Time
+	// Owned by the event loop.
+	decoder codec.Coder
+	request clientwire.Request
 
 	// Guarded by the lock that conn.Send holds.
 	encoder  codec.Coder
@@ -27,25 +23,27 @@ type verifySession struct {
 }
 
 func (f *verifySession) HandleFrame(payload []byte) error {
-	if len(f.received) == 0 {
-		f.receivedAt = time.Now()
-		if err := f.checkExpiry(f.receivedAt); err != nil {
-			return err
-		}
+	verifier := f.server.loop.GetVerifier()
+	if err := f.checkExpiry(verifier.Now); err != nil {
+		return err
 	}
-	v := f.server.newVerification(f.caller.Name, f, f.receivedAt)
-	f.request.Certificate = &v.Certificate
-	if err := f.decoder.Decode(payload, &f.request); err != nil {
+	v := f.server.newVerification(f.caller.Name, f, verifier.Now)
+	if err := f.decodeRequest(payload, &v.Certificate); err != nil {
 		return err
 	}
 	if err := f.checkRequest(); err != nil {
-		f.send(clientwire.Response{ID: f.request.ID, Rejection: err.Error()})
-		f.conn.ScheduleFlush()
+		f.sendOnLoop(clientwire.Response{ID: f.request.ID, Rejection: err.Error()})
 		return nil //nolint:nilerr // A rejected request leaves the connection open.
 	}
 	v.id = f.request.ID
-	f.received = append(f.received, &v.Request)
+	verifier.Coordinator.Verify(&v.Request)
 	return nil
+}
+
+func (f *verifySession) decodeRequest(payload []byte, into *certificate.Certificate) (err error) {
+	defer f.recoverPanic(&err)
+	f.request.Certificate = into
+	return f.decoder.Decode(payload, &f.request)
 }
 
 func (f *verifySession) checkRequest() error {
@@ -58,15 +56,6 @@ func (f *verifySession) checkRequest() error {
 	return f.request.Certificate.Validate()
 }
 
-func (f *verifySession) HandleIdle() {
-	if len(f.received) > 0 {
-		f.server.loop.Verify(f.received...)
-		clear(f.received)
-		f.received, f.request = f.received[:0], clientwire.Request{}
-	}
-	f.pauseAfterShedding()
-}
-
 func (f *verifySession) send(response clientwire.Response) (needsFlush bool) {
 	return f.conn.Send(func(frame []byte) []byte {
 		f.response = response
@@ -74,11 +63,15 @@ func (f *verifySession) send(response clientwire.Response) (needsFlush bool) {
 	})
 }
 
-func (f *verifySession) deliverOnLoop(v *verification, result *certificate.Result) {
-	f.recordLoad(v.GetLoad())
-	if f.send(clientwire.Response{ID: v.id, Result: result, Load: v.GetLoad()}) {
+func (f *verifySession) sendOnLoop(response clientwire.Response) {
+	if f.send(response) {
 		f.server.loop.FlushLater(f.conn)
 	}
+}
+
+func (f *verifySession) deliverOnLoop(v *verification, result *certificate.Result) {
+	f.recordLoad(v.GetLoad())
+	f.sendOnLoop(clientwire.Response{ID: v.id, Result: result, Load: v.GetLoad()})
 }
 
 func (f *verifySession) deliver(id clientwire.RequestID, result *certificate.Result) {

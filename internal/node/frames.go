@@ -3,9 +3,8 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
+	"errors"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
@@ -23,54 +22,65 @@ const (
 
 const maxQueuedResponseBytes = 32 << 20
 
+var errCertificateExpired = errors.New("the client's certificate has expired")
+
 // framedProtocols describes the verifier's end of each protocol of package clientwire.
 var framedProtocols = map[string]*transport.Protocol{
 	clientwire.VoteProtocol:   {Name: clientwire.VoteProtocol, MaxFrameBytes: clientwire.MaxRequestBytes, MaxQueuedBytes: maxQueuedResponseBytes},
 	clientwire.VerifyProtocol: {Name: clientwire.VerifyProtocol, MaxFrameBytes: clientwire.MaxRequestBytes, MaxQueuedBytes: maxQueuedResponseBytes},
 }
 
-// framedConnection is what the sessions of both framed protocols share.
+// framedConnection is what the sessions of both framed protocols share. Their methods run on the event loop.
 type framedConnection struct {
-	server    *server
-	caller    identity.Identity
-	leaf      *x509.Certificate
+	server *server
+	caller identity.Identity
+	// notAfter is the expiry time of the caller's certificate.
+	notAfter  time.Time
+	tls       *tls.Conn
 	conn      *transport.Conn
-	shedCount atomic.Int64
+	shedCount int
 }
 
+// serveFrames hands conn to the event loop.
 func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
-	defer conn.Close()
-	s.trackConnection(conn, http.StateNew)
-	defer s.trackConnection(conn, http.StateClosed)
 	state := conn.ConnectionState()
 	caller, err := eventloop.GetPeerIdentity(&state)
 	if err != nil {
+		conn.Close()
 		return
 	}
+	s.trackConnection(conn, http.StateNew)
 	s.idleConnections.addConnection(caller.Name, conn)
 	framed := &framedConnection{
-		server: s, caller: caller, leaf: state.PeerCertificates[0], conn: transport.NewConn(framedProtocols[state.NegotiatedProtocol]),
+		server: s, caller: caller, notAfter: state.PeerCertificates[0].NotAfter,
+		tls: conn, conn: s.loop.NewConn(framedProtocols[state.NegotiatedProtocol]),
 	}
-	var session transport.Handler
 	if state.NegotiatedProtocol == clientwire.VoteProtocol {
-		session = &voteSession{framedConnection: framed}
+		framed.conn.Serve(ctx, conn, voteSession{framed})
 	} else {
-		session = &verifySession{framedConnection: framed}
+		framed.conn.Serve(ctx, conn, &verifySession{framedConnection: framed})
 	}
-	framed.conn.Serve(ctx, conn, panicGuard{session, s.logger, caller.Name})
 }
 
 // checkExpiry catches a step of the wall clock, which the connection's timer misses.
-func (f *framedConnection) checkExpiry(now time.Time) error { return identity.CheckExpiry(f.leaf, now) }
+func (f *framedConnection) checkExpiry(now time.Time) error {
+	if now.After(f.notAfter) {
+		return errCertificateExpired
+	}
+	return nil
+}
 
 func (f *framedConnection) recordLoad(load clientwire.Load) {
 	if load == clientwire.LoadShed {
-		f.shedCount.Add(1)
+		f.shedCount++
 	}
 }
 
-func (f *framedConnection) pauseAfterShedding() {
-	time.Sleep(min(time.Duration(f.shedCount.Swap(0))*pausePerShedRequest, maxPause))
+// HandleIdle implements transport.Handler.
+func (f *framedConnection) HandleIdle() {
+	f.conn.PauseReading(min(time.Duration(f.shedCount)*pausePerShedRequest, maxPause))
+	f.shedCount = 0
 }
 
-func (*framedConnection) HandleClose(error) {}
+// HandleClose implements transport.Handler.
+func (f *framedConnection) HandleClose(error) { f.server.trackConnection(f.tls, http.StateClosed) }

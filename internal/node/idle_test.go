@@ -3,13 +3,17 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/node/eventloop"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport/transporttest"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 // reportingConn sends its index when it is closed.
@@ -43,7 +47,14 @@ func TestOldestIdleConnectionOfTheSameIdentityIsClosed(t *testing.T) {
 }
 
 func TestFramedConnectionCountsAsIdle(t *testing.T) {
+	directory := t.TempDir()
+	meshtest.RequireNoError(t, deployment.Init(deployment.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: deployment.DefaultMesh, BasePort: 7000}))
+	config, err := deployment.LoadNodeConfig(directory, 0)
+	meshtest.RequireNoError(t, err)
 	var s server
+	s.loop, err = eventloop.New(t.Context(), eventloop.Config{Node: config, Logger: slog.New(slog.DiscardHandler)})
+	meshtest.RequireNoError(t, err)
+	defer s.loop.Close()
 	closed := make(chan int, maxIdleConnections)
 	for index := range maxIdleConnections {
 		s.idleConnections.addConnection(transporttest.ClientName, reportingConn{index: index, closed: closed})

@@ -6,18 +6,17 @@ import (
 	"net"
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
+	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
-// protocolListener completes the TLS handshakes of the API port. It serves a framed
-// connection itself, and returns any other from Accept.
-//
-// http.Server.TLSNextProto would do the same, but on the handshake's goroutine,
-// whose large stack would stay allocated.
+// protocolListener completes the TLS handshakes of the API port. It passes a framed
+// connection to serveFrames, and returns any other from Accept.
 type protocolListener struct {
 	net.Listener
 	ctx         context.Context // ends with Close
 	cancel      context.CancelFunc
 	config      *tls.Config
+	handshakes  *transport.HandshakeLimiter
 	serveFrames func(*tls.Conn)
 	accepted    chan acceptResult
 }
@@ -27,9 +26,9 @@ type acceptResult struct {
 	err  error
 }
 
-func newProtocolListener(inner net.Listener, config *tls.Config, serveFrames func(*tls.Conn)) net.Listener {
+func newProtocolListener(inner net.Listener, config *tls.Config, handshakes *transport.HandshakeLimiter, serveFrames func(*tls.Conn)) net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &protocolListener{inner, ctx, cancel, config, serveFrames, make(chan acceptResult)}
+	l := &protocolListener{inner, ctx, cancel, config, handshakes, serveFrames, make(chan acceptResult)}
 	go l.acceptConnections()
 	return l
 }
@@ -48,8 +47,8 @@ func (l *protocolListener) acceptConnections() {
 func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, api.ReadTimeout)
 	defer cancel()
-	if conn.HandshakeContext(ctx) == nil && framedProtocols[conn.ConnectionState().NegotiatedProtocol] != nil {
-		go l.serveFrames(conn)
+	if l.handshakes.Handshake(ctx, conn) == nil && framedProtocols[conn.ConnectionState().NegotiatedProtocol] != nil {
+		l.serveFrames(conn)
 	} else if !l.deliverResult(acceptResult{conn: conn}) {
 		conn.Close()
 	}

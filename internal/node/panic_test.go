@@ -5,19 +5,21 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/transport"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
-type panickingHandler struct{ transport.Handler }
-
-func (panickingHandler) HandleFrame([]byte) error { panic("test cause") }
+func decodeWithPanic(f *framedConnection) (err error) {
+	defer f.recoverPanic(&err)
+	panic("test cause")
+}
 
 func TestPanicOnAFrameIsLoggedAndClosesTheConnection(t *testing.T) {
 	var log strings.Builder
-	if (panicGuard{panickingHandler{}, slog.New(slog.NewJSONHandler(&log, nil)), "bank-7"}).HandleFrame(nil) == nil {
-		t.Error("HandleFrame returned nil, expected an error that closes the connection")
+	s := &server{logger: slog.New(slog.NewJSONHandler(&log, nil))}
+	if decodeWithPanic(&framedConnection{server: s, caller: identity.Identity{Name: "bank-7"}}) == nil {
+		t.Error("decodeWithPanic returned nil, expected an error that closes the connection")
 	}
-	for _, fragment := range []string{"test cause", "bank-7", "panickingHandler"} {
+	for _, fragment := range []string{"test cause", "bank-7", "decodeWithPanic"} {
 		if !strings.Contains(log.String(), fragment) {
 			t.Errorf("the log lacks %q: %s", fragment, &log)
 		}

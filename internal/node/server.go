@@ -45,13 +45,14 @@ var ErrSuperseded = host.ErrSuperseded
 
 type server struct {
 	api.Verifier
-	config    *deployment.NodeConfig
-	logger    *slog.Logger
-	layout    topology.Layout
-	loop      *eventloop.Loop
-	forwarder *forwarder
-	votes     voteMetrics
-	verdicts  verdictMetrics
+	config     *deployment.NodeConfig
+	logger     *slog.Logger
+	layout     topology.Layout
+	loop       *eventloop.Loop
+	forwarder  *forwarder
+	votes      voteMetrics
+	verdicts   verdictMetrics
+	voteCoders voteCoders
 
 	idleConnections       idleConnections
 	expiringConnections   expiringConnections
@@ -70,7 +71,7 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 		Node: config, FileSystem: fileSystem, Logger: logger,
 		Coordinator: coordinator.Config{
 			Signatures:       signature.NewVerifier(signatureCacheBytes),
-			WorkerCount:      tuneRuntime(config.HostNodeCount),
+			WorkerCount:      max(tuneRuntime(config.HostNodeCount)-1, 1), // One thread is the loop's.
 			IsOversubscribed: isOversubscribed(config.HostNodeCount),
 		},
 	}
@@ -123,7 +124,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 	errorLog := logging.NewErrorLog(logger, "HTTP server error")
 	metrics, apiServer := api.NewServer(s.newMetricsHandler()), s.newAPIServer()
 	metrics.ErrorLog, apiServer.ErrorLog = errorLog, errorLog
-	httpListener := newProtocolListener(apiListener, apiServer.TLSConfig.Clone(), func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
+	httpListener := newProtocolListener(apiListener, apiServer.TLSConfig.Clone(), loop.Handshakes, func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
 	group.Go(func() error { return ignoreServerClosed(apiServer.Serve(httpListener)) })
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
 	go loop.ServePeers(peerListener)

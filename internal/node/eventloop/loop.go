@@ -1,7 +1,8 @@
 // Package eventloop runs a verifier's state machines on a real clock, disk and
-// network. One goroutine owns the verifier. It takes all waiting events at
-// once, so under load their writes share one fsync and their messages share one
-// system call per connection, and when idle nothing waits for a batch.
+// network. One goroutine owns the verifier. In each pass it reads and decrypts the
+// connections that have input, checks signatures, submits the commit and writes the
+// replies, so a request wakes it twice: for the packet and for the disk. It hands work
+// to other goroutines only when it falls behind (offload.go).
 package eventloop
 
 import (
@@ -11,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -39,32 +39,40 @@ type Config struct {
 // unless they say otherwise.
 type Loop struct {
 	Config
-	inbox     inbox
-	published publishedState
-	network   network
-	// copySlots keeps copies off half of the threads. Go polls the network only
-	// every 10 ms while all of them are busy.
-	copySlots chan struct{}
+	poller *transport.Poller
+	// Handshakes limits the TLS handshakes of all ports.
+	Handshakes *transport.HandshakeLimiter
+	inbox      inbox
+	published  publishedState
+	network    network
+	workers    workers
 
-	store     *storage.Store
+	store     *committingStore
 	machine   *machine
 	verifier  *protocol.Verifier
 	reopenAt  time.Time
 	unflushed []*transport.Conn
-	cpuWork   []offload
+	events    []event
 	// isStoreSetAside keeps a repeated reopen from moving the new store too.
 	isStoreSetAside bool
 }
 
-type offload struct{ work, done func() }
-
 // New opens the node's store and loads its verifier. ctx ends the loop and its
 // connections. Nothing is sent before Run.
 func New(ctx context.Context, config Config) (*Loop, error) {
-	l := &Loop{Config: config, copySlots: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2))}
-	l.inbox.initialize()
+	poller, err := transport.NewPoller()
+	if err != nil {
+		return nil, err
+	}
+	l := &Loop{Config: config, poller: poller, workers: newWorkers()}
+	l.Handshakes, poller.BeforeFrames = transport.NewHandshakeLimiter(l.waitForPass), l.startBatch
+	l.inbox.initialize(poller.Wake)
 	l.network.initialize(ctx, l)
-	return l, l.open()
+	if err := l.open(); err != nil {
+		poller.Close()
+		return nil, err
+	}
+	return l, nil
 }
 
 // IsDiskFault reports whether an error of New may pass when the disk is repaired.
@@ -83,11 +91,7 @@ func (l *Loop) open() error {
 		l.Logger.Warn("moved the obsolete store; the node will not read it again", "directory", setAsideDirectory)
 	}
 	var started *protocol.Verifier // set before any event can run
-	store, err := storage.Open(l.Node.DataDirectory, storage.Options{
-		FS:        l.FileSystem,
-		OnDurable: func(end storage.Position) { l.post(func() { started.HandleDurable(end) }) },
-		OnFailure: func(err error) { l.post(func() { started.Fail(err) }) },
-	})
+	store, err := l.openStore(func(err error) { l.post(func() { started.Fail(err) }) })
 	if err != nil {
 		return err
 	}
@@ -114,100 +118,75 @@ func (l *Loop) open() error {
 		return errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), machine.close(), store.Close())
 	}
 	l.store, l.machine, l.verifier, l.isStoreSetAside = store, machine, started, false
+	l.poller.Wake() // for the first Flush
 	l.publish()
 	return nil
 }
 
 // Run processes events until ctx ends or the node is superseded.
 func (l *Loop) Run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, l.inbox.wake)()
-	timer := time.AfterFunc(0, l.inbox.wake)
-	defer timer.Stop()
-	var events []event
-	var timerDeadline time.Time
+	defer context.AfterFunc(ctx, l.poller.Wake)()
 	for ctx.Err() == nil {
-		events = l.inbox.take(events)
-		l.process(events)
+		l.poller.Poll(l.verifier.GetNextTick())
+		l.handleEvents()
+		l.finishPass()
 		if err := l.recoverFromFailure(); err != nil {
 			return err
-		}
-		// An unchanged deadline that is due belongs to a timer that has fired.
-		if next := l.verifier.GetNextTick(); !next.Equal(timerDeadline) || l.verifier.IsDue(next) {
-			timerDeadline = next
-			timer.Reset(time.Until(next))
 		}
 	}
 	return nil
 }
 
-// Close releases the store. Run must not be running.
+// Close releases the store and the connections. Run must not be running.
 func (l *Loop) Close() {
 	l.closeStore()
+	l.poller.Close()
 	l.inbox.close()
 }
 
-func (l *Loop) process(events []event) {
+// startBatch must run after an event has arrived, and before the verifier handles it.
+func (l *Loop) startBatch() { l.verifier.StartBatch(time.Now()) }
+
+// handleEvents handles what did not come from a connection.
+func (l *Loop) handleEvents() {
 	v := l.verifier
-	v.StartBatch(time.Now())
+	l.events = l.inbox.take(l.events)
+	durableEnd := l.store.collectCommit()
+	l.startBatch()
 	if v.Err() == nil {
 		if err := l.machine.relinkAnchor(v.Now); err != nil {
 			v.Fail(err)
 		}
 	}
-	for index := range events {
-		switch e := &events[index]; {
-		case e.messages != nil:
-			if v.AdmitPeer(e.from, e.keyGeneration) {
-				v.HandleMessages(e.from, e.messages)
-			}
-			e.messages.Drop(e.messages.Len())
-			idleQueues.Put(e.messages)
-		case e.request != nil:
-			if index+1 < len(events) {
-				prefetch.Value(events[index+1].request)
-			}
-			v.Coordinator.Verify(e.request)
-		default:
+	if durableEnd > v.GetDurableEnd() {
+		v.HandleDurable(durableEnd)
+	}
+	for index, e := range l.events {
+		if e.request == nil {
 			e.run()
+			continue
 		}
+		if index+1 < len(l.events) {
+			prefetch.Value(l.events[index+1].request)
+		}
+		v.Coordinator.Verify(e.request)
 	}
-	for v.Flush(); l.startCPUWork(); {
-		v.Flush()
+}
+
+// finishPass sends the replies that are ready before it checks new signatures.
+func (l *Loop) finishPass() {
+	l.flushVerifier()
+	if l.runCPUWork() {
+		l.flushVerifier()
+		l.deferCPUWork()
 	}
+}
+
+func (l *Loop) flushVerifier() {
+	l.verifier.Flush()
 	l.publish()
-	l.flushConnections()
-}
-
-// startCPUWork starts the offloaded computations. If there is only one and no
-// event waits, waking a thread would cost more than it saves, so it runs here
-// and startCPUWork returns true.
-func (l *Loop) startCPUWork() bool {
-	pending := l.cpuWork
-	l.cpuWork = l.cpuWork[:0]
-	if len(pending) == 1 && l.inbox.isEmpty() {
-		pending[0].work()
-		pending[0].done()
-		return true
-	}
-	for _, item := range pending {
-		go l.runOffload(item)
-	}
-	return false
-}
-
-func (l *Loop) runOffload(item offload) {
-	item.work()
-	l.post(item.done)
-}
-
-// FlushLater flushes conn after the current batch. Call it only on the loop.
-func (l *Loop) FlushLater(conn *transport.Conn) { l.unflushed = append(l.unflushed, conn) }
-
-// flushConnections writes the batch's frames, or leaves that to another
-// goroutine if more events already wait.
-func (l *Loop) flushConnections() {
 	flush := (*transport.Conn).Flush
-	if !l.inbox.isEmpty() {
+	if len(l.unflushed) > 0 && l.isBehind() {
 		flush = (*transport.Conn).ScheduleFlush
 	}
 	for _, conn := range l.unflushed {
@@ -216,6 +195,17 @@ func (l *Loop) flushConnections() {
 	clear(l.unflushed)
 	l.unflushed = l.unflushed[:0]
 }
+
+// NewConn returns a connection whose handler runs on the loop.
+func (l *Loop) NewConn(protocol *transport.Protocol) *transport.Conn {
+	return l.poller.NewConn(protocol)
+}
+
+// GetVerifier returns the current start of the node. Call it only on the loop.
+func (l *Loop) GetVerifier() *protocol.Verifier { return l.verifier }
+
+// FlushLater flushes conn at the end of the pass. Call it only on the loop.
+func (l *Loop) FlushLater(conn *transport.Conn) { l.unflushed = append(l.unflushed, conn) }
 
 // recoverFromFailure restarts the verifier from its disk, as after a crash,
 // until the disk works again. Meanwhile the failed one redirects requests.
@@ -261,25 +251,28 @@ func (l *Loop) reopen(cause error) error {
 }
 
 func (l *Loop) closeStore() {
-	if l.store == nil {
+	if l.store.isClosed {
 		return
 	}
 	if err := errors.Join(l.store.Close(), l.machine.close()); err != nil && l.verifier.Err() == nil {
 		l.Logger.Error("cannot close the data directory", "error", err)
 	}
-	l.store = nil
 }
 
 func (l *Loop) post(run func()) { l.inbox.add(event{run: run}) }
 
-// Verify hands requests to the coordinator. It blocks while the loop is behind.
-func (l *Loop) Verify(requests ...*coordinator.Request) {
-	l.inbox.addBounded(len(requests), func(index int) event { return event{request: requests[index]} })
+// Verify hands request to the coordinator. It blocks while the loop is behind, so never call it on the loop.
+func (l *Loop) Verify(request *coordinator.Request) { l.inbox.addBounded(event{request: request}) }
+
+// Submit runs handle on the loop. It blocks like Verify.
+func (l *Loop) Submit(handle func(v *protocol.Verifier)) {
+	l.inbox.addBounded(event{run: func() { handle(l.verifier) }})
 }
 
-// Submit runs handle on the loop. It blocks while the loop is behind.
-func (l *Loop) Submit(handle func(v *protocol.Verifier)) {
-	l.inbox.addBounded(1, func(int) event { return event{run: func() { handle(l.verifier) }} })
+// waitForPass returns once the loop has read its connections.
+func (l *Loop) waitForPass(ctx context.Context) error {
+	_, err := Call(ctx, l, func(_ *protocol.Verifier, done func(struct{}, error)) { done(struct{}{}, nil) })
+	return err
 }
 
 // Call runs start on the loop, and waits until it calls done or ctx ends.

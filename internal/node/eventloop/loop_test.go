@@ -60,12 +60,13 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 	})
 	meshtest.RequireNoError(t, err)
 
-	const requestCount = 16 // two batches, so that neither runs on the loop
+	const requestCount = 16
 	verdicts := make(verdictChannel, requestCount)
 	loop.post(func() {
 		for round := range uint64(requestCount) {
 			loop.verifier.Coordinator.Verify(&coordinator.Request{Certificate: *meshtest.SignFirst(committee, round), Responder: verdicts})
 		}
+		loop.workers.hasSeveralThreads, loop.workers.runningCount = true, 1 // so that no batch runs on the loop
 		loop.verifier.Fail(syscall.EIO)
 	})
 	for index := range requestCount {

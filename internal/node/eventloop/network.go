@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,29 +25,12 @@ const (
 	probationTime = time.Second
 )
 
-var peerProtocol = &transport.Protocol{Name: wire.Protocol, MaxFrameBytes: 16 << 20, MaxQueuedBytes: 16 << 20}
-
-var idleQueues = sync.Pool{New: func() any { return new(wire.Queue) }}
+var peerProtocol = &transport.Protocol{Name: wire.Protocol, MaxFrameBytes: 16 << 20, MaxQueuedBytes: 16 << 20, MaxReadBytes: 256 << 10}
 
 // environment implements host.Environment.
 type environment struct{ loop *Loop }
 
 func (e environment) Send(to host.Peer, message wire.Encoded) { e.loop.network.send(to, message) }
-
-func (e environment) Offload(kind host.WorkKind, work, done func()) {
-	switch l, item := e.loop, (offload{work, done}); kind {
-	case host.WorkCPU:
-		l.cpuWork = append(l.cpuWork, item)
-	case host.WorkDisk:
-		go l.runOffload(item)
-	case host.WorkCopy:
-		go func() {
-			l.copySlots <- struct{}{}
-			l.runOffload(item)
-			<-l.copySlots
-		}()
-	}
-}
 
 // network holds the links to other nodes. A node sends its requests on links
 // that it dials when first needed, and its replies on the links it accepted.
@@ -58,12 +40,14 @@ type network struct {
 	lastLinkID atomic.Uint32
 	linkCount  atomic.Int64
 	sentCount  atomic.Uint64
-	// hasReceived is set, by slot, when an owner of this node's group sends a message.
-	hasReceived [topology.MaxReplicas]atomic.Bool
 
 	// Owned by the loop.
-	links   map[host.Peer]*link
-	redials redialSchedule
+	// hasReceived is set, by slot, when an owner of this node's group sends a message.
+	hasReceived [topology.MaxReplicas]bool
+	links       map[host.Peer]*link
+	redials     redialSchedule
+	// received has the messages of the current read.
+	received wire.Queue
 }
 
 // link is one connection, and its transport.Handler.
@@ -77,9 +61,7 @@ type link struct {
 	leaf          *x509.Certificate
 	keyGeneration topology.KeyGeneration
 	conn          *transport.Conn
-	// received and hasReceived are owned by the reader goroutine.
-	received    *wire.Queue
-	hasReceived bool
+	hasReceived   bool
 }
 
 func (n *network) initialize(ctx context.Context, loop *Loop) {
@@ -89,7 +71,7 @@ func (n *network) initialize(ctx context.Context, loop *Loop) {
 
 func (n *network) newLink(peer host.Peer) *link {
 	n.linkCount.Add(1)
-	return &link{network: n, peer: peer, name: peer.Node.String(), conn: transport.NewConn(peerProtocol)}
+	return &link{network: n, peer: peer, name: peer.Node.String(), conn: n.loop.NewConn(peerProtocol)}
 }
 
 func (n *network) send(to host.Peer, message wire.Encoded) {
@@ -179,7 +161,7 @@ func (l *Loop) ServePeers(listener net.Listener) {
 func (n *network) serve(conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
 	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
+	if err := n.loop.Handshakes.Handshake(ctx, conn); err != nil {
 		return err
 	}
 	state := conn.ConnectionState()
@@ -200,51 +182,51 @@ func (n *network) serve(conn *tls.Conn) error {
 	}
 	accepted := n.newLink(host.Peer{Node: node, Link: n.lastLinkID.Add(2) | 1})
 	accepted.leaf, accepted.keyGeneration = state.PeerCertificates[0], peer.KeyGeneration
-	n.loop.post(func() {
-		n.links[accepted.peer] = accepted
-		n.redials.allowDial(node)
-	})
 	accepted.conn.Serve(n.ctx, conn, accepted)
 	return nil
 }
 
 func (k *link) HandleFrame(payload []byte) error {
-	if loop := k.network.loop; !k.hasReceived {
-		k.hasReceived = true
-		loop.post(func() {
-			if loop.verifier.AdmitPeer(k.peer, k.keyGeneration) {
-				loop.verifier.Replica.HandleConnection(k.peer)
-			}
-		})
-	}
-	if k.received == nil {
-		k.received = idleQueues.Get().(*wire.Queue)
-	}
-	k.received.Push(payload)
+	k.network.received.Push(payload)
 	return nil
 }
 
 func (k *link) HandleIdle() {
-	if k.received == nil {
+	n := k.network
+	if k.peer.Link != 0 && n.links[k.peer] == nil {
+		n.links[k.peer] = k
+		n.redials.allowDial(k.peer.Node)
+	}
+	if n.received.Len() > 0 {
+		k.handleMessages(&n.received)
+		n.received.Drop(n.received.Len())
+	}
+}
+
+func (k *link) handleMessages(messages *wire.Queue) {
+	v := k.network.loop.verifier
+	// The connection's timer misses a step of the wall clock.
+	if identity.CheckExpiry(k.leaf, v.Now) != nil {
+		k.conn.Close()
 		return
 	}
-	// The connection's timer misses a step of the wall clock.
-	if identity.CheckExpiry(k.leaf, time.Now()) == nil {
-		k.network.markReceived(k.peer.Node)
-		k.network.loop.inbox.addBounded(1, func(int) event { return event{from: k.peer, keyGeneration: k.keyGeneration, messages: k.received} })
-	} else {
-		k.conn.Close()
+	k.network.markReceived(k.peer.Node)
+	isFirst := !k.hasReceived
+	k.hasReceived = true
+	if !v.AdmitPeer(k.peer, k.keyGeneration) {
+		return
 	}
-	k.received = nil
+	if isFirst {
+		v.Replica.HandleConnection(k.peer)
+	}
+	v.HandleMessages(k.peer, messages)
 }
 
 func (k *link) HandleClose(err error) {
 	n := k.network
 	n.linkCount.Add(-1)
-	n.loop.post(func() {
-		delete(n.links, k.peer)
-		if k.peer.Link == 0 {
-			n.redials.recordFailure(k.peer.Node, time.Now(), err)
-		}
-	})
+	delete(n.links, k.peer)
+	if k.peer.Link == 0 && n.ctx.Err() == nil {
+		n.redials.recordFailure(k.peer.Node, time.Now(), err)
+	}
 }

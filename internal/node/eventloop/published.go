@@ -24,8 +24,8 @@ type publishedState struct {
 
 func (l *Loop) publish() {
 	p := &l.published
-	if l.store != nil && p.store.Load() != l.store {
-		p.store.Store(l.store)
+	if p.store.Load() != l.store.Store {
+		p.store.Store(l.store.Store)
 		p.revokedCount = 0
 	}
 	book, names := l.verifier.Log.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]

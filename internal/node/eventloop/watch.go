@@ -82,8 +82,8 @@ func (w *watcher) logMajority() {
 	var unresponsive []string
 	for slot := range v.Layout.Replicas {
 		w.silentCounts[slot]++
-		if w.loop.network.hasReceived[slot].Swap(false) || slot == v.Slot {
-			w.silentCounts[slot] = 0
+		if hasReceived := &w.loop.network.hasReceived[slot]; *hasReceived || slot == v.Slot {
+			w.silentCounts[slot], *hasReceived = 0, false
 		}
 		if w.silentCounts[slot] > maxSilentCount {
 			unresponsive = append(unresponsive, v.Layout.Owner(v.Group, slot).String())
@@ -98,10 +98,10 @@ func (w *watcher) logMajority() {
 	w.isMajorityLost = isLost
 }
 
-// markReceived notes a message from node for logMajority. Any goroutine may call it.
+// markReceived notes a message from node for logMajority.
 func (n *network) markReceived(node topology.NodeID) {
 	config := n.loop.Node
 	if layout := (topology.Layout{Replicas: config.Genesis.Replicas}); layout.Group(node) == layout.Group(config.ID) {
-		n.hasReceived[layout.Slot(node)].Store(true)
+		n.hasReceived[layout.Slot(node)] = true
 	}
 }

@@ -47,6 +47,11 @@ func (v *Voter) HandleFrame(session Session, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	return v.HandleMessage(session, message)
+}
+
+// HandleMessage is HandleFrame for a request that the caller has decoded.
+func (v *Voter) HandleMessage(session Session, message clientwire.Message) error {
 	switch m := message.(type) {
 	case *clientwire.VoteRequest:
 		v.handleVoteRequest(session, m)

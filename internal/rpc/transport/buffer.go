@@ -8,28 +8,33 @@ import (
 
 var idleBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// sendBuffer holds memory only while it has bytes to send. Thousands of mostly
+// pooledBuffer holds memory only while it has content. Thousands of mostly
 // idle connections thus share a few buffers, which stay in the CPU cache.
-type sendBuffer struct {
+type pooledBuffer struct {
 	data   []byte
 	pooled *[]byte
 }
 
 // acquire must precede an append to data.
-func (b *sendBuffer) acquire() {
+func (b *pooledBuffer) acquire() {
 	if b.pooled == nil {
 		b.pooled = idleBuffers.Get().(*[]byte)
 		b.data = *b.pooled
 	}
 }
 
+func (b *pooledBuffer) appendBytes(data []byte) {
+	b.acquire()
+	b.data = append(b.data, data...)
+}
+
 // take moves the content to the result, which the caller must release.
-func (b *sendBuffer) take() (taken sendBuffer) {
-	taken, *b = *b, sendBuffer{}
+func (b *pooledBuffer) take() (taken pooledBuffer) {
+	taken, *b = *b, pooledBuffer{}
 	return taken
 }
 
-func (b *sendBuffer) release() {
+func (b *pooledBuffer) release() {
 	if taken := b.take(); taken.pooled != nil {
 		*taken.pooled = reuse.Reset(taken.data)
 		idleBuffers.Put(taken.pooled)

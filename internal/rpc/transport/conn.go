@@ -3,9 +3,10 @@
 //	uint32 little-endian payload length | payload
 //
 // Sending never blocks. Frames collect in a bounded buffer, and Flush encrypts
-// them and hands them to the kernel in one system call on the caller's
-// goroutine, so the common case wakes no other thread. A goroutine takes over
-// only while the socket is full.
+// them and hands them to the kernel in one system call on the caller's goroutine.
+//
+// On Linux a Poller reads many connections on one goroutine, and an idle connection
+// has no goroutine or buffer of its own. Elsewhere each connection has a goroutine.
 package transport
 
 import (
@@ -36,43 +37,64 @@ type Protocol struct {
 	// MaxQueuedBytes bounds what waits for a slow receiver. Beyond it the
 	// connection closes.
 	MaxQueuedBytes int
+	// MaxReadBytes bounds what a Poller reads from one connection before it serves
+	// the others. Zero means 32 KiB.
+	MaxReadBytes int
 }
 
-// Handler receives a connection's events on its reader goroutine.
+// Handler receives a connection's events, one at a time. The goroutine may read other
+// connections too, so no method may block.
 type Handler interface {
 	// HandleFrame receives a payload that is valid only during the call. An
 	// error closes the connection.
 	HandleFrame(payload []byte) error
-	// HandleIdle is called before the reader waits for more bytes.
+	// HandleIdle is called once the connection is established, and after the frames of each read.
 	HandleIdle()
 	// HandleClose is the last call.
 	HandleClose(err error)
+}
+
+// reader provides the goroutine that reads a connection and calls its handler.
+type reader interface {
+	// adoptConn starts to read c. If c has failed already, it only calls c.finish.
+	adoptConn(c *Conn)
 }
 
 // Conn is a framed connection. Its methods are safe for concurrent use, and
 // frames may be sent before Dial or Serve has established it.
 type Conn struct {
 	protocol         *Protocol
+	reader           reader
 	isFlushScheduled atomic.Bool
+
+	// Serve sets these, and the reader then owns them.
+	handler     Handler
+	splitter    frameSplitter
+	stopContext func() bool
+	expiry      *time.Timer
 
 	// flushMutex orders flushes, and is taken before mutex.
 	flushMutex sync.Mutex
 
 	mutex  sync.Mutex
-	frames sendBuffer
+	frames pooledBuffer
 	tls    *tls.Conn
 	socket *socket
-	err    error
+	// carrier is nil until the reader has adopted the connection.
+	carrier carrier
+	err     error
 }
 
-// NewConn returns a connection that is not established yet.
-func NewConn(protocol *Protocol) *Conn { return &Conn{protocol: protocol} }
+// NewConn returns a connection that is not established yet, in a Group of its own.
+func NewConn(protocol *Protocol) *Conn { return NewGroup().NewConn(protocol) }
 
-// Dial connects to address and serves the connection until it closes.
+// Dial connects to address and calls Serve. A failure goes to handler.HandleClose.
 func (c *Conn) Dial(ctx context.Context, address string, config *tls.Config, handler Handler) {
 	established, err := c.handshake(ctx, address, config)
 	if err != nil {
-		handler.HandleClose(c.fail(fmt.Errorf("connect to %s: %w", address, err)))
+		c.handler = handler
+		_ = c.fail(fmt.Errorf("connect to %s: %w", address, err))
+		c.reader.adoptConn(c)
 		return
 	}
 	c.Serve(ctx, established, handler)
@@ -90,7 +112,7 @@ func (c *Conn) handshake(ctx context.Context, address string, config *tls.Config
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
-	established := tls.Client(newSocket(raw.(*net.TCPConn)), config)
+	established := tls.Client(&socket{Conn: raw}, config)
 	if err := established.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err
@@ -98,29 +120,52 @@ func (c *Conn) handshake(ctx context.Context, address string, config *tls.Config
 	return established, nil
 }
 
-// Serve reads frames from an established connection, which came from Dial or
-// Listen, until it closes, ctx ends, or the other end's certificate is about to expire.
+// Serve takes over an established connection, which came from Dial or Listen, and returns.
+// handler gets its frames until it closes, ctx ends, or the other end's certificate is about to expire.
 func (c *Conn) Serve(ctx context.Context, established *tls.Conn, handler Handler) {
-	socket := established.NetConn().(*socket)
-	defer socket.Close()
-	defer context.AfterFunc(ctx, c.Close)()
-	socket.startFraming(handler.HandleIdle)
 	c.mutex.Lock()
-	c.tls, c.socket = established, socket
-	err := c.err
+	c.tls, c.socket, c.handler = established, established.NetConn().(*socket), handler
 	c.mutex.Unlock()
 	state := established.ConnectionState()
 	if state.NegotiatedProtocol != c.protocol.Name {
-		err = fmt.Errorf("negotiated protocol %q, expected %q", state.NegotiatedProtocol, c.protocol.Name)
+		_ = c.fail(fmt.Errorf("negotiated protocol %q, expected %q", state.NegotiatedProtocol, c.protocol.Name))
 	}
+	c.stopContext = context.AfterFunc(ctx, c.Close)
 	if len(state.PeerCertificates) > 0 {
-		defer c.closeBeforeExpiry(state.PeerCertificates[0].NotAfter).Stop()
+		c.expiry = c.closeBeforeExpiry(state.PeerCertificates[0].NotAfter)
 	}
-	if err == nil {
-		c.Flush()
-		err = readFrames(established, c.protocol.MaxFrameBytes, handler.HandleFrame)
+	// crypto/tls shares these slices with state, and reads them only during a handshake.
+	// A parsed certificate would be a third of an idle connection's memory.
+	clear(state.PeerCertificates)
+	clear(state.VerifiedChains)
+	c.reader.adoptConn(c)
+}
+
+// startFraming moves the connection to next. It sends the frames that were queued
+// so far, and receives those that arrived with the handshake.
+func (c *Conn) startFraming(next carrier, plaintext []byte) error {
+	if err := c.socket.startFraming(next); err != nil {
+		return err
 	}
-	handler.HandleClose(c.fail(err))
+	c.mutex.Lock()
+	c.carrier = next
+	c.mutex.Unlock()
+	c.Flush()
+	return c.receive(nil, plaintext)
+}
+
+// finish is the reader's last call. cause matters only if the connection has not failed yet.
+func (c *Conn) finish(cause error) {
+	cause = c.fail(cause)
+	if c.socket != nil {
+		c.socket.Close()
+		c.stopContext()
+	}
+	if c.expiry != nil {
+		c.expiry.Stop()
+	}
+	c.splitter.partial.release()
+	c.handler.HandleClose(cause)
 }
 
 // Send queues the frame that appendPayload appends to its argument. It reports
@@ -147,16 +192,17 @@ func (c *Conn) Flush() {
 	defer c.flushMutex.Unlock()
 	c.isFlushScheduled.Store(false)
 	c.mutex.Lock()
-	established, socket := c.tls, c.socket
-	if established == nil || len(c.frames.data) == 0 {
+	carrier := c.carrier
+	if carrier == nil || len(c.frames.data) == 0 {
 		c.mutex.Unlock()
 		return
 	}
 	frames := c.frames.take()
 	c.mutex.Unlock()
 
-	_, err := established.Write(frames.data)
-	if frames.release(); err == nil && socket.flush() > c.protocol.MaxQueuedBytes {
+	_, err := c.tls.Write(frames.data)
+	frames.release()
+	if err == nil && carrier.transmit() > c.protocol.MaxQueuedBytes {
 		err = errStalled
 	}
 	if err != nil {
@@ -164,15 +210,32 @@ func (c *Conn) Flush() {
 	}
 }
 
+// PauseReading starts no read of an established connection for duration, so that TCP slows
+// the sender. Frames that were read already are still handled. It never shortens a pause.
+func (c *Conn) PauseReading(duration time.Duration) {
+	c.mutex.Lock()
+	carrier := c.carrier
+	c.mutex.Unlock()
+	if carrier != nil && duration > 0 {
+		carrier.pauseReading(time.Now().Add(duration))
+	}
+}
+
 // Close drops the queued frames and closes the connection.
 func (c *Conn) Close() { _ = c.fail(net.ErrClosed) }
+
+func (c *Conn) getError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err
+}
 
 // fail closes the connection and returns the first cause.
 func (c *Conn) fail(err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err == nil {
-		c.err, c.frames = err, sendBuffer{}
+		c.err, c.frames = err, pooledBuffer{}
 		if c.socket != nil {
 			c.socket.Close()
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport/transporttest"
@@ -50,10 +51,10 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 func TestStalledReceiverClosesTheConnectionWithoutBlockingTheSender(t *testing.T) {
 	network := transporttest.NewNetwork(t, protocol)
 	stalled := make(chan struct{})
-	address := network.StartServer(func(*transport.Conn, []byte) error {
+	address := network.StartServer(func(conn *transport.Conn, _ []byte) error {
+		conn.PauseReading(time.Hour)
 		close(stalled)
-		<-t.Context().Done()
-		return t.Context().Err()
+		return nil
 	})
 	closed := make(chan error, 1)
 	conn := transport.NewConn(protocol)

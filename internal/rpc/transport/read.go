@@ -2,55 +2,68 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
-	"slices"
-
-	"github.com/wilhaven/qcmesh/internal/base/reuse"
 )
 
-// The read buffer starts small, because most client connections are nearly
-// idle, and grows to the size of a TLS record under load.
-const (
-	minReadBufferBytes  = 2 << 10
-	busyReadBufferBytes = 32 << 10
-)
+// maxRecordBytes is the largest plaintext of one TLS record.
+const maxRecordBytes = 16 << 10
 
-// readFrames passes each frame's payload to handle until either fails.
-func readFrames(reader io.Reader, maxFrameBytes int, handle func([]byte) error) error {
-	buffer := make([]byte, 0, minReadBufferBytes)
+// receive decrypts ciphertext and passes its frames to the handler. plaintext is
+// scratch space. Only the connection's reader calls it.
+func (c *Conn) receive(ciphertext, plaintext []byte) error {
+	defer c.handler.HandleIdle()
+	c.socket.input = ciphertext
 	for {
-		count, readErr := reader.Read(buffer[len(buffer):cap(buffer)])
-		rest := buffer[:len(buffer)+count]
-		capacity := cap(buffer)
-		if len(rest) == capacity && capacity < busyReadBufferBytes {
-			capacity = min(2*capacity, busyReadBufferBytes)
+		count, readErr := c.tls.Read(plaintext)
+		if err := c.splitter.splitFrames(plaintext[:count], c.protocol.MaxFrameBytes, c.handler); err != nil {
+			return err
 		}
-		for len(rest) >= headerSize {
-			length := int(binary.LittleEndian.Uint32(rest))
-			if length > maxFrameBytes {
-				return fmt.Errorf("frame has %d bytes, at most %d are allowed", length, maxFrameBytes)
-			}
-			if len(rest) < headerSize+length {
-				capacity = max(capacity, headerSize+length)
-				break
-			}
-			if err := handle(rest[headerSize : headerSize+length]); err != nil {
-				return err
-			}
-			rest = rest[headerSize+length:]
+		if errors.Is(readErr, errNoInput) {
+			return nil
 		}
-		switch {
-		case readErr != nil:
+		if readErr != nil {
 			return readErr
-		case capacity != cap(buffer):
-			buffer = append(make([]byte, 0, capacity), rest...)
-		case len(rest) == len(buffer)+count:
-			buffer = rest
-		case len(rest) == 0 && capacity > busyReadBufferBytes:
-			buffer = slices.Grow(reuse.Reset(buffer[:len(buffer)+count]), busyReadBufferBytes)
-		default:
-			buffer = append(buffer[:0], rest...)
 		}
 	}
+}
+
+// frameSplitter cuts a byte stream into frames. It copies only a frame that spans several calls.
+type frameSplitter struct{ partial pooledBuffer }
+
+// splitFrames passes handler each frame that data completes.
+func (s *frameSplitter) splitFrames(data []byte, maxFrameBytes int, handler Handler) error {
+	for len(data) > 0 {
+		frame := data
+		if len(s.partial.data) > 0 {
+			count := min(getFrameSize(s.partial.data)-int64(len(s.partial.data)), int64(len(data)))
+			s.partial.appendBytes(data[:count])
+			frame, data = s.partial.data, data[count:]
+		} else if size := getFrameSize(data); size <= int64(len(data)) {
+			frame, data = data[:size], data[size:]
+		} else {
+			s.partial.appendBytes(data)
+			data = nil
+		}
+		size := getFrameSize(frame)
+		if size-headerSize > int64(maxFrameBytes) {
+			return fmt.Errorf("frame has %d bytes, at most %d are allowed", size-headerSize, maxFrameBytes)
+		}
+		if size == int64(len(frame)) {
+			if err := handler.HandleFrame(frame[headerSize:]); err != nil {
+				return err
+			}
+			s.partial.release()
+		}
+	}
+	return nil
+}
+
+// getFrameSize returns the size of the frame that starts with prefix, header included.
+// It is headerSize while the header is incomplete.
+func getFrameSize(prefix []byte) int64 {
+	if len(prefix) < headerSize {
+		return headerSize
+	}
+	return headerSize + int64(binary.LittleEndian.Uint32(prefix))
 }

@@ -3,14 +3,22 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"io"
 	"slices"
 	"testing"
-	"testing/iotest"
 )
 
-// FuzzReadFrames compares the buffered reader with a parser that sees all input at once.
+// frameList is a Handler that keeps the payloads.
+type frameList struct {
+	Handler
+	payloads [][]byte
+}
+
+func (l *frameList) HandleFrame(payload []byte) error {
+	l.payloads = append(l.payloads, bytes.Clone(payload))
+	return nil
+}
+
+// FuzzReadFrames compares the splitter with a parser that sees all input at once.
 func FuzzReadFrames(f *testing.F) {
 	const limit = 5000
 	f.Add([]byte{2, 0, 0, 0, 'a', 'b', 0, 0, 0, 0, 9, 0, 0, 0, 'c'})
@@ -26,14 +34,17 @@ func FuzzReadFrames(f *testing.F) {
 			}
 			expected, rest = append(expected, rest[headerSize:][:length]), rest[headerSize+length:]
 		}
-		for _, reader := range []io.Reader{iotest.DataErrReader(bytes.NewReader(input)), iotest.OneByteReader(bytes.NewReader(input))} {
-			var actual [][]byte
-			err := readFrames(reader, limit, func(payload []byte) error {
-				actual = append(actual, bytes.Clone(payload))
-				return nil
-			})
-			if !slices.EqualFunc(actual, expected, bytes.Equal) || errors.Is(err, io.EOF) == isOversized {
-				t.Fatalf("read %d frames with error %v, expected %d frames and oversized %t", len(actual), err, len(expected), isOversized)
+		for _, chunkSize := range []int{1, 3, 700, max(len(input), 1)} {
+			var splitter frameSplitter
+			var actual frameList
+			var err error
+			for chunk := range slices.Chunk(input, chunkSize) {
+				if err = splitter.splitFrames(chunk, limit, &actual); err != nil {
+					break
+				}
+			}
+			if !slices.EqualFunc(actual.payloads, expected, bytes.Equal) || (err != nil) != isOversized {
+				t.Fatalf("read %d frames with error %v, expected %d frames and oversized %t", len(actual.payloads), err, len(expected), isOversized)
 			}
 		}
 	})

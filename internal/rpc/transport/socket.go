@@ -8,46 +8,68 @@ import (
 	"time"
 )
 
-const (
-	keepAliveInterval = time.Minute
-	// acknowledgementTimeout replaces a connection that TCP would retry with
-	// exponential backoff, long after a partition has healed.
-	acknowledgementTimeout = 5 * time.Second
-)
+const keepAliveInterval = time.Minute
+
+// errNoInput ends a tls.Conn's Read when the input is used up. crypto/tls keeps a
+// partial record, and allows another Read, after a temporary net.Error.
+var errNoInput net.Error = noInputError{}
+
+type noInputError struct{}
+
+func (noInputError) Error() string   { return "no input is buffered" }
+func (noInputError) Timeout() bool   { return false }
+func (noInputError) Temporary() bool { return true }
+
+// carrier moves the ciphertext of a socket that is framing. No method blocks.
+type carrier interface {
+	// transmit starts to send the socket's queue, and returns how many bytes must wait.
+	transmit() (waitingBytes int)
+	pauseReading(until time.Time)
+	// interrupt makes the reader finish the connection. It requires socket.mutex.
+	interrupt()
+}
 
 // socket is the TCP connection under TLS. It is an ordinary net.Conn until
-// startFraming; from then on Write only queues, and flush transmits.
+// startFraming. From then on Read and Write only use buffers, which a carrier fills and empties.
 type socket struct {
 	net.Conn
-	raw rawSocket
 	// isFraming is atomic, because tls.Conn.Close may write an alert from any goroutine.
-	isFraming  atomic.Bool
-	beforeRead func()
+	isFraming atomic.Bool
+	// turn is set during HandshakeLimiter.Handshake.
+	turn *handshakeTurn
+	// input is the ciphertext that Read has yet to return. The reader owns it.
+	input []byte
 
-	mutex sync.Mutex
-	queue sendBuffer
-	// drainingBytes is what the drain goroutine is writing, if one runs.
-	drainingBytes int
+	mutex    sync.Mutex
+	queue    pooledBuffer
+	carrier  carrier
+	isClosed bool
 }
 
-func newSocket(conn *net.TCPConn) *socket {
-	s := &socket{Conn: conn}
-	s.raw.initialize(conn)
-	return s
-}
-
-func (s *socket) startFraming(beforeRead func()) {
-	s.beforeRead = beforeRead
+func (s *socket) startFraming(next carrier) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return net.ErrClosed
+	}
+	s.carrier = next
 	s.isFraming.Store(true)
-	s.raw.setAcknowledgementTimeout()
+	return nil
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if !s.isFraming.Load() {
+	switch {
+	case s.turn != nil:
+		return s.turn.read(s.Conn, buffer)
+	case !s.isFraming.Load():
 		return s.Conn.Read(buffer)
+	case len(s.input) == 0:
+		s.input = nil
+		return 0, errNoInput
 	}
-	s.beforeRead()
-	return s.raw.read(buffer)
+	count := copy(buffer, s.input)
+	s.input = s.input[count:]
+	return count, nil
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -56,40 +78,22 @@ func (s *socket) Write(data []byte) (int, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue.acquire()
-	s.queue.data = append(s.queue.data, data...)
+	s.queue.appendBytes(data)
 	return len(data), nil
 }
 
-// flush starts to transmit the queue, and returns how many bytes must wait.
-func (s *socket) flush() int {
+func (s *socket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.drainingBytes == 0 {
-		taken := s.queue.take()
-		if rest := taken.data[s.raw.writeWithoutBlocking(taken.data):]; len(rest) == 0 {
-			taken.release()
-		} else {
-			s.drainingBytes = len(rest)
-			go s.drain(taken, rest)
-		}
+	if s.isClosed {
+		return net.ErrClosed
 	}
-	return s.drainingBytes + len(s.queue.data)
-}
-
-// drain writes rest, which is a suffix of taken, and then the queue until it is empty.
-func (s *socket) drain(taken sendBuffer, rest []byte) {
-	for ; len(rest) > 0; rest = taken.data {
-		if _, err := s.Conn.Write(rest); err != nil {
-			s.Close() // the reader reports the failure
-			return
-		}
-		taken.release()
-		s.mutex.Lock()
-		taken = s.queue.take()
-		s.drainingBytes = len(taken.data)
-		s.mutex.Unlock()
+	s.isClosed = true
+	if s.carrier == nil {
+		return s.Conn.Close()
 	}
+	s.carrier.interrupt()
+	return nil
 }
 
 // Listen returns a TCP listener whose connections, once wrapped in TLS, may be
@@ -109,5 +113,5 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conn.(*net.TCPConn)), nil
+	return &socket{Conn: conn}, nil
 }

@@ -1,0 +1,12 @@
+package transport
+
+// Group makes connections that share a reader, so that frames which arrive together
+// wake one thread. The groups of a process share a few readers, which run only
+// while they have connections.
+type Group struct{ reader reader }
+
+// NewGroup returns a group without connections. It needs no cleanup.
+func NewGroup() Group { return Group{chooseReader()} }
+
+// NewConn returns a connection that is not established yet.
+func (g Group) NewConn(protocol *Protocol) *Conn { return &Conn{protocol: protocol, reader: g.reader} }

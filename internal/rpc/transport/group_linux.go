@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	// Half of the threads read at most, which leaves the others to the senders.
+	sharedPollers = make([]sharedPoller, max(runtime.GOMAXPROCS(0)/2, 1))
+	groupCount    atomic.Uint64
+)
+
+func chooseReader() reader { return &sharedPollers[groupCount.Add(1)%uint64(len(sharedPollers))] }
+
+// sharedPoller runs a Poller while it has connections.
+type sharedPoller struct {
+	mutex  sync.Mutex
+	poller *Poller
+}
+
+func (s *sharedPoller) adoptConn(c *Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.poller == nil {
+		poller, err := NewPoller()
+		if err != nil {
+			go c.finish(err)
+			return
+		}
+		s.poller = poller
+		go s.runPoller(poller)
+	}
+	s.poller.adoptConn(c)
+}
+
+func (s *sharedPoller) runPoller(poller *Poller) {
+	defer poller.Close()
+	for {
+		poller.Poll(time.Time{})
+		if len(poller.sockets) == 0 && s.retirePoller() {
+			return
+		}
+	}
+}
+
+// retirePoller fails if a connection waits for its adoption.
+func (s *sharedPoller) retirePoller() (isRetired bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.poller.hasArrivals() {
+		s.poller = nil
+	}
+	return s.poller == nil
+}

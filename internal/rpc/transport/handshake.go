@@ -1,0 +1,78 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections.
+// A handshake takes a turn for each computation, and has none while it waits for the other end.
+type HandshakeLimiter struct {
+	turns *semaphore.Weighted
+	// entry admits one new handshake to the queue for turns, so those that have started finish first.
+	entry      *semaphore.Weighted
+	beforeTurn func(context.Context) error
+}
+
+// NewHandshakeLimiter returns a limiter that uses at most half of the threads. Each turn
+// starts with beforeTurn, which waits until more urgent work has run.
+func NewHandshakeLimiter(beforeTurn func(context.Context) error) *HandshakeLimiter {
+	return &HandshakeLimiter{semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), semaphore.NewWeighted(1), beforeTurn}
+}
+
+// Handshake runs the handshake of a connection from Listen.
+func (l *HandshakeLimiter) Handshake(ctx context.Context, conn *tls.Conn) error {
+	s := conn.NetConn().(*socket)
+	s.turn = &handshakeTurn{ctx: ctx, limiter: l}
+	defer func() {
+		s.turn.release()
+		s.turn = nil
+	}()
+	return conn.HandshakeContext(ctx)
+}
+
+// handshakeTurn is one handshake's claim on a limiter.
+type handshakeTurn struct {
+	ctx                context.Context
+	limiter            *HandshakeLimiter
+	hasEntered, isHeld bool
+}
+
+// read returns with a turn, unless it fails.
+func (t *handshakeTurn) read(conn net.Conn, buffer []byte) (int, error) {
+	t.release()
+	count, err := conn.Read(buffer)
+	if err == nil {
+		err = t.acquire()
+	}
+	if err == nil {
+		err = t.limiter.beforeTurn(t.ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return count, nil
+}
+
+func (t *handshakeTurn) acquire() error {
+	if !t.hasEntered {
+		if err := t.limiter.entry.Acquire(t.ctx, 1); err != nil {
+			return err
+		}
+		defer t.limiter.entry.Release(1)
+	}
+	err := t.limiter.turns.Acquire(t.ctx, 1)
+	t.hasEntered, t.isHeld = true, err == nil
+	return err
+}
+
+func (t *handshakeTurn) release() {
+	if t.isHeld {
+		t.isHeld = false
+		t.limiter.turns.Release(1)
+	}
+}

@@ -1,0 +1,252 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxEventCount bounds the connections of one pass. epoll serves the others next.
+	maxEventCount = 128
+	// yieldInterval is how long a Poller that never waits keeps its thread.
+	yieldInterval = time.Millisecond
+)
+
+// Poller reads connections from an epoll set, on the goroutine that calls Poll. Only
+// NewConn and Wake may be called on other goroutines.
+//
+// The goroutine waits for the set's descriptor in Go's network poller. Every other system
+// call is a raw one that cannot block, because an ordinary one would wake the
+// runtime's monitor thread. So an event wakes one thread. See journal/request-path.md.
+type Poller struct {
+	// BeforeFrames, if set, runs after each read and before the handler gets its frames.
+	BeforeFrames func()
+
+	// The descriptors are an epoll set, and an eventfd and a timerfd in it.
+	epoll, wakeEvent, timer int
+	file                    *os.File
+	waiter                  syscall.RawConn
+	fetchOrWait             func(uintptr) (isDone bool)
+
+	events     [maxEventCount]unix.EpollEvent
+	eventCount int
+	sockets    map[int32]*polledSocket
+	watched    map[int32]func()
+	// timerDeadline is zero while the timer is not armed.
+	timerDeadline time.Time
+	// hasWaited is set by a Poll that found no event at first.
+	hasWaited             bool
+	busySince, yieldedAt  time.Time
+	ciphertext, plaintext []byte
+
+	// isWoken saves the system call of a Wake that follows another.
+	isWoken atomic.Bool
+
+	mutex    sync.Mutex
+	arrivals []*Conn
+	isClosed bool
+}
+
+// NewPoller returns a poller without connections.
+func NewPoller() (*Poller, error) {
+	p := &Poller{sockets: make(map[int32]*polledSocket), watched: make(map[int32]func()), plaintext: make([]byte, maxRecordBytes)}
+	p.fetchOrWait = func(uintptr) bool {
+		p.fetchEvents()
+		p.hasWaited = p.hasWaited || p.eventCount == 0
+		return p.eventCount > 0
+	}
+	if err := p.openDescriptors(); err != nil {
+		p.closeDescriptors()
+		return nil, fmt.Errorf("create a poller: %w", err)
+	}
+	return p, nil
+}
+
+func (p *Poller) openDescriptors() (err error) {
+	var epollErr, eventErr, timerErr error
+	p.epoll, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	p.wakeEvent, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	p.timer, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	// os.NewFile registers only a nonblocking descriptor with Go's network poller.
+	nonblockErr := unix.SetNonblock(p.epoll, true)
+	p.file = os.NewFile(uintptr(p.epoll), "epoll")
+	if err := errors.Join(epollErr, eventErr, timerErr); err != nil {
+		return err
+	}
+	p.waiter, err = p.file.SyscallConn()
+	// SetReadDeadline fails if the registration did, which NewFile ignores.
+	return errors.Join(err, nonblockErr, p.file.SetReadDeadline(time.Time{}),
+		p.WatchDescriptor(p.wakeEvent, func() { p.isWoken.Store(false) }),
+		p.WatchDescriptor(p.timer, func() { p.timerDeadline = time.Time{} }))
+}
+
+func (p *Poller) closeDescriptors() {
+	// A descriptor that was not opened is -1, and its file is nil.
+	_, _, _ = p.file.Close(), unix.Close(p.wakeEvent), unix.Close(p.timer)
+}
+
+// NewConn returns a connection that is not established yet. Poll calls its handler.
+func (p *Poller) NewConn(protocol *Protocol) *Conn { return &Conn{protocol: protocol, reader: p} }
+
+// WatchDescriptor makes Poll call handle whenever descriptor signals new input. It
+// is edge-triggered, so handle need not read an eventfd.
+func (p *Poller) WatchDescriptor(descriptor int, handle func()) error {
+	p.watched[int32(descriptor)] = handle
+	return p.control(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN|unix.EPOLLET)
+}
+
+// UnwatchDescriptor must precede the closing of a watched descriptor.
+func (p *Poller) UnwatchDescriptor(descriptor int) {
+	delete(p.watched, int32(descriptor))
+	_ = p.control(unix.EPOLL_CTL_DEL, descriptor, 0) // It fails only if WatchDescriptor did.
+}
+
+func (p *Poller) control(operation, descriptor int, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.epoll), uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
+	if errno != 0 {
+		return os.NewSyscallError("epoll_ctl", errno)
+	}
+	return nil
+}
+
+// Wake makes the current or the next Poll return.
+func (p *Poller) Wake() {
+	if p.isWoken.Swap(true) {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if increment := uint64(1); !p.isClosed {
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeEvent), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+	}
+}
+
+// Poll waits for an event, for Wake, or until deadline if that is not zero. It then makes one pass:
+// it reads once from each connection that has input. It may return early.
+func (p *Poller) Poll(deadline time.Time) {
+	p.yieldIfDue()
+	p.armTimer(deadline)
+	p.hasWaited = false
+	if err := p.waiter.Read(p.fetchOrWait); err != nil {
+		panic(fmt.Sprintf("wait for the epoll set: %v", err))
+	}
+	if p.hasWaited {
+		p.busySince = time.Now()
+		p.yieldedAt = p.busySince
+	}
+	for _, event := range p.events[:p.eventCount] {
+		if socket := p.sockets[event.Fd]; socket != nil {
+			socket.handleEvents(event.Events)
+		} else if handle := p.watched[event.Fd]; handle != nil {
+			handle()
+		}
+	}
+	p.attachArrivals()
+}
+
+// GetBusyDuration returns the time since Poll last had to wait.
+func (p *Poller) GetBusyDuration() time.Duration { return time.Since(p.busySince) }
+
+// yieldIfDue lets the other goroutines run. Without it they could starve, because the
+// monitor thread, which preempts and also polls the network, sleeps until an ordinary system call.
+func (p *Poller) yieldIfDue() {
+	if time.Since(p.yieldedAt) >= yieldInterval {
+		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+		runtime.Gosched()
+		p.yieldedAt = time.Now()
+	}
+}
+
+func (p *Poller) fetchEvents() {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
+	if errno != 0 { // A call without a timeout is never interrupted.
+		panic(os.NewSyscallError("epoll_pwait", errno))
+	}
+	p.eventCount = int(count)
+}
+
+// armTimer leaves a timer that is early as it is, which saves a system call per request.
+// A Go timer would wake the monitor thread and start a goroutine.
+func (p *Poller) armTimer(deadline time.Time) {
+	if deadline.IsZero() || !p.timerDeadline.IsZero() && !deadline.Before(p.timerDeadline) {
+		return
+	}
+	p.timerDeadline = deadline
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(time.Until(deadline).Nanoseconds(), 1))} // Zero would disarm it.
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
+		panic(os.NewSyscallError("timerfd_settime", errno))
+	}
+}
+
+// adoptConn closes c without a call of its handler if the poller is closed.
+func (p *Poller) adoptConn(c *Conn) {
+	p.mutex.Lock()
+	isClosed := p.isClosed
+	if !isClosed {
+		p.arrivals = append(p.arrivals, c)
+	}
+	p.mutex.Unlock()
+	if isClosed {
+		c.Close()
+	}
+	p.Wake()
+}
+
+func (p *Poller) hasArrivals() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.arrivals) > 0
+}
+
+func (p *Poller) takeArrivals() (arrivals []*Conn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	arrivals, p.arrivals = p.arrivals, nil
+	return arrivals
+}
+
+func (p *Poller) attachArrivals() {
+	for _, c := range p.takeArrivals() {
+		p.attachConn(c)
+	}
+}
+
+func (p *Poller) runBeforeFrames() {
+	if p.BeforeFrames != nil {
+		p.BeforeFrames()
+	}
+}
+
+func (p *Poller) getReadBuffer(protocol *Protocol) []byte {
+	const defaultMaxReadBytes = 32 << 10
+	size := cmp.Or(protocol.MaxReadBytes, defaultMaxReadBytes)
+	p.ciphertext = slices.Grow(p.ciphertext[:0], size)
+	return p.ciphertext[:size]
+}
+
+// Close finishes all connections.
+func (p *Poller) Close() {
+	p.mutex.Lock()
+	p.isClosed = true
+	p.mutex.Unlock()
+	for _, c := range p.takeArrivals() {
+		c.finish(net.ErrClosed)
+	}
+	for _, socket := range p.sockets {
+		socket.finish(net.ErrClosed)
+	}
+	p.closeDescriptors()
+}
