@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -92,8 +93,9 @@ func (c *Committer) Submit() {
 // one that Options.OnFailure reports.
 func (c *Committer) Collect() (durable Position, err error) {
 	s := c.store
-	var counter [8]byte
-	_, _ = unix.Read(c.descriptor, counter[:]) // EAGAIN means that it was unreadable already.
+	// An ordinary system call would wake the runtime's monitor thread. EAGAIN means that it was unreadable already.
+	var counter uint64
+	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(c.descriptor), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
 	if c.isInFlight && c.ring.IsComplete() {
 		c.finishCommit(c.ring.TakeResult())
 	}
