@@ -31,6 +31,10 @@ func (v *Verifier) stopIfRevoked() {
 		return
 	}
 	v.Store.Commit() // A restart should find the address book without a peer.
+	if keys.MinGeneration.IsRetired() {
+		v.Fail(revokedError{fmt.Errorf("group %d is retired, so %s must stay off; its directory can be deleted", v.Group, v.ID)})
+		return
+	}
 	if keys.AwaitsReplacement {
 		v.Fail(revokedError{fmt.Errorf("the key of %s is revoked; run `qcmesh topology replace %[1]s`, and start the directory that it writes", v.ID)})
 		return

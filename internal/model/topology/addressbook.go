@@ -12,21 +12,25 @@ type Address struct {
 	Metrics string   `json:"metrics"`
 	Site    string   `json:"site,omitempty"`
 	Keys    KeyState `json:"keys,omitzero"`
+	// MinProgress is what the node had reported when its witnesses were retired.
+	// A disk that is behind it is stale.
+	MinProgress Progress `json:"-"`
 }
 
 // AddressBook lists every node's address, indexed by NodeID. The highest
 // version that the authority signed wins. It lives outside the registry log so
-// that a registry owner can be revoked or replaced while its group is down.
+// that a registry owner can be revoked or replaced while its group is down, and so
+// that a restore of the log cannot undo a retirement.
 type AddressBook struct {
 	Version uint64    `json:"version"`
 	Nodes   []Address `json:"nodes"`
 }
 
 // SigningDomain implements authority.Document.
-func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v2" }
+func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v3" }
 
 // AsPreviousFormat implements authority.Migrating.
-func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV1)(b) }
+func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV2)(b) }
 
 // GetKeys returns the key state of node, which is zero if the book lacks the node.
 func (b *AddressBook) GetKeys(node NodeID) KeyState {
@@ -38,13 +42,28 @@ func (b *AddressBook) GetKeys(node NodeID) KeyState {
 
 // Code implements codec.Value.
 func (b *AddressBook) Code(c *codec.Coder) {
+	(*addressBookV2)(b).Code(c)
+	for index := range b.Nodes {
+		codec.Uint(c, &b.Nodes[index].MinProgress.Incarnation)
+		codec.Uint(c, &b.Nodes[index].MinProgress.Position)
+	}
+}
+
+// addressBookV2 is the format without progress.
+type addressBookV2 AddressBook
+
+func (*addressBookV2) SigningDomain() string { return "qcmesh/address-book/v2" }
+
+func (b *addressBookV2) AsPreviousFormat() authority.Document { return (*addressBookV1)(b) }
+
+func (b *addressBookV2) Code(c *codec.Coder) {
 	(*addressBookV1)(b).Code(c)
 	for index := range b.Nodes {
 		b.Nodes[index].Keys.Code(c)
 	}
 }
 
-// addressBookV1 is the format without key states.
+// addressBookV1 is the format without key states and progress.
 type addressBookV1 AddressBook
 
 func (*addressBookV1) SigningDomain() string { return "qcmesh/address-book/v1" }

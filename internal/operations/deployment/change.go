@@ -15,9 +15,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
+// listHosts omits hosts that have only retired nodes.
 func listHosts(addresses []topology.Address) []Host {
 	var hosts []Host
-	for _, address := range addresses {
+	for _, address := range omitRetired(addresses) {
 		if host := GetHost(address); !slices.Contains(hosts, host) {
 			hosts = append(hosts, host)
 		}
@@ -132,7 +133,7 @@ func (m *Mesh) ListPlacementWarnings() []string {
 				clear(memberCounts)
 			}
 			memberCounts[domain]++
-			if domainCount > 1 && memberCounts[domain] == layout.BlockingCount() {
+			if !address.IsRetired() && domainCount > 1 && memberCounts[domain] == layout.BlockingCount() {
 				warnings = append(warnings, fmt.Sprintf("group %d loses its majority if %s %q fails", layout.Group(id), kind, domain))
 			}
 		}

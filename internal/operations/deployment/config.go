@@ -182,7 +182,7 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*NodeConfig, e
 		return nil, fmt.Errorf("%s is the configuration of %s, expected that of %s", filepath.Join(directory, configFile), owner, id)
 	}
 	ownHost := GetHost(nodes[id])
-	for _, address := range nodes {
+	for _, address := range omitRetired(nodes) {
 		if host := GetHost(address); host.Name == ownHost.Name || host.isLoopback() && ownHost.isLoopback() {
 			config.HostNodeCount++
 		}
@@ -190,8 +190,8 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*NodeConfig, e
 	return config, nil
 }
 
-// ListNodes returns, in order, the nodes that have a directory in meshDirectory.
-// If hostName is not empty, it returns only those on that host.
+// ListNodes returns, in order, the nodes that have a directory in meshDirectory and
+// are not retired. If hostName is not empty, it returns only those on that host.
 func ListNodes(meshDirectory, hostName string) ([]topology.NodeID, error) {
 	entries, err := os.ReadDir(getNodesDirectory(meshDirectory))
 	if err != nil {
@@ -202,6 +202,9 @@ func ListNodes(meshDirectory, hostName string) ([]topology.NodeID, error) {
 		id, err := topology.ParseNodeID(entry.Name())
 		if err != nil {
 			continue // for example, an operator's backup copy
+		}
+		if isRetiredLocally(meshDirectory, id) {
+			continue
 		}
 		if hostName != "" {
 			config, err := LoadNodeConfig(meshDirectory, id)
@@ -215,7 +218,7 @@ func ListNodes(meshDirectory, hostName string) ([]topology.NodeID, error) {
 		ids = append(ids, id)
 	}
 	if len(ids) == 0 {
-		return nil, fmt.Errorf("%s has no node for host %q", getNodesDirectory(meshDirectory), hostName)
+		return nil, fmt.Errorf("%s has no node for host %q, other than retired ones", getNodesDirectory(meshDirectory), hostName)
 	}
 	slices.Sort(ids)
 	return ids, nil

@@ -74,7 +74,7 @@ func HasAdminDirectory(meshDirectory string) bool {
 
 func (m *Mesh) writeEndpoints(clientDirectory string) error {
 	settings := clientSettings{Replicas: m.Genesis.Replicas}
-	for _, address := range m.AddressBook.Nodes {
+	for _, address := range omitRetired(m.AddressBook.Nodes) {
 		settings.Endpoints = append(settings.Endpoints, address.API)
 	}
 	if err := writeSettings(clientDirectory, settings); err != nil {

@@ -45,7 +45,7 @@ func PlaceNodes(existing []topology.Address, hosts []Host, nodeCount, replicas, 
 		siteLimit = max(1, layout.BlockingCount()-1)
 	}
 	hostNodeCounts := map[string]int{}
-	for _, address := range existing {
+	for _, address := range omitRetired(existing) {
 		hostNodeCounts[GetHost(address).Name]++
 	}
 	addresses := slices.Clone(existing)

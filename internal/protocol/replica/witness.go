@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -18,17 +19,25 @@ const (
 )
 
 // reporter sends this node's progress to its peers and to its witnesses, the
-// owners of the next group. Witnesses remember it when the whole group is
+// owners of the next group that is not retired. Witnesses remember it when the whole group is
 // restored from a backup; peers also use it to start anti-entropy.
 type reporter struct {
-	reportedEnd            storage.Position
+	reportedEnd storage.Position
+	// witnessGroup received the last report.
+	witnessGroup           topology.GroupID
 	nextReport, nextRepeat time.Time
 	turn                   int
 }
 
 func (r *Replica) getWitnessGroup() (group topology.GroupID, exists bool) {
-	count := r.host.GetGroupCount()
-	return (r.host.Group + 1) % topology.GroupID(count), count > 1
+	if group = r.findNextGroup(); int(group) >= r.host.GetGroupCount() {
+		group = 0
+	}
+	return group, group != r.host.Group
+}
+
+func (r *Replica) findNextGroup() topology.GroupID {
+	return r.log.GetAddressBook().FindNextGroup(r.host.Layout, r.host.Group)
 }
 
 func (r *Replica) sendReports() {
@@ -42,14 +51,15 @@ func (r *Replica) sendReports() {
 		h.PutUnreported(stateKey, 0, &r.state)
 	}
 	r.sendResumeQueries()
-	hasChanged := h.GetProgressEnd() != reporter.reportedEnd
+	witnessGroup, hasWitnesses := r.getWitnessGroup()
+	hasChanged := h.GetProgressEnd() != reporter.reportedEnd || witnessGroup != reporter.witnessGroup
 	if !h.Active || r.isAwaitingWitnesses() || !hasChanged && !h.IsDue(reporter.nextRepeat) {
 		return
 	}
 	reporter.reportedEnd, reporter.nextRepeat = h.GetProgressEnd(), h.Now.Add(repeatInterval)
+	reporter.witnessGroup = witnessGroup
 	reporter.turn++
 	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.boot, Position: reporter.reportedEnd}}
-	witnessGroup, hasWitnesses := r.getWitnessGroup()
 	// Recipients are chosen round-robin. A cold start queries a majority of the witnesses,
 	// so a majority must get each change; without witnesses every peer does.
 	replicas, peerCount, witnessCount := h.Layout.Replicas, 1, 1
@@ -96,11 +106,17 @@ func (r *Replica) findObservation(node topology.NodeID) int {
 
 // getObserved returns the latest progress that node is known to have reported.
 func (r *Replica) getObserved(node topology.NodeID) wire.Progress {
-	if index := r.findObservation(node); index >= 0 {
+	floor := r.log.GetAddressBook().GetMinProgress(node)
+	observed := wire.Progress{Incarnation: quorum.Incarnation(floor.Incarnation), Position: storage.Position(floor.Position)}
+	if index := r.findObservation(node); index >= 0 && observed.IsBefore(r.state.Observations[index].Progress) {
 		return r.state.Observations[index].Progress
 	}
-	return wire.Progress{}
+	return observed
 }
+
+// ListObservations returns the latest report that this node knows of each peer, and
+// of each node that it witnesses. The caller must not keep or modify the result.
+func (r *Replica) ListObservations() []wire.Observation { return r.state.Observations }
 
 func (r *Replica) joinObservations(observations ...wire.Observation) {
 	for _, observation := range observations {

@@ -17,7 +17,10 @@ const addedGroupTimeout = time.Second
 
 // witnessAnswers is what one recovery attempt has heard from witnesses. The last group
 // reports to group 0 until another group is activated, so two groups may have reports.
+// The address book has those of retired witnesses.
 type witnessAnswers struct {
+	// next is the group to which fromNext and reportedToNext refer.
+	next topology.GroupID
 	// fromNext and fromFirst have the owners of the next group and of group 0 that answered.
 	fromNext, fromFirst quorum.Slots
 	// reportedToNext has the owners of this group from which the next group has a report.
@@ -27,11 +30,21 @@ type witnessAnswers struct {
 	addedGroupDeadline time.Time
 }
 
+// getWitnessAnswers returns the attempt's answers, without those of a next group that
+// has been retired since: its successor may have later reports.
+func (r *Replica) getWitnessAnswers() witnessAnswers {
+	w := r.recovery.witnesses
+	if next := r.findNextGroup(); w.next != next {
+		w.next, w.fromNext, w.reportedToNext = next, 0, 0
+	}
+	return w
+}
+
 // findMissingWitnesses returns a group from which a cold start needs more answers, and
 // its owners that have answered.
 func (r *Replica) findMissingWitnesses() (group topology.GroupID, answered quorum.Slots, isMissing bool) {
-	h, w := r.host, &r.recovery.witnesses
-	next, majority := h.Group+1, h.Layout.Majority()
+	h, w := r.host, r.getWitnessAnswers()
+	next, majority := w.next, h.Layout.Majority()
 	isNextActive := int(next) < max(h.GetGroupCount(), w.groupCount)
 	isNextAdded := int(h.Layout.Owner(next, 0)) < len(r.log.GetAddressBook().Nodes)
 	// An owner's report to the next group is later than all of its reports to group 0.
@@ -91,11 +104,14 @@ func (r *Replica) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
 }
 
 func (r *Replica) countWitness(from host.Peer, m *wire.WitnessReply) {
+	r.recovery.witnesses = r.getWitnessAnswers()
 	layout, w := r.host.Layout, &r.recovery.witnesses
 	w.groupCount = max(w.groupCount, int(m.GroupCount))
 	sender := bitset.Only(layout.Slot(from.Node))
 	if layout.Group(from.Node) == 0 {
 		w.fromFirst |= sender
+	}
+	if layout.Group(from.Node) != w.next {
 		return
 	}
 	w.fromNext |= sender

@@ -1,0 +1,68 @@
+package topology
+
+import (
+	"cmp"
+	"math"
+)
+
+// RetiredGeneration is the KeyState.MinGeneration of a node whose group is retired.
+// It revokes every key that the node can have, so peers and clients learn of a
+// retirement as they do of a revocation, and never forget it.
+const RetiredGeneration KeyGeneration = math.MaxUint32
+
+// IsRetired reports whether a minimum generation is that of a retired node.
+func (g KeyGeneration) IsRetired() bool { return g >= RetiredGeneration }
+
+// IsRetired reports whether the group of the address's node is retired.
+func (a Address) IsRetired() bool { return a.Keys.MinGeneration.IsRetired() }
+
+// Progress is a log position that a node reached in one incarnation.
+type Progress struct{ Incarnation, Position uint64 }
+
+// Join returns the later of two progress values of one node.
+func (p Progress) Join(other Progress) Progress {
+	if cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Position, other.Position)) < 0 {
+		return other
+	}
+	return p
+}
+
+// IsRetired reports whether group is retired.
+func (b *AddressBook) IsRetired(layout Layout, group GroupID) bool {
+	return b.GetKeys(layout.Owner(group, 0)).MinGeneration.IsRetired()
+}
+
+// FindNextGroup returns the lowest ID above group that is not retired. The book
+// need not have that group.
+func (b *AddressBook) FindNextGroup(layout Layout, group GroupID) GroupID {
+	next := group + 1
+	for b.IsRetired(layout, next) {
+		next++
+	}
+	return next
+}
+
+// GetMinProgress returns Address.MinProgress, which is zero if the book lacks the node.
+func (b *AddressBook) GetMinProgress(node NodeID) Progress {
+	if int(node) >= len(b.Nodes) {
+		return Progress{}
+	}
+	return b.Nodes[node].MinProgress
+}
+
+// Retire marks the owners of groups as retired. The groups before them lose their
+// witnesses, so the book takes over what is known of their owners from observed.
+func (b *AddressBook) Retire(layout Layout, groups []GroupID, observed map[NodeID]Progress) {
+	for _, group := range groups {
+		for slot := range layout.Replicas {
+			address := &b.Nodes[layout.Owner(group, slot)]
+			address.Keys, address.MinProgress = KeyState{MinGeneration: RetiredGeneration}, Progress{}
+		}
+	}
+	for index := range b.Nodes {
+		node, address := NodeID(index), &b.Nodes[index]
+		if !address.IsRetired() && b.IsRetired(layout, layout.Group(node)+1) {
+			address.MinProgress = address.MinProgress.Join(observed[node])
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package deployment
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// RetireGroups writes an address book in which groups are retired. observed has the
+// latest progress that each node is known to have reported.
+func (m *Mesh) RetireGroups(groups []topology.GroupID, observed map[topology.NodeID]topology.Progress) error {
+	return m.changeAddressBook(func() error {
+		m.AddressBook.Retire(topology.Layout{Replicas: m.Genesis.Replicas}, groups, observed)
+		return nil
+	})
+}
+
+// omitRetired returns a copy of addresses without those of retired groups.
+func omitRetired(addresses []topology.Address) []topology.Address {
+	return slices.DeleteFunc(slices.Clone(addresses), topology.Address.IsRetired)
+}
+
+// isRetiredLocally reports whether the address book in the directory of node id retires it.
+// A directory that does not load counts as not retired, so that its node reports the cause.
+func isRetiredLocally(meshDirectory string, id topology.NodeID) bool {
+	var settings nodeSettings
+	var book topology.AddressBook
+	directory := GetNodeDirectory(meshDirectory, id)
+	if readSettings(directory, &settings) != nil {
+		return false
+	}
+	_, err := readAddressBook(directory, settings.getGenesis().Anchor, &book)
+	return err == nil && book.GetKeys(id).MinGeneration.IsRetired()
+}
