@@ -66,6 +66,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
 		StoredEvidenceCount:  uint32(storedCount),
+		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.GetAddressBook().Version,
 		RestoreId:            max(replica.RestoreID, v.Registry.GetRestoreID(v.Group)),
@@ -82,6 +83,16 @@ func listKeyRevocations(v *protocol.Verifier) []*qcmeshv1.KeyRevocation {
 		}
 	}
 	return revocations
+}
+
+func listObservations(v *protocol.Verifier) []*qcmeshv1.Observation {
+	var observations []*qcmeshv1.Observation
+	for _, observed := range v.Replica.ListObservations() {
+		observations = append(observations, &qcmeshv1.Observation{
+			NodeId: observed.Node.String(), Incarnation: uint64(observed.Progress.Incarnation), Position: uint64(observed.Progress.Position),
+		})
+	}
+	return observations
 }
 
 // measureProcess fills in the figures that the operating system can give.

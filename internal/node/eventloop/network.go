@@ -89,7 +89,7 @@ func (n *network) send(to host.Peer, message wire.Encoded) {
 
 func (n *network) dial(to host.Peer) *link {
 	addresses := n.loop.GetAddressBook().Nodes
-	if to.Link != 0 || int(to.Node) >= len(addresses) || !n.redials.isDialDue(to.Node, n.loop.verifier.Now) {
+	if to.Link != 0 || int(to.Node) >= len(addresses) || addresses[to.Node].IsRetired() || !n.redials.isDialDue(to.Node, n.loop.verifier.Now) {
 		return nil
 	}
 	dialed := n.newLink(to)

@@ -65,11 +65,13 @@ func (m *Mesh) issueIdentity(directory string, subject identity.Identity, hosts 
 }
 
 // ListIdentityDirectories returns the admin, client and node directories that
-// exist in the mesh directory.
+// exist in the mesh directory, except those of retired nodes.
 func (m *Mesh) ListIdentityDirectories() []string {
 	directories := []string{GetAdminDirectory(m.Directory), GetClientDirectory(m.Directory)}
 	for _, id := range m.ListNodes() {
-		directories = append(directories, GetNodeDirectory(m.Directory, id))
+		if !m.AddressBook.Nodes[id].IsRetired() {
+			directories = append(directories, GetNodeDirectory(m.Directory, id))
+		}
 	}
 	return slices.DeleteFunc(directories, func(directory string) bool { return !isPresent(directory) })
 }

@@ -1884,8 +1884,11 @@ type GetTopologyResponse struct {
 	AddressBookVersion uint64                 `protobuf:"varint,3,opt,name=address_book_version,json=addressBookVersion,proto3" json:"address_book_version,omitempty"`
 	Nodes              []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Placements         []*Placement           `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The groups that `qcmesh topology retire` has removed. Their nodes are not
+	// listed, and all certificates of those nodes are revoked.
+	RetiredGroups []uint32 `protobuf:"varint,20,rep,packed,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTopologyResponse) Reset() {
@@ -1949,6 +1952,13 @@ func (x *GetTopologyResponse) GetNodes() []*Node {
 func (x *GetTopologyResponse) GetPlacements() []*Placement {
 	if x != nil {
 		return x.Placements
+	}
+	return nil
+}
+
+func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
+	if x != nil {
+		return x.RetiredGroups
 	}
 	return nil
 }
@@ -2075,7 +2085,10 @@ type GetStatusResponse struct {
 	// Why the node cannot use the TLS files on its disk, if it cannot.
 	CertificateFileError string `protobuf:"bytes,33,opt,name=certificate_file_error,json=certificateFileError,proto3" json:"certificate_file_error,omitempty"`
 	// The node waits for `qcmesh restore` to begin or finish.
-	NeedsRestore  bool `protobuf:"varint,34,opt,name=needs_restore,json=needsRestore,proto3" json:"needs_restore,omitempty"`
+	NeedsRestore bool `protobuf:"varint,34,opt,name=needs_restore,json=needsRestore,proto3" json:"needs_restore,omitempty"`
+	// The latest reports that this node knows of its peers, and of the nodes that
+	// it witnesses.
+	Observations  []*Observation `protobuf:"bytes,40,rep,name=observations,proto3" json:"observations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2271,6 +2284,74 @@ func (x *GetStatusResponse) GetNeedsRestore() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetObservations() []*Observation {
+	if x != nil {
+		return x.Observations
+	}
+	return nil
+}
+
+// Observation is a log position that a node has reported as durable.
+type Observation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Observation) Reset() {
+	*x = Observation{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Observation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Observation) ProtoMessage() {}
+
+func (x *Observation) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Observation.ProtoReflect.Descriptor instead.
+func (*Observation) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Observation) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Observation) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Observation) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type KeyRevocation struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	NodeId           string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -2283,7 +2364,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2376,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2389,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -2351,7 +2432,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2444,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2457,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -2589,7 +2670,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\tPlacement\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xd4\x01\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xfb\x01\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\tR\x04mesh\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x120\n" +
@@ -2597,12 +2678,13 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x0f.qcmesh.v1.NodeR\x05nodes\x124\n" +
 	"\n" +
 	"placements\x18\x05 \x03(\v2\x14.qcmesh.v1.PlacementR\n" +
-	"placements\"\x12\n" +
+	"placements\x12%\n" +
+	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"\x12\n" +
 	"\x10GetStatusRequest\"=\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xf6\x06\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xb2\a\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2633,7 +2715,12 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x0ekey_generation\x18\x1f \x01(\x04R\rkeyGeneration\x12A\n" +
 	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
 	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12#\n" +
-	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\"\x85\x01\n" +
+	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12:\n" +
+	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\"d\n" +
+	"\vObservation\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\x85\x01\n" +
 	"\rKeyRevocation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12,\n" +
 	"\x12min_key_generation\x18\x02 \x01(\x04R\x10minKeyGeneration\x12-\n" +
@@ -2701,7 +2788,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                 // 0: qcmesh.v1.Verdict
 	(Reason)(0),                  // 1: qcmesh.v1.Reason
@@ -2733,8 +2820,9 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),     // 27: qcmesh.v1.GetStatusRequest
 	(*Checkpoint)(nil),           // 28: qcmesh.v1.Checkpoint
 	(*GetStatusResponse)(nil),    // 29: qcmesh.v1.GetStatusResponse
-	(*KeyRevocation)(nil),        // 30: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                // 31: qcmesh.v1.Usage
+	(*Observation)(nil),          // 30: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),        // 31: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                // 32: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -2757,25 +2845,26 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	24, // 17: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
 	25, // 18: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
 	28, // 19: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	31, // 20: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	30, // 21: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	7,  // 22: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	12, // 23: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	17, // 24: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	19, // 25: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	23, // 26: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	27, // 27: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 28: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	13, // 29: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	18, // 30: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	22, // 31: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	26, // 32: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	29, // 33: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	28, // [28:34] is the sub-list for method output_type
-	22, // [22:28] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	32, // 20: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	31, // 21: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	30, // 22: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	7,  // 23: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	12, // 24: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	17, // 25: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	19, // 26: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	23, // 27: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	27, // 28: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 29: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	13, // 30: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	18, // 31: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	22, // 32: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	26, // 33: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	29, // 34: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	29, // [29:35] is the sub-list for method output_type
+	23, // [23:29] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -2793,7 +2882,7 @@ func file_qcmesh_v1_verifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
