@@ -116,7 +116,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/registrylog/log.go", "status == registry.UpdateStored", "status != registry.UpdateNew"},
 	}},
 	{"no witnesses", []edit{
-		{"protocol/replica/witness.go", ", count > 1", ", false"},
+		{"protocol/replica/witness.go", ", group != r.host.Group", ", false"},
 	}},
 	{"serving before a restore's seals", []edit{
 		{"protocol/replica/replica.go", " && !r.isRestoreUnsealed()", ""},
