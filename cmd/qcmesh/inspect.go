@@ -54,11 +54,16 @@ func newCommitteeCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		name := strings.Join(arguments, "")
-		committees, err := admin.DescribeCommittees(state, name)
+		list, err := admin.DescribeCommittees(state, name)
 		if err != nil {
 			return err
 		}
-		return global.printResult(map[string]any{"committees": committees}, func(w io.Writer) { printCommittees(w, committees, name != "") })
+		return global.printResult(list, func(w io.Writer) {
+			printCommittees(w, list.Committees, name != "")
+			if list.OmittedEpochCount > 0 {
+				fmt.Fprintf(w, "\n%d older epochs are not shown.\n", list.OmittedEpochCount)
+			}
+		})
 	})
 }
 

@@ -73,21 +73,3 @@ func (s *server) BeginRestore(ctx context.Context, request *qcmeshv1.BeginRestor
 func convertCheckpoint(checkpoint registry.Checkpoint) *qcmeshv1.Checkpoint {
 	return &qcmeshv1.Checkpoint{Size: checkpoint.Size, HeadHash: checkpoint.Head[:]}
 }
-
-func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegistryLogRequest) (*qcmeshv1.ReadRegistryLogResponse, error) {
-	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ReadRegistryLogResponse, error)) {
-		respond := func(err error) {
-			page := &qcmeshv1.ReadRegistryLogResponse{Checkpoint: convertCheckpoint(v.Registry.Checkpoint())}
-			for index, byteCount := request.StartIndex, 0; index < v.Registry.Size() && byteCount < logPageBytes; index++ {
-				entry := v.Registry.GetEntry(index)
-				page.Entries, byteCount = append(page.Entries, entry), byteCount+len(entry)
-			}
-			done(page, err)
-		}
-		if request.Local {
-			respond(nil)
-		} else {
-			v.Log.Sync(respond)
-		}
-	})
-}

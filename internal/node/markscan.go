@@ -27,7 +27,7 @@ const markPageLength = 1 << 16
 type markScan struct {
 	store  host.Store
 	end    wire.Cursor
-	epochs []*registry.Epoch
+	epochs map[uint32]*registry.Epoch // those of signer, by ID
 	signer certificate.PublicKey
 }
 
@@ -60,7 +60,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 	scan, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*markScan, error)) {
 		if v.Replica.IsServing() {
 			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.Store, end, v.Registry.Epochs(), signer}, nil)
+			done(&markScan{v.Store, end, v.Registry.ListUnretiredEpochsOfSigner(signer), signer}, nil)
 		} else {
 			done(nil, fmt.Errorf("%w: %s is not active", host.ErrUnavailable, v.ID))
 		}
@@ -88,7 +88,7 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 	}
 	var positions []storage.Position
 	for _, summary := range summaries {
-		if int(summary.Key.Space) < len(m.epochs) && m.epochs[summary.Key.Space].FindMember(&m.signer) >= 0 {
+		if m.epochs[summary.Key.Space] != nil {
 			positions = append(positions, summary.Position)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
@@ -107,34 +106,4 @@ func convertMark(mark record.Mark, members []registry.Member) *qcmeshv1.Mark {
 		message.PublicKeys = append(message.PublicKeys, members[index].PublicKey[:])
 	}
 	return message
-}
-
-func (s *server) getEpochs(ctx context.Context) ([]*registry.Epoch, error) {
-	return callLoop(ctx, s, func(v *protocol.Verifier, done func([]*registry.Epoch, error)) { done(v.Registry.Epochs(), nil) })
-}
-
-func (s *server) GetTopology(ctx context.Context, request *qcmeshv1.GetTopologyRequest) (*qcmeshv1.GetTopologyResponse, error) {
-	epochs, err := s.getEpochs(ctx)
-	if err != nil {
-		return nil, err
-	}
-	book := s.loop.GetAddressBook()
-	response := &qcmeshv1.GetTopologyResponse{
-		Mesh: s.config.Genesis.Anchor.Mesh, Replicas: uint32(s.layout.Replicas), AddressBookVersion: book.Version,
-	}
-	for index, address := range book.Nodes {
-		node := topology.NodeID(index)
-		response.Nodes = append(response.Nodes, &qcmeshv1.Node{
-			Id: node.String(), Endpoint: address.API, Group: uint32(s.layout.Group(node)), Site: address.Site,
-			MinKeyGeneration: uint64(s.loop.GetNodeRevocations().GetMinGeneration(node.String())),
-		})
-	}
-	for _, epoch := range epochs[min(int(request.PlacementOffset), len(epochs)):] {
-		placement := &qcmeshv1.Placement{Committee: epoch.Name, Epoch: epoch.Number}
-		for _, group := range epoch.Stripes {
-			placement.Groups = append(placement.Groups, uint32(group))
-		}
-		response.Placements = append(response.Placements, placement)
-	}
-	return response, nil
 }

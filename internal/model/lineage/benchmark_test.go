@@ -13,7 +13,7 @@ func BenchmarkRelate(b *testing.B) {
 		b.Run(population.String(), func(b *testing.B) {
 			log := registrytest.NewLog(b, 120)
 			log.Apply(population.BuildUpdate(registrytest.DeriveFakeKey))
-			graph, epochs := log.Lineage(), log.Epochs()
+			graph, epochs := log.Lineage(), log.ListEpochs()
 			members := make([]lineage.Node, len(epochs[0].Members))
 			for iteration := 0; b.Loop(); iteration++ {
 				for index, signer := range epochs[iteration*7919%len(epochs)].Members {

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"slices"
+	"unique"
 
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -10,26 +11,20 @@ import (
 // applyChange applies a validated change, and so cannot fail. Facts that are
 // already in the log, pending or not, have no effect.
 func (s *State) applyChange(c *change) {
-	if missing := c.facts.GroupCount - len(s.groups); missing > 0 {
-		s.groups = append(s.groups, make([]group, missing)...)
-	}
-	for _, id := range c.facts.Drains {
-		s.groups[id].isDrained = true
-	}
+	s.applyGroups(c.facts.GroupCount, c.facts.Drains)
 	for _, name := range c.facts.Revocations {
-		if !s.isRevoked[name] {
-			setMapEntry(&s.isRevoked, name, true)
-			s.revocations = append(s.revocations, name)
-			if node, err := topology.ParseNodeID(name); err == nil {
-				s.revokedNodes = append(s.revokedNodes, node)
-			}
-		}
+		s.addRevocation(name)
 	}
 
 	barrier := &pendingBarrier{edges: c.lineage.lateEdges}
-	affected := s.listEpochsBelow(barrier.edges)
-	for _, epoch := range affected {
-		epoch.relations = nil
+	below := s.selectEpochsBelow(barrier.edges)
+	s.addAffectedSigners(barrier, &below)
+	for _, committee := range below.committees {
+		s.views.visitViews(committee, func(view *Epoch) {
+			if below.matchesDefinition(view.definition) {
+				view.relations = nil
+			}
+		})
 	}
 	c.lineage.applyTo(&s.graph)
 	memberNodes := c.memberNodes
@@ -38,98 +33,153 @@ func (s *State) applyChange(c *change) {
 		memberNodes = memberNodes[len(committee.Members):]
 	}
 
-	closeRounds := func(epoch *Epoch, added closedRounds) {
-		s.extendClosedRounds(epoch, added)
-		affected = append(affected, epoch)
-		barrier.ranges = append(barrier.ranges, pendingRanges{epoch, epoch.logged})
-	}
 	for _, seal := range c.facts.Seals {
-		if epoch := s.FindEpoch(seal.Committee, seal.Epoch); !epoch.IsSealed(seal.ThroughRound) {
-			closeRounds(epoch, closedRounds{sealed: newRoundPrefix(seal.ThroughRound)})
-		}
+		s.applyRange(barrier, seal, closedRounds{sealed: newRoundPrefix(seal.ThroughRound)})
 	}
 	for _, prune := range c.facts.Prunes {
-		if epoch := s.FindEpoch(prune.Committee, prune.Epoch); !epoch.IsPruned(prune.ThroughRound) {
-			closeRounds(epoch, closedRounds{pruned: newRoundPrefix(prune.ThroughRound)})
-		}
+		s.applyRange(barrier, prune, closedRounds{pruned: newRoundPrefix(prune.ThroughRound)})
 	}
 	for _, restore := range c.facts.Restores {
-		if restore.ID <= s.GetRestoreID(restore.Group) {
-			continue
-		}
-		s.groups[restore.Group].restoreID = restore.ID
-		barrier.restores = append(barrier.restores, restore)
-		// Epochs that are already sealed and restored count as affected, because
-		// the earlier barrier may still be pending.
-		for _, epoch := range s.epochs {
-			if slices.Contains(epoch.Stripes, restore.Group) {
-				if !slices.Contains(epoch.RestoredGroups, restore.Group) {
-					epoch.RestoredGroups = append(epoch.RestoredGroups, restore.Group)
-				}
-				closeRounds(epoch, closedRounds{sealed: newRoundPrefix(AllRounds)})
-			}
-		}
+		s.applyRestore(barrier, restore)
 	}
-	s.openBarrier(barrier, affected)
+	s.openBarrier(barrier)
 }
 
-// listEpochsBelow returns, with repeats, the epochs that have a member which
-// descends from the child of one of edges.
+func (s *State) applyGroups(groupCount int, drains []topology.GroupID) {
+	addedCount := max(groupCount-len(s.groups), 0)
+	s.groups = append(s.groups, make([]group, addedCount)...)
+	for _, id := range drains {
+		s.groups[id].isDrained = true
+	}
+	if addedCount+len(drains) > 0 { // the undrained groups answer for the retired epochs
+		s.views.evictViews(func(view *Epoch) bool { return view.ID == RetiredEpochID })
+	}
+}
+
+func (s *State) addRevocation(name string) {
+	if s.isRevoked[name] {
+		return
+	}
+	setMapEntry(&s.isRevoked, name, true)
+	s.revocations = append(s.revocations, name)
+	if node, err := topology.ParseNodeID(name); err == nil {
+		s.revokedNodes = append(s.revokedNodes, node)
+	}
+}
+
+// selectEpochsBelow selects the epochs that have a member which descends from the
+// child of one of edges.
 //
 // It includes epochs whose relations stay the same. They may stay the same only
 // because of an earlier edge that is still pending, and the new edge must not
 // count as stored while a coordinator can be unaware of both.
-func (s *State) listEpochsBelow(edges []lineage.Edge) []*Epoch {
+func (s *State) selectEpochsBelow(edges []lineage.Edge) signerSelection {
 	if len(edges) == 0 {
-		return nil
+		return s.selectSigners(nil)
 	}
 	children := make([]lineage.Node, len(edges))
 	for index, edge := range edges {
 		children[index] = edge.Child
 	}
-	var epochs []*Epoch
-	for _, node := range s.graph.ListDescendants(children) {
-		epochs = s.appendEpochsOfNode(epochs, node)
-	}
-	return epochs
+	return s.selectSigners(s.graph.ListDescendants(children))
 }
 
 func (s *State) registerEpoch(committee *Committee, memberNodes []lineage.Node) {
-	epoch := &Epoch{
-		ID:                   uint32(len(s.epochs)),
-		Name:                 committee.Name,
-		Number:               committee.Epoch,
-		Threshold:            committee.Threshold,
-		Members:              make([]Member, len(committee.Members)),
-		Version:              s.Size(),
-		requestedStripeCount: committee.getStripeCount(),
+	stripes := s.placeStripes(s.epochs.count, committee.getStripeCount())
+	added := epochRow{
+		id: s.epochs.count, definition: s.addDefinition(committee, memberNodes), number: committee.Epoch,
+		version: s.Size(), stripes: newGroupSet(stripes...), closure: unique.Make(closure{}),
 	}
-	epoch.Stripes = s.placeStripes(epoch.ID, epoch.requestedStripeCount)
-	for index, node := range memberNodes {
-		publicKey, _ := s.graph.GetPublicKey(node)
-		epoch.Members[index] = Member{ID: s.graph.GetID(node), PublicKey: publicKey}
-		s.memberships.add(node, epoch.ID)
-		if logged := s.FindEvidence(publicKey); logged != nil {
-			epoch.markMember(logged)
-		}
+	if rows := s.epochs.rows; len(rows) > 0 && rows[len(rows)-1].stripes == added.stripes {
+		added.stripes = rows[len(rows)-1].stripes // shares the memory
 	}
+	row := s.epochs.addRow(added)
+	s.currentIDs = nil
 	if committee.Restored {
 		// No barrier is needed: whoever knows the epoch knows that it is sealed.
-		s.extendClosedRounds(epoch, closedRounds{sealed: newRoundPrefix(AllRounds)})
-		epoch.stored, epoch.RestoredGroups = epoch.logged, slices.Clip(epoch.Stripes)
+		sealed := closedRounds{sealed: allRounds}
+		s.setClosure(row, closure{logged: sealed, stored: sealed, restoredGroups: row.stripes})
 	}
-	s.epochs = append(s.epochs, epoch)
-	setMapEntry(&s.epochsByKey, epochKey{epoch.Name, epoch.Number}, epoch)
 }
 
-func (s *State) extendClosedRounds(epoch *Epoch, added closedRounds) {
-	if added.sealed.contains(AllRounds) && !epoch.IsSealed(AllRounds) {
-		for _, id := range epoch.Stripes {
-			s.groups[id].load--
+func (s *State) addDefinition(committee *Committee, memberNodes []lineage.Node) definitionOffset {
+	d := definition{committee: s.epochs.addCommittee(committee.Name), threshold: committee.Threshold, stripeCount: committee.getStripeCount()}
+	d.memberCount = copy(d.memberNodes[:], memberNodes)
+	record := &s.epochs.committees[d.committee]
+	offset, isNew := s.epochs.definitions.add(&d, record.latestDefinition)
+	if !isNew {
+		return offset
+	}
+	var previous definition
+	if len(record.rowIDs)+len(record.retired) > 0 {
+		previous = s.epochs.definitions.get(record.latestDefinition)
+	}
+	for _, node := range memberNodes {
+		if !slices.Contains(previous.getMembers(), node) {
+			s.memberships.add(node, d.committee)
 		}
 	}
-	if added.pruned.hasRounds && !epoch.IsPruned(0) {
-		s.prunedEpochs = append(s.prunedEpochs, epoch)
+	record.latestDefinition = offset
+	return offset
+}
+
+// applyRange applies a seal or a prune. The epoch has a row, because a change has no stored fact.
+func (s *State) applyRange(barrier *pendingBarrier, target Range, added closedRounds) {
+	row, _, _ := s.epochs.findEpoch(epochKey{target.Committee, target.Epoch})
+	if next := row.closure.Value(); next.logged.join(added) != next.logged {
+		next.logged = next.logged.join(added)
+		s.closeRounds(barrier, row, next)
 	}
-	epoch.logged.extend(added)
+}
+
+func (s *State) applyRestore(barrier *pendingBarrier, restore Restore) {
+	restored := &s.groups[restore.Group]
+	if restore.ID <= restored.restoreID {
+		return
+	}
+	restored.restoreID = restore.ID
+	barrier.restores = append(barrier.restores, restore)
+	barrier.needsMarker = barrier.needsMarker || restored.usage.EpochCount > 0
+	// Epochs that are already sealed and restored count as affected, because
+	// the earlier barrier may still be pending.
+	lost := newGroupSet(restore.Group)
+	for index := range s.epochs.rows {
+		if row := &s.epochs.rows[index]; row.stripes.contains(restore.Group) {
+			next := row.closure.Value()
+			next.logged.sealed, next.restoredGroups = allRounds, next.restoredGroups.union(lost)
+			s.closeRounds(barrier, row, next)
+		}
+	}
+}
+
+// closeRounds gives row the closure next, whose logged part the barrier will store.
+func (s *State) closeRounds(barrier *pendingBarrier, row *epochRow, next closure) {
+	s.setClosure(row, next)
+	s.addAffectedRow(barrier, row)
+	if next.logged != next.stored {
+		barrier.ranges = append(barrier.ranges, pendingRanges{row.id, next.logged})
+	}
+}
+
+// setClosure also keeps the groups' usage and the committee's ranges up to date.
+func (s *State) setClosure(row *epochRow, next closure) {
+	wasSealed, wasRetired := row.isSealed(), row.isRetired()
+	if next.stored.pruned != row.closure.Value().stored.pruned {
+		s.pruneVersion++
+	}
+	row.closure = unique.Make(next)
+	s.views.markStale(s.epochs.definitions.getCommittee(row.definition))
+	if row.isSealed() && !wasSealed {
+		s.currentIDs = nil
+		for _, id := range row.stripes.listGroups() {
+			s.groups[id].usage.OpenEpochCount--
+		}
+	}
+	if row.isRetired() && !wasRetired {
+		s.epochs.retireRow(row)
+		s.retiredEpoch.Version = s.Size()
+		for _, id := range row.stripes.listGroups() {
+			s.groups[id].usage.UnretiredEpochCount--
+		}
+	}
 }

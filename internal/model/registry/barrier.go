@@ -14,7 +14,8 @@ import (
 type Barrier struct {
 	// ID counts from 1. Size is the log size that includes the item's entry.
 	ID, Size uint64
-	// Groups lists the groups of the affected epochs in ascending order.
+	// Groups lists the groups of the affected epochs in ascending order. A retired
+	// epoch accepts nothing, so its groups are not among them.
 	Groups []topology.GroupID
 }
 
@@ -25,12 +26,18 @@ type pendingBarrier struct {
 	edges    []lineage.Edge
 	ranges   []pendingRanges
 	restores []Restore
+
+	// The remaining fields collect the affected epochs until openBarrier.
+	groups groupSet
+	// needsMarker is also set if only retired epochs are affected. Markers name barriers
+	// by count, so this rule is part of the log format.
+	needsMarker bool
 }
 
 // pendingRanges is an epoch's seal and prune as of a barrier's entry. A barrier
 // covers a log prefix, so it also stores the epoch's earlier seals and prunes.
 type pendingRanges struct {
-	epoch *Epoch
+	epochID uint32
 	closedRounds
 }
 
@@ -44,31 +51,43 @@ func (s *State) GetPendingBarriers() []Barrier {
 	return barriers
 }
 
-// openBarrier raises the version of the affected epochs, which may repeat, and
-// starts a barrier over their groups. Without any, the facts are stored at once:
-// an epoch registered later follows them in the log.
-func (s *State) openBarrier(barrier *pendingBarrier, affected []*Epoch) {
-	if len(affected) == 0 {
+func (s *State) addAffectedRow(barrier *pendingBarrier, row *epochRow) {
+	row.version = s.Size()
+	barrier.groups, barrier.needsMarker = barrier.groups.union(row.stripes), true
+}
+
+func (s *State) addAffectedSigners(barrier *pendingBarrier, selection *signerSelection) {
+	selection.visitRows(func(row *epochRow) { s.addAffectedRow(barrier, row) })
+	for _, committee := range selection.committees {
+		barrier.needsMarker = true
+		s.views.markStale(committee)
+	}
+}
+
+// openBarrier starts a barrier over the groups of the affected epochs. Without any,
+// the facts are stored at once: an epoch registered later follows them in the log.
+func (s *State) openBarrier(barrier *pendingBarrier) {
+	if !barrier.needsMarker {
 		s.storeFacts(barrier)
 		return
 	}
-	isAffected := make([]bool, len(s.groups))
-	for _, epoch := range affected {
-		epoch.Version = s.Size()
-		for _, id := range epoch.Stripes {
-			if !isAffected[id] {
-				isAffected[id] = true
-				barrier.Groups = append(barrier.Groups, id)
-			}
-		}
-	}
-	slices.Sort(barrier.Groups)
+	barrier.Groups = barrier.groups.listGroups()
 	for _, edge := range barrier.edges {
 		setMapEntry(&s.isEdgePending, edge, true)
 	}
 	s.lastBarrierID++
 	barrier.ID, barrier.Size = s.lastBarrierID, s.Size()
 	s.barriers = append(s.barriers, barrier)
+}
+
+func (s *State) applyMarkers(barrierIDs []uint64) {
+	for _, barrierID := range barrierIDs {
+		s.applyMarker(barrierID)
+	}
+	if hasRetiredRows := s.retiredEpoch.Version == s.Size(); hasRetiredRows {
+		s.epochs.removeRetiredRows()
+		s.views.evictViews(func(view *Epoch) bool { return s.epochs.findRow(view.ID) == nil })
+	}
 }
 
 func (s *State) applyMarker(barrierID uint64) {
@@ -89,7 +108,12 @@ func (s *State) storeFacts(barrier *pendingBarrier) {
 		delete(s.isEdgePending, edge)
 	}
 	for _, pending := range barrier.ranges {
-		pending.epoch.stored.extend(pending.closedRounds)
+		// A later barrier may have completed first, and retired the epoch.
+		if row := s.epochs.findRow(pending.epochID); row != nil {
+			next := row.closure.Value()
+			next.stored = next.stored.join(pending.closedRounds)
+			s.setClosure(row, next)
+		}
 	}
 	for _, restore := range barrier.restores {
 		restored := &s.groups[restore.Group]

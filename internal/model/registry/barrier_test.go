@@ -19,7 +19,7 @@ import (
 func buildThreeEpochs(t *testing.T) (log *registrytest.Log, eur, usd, gbp *registry.Epoch) {
 	log = registrytest.NewLog(t, 4)
 	log.Apply(defineCommittee("eur", 1, "a", "b", "c"), defineCommittee("usd", 1, "c", "d", "e"), defineCommittee("gbp", 1, "f", "g", "h"))
-	return log, log.Epochs()[0], log.Epochs()[1], log.Epochs()[2]
+	return log, log.ListEpochs()[0], log.ListEpochs()[1], log.ListEpochs()[2]
 }
 
 func buildBarrier(id, size uint64, epochs ...*registry.Epoch) registry.Barrier {
@@ -163,13 +163,13 @@ func TestStoredEdgesBindTheOldestPermittedCoordinator(t *testing.T) {
 					stored.AddEdge(edge)
 				}
 			}
-			for _, epoch := range log.Epochs() {
+			for _, epoch := range log.ListEpochs() {
 				var members []lineage.Node
 				for _, signer := range epoch.Members {
 					members = append(members, lineage.Node(slices.Index(ids, signer.ID)))
 				}
 				oldest := oldestStates[epoch.Stripes[0]]
-				oldestEpoch := oldest.Epochs()[epoch.ID]
+				oldestEpoch := oldest.FindEpochByID(epoch.ID)
 				for index := range members {
 					current, lagging := log.Resolve(epoch).Related(index), oldest.Resolve(oldestEpoch).Related(index)
 					checkEqual(t, name+": cached relations", current, logged.Relate(members).Related(index))

@@ -32,7 +32,7 @@ func readHeapMiB() (live, scannable float64) {
 	return float64(samples[0].Value.Uint64()) / (1 << 20), float64(samples[1].Value.Uint64()) / (1 << 20)
 }
 
-// BenchmarkReplay also reports the memory of the state and of the log's bytes.
+// BenchmarkReplay also reports the memory of the state, and the size of the log.
 func BenchmarkReplay(b *testing.B) {
 	for _, signerCount := range []int{20_000, 200_000} {
 		b.Run(fmt.Sprint("signers=", signerCount), func(b *testing.B) {
@@ -44,9 +44,10 @@ func BenchmarkReplay(b *testing.B) {
 			liveBefore, scannableBefore := readHeapMiB()
 			state := replayLog(b, log, log.Size())
 			live, scannable := readHeapMiB()
+			runtime.KeepAlive(state)
 			logBytes := 0
 			for index := range log.Size() {
-				logBytes += len(state.GetEntry(index))
+				logBytes += len(log.Entries[index])
 			}
 			b.ReportMetric(live-liveBefore, "state-MiB")
 			b.ReportMetric(scannable-scannableBefore, "scannable-MiB")
@@ -93,7 +94,7 @@ func BenchmarkNewState(b *testing.B) {
 
 func BenchmarkRequestPath(b *testing.B) {
 	log := buildLargeLog(b, registrytest.Population{SignerCount: 20_000})
-	epoch := log.Epochs()[0]
+	epoch := log.ListEpochs()[0]
 	b.Run("FindEpoch", func(b *testing.B) {
 		for b.Loop() {
 			log.FindEpoch(epoch.Name, epoch.Number)

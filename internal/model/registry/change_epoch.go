@@ -11,11 +11,12 @@ import (
 
 func (m *Committee) getStripeCount() int { return cmp.Or(m.StripeCount, DefaultStripeCount) }
 
-func (e *Epoch) buildDefinition() *Committee {
-	committee := &Committee{Name: e.Name, Epoch: e.Number, Threshold: e.Threshold, StripeCount: e.requestedStripeCount}
-	committee.Members = make([]string, len(e.Members))
-	for index := range e.Members {
-		committee.Members[index] = e.Members[index].ID
+func (s *State) buildCommittee(number uint64, offset definitionOffset) *Committee {
+	d := s.epochs.definitions.get(offset)
+	committee := &Committee{Name: s.epochs.committees[d.committee].name, Epoch: number, Threshold: d.threshold, StripeCount: d.stripeCount}
+	committee.Members = make([]string, d.memberCount)
+	for index, node := range d.getMembers() {
+		committee.Members[index] = s.graph.GetID(node)
 	}
 	return committee
 }
@@ -30,8 +31,8 @@ func (c *change) addCommittee(committee *Committee) error {
 	}
 	key := epochKey{committee.Name, committee.Epoch}
 	earlier := c.newCommittees[key]
-	if epoch := c.state.epochsByKey[key]; epoch != nil {
-		earlier = epoch.buildDefinition()
+	if _, offset, isRegistered := c.state.epochs.findEpoch(key); isRegistered {
+		earlier = c.state.buildCommittee(key.number, offset)
 	}
 	if earlier != nil {
 		return compareDefinitions(committee, earlier)
@@ -101,10 +102,12 @@ func compareDefinitions(committee, earlier *Committee) error {
 // target names. Both results are empty for an epoch that the change registers.
 func (c *change) getClosedRounds(target *Range) (logged, stored closedRounds, err error) {
 	key := epochKey{target.Committee, target.Epoch}
-	if epoch := c.state.epochsByKey[key]; epoch != nil {
-		return epoch.logged, epoch.stored, nil
-	}
-	if c.newCommittees[key] == nil {
+	switch row, _, isRegistered := c.state.epochs.findEpoch(key); {
+	case row != nil:
+		return row.closure.Value().logged, row.closure.Value().stored, nil
+	case isRegistered:
+		return retiredClosure.logged, retiredClosure.stored, nil
+	case c.newCommittees[key] == nil:
 		err = cmp.Or(certificate.ValidateName("committee", key.name), fmt.Errorf("%s is not registered", key))
 	}
 	return logged, stored, err

@@ -3,6 +3,9 @@
 // revocations and barriers. It does no I/O and reads no clock, so equal logs
 // give equal states.
 //
+// A state's size follows the epochs that are not pruned (table.go), and a snapshot
+// of it replaces the replay of the log (snapshot.go).
+//
 // In the notation of package codec, a log entry is
 //
 //	Uint   format version, 1
@@ -17,6 +20,7 @@
 package registry
 
 import (
+	"crypto/sha256"
 	"math"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -64,6 +68,14 @@ type Checkpoint struct {
 func (p *Checkpoint) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Size)
 	c.Array(p.Head[:])
+}
+
+// Extend returns the checkpoint of the log that has entry after the prefix p.
+func (p Checkpoint) Extend(entry []byte) Checkpoint {
+	hash := sha256.New()
+	hash.Write(p.Head[:])
+	hash.Write(entry)
+	return Checkpoint{Size: p.Size + 1, Head: [32]byte(hash.Sum(nil))}
 }
 
 // Entry is one element of the log: a batch of independent items. Markers take

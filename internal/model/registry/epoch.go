@@ -17,21 +17,27 @@ type Member struct {
 	PublicKey certificate.PublicKey
 }
 
-// Epoch is a registered committee epoch. Only its State modifies it. The fields
-// from ID to Stripes are immutable, so any goroutine may read them and call
-// FindMember.
+// RetiredEpochID is the ID of every retired epoch: one whose prune of all rounds is
+// stored. Such an epoch has no records, so it needs no key space of its own.
+const RetiredEpochID uint32 = 1<<32 - 1<<16
+
+// Epoch is a registered committee epoch. Only its State modifies it, and keeps it
+// up to date for as long as any caller holds it. The fields from ID to Stripes are
+// immutable, so any goroutine may read them and call FindMember.
 type Epoch struct {
-	// ID is the index in State.Epochs.
+	// ID counts the epochs in registration order, or is RetiredEpochID.
 	ID        uint32
 	Name      string
 	Number    uint64
 	Threshold int
 	Members   []Member
-	Stripes   topology.Stripes
+	// Stripes of a retired epoch are the first undrained groups, since any group can refuse.
+	Stripes topology.Stripes
 
 	// Version is the log size just after the last entry that affects the epoch:
 	// its registration, evidence against a member, a seal, a prune, a restore,
-	// or a new parent of a member's ancestor. Markers do not change it.
+	// or a new parent of a member's ancestor. Markers do not change it. For a
+	// retired epoch it may be any later size.
 	Version uint64
 	// Accused holds the members with evidence in the log.
 	Accused bitset.Set
@@ -40,9 +46,9 @@ type Epoch struct {
 	// RestoredGroups lists the stripes that may have lost records of the epoch.
 	RestoredGroups []topology.GroupID
 
-	requestedStripeCount int
-	logged, stored       closedRounds
-	relations            *lineage.Relations // nil until resolved
+	definition definitionOffset
+	logged     closedRounds
+	relations  *lineage.Relations // nil until resolved
 }
 
 // FindMember returns the index of the member with publicKey, or -1.
@@ -87,8 +93,8 @@ func (k epochKey) String() string { return fmt.Sprintf("committee %q epoch %d", 
 // closedRounds is the sealed and the pruned part of an epoch.
 type closedRounds struct{ sealed, pruned roundPrefix }
 
-func (c *closedRounds) extend(added closedRounds) {
-	c.sealed, c.pruned = c.sealed.join(added.sealed), c.pruned.join(added.pruned)
+func (r closedRounds) join(other closedRounds) closedRounds {
+	return closedRounds{sealed: r.sealed.join(other.sealed), pruned: r.pruned.join(other.pruned)}
 }
 
 // roundPrefix is the rounds from 0 to last. The zero value is empty.

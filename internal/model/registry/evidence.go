@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/bitset"
 )
 
 // LoggedEvidence is the first valid proof against a signer in the log.
@@ -28,27 +27,16 @@ func (s *State) applyEvidence(proof *certificate.Evidence) {
 	logged := &LoggedEvidence{Evidence: *proof}
 	s.evidence = append(s.evidence, logged)
 	setMapEntry(&s.evidenceBySigner, proof.PublicKey, logged)
-	epochs := s.listEpochsOfSigner(proof.PublicKey)
-	for _, epoch := range epochs {
-		epoch.markMember(logged)
-	}
-	s.openBarrier(&pendingBarrier{evidence: logged}, epochs)
+	barrier, selection := &pendingBarrier{evidence: logged}, s.selectSigner(proof.PublicKey)
+	s.addAffectedSigners(barrier, &selection)
+	s.openBarrier(barrier)
 }
 
-// storeEvidence looks the epochs up again, because some may have been
-// registered while the barrier was pending.
+// storeEvidence looks the committees up again, because the signer may have joined
+// one while the barrier was pending.
 func (s *State) storeEvidence(logged *LoggedEvidence) {
 	logged.Stored = true
-	for _, epoch := range s.listEpochsOfSigner(logged.PublicKey) {
-		epoch.markMember(logged)
-	}
-}
-
-// markMember reflects the state of a proof against one of the epoch's members.
-func (e *Epoch) markMember(logged *LoggedEvidence) {
-	accused := bitset.Only(e.FindMember(&logged.PublicKey))
-	e.Accused |= accused
-	if logged.Stored {
-		e.Quarantined |= accused
+	for _, committee := range s.selectSigner(logged.PublicKey).committees {
+		s.views.markStale(committee)
 	}
 }

@@ -6,9 +6,18 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
+// GroupUsage counts the epochs that have a stripe on one group.
+type GroupUsage struct {
+	// EpochCount includes every epoch that was ever registered.
+	EpochCount uint32
+	// UnretiredEpochCount leaves out those whose prune of all rounds is stored.
+	UnretiredEpochCount uint32
+	// OpenEpochCount leaves out those that are entirely sealed. It is the group's load.
+	OpenEpochCount uint32
+}
+
 type group struct {
-	// load counts the group's stripes of epochs that are not sealed entirely.
-	load                       uint32
+	usage                      GroupUsage
 	isDrained                  bool
 	restoreID, storedRestoreID uint64
 }
@@ -26,7 +35,7 @@ func (s *State) placeStripes(epochID uint32, stripeCount int) topology.Stripes {
 	for id := range s.groups {
 		candidate := &s.groups[id]
 		hash := mixBits(uint64(epochID)<<32|uint64(id)) >> 32
-		rank := uint64(candidate.load)<<32 | hash&^groupMask | uint64(id)
+		rank := uint64(candidate.usage.OpenEpochCount)<<32 | hash&^groupMask | uint64(id)
 		if candidate.isDrained || len(lowestRanks) == stripeCount && rank > lowestRanks[stripeCount-1] {
 			continue
 		}
@@ -37,10 +46,24 @@ func (s *State) placeStripes(epochID uint32, stripeCount int) topology.Stripes {
 	stripes := make(topology.Stripes, len(lowestRanks))
 	for index, rank := range lowestRanks {
 		stripes[index] = topology.GroupID(rank & groupMask)
-		s.groups[stripes[index]].load++
+		usage := &s.groups[stripes[index]].usage
+		usage.EpochCount++
+		usage.UnretiredEpochCount++
+		usage.OpenEpochCount++
 	}
 	slices.Sort(stripes)
 	return stripes
+}
+
+// listUndrainedGroups returns the first limit of them.
+func (s *State) listUndrainedGroups(limit int) topology.Stripes {
+	var groups topology.Stripes
+	for id := 0; id < len(s.groups) && len(groups) < limit; id++ {
+		if !s.groups[id].isDrained {
+			groups = append(groups, topology.GroupID(id))
+		}
+	}
+	return groups
 }
 
 // mixBits is the SplitMix64 finalizer.

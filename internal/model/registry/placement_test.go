@@ -15,7 +15,7 @@ func TestPlacementIsBalancedVariedAndStable(t *testing.T) {
 	log.Apply(registrytest.Population{SignerCount: 20_000}.BuildUpdate(registrytest.DeriveFakeKey))
 	loads := make([]int, log.GroupCount())
 	distinctSets := make(map[string]bool)
-	for _, epoch := range log.Epochs() {
+	for _, epoch := range log.ListEpochs() {
 		groups := slices.Compact(slices.Sorted(slices.Values(epoch.Stripes)))
 		checkEqual(t, "distinct group count", len(groups), registry.DefaultStripeCount)
 		distinctSets[fmt.Sprint(groups)] = true
@@ -26,9 +26,9 @@ func TestPlacementIsBalancedVariedAndStable(t *testing.T) {
 			t.Fatalf("loads after epoch %d are %v, expected them to differ by at most 1", epoch.ID, loads)
 		}
 	}
-	checkEqual(t, "distinct set count", len(distinctSets), len(log.Epochs()))
+	checkEqual(t, "distinct set count", len(distinctSets), len(log.ListEpochs()))
 	// Records on disk depend on the placement that a log replays to.
-	checkEqual(t, "last stripes", log.Epochs()[1999].Stripes, topology.Stripes{
+	checkEqual(t, "last stripes", log.ListEpochs()[1999].Stripes, topology.Stripes{
 		3, 6, 7, 8, 13, 20, 23, 26, 29, 31, 33, 36, 40, 45, 46, 49, 53, 54, 56, 57, 58, 59, 60, 67,
 		68, 71, 72, 74, 76, 78, 81, 84, 87, 88, 92, 93, 94, 96, 98, 103, 105, 107, 108, 112, 113, 115, 116, 119,
 	})

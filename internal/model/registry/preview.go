@@ -31,12 +31,16 @@ func (s *State) PreviewUpdate(update *Update) (*Preview, error) {
 	c.lineage.applyTo(preview.Lineage)
 	preview.Remainder.Lineage = c.lineage.buildDeclarations(preview.Lineage)
 
-	affected := s.listEpochsBelow(c.lineage.lateEdges)
-	slices.SortFunc(affected, func(a, b *Epoch) int { return cmp.Compare(a.ID, b.ID) })
-	for _, epoch := range slices.Compact(affected) {
-		if !epoch.IsSealed(AllRounds) {
-			preview.Reweighted = append(preview.Reweighted, *epoch.buildDefinition())
+	var affected []*epochRow
+	below := s.selectEpochsBelow(c.lineage.lateEdges)
+	below.visitRows(func(row *epochRow) {
+		if !row.isSealed() {
+			affected = append(affected, row)
 		}
+	})
+	slices.SortFunc(affected, func(a, b *epochRow) int { return cmp.Compare(a.id, b.id) })
+	for _, row := range affected {
+		preview.Reweighted = append(preview.Reweighted, *s.buildCommittee(row.number, row.definition))
 	}
 	return preview, nil
 }

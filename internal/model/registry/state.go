@@ -7,30 +7,55 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 const genesisDomain = "qcmesh/registry-log/v1\n"
 
-type chainedEntry struct {
-	encoded []byte
-	head    [32]byte
+// entrySummary is what a State keeps of an entry.
+type entrySummary struct {
+	head [32]byte
+	// epochCount is EpochCount after the entry.
+	epochCount uint32
 }
 
-// State is a registry log and everything that follows from it. It is not safe
-// for concurrent use. Callers must not modify what its methods return.
+// UpdateHash is the first 8 bytes of the SHA-256 of a signed update.
+type UpdateHash [8]byte
+
+// HashUpdate returns the hash that identifies signed.
+func HashUpdate(signed authority.Signed) UpdateHash {
+	digest := sha256.Sum256(signed)
+	return UpdateHash(digest[:len(UpdateHash{})])
+}
+
+// LoggedUpdate identifies an update in the entry at LogSize-1.
+type LoggedUpdate struct {
+	LogSize uint64
+	Hash    UpdateHash
+	// IsValid means that the state has had all of the update's facts since that entry.
+	IsValid bool
+}
+
+// State is everything that follows from a registry log, without its entries. It is
+// not safe for concurrent use, even by readers. Callers must not modify what its methods return.
 type State struct {
 	genesis     Genesis
 	genesisHead [32]byte
-	entries     []chainedEntry
+	entries     []entrySummary
+	updates     []LoggedUpdate
 
 	graph        lineage.Graph
 	groups       []group
-	epochs       []*Epoch
-	epochsByKey  map[epochKey]*Epoch
-	prunedEpochs []*Epoch
+	epochs       epochTable
 	memberships  membershipIndex
+	pruneVersion uint64
+	// retiredEpoch stands in for all retired epochs. Its Version is that of the last retirement.
+	retiredEpoch Epoch
+	views        viewCache
+	// currentIDs caches listCurrentIDs, and is nil after a registration or a seal.
+	currentIDs []uint32
 
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence
@@ -46,13 +71,14 @@ type State struct {
 // NewState returns the state of an empty log.
 func NewState(genesis Genesis) *State {
 	s := &State{genesis: genesis, groups: make([]group, genesis.GroupCount)}
+	s.retiredEpoch = Epoch{ID: RetiredEpochID, logged: retiredClosure.logged}
 	s.genesisHead = sha256.Sum256(codec.Append(append(make([]byte, 0, 96), genesisDomain...), &s.genesis))
 	return s
 }
 
-// Append adds an encoded Entry to the log and keeps the bytes without copying
-// them. It verifies every signature and proof; an invalid or redundant item has
-// no effect. It fails, and changes nothing, only if the bytes do not decode.
+// Append adds an encoded Entry to the log and does not keep the bytes. It verifies
+// every signature and proof; an invalid or redundant item has no effect. It fails,
+// and changes nothing, only if the bytes do not decode.
 func (s *State) Append(encoded []byte) error {
 	return s.AppendWithVerifiedProofs(encoded, func(*certificate.Evidence) bool { return false })
 }
@@ -64,25 +90,13 @@ func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certif
 	if err := codec.Decode(encoded, &entry); err != nil {
 		return fmt.Errorf("registry log entry %d: %w", s.Size(), err)
 	}
-	head := s.Checkpoint().Head
-	hash := sha256.New()
-	hash.Write(head[:])
-	hash.Write(encoded)
-	hash.Sum(head[:0])
-	s.entries = append(s.entries, chainedEntry{encoded: encoded, head: head})
+	s.entries = append(s.entries, entrySummary{head: s.Checkpoint().Extend(encoded).Head})
 
 	// Markers come first, so that none can complete a barrier of its own entry.
-	for _, barrierID := range entry.Markers {
-		s.applyMarker(barrierID)
-	}
+	s.applyMarkers(entry.Markers)
 	for _, signed := range entry.Updates {
-		var update Update
-		if s.genesis.Anchor.Open(signed, &update) != nil {
-			continue
-		}
-		if change, err := s.prepareChange(&update); err == nil && change.status == UpdateNew {
-			s.applyChange(change)
-		}
+		isValid := s.applyUpdate(signed) == nil
+		s.updates = append(s.updates, LoggedUpdate{LogSize: s.Size(), Hash: HashUpdate(signed), IsValid: isValid})
 	}
 	for index := range entry.Evidence {
 		proof := &entry.Evidence[index]
@@ -90,7 +104,21 @@ func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certif
 			s.applyEvidence(proof)
 		}
 	}
+	s.entries[len(s.entries)-1].epochCount = s.epochs.count
+	s.refreshStaleViews()
 	return nil
+}
+
+func (s *State) applyUpdate(signed authority.Signed) error {
+	var update Update
+	if err := s.genesis.Anchor.Open(signed, &update); err != nil {
+		return err
+	}
+	change, err := s.prepareChange(&update)
+	if err == nil && change.status == UpdateNew {
+		s.applyChange(change)
+	}
+	return err
 }
 
 // Size returns the number of entries.
@@ -107,16 +135,8 @@ func (s *State) CheckpointAt(size uint64) Checkpoint {
 	return Checkpoint{Size: size, Head: s.entries[size-1].head}
 }
 
-// GetEntry returns the encoded entry at index, which must be below Size.
-func (s *State) GetEntry(index uint64) []byte { return s.entries[index].encoded }
-
-// FindEpoch returns a committee epoch, or nil if it is not registered.
-func (s *State) FindEpoch(committee string, epoch uint64) *Epoch {
-	return s.epochsByKey[epochKey{committee, epoch}]
-}
-
-// Epochs returns all epochs in registration order, indexed by Epoch.ID.
-func (s *State) Epochs() []*Epoch { return slices.Clip(s.epochs) }
+// ListUpdates returns the log's updates in order.
+func (s *State) ListUpdates() []LoggedUpdate { return slices.Clip(s.updates) }
 
 // Resolve returns the lineage relations among the members of epoch. The result
 // is cached until an ancestor of a member gets a new parent.
@@ -163,21 +183,15 @@ func (s *State) IsDrained(id topology.GroupID) bool { return s.getGroup(id).isDr
 // GetRestoreID returns the ID of the group's last restore, or 0.
 func (s *State) GetRestoreID(id topology.GroupID) uint64 { return s.getGroup(id).restoreID }
 
+// GetGroupUsage returns how many epochs have a stripe on the group.
+func (s *State) GetGroupUsage(id topology.GroupID) GroupUsage { return s.getGroup(id).usage }
+
 // getGroup returns the zero group for an ID that the log has not added yet.
 func (s *State) getGroup(id topology.GroupID) group {
 	if int(id) >= len(s.groups) {
 		return group{}
 	}
 	return s.groups[id]
-}
-
-// GetPrunedRanges returns a new map from Epoch.ID to the last pruned round.
-func (s *State) GetPrunedRanges() map[uint32]uint64 {
-	ranges := make(map[uint32]uint64, len(s.prunedEpochs))
-	for _, epoch := range s.prunedEpochs {
-		ranges[epoch.ID] = epoch.logged.pruned.last
-	}
-	return ranges
 }
 
 // setMapEntry allocates the map on first use, which keeps NewState cheap.

@@ -1,7 +1,6 @@
 package registry_test
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -63,7 +62,7 @@ func buildEvidence(mesh, signer string, round uint64) certificate.Evidence {
 func replayLog(t testing.TB, log *registrytest.Log, size uint64) *registry.State {
 	state := registry.NewState(log.Genesis)
 	for index := range size {
-		if err := state.Append(log.GetEntry(index)); err != nil {
+		if err := state.Append(log.Entries[index]); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -92,13 +91,13 @@ func TestUpdateAppliesOnce(t *testing.T) {
 	checkEqual(t, "status", log.GetStatus(update), registry.UpdateStored)
 
 	epoch := log.FindEpoch("usd", 1)
-	checkEqual(t, "Epochs", log.Epochs(), []*registry.Epoch{epoch})
+	checkEqual(t, "Epochs", log.ListEpochs(), []*registry.Epoch{epoch})
 	checkEqual(t, "unregistered epoch", log.FindEpoch("usd", 0), nil)
 	checkEqual(t, "Version", epoch.Version, 1)
 	checkEqual(t, "GroupCount", log.GroupCount(), 4)
 	checkEqual(t, "Revocations", log.Revocations(), update.Revocations)
 	checkEqual(t, "restore ID", log.GetRestoreID(3), 7)
-	checkEqual(t, "pruned ranges", log.GetPrunedRanges(), map[uint32]uint64{0: 4})
+	checkEqual(t, "pruned ranges", log.ListStoredPrunes(), []registry.PrunedRange{{ThroughRound: 4}})
 	checkEqual(t, "IsSealed(9, 10)", []bool{epoch.IsSealed(9), epoch.IsSealed(10)}, []bool{true, false})
 	checkEqual(t, "IsPruned(4, 5)", []bool{epoch.IsPruned(4), epoch.IsPruned(5)}, []bool{true, false})
 
@@ -186,7 +185,7 @@ func TestForgedItemsDoNotAffectTheRestOfAnEntry(t *testing.T) {
 		Evidence: []certificate.Evidence{forged, buildEvidence("other", "b", 1), valid, buildEvidence(registrytest.Mesh, "c", 2)},
 		Markers:  []uint64{0, 1, 2},
 	})
-	checkEqual(t, "epoch count", len(log.Epochs()), 1)
+	checkEqual(t, "epoch count", len(log.ListEpochs()), 1)
 	checkEqual(t, "Accused", log.FindEpoch("eur", 1).Accused, bitset.Only(2))
 	checkEqual(t, "evidence", log.ListEvidence(), []*registry.LoggedEvidence{{Evidence: valid}})
 }
@@ -198,7 +197,7 @@ func TestHeadChainsGenesisAndEntries(t *testing.T) {
 		t.Fatal("different genesis values have the same head")
 	}
 	log.Apply(buildFullUpdate())
-	entry := log.GetEntry(0)
+	entry := log.Entries[0]
 	for _, malformed := range [][]byte{nil, {2, 0, 0, 0}, entry[:len(entry)-1], append(slices.Clone(entry), 0)} {
 		if err := log.Append(malformed); !errors.Is(err, codec.ErrMalformed) {
 			t.Fatalf("Append(%x) = %v, expected ErrMalformed", malformed, err)
@@ -221,14 +220,14 @@ func FuzzAppend(f *testing.F) {
 	log := registrytest.NewLog(f, 2)
 	log.Apply(defineCommittee("eur", 1, "x", "y", "a"))
 	f.Add(codec.Append(nil, buildFullUpdate()))
-	f.Add(log.GetEntry(0))
+	f.Add(log.Entries[0])
 	f.Add(codec.Append(nil, &registry.Entry{Evidence: []certificate.Evidence{buildEvidence(registrytest.Mesh, "x", 0)}, Markers: []uint64{1}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		state := replayLog(t, log, 1)
 		if err := state.Append(data); err != nil {
 			checkEqual(t, "checkpoint after an error", state.Checkpoint(), log.Checkpoint())
-		} else if !bytes.Equal(state.GetEntry(1), data) {
-			t.Fatal("GetEntry differs from the appended bytes")
+		} else {
+			checkEqual(t, "checkpoint", state.Checkpoint(), log.Checkpoint().Extend(data))
 		}
 
 		// As the body of a signed update, the bytes also reach validation.

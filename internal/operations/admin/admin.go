@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -149,7 +150,7 @@ func (o *Observer) ParseNodeID(text string) (topology.NodeID, error) {
 	return id, err
 }
 
-// FetchTopology returns the topology as the first node to answer knows it.
+// FetchTopology returns the nodes, and no placements, as the first node to answer knows them.
 func (o *Observer) FetchTopology(ctx context.Context) (*qcmeshv1.GetTopologyResponse, error) {
-	return callAny(ctx, o, o.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{})
+	return callAny(ctx, o, o.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
-	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -57,20 +56,39 @@ type Member struct {
 	SharedAncestor string `json:"sharedAncestor,omitempty"`
 }
 
-// DescribeCommittees returns the epochs of the named committee, or of all
-// committees if name is empty, ordered by name and epoch.
-func DescribeCommittees(state *registry.State, name string) ([]Committee, error) {
-	committees := []Committee{}
-	for _, epoch := range state.Epochs() {
-		if name == "" || epoch.Name == name {
-			committees = append(committees, describeCommittee(state, epoch))
+// maxListedEpochs bounds the output of DescribeCommittees on a mesh with a long history.
+const maxListedEpochs = 10_000
+
+// CommitteeList is ordered by name and epoch.
+type CommitteeList struct {
+	Committees []Committee `json:"committees"`
+	// OmittedEpochCount is the number of older epochs that Committees lacks.
+	OmittedEpochCount int `json:"omittedEpochCount,omitempty"`
+}
+
+// DescribeCommittees lists the epochs of the named committee, or of all committees
+// if name is empty. If there are more than maxListedEpochs, each committee gets an
+// equal share of that number, but at least two, for its highest epochs.
+func DescribeCommittees(state *registry.State, name string) (*CommitteeList, error) {
+	names, epochCount := state.ListCommittees(), int(state.EpochCount())
+	if name != "" {
+		names, epochCount = []string{name}, len(state.ListEpochNumbers(name))
+		if epochCount == 0 {
+			return nil, fmt.Errorf("committee %q is not registered", name)
 		}
 	}
-	if name != "" && len(committees) == 0 {
-		return nil, fmt.Errorf("committee %q is not registered", name)
+	limit := epochCount
+	if epochCount > maxListedEpochs {
+		limit = max(maxListedEpochs/len(names), 2)
 	}
-	slices.SortFunc(committees, func(a, b Committee) int { return a.compare(b.EpochName) })
-	return committees, nil
+	committees := []Committee{}
+	for _, committee := range names {
+		numbers := state.ListEpochNumbers(committee)
+		for _, number := range numbers[max(len(numbers)-limit, 0):] {
+			committees = append(committees, describeCommittee(state, state.FindEpoch(committee, number)))
+		}
+	}
+	return &CommitteeList{Committees: committees, OmittedEpochCount: epochCount - len(committees)}, nil
 }
 
 func describeCommittee(state *registry.State, epoch *registry.Epoch) Committee {

@@ -81,11 +81,18 @@ func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, er
 
 	exposure := &Exposure{Signer: signer, PublicKey: scan.signer.String()}
 	var groups []topology.GroupID
-	for _, epoch := range state.Epochs() {
-		if epoch.FindMember(&scan.signer) < 0 {
-			continue
+	var names []EpochName
+	for _, committee := range state.ListCommitteesOfSigner(scan.signer) {
+		for _, number := range state.ListEpochNumbers(committee) {
+			epoch := state.FindEpoch(committee, number)
+			if epoch.FindMember(&scan.signer) < 0 {
+				continue
+			}
+			names = append(names, getEpochName(epoch))
+			if epoch.ID != registry.RetiredEpochID {
+				scan.epochs[getEpochName(epoch)], groups = epoch, append(groups, epoch.Stripes...)
+			}
 		}
-		scan.epochs[getEpochName(epoch)], groups = epoch, append(groups, epoch.Stripes...)
 	}
 	slices.Sort(groups)
 	exposure.IncompleteGroups = scan.scanGroups(ctx, slices.Compact(groups))
@@ -93,13 +100,8 @@ func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, er
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
-	for _, epoch := range state.Epochs() {
-		name := getEpochName(epoch)
-		if scan.epochs[name] == nil {
-			continue
-		}
-		scan.epochs[name] = epoch
-		if epoch.IsRestored() || epoch.IsPruned(0) {
+	for _, name := range names {
+		if epoch := scan.epochs[name]; epoch == nil || epoch.IsRestored() || epoch.IsPruned(0) {
 			exposure.IncompleteEpochs = append(exposure.IncompleteEpochs, name)
 		}
 	}

@@ -26,7 +26,7 @@ func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(journal, func(entry journalEntry) bool { return slices.Contains(entry.update.Revocations, name) }) {
+	if slices.ContainsFunc(journal, func(entry journalEntry) bool { return slices.Contains(entry.revocations, name) }) {
 		return nil, fmt.Errorf("identity name %q is revoked permanently; choose another name", name)
 	}
 	mesh := *a.mesh

@@ -1,17 +1,19 @@
 package admin
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/parallel"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
@@ -33,16 +35,28 @@ const (
 	lostSuffix      = ".lost"
 )
 
-// updateHash is the first 8 bytes of the SHA-256 of a signed update, in hexadecimal.
+// maxJournalReaders bounds the memory of the updates that are decoded at once.
+const maxJournalReaders = 8
+
+// updateHash is a registry.UpdateHash in hexadecimal.
 type updateHash string
 
-func hashUpdate(signed authority.Signed) updateHash {
-	return updateHash(fmt.Sprintf("%.8x", sha256.Sum256(signed)))
+func formatUpdateHash(hash registry.UpdateHash) updateHash {
+	return updateHash(hex.EncodeToString(hash[:]))
 }
 
+func hashUpdate(signed authority.Signed) updateHash {
+	return formatUpdateHash(registry.HashUpdate(signed))
+}
+
+// journalEntry describes an authentic update file. It does not keep the update,
+// because a year's updates do not fit in memory together.
 type journalEntry struct {
-	path   string
-	update registry.Update
+	path string
+	hash registry.UpdateHash
+	// restoreID is the highest in the update, or 0.
+	restoreID   uint64
+	revocations []string
 }
 
 // confirmation records that the registry log has held an update.
@@ -135,30 +149,33 @@ func (a *Admin) readJournal() ([]journalEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	var entries []journalEntry
-	for _, file := range files {
-		// A name that starts with a dot is a temporary file, or an archiver's metadata.
-		if !strings.HasSuffix(file.Name(), journalSuffix) || strings.HasPrefix(file.Name(), ".") {
-			continue
+	// A name that starts with a dot is a temporary file, or an archiver's metadata.
+	files = slices.DeleteFunc(files, func(file os.DirEntry) bool {
+		return !strings.HasSuffix(file.Name(), journalSuffix) || strings.HasPrefix(file.Name(), ".")
+	})
+	entries, entryErrors := make([]journalEntry, len(files)), make([]error, len(files))
+	workerCount := min(len(files), maxJournalReaders)
+	parallel.ProcessEach(workerCount, func(worker int) {
+		for index := worker; index < len(files); index += workerCount {
+			entries[index], _, entryErrors[index] = a.readJournalEntry(filepath.Join(a.getJournalDirectory(), files[index].Name()))
 		}
-		entry, err := a.readJournalEntry(file.Name())
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, entry)
-	}
-	return entries, nil
+	})
+	return entries, cmp.Or(entryErrors...)
 }
 
-func (a *Admin) readJournalEntry(name string) (journalEntry, error) {
-	entry := journalEntry{path: filepath.Join(a.getJournalDirectory(), name)}
-	signed, err := os.ReadFile(entry.path)
+func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, error) {
+	signed, err := os.ReadFile(path)
 	if err != nil {
-		return entry, fmt.Errorf("read the authority's journal: %w", err)
+		return journalEntry{}, nil, fmt.Errorf("read the authority's journal: %w", err)
 	}
-	if err := a.mesh.Genesis.Anchor.Open(signed, &entry.update); err != nil {
-		return entry, fmt.Errorf("journal entry %s is damaged or from another mesh; take it from a backup, or move it away "+
-			"so that commands fetch it from the mesh if that still has it: %w", entry.path, err)
+	entry, update := journalEntry{path: path, hash: registry.HashUpdate(signed)}, new(registry.Update)
+	if err := a.mesh.Genesis.Anchor.Open(signed, update); err != nil {
+		return journalEntry{}, nil, fmt.Errorf("journal entry %s is damaged or from another mesh; take it from a backup, or move it away "+
+			"so that commands fetch it from the mesh if that still has it: %w", path, err)
 	}
-	return entry, nil
+	entry.revocations = update.Revocations
+	for _, restore := range update.Restores {
+		entry.restoreID = max(entry.restoreID, restore.ID)
+	}
+	return entry, update, nil
 }

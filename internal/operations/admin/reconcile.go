@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -23,31 +21,29 @@ const recentUpdatesTimeout = time.Second
 // ErrRolledBack reports a registry log that lacks an update which it once held.
 var ErrRolledBack = errors.New("the mesh was rolled back")
 
-type loggedUpdate struct {
-	confirmation
-	indexInEntry int
-	signed       authority.Signed
-}
-
 // reconcileJournal compares index with the log in state, and adds to the journal
 // what only the log has. The caller must read index before state, or else a
 // concurrent command's confirmation would look like a rollback.
-func (a *Admin) reconcileJournal(index *journalIndex, state *registry.State) error {
-	unrecorded, err := listUnrecordedUpdates(index, state)
-	if err != nil {
-		return err
-	}
+func (a *Admin) reconcileJournal(ctx context.Context, index *journalIndex, state *registry.State) error {
+	unrecorded, reader := listUnrecordedUpdates(index, state), &logReader{admin: a, state: state}
 	for _, update := range unrecorded {
-		if err := a.appendIfMissing(index, update.logSize-1, update.indexInEntry, update.signed); err != nil {
+		if index.updateNames[formatUpdateHash(update.Hash)] != "" {
+			continue
+		}
+		signed, indexInEntry, err := reader.fetchUpdate(ctx, update)
+		if err == nil {
+			err = a.appendIfMissing(index, update.LogSize-1, indexInEntry, signed)
+		}
+		if err != nil {
 			return fmt.Errorf("complete the authority's journal: %w", err)
 		}
 	}
 	// Confirming the restore first would make a crash here look like another rollback.
-	if err := a.markLostUpdates(index, state, unrecorded); err != nil || len(unrecorded) == 0 {
+	if err := a.markLostUpdates(ctx, index, reader, unrecorded); err != nil || len(unrecorded) == 0 {
 		return err
 	}
 	for _, update := range unrecorded {
-		if err := os.WriteFile(index.getMarkerPath(update.confirmation, confirmedSuffix), nil, 0o600); err != nil {
+		if err := os.WriteFile(index.getMarkerPath(buildConfirmation(state, update), confirmedSuffix), nil, 0o600); err != nil {
 			return fmt.Errorf("complete the authority's journal: %w", err)
 		}
 	}
@@ -55,40 +51,54 @@ func (a *Admin) reconcileJournal(index *journalIndex, state *registry.State) err
 }
 
 // listUnrecordedUpdates returns the log's updates that lack a file or a confirmation.
-func listUnrecordedUpdates(index *journalIndex, state *registry.State) ([]loggedUpdate, error) {
-	var unrecorded []loggedUpdate
-	for entryIndex := range state.Size() {
-		var entry registry.Entry
-		if err := codec.Decode(state.GetEntry(entryIndex), &entry); err != nil {
-			return nil, err
-		}
-		for indexInEntry, signed := range entry.Updates {
-			marker := newConfirmation(state.CheckpointAt(entryIndex+1), hashUpdate(signed))
-			if !index.confirmed[marker] || index.updateNames[marker.hash] == "" {
-				unrecorded = append(unrecorded, loggedUpdate{marker, indexInEntry, signed})
-			}
+func listUnrecordedUpdates(index *journalIndex, state *registry.State) []registry.LoggedUpdate {
+	var unrecorded []registry.LoggedUpdate
+	for _, update := range state.ListUpdates() {
+		if marker := buildConfirmation(state, update); !index.confirmed[marker] || index.updateNames[marker.hash] == "" {
+			unrecorded = append(unrecorded, update)
 		}
 	}
-	return unrecorded, nil
+	return unrecorded
+}
+
+func buildConfirmation(state *registry.State, update registry.LoggedUpdate) confirmation {
+	return newConfirmation(state.CheckpointAt(update.LogSize), formatUpdateHash(update.Hash))
+}
+
+// findNewRestore reports whether one of unrecorded is a restore without a confirmation.
+func (a *Admin) findNewRestore(ctx context.Context, index *journalIndex, reader *logReader, unrecorded []registry.LoggedUpdate) (bool, error) {
+	for _, logged := range unrecorded {
+		if index.confirmed[buildConfirmation(reader.state, logged)] {
+			continue
+		}
+		signed, _, err := reader.fetchUpdate(ctx, logged)
+		if err != nil {
+			return false, err
+		}
+		if update := new(registry.Update); a.mesh.Genesis.Anchor.Open(signed, update) == nil && len(update.Restores) > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // markLostUpdates renames the confirmations that the log contradicts. It fails
 // with ErrRolledBack unless the log has had a restore since they were written.
-func (a *Admin) markLostUpdates(index *journalIndex, state *registry.State, unrecorded []loggedUpdate) error {
+func (a *Admin) markLostUpdates(ctx context.Context, index *journalIndex, reader *logReader, unrecorded []registry.LoggedUpdate) error {
 	var lost []confirmation
 	for marker := range index.confirmed {
-		if !marker.isInLog(state) {
+		if !marker.isInLog(reader.state) {
 			lost = append(lost, marker)
 		}
 	}
 	if len(lost) == 0 {
 		return nil
 	}
-	isNewRestore := func(logged loggedUpdate) bool {
-		var update registry.Update
-		return !index.confirmed[logged.confirmation] && a.mesh.Genesis.Anchor.Open(logged.signed, &update) == nil && len(update.Restores) > 0
+	hasNewRestore, err := a.findNewRestore(ctx, index, reader, unrecorded)
+	if err != nil {
+		return err
 	}
-	if !slices.ContainsFunc(unrecorded, isNewRestore) {
+	if !hasNewRestore {
 		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; "+
 			"block clients and run `qcmesh restore --all`", ErrRolledBack, len(lost), index.directory)
 	}

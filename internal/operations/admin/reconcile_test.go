@@ -32,14 +32,18 @@ func BenchmarkReconcileJournal(b *testing.B) {
 		for index := range update.Committees {
 			update.Committees[index].Name, update.Committees[index].Epoch = fmt.Sprint("committee-", index), day
 		}
-		if err := state.Append(codec.Append(nil, &registry.Entry{Updates: []authority.Signed{admin.mesh.Authority.Sign(&update)}})); err != nil {
+		signed := admin.mesh.Authority.Sign(&update)
+		if err := admin.appendJournal(day, 0, signed); err != nil {
+			b.Fatal(err)
+		}
+		if err := state.Append(codec.Append(nil, &registry.Entry{Updates: []authority.Signed{signed}})); err != nil {
 			b.Fatal(err)
 		}
 	}
 	reconcile := func() {
 		index, err := admin.readJournalIndex()
 		if err == nil {
-			err = admin.reconcileJournal(index, state)
+			err = admin.reconcileJournal(b.Context(), index, state)
 		}
 		if err != nil {
 			b.Fatal(err)

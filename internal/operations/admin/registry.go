@@ -12,16 +12,19 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// FetchRegistry replays the registry log, and completes the journal from it. The
+// FetchRegistry reads the registry, and completes the journal from its log. The
 // result includes every update that was stored before the call.
 func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
-	state := registry.NewState(a.mesh.Genesis)
 	index, journalErr := a.readJournalIndex()
+	state, err := a.fetchInitialState(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
 	if journalErr == nil {
-		journalErr = a.reconcileJournal(index, state)
+		journalErr = a.reconcileJournal(ctx, index, state)
 	}
 	// A read still works during an incident, or with a read-only admin directory.
 	if journalErr != nil {
@@ -40,7 +43,7 @@ func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]s
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
-	if err := a.reconcileJournal(index, state); err != nil {
+	if err := a.reconcileJournal(ctx, index, state); err != nil {
 		return nil, err
 	}
 	return a.replayLostUpdates(ctx, index, state)
@@ -49,15 +52,12 @@ func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]s
 // syncRegistry appends the entries that state lacks.
 func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 	for {
-		request := &qcmeshv1.ReadRegistryLogRequest{StartIndex: state.Size()}
-		page, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ReadRegistryLog, request)
+		page, err := a.readLogPage(ctx, state.Size())
 		if err != nil {
-			return fmt.Errorf("read the registry log: %w", err)
+			return err
 		}
-		for _, entry := range page.Entries {
-			if err := state.Append(entry); err != nil {
-				return fmt.Errorf("decode registry log entry %d: %w", state.Size(), err)
-			}
+		if err := appendEntries(state, page.Entries); err != nil {
+			return err
 		}
 		local, remote := state.Checkpoint(), page.Checkpoint
 		if local.Size < remote.GetSize() && len(page.Entries) > 0 {
@@ -68,6 +68,25 @@ func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 		}
 		return nil
 	}
+}
+
+// readLogPage returns entries from startIndex on, after a majority read of the log.
+func (a *Admin) readLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.ReadRegistryLogResponse, error) {
+	request := &qcmeshv1.ReadRegistryLogRequest{StartIndex: startIndex}
+	page, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ReadRegistryLog, request)
+	if err != nil {
+		return nil, fmt.Errorf("read the registry log: %w", err)
+	}
+	return page, nil
+}
+
+func appendEntries(state *registry.State, entries [][]byte) error {
+	for _, entry := range entries {
+		if err := state.Append(entry); err != nil {
+			return fmt.Errorf("decode registry log entry %d: %w", state.Size(), err)
+		}
+	}
+	return nil
 }
 
 // Apply validates the whole of update, then applies what is new in it, and
@@ -106,7 +125,10 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 
 // fetchRegistryForUpdate fails if update could reopen an epoch that a rollback erased.
 func (a *Admin) fetchRegistryForUpdate(ctx context.Context, update *registry.Update) (*registry.State, error) {
-	state := registry.NewState(a.mesh.Genesis)
+	state, err := a.fetchInitialState(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if len(update.Restores) > 0 { // the one update that a rolled-back mesh needs
 		return state, a.syncRegistry(ctx, state)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -15,7 +16,8 @@ import (
 // skippedEntry is a journal entry that conflicts with the log.
 type skippedEntry struct {
 	journalEntry
-	err error
+	committees []registry.Committee
+	err        error
 }
 
 func (s skippedEntry) describe() string { return fmt.Sprintf("skipped %s: %v", s.path, s.err) }
@@ -35,6 +37,11 @@ func (a *Admin) replayJournal(ctx context.Context, state *registry.State, journa
 			return err
 		}
 	}
+	isLogged := map[registry.UpdateHash]bool{}
+	for _, update := range state.ListUpdates() {
+		isLogged[update.Hash] = isLogged[update.Hash] || update.IsValid
+	}
+	journal = slices.DeleteFunc(slices.Clone(journal), func(entry journalEntry) bool { return isLogged[entry.hash] })
 	replayedCount, skipped, err := a.replayEntries(ctx, state, journal)
 	result.ReplayedUpdateCount = replayedCount
 	for _, entry := range skipped {
@@ -53,10 +60,14 @@ func (a *Admin) replayEntries(ctx context.Context, state *registry.State, entrie
 		var invalid []journalEntry
 		skipped = nil
 		for _, entry := range entries {
-			update := buildReplay(state, entry.update)
+			_, update, err := a.readJournalEntry(entry.path)
+			if err != nil {
+				return 0, nil, err
+			}
+			update = buildReplay(state, *update)
 			status, err := state.CheckUpdate(update)
 			if err != nil {
-				invalid, skipped = append(invalid, entry), append(skipped, skippedEntry{entry, err})
+				invalid, skipped = append(invalid, entry), append(skipped, skippedEntry{entry, update.Committees, err})
 			} else if status == registry.UpdateNew {
 				if err := a.sendAndSync(ctx, state, update); err != nil {
 					return 0, nil, fmt.Errorf("replay %s: %w", entry.path, err)
@@ -102,11 +113,12 @@ func (a *Admin) replayLostUpdates(ctx context.Context, index *journalIndex, stat
 			return nil, fmt.Errorf("the journal lacks the update that %s names; take *-%s%s from a backup, or delete that marker "+
 				"and never register that update's epochs again", index.getMarkerPath(marker, lostSuffix), marker.hash, journalSuffix)
 		}
-		var err error
-		if entries[lostIndex], err = a.readJournalEntry(name); err != nil {
+		entry, update, err := a.readJournalEntry(filepath.Join(index.directory, name))
+		if err != nil {
 			return nil, err
 		}
-		if err := a.sealReusedEpochs(ctx, state, entries[lostIndex].update.Committees); err != nil {
+		entries[lostIndex] = entry
+		if err := a.sealReusedEpochs(ctx, state, update.Committees); err != nil {
 			return nil, err
 		}
 	}
@@ -148,7 +160,7 @@ func (a *Admin) sealReusedEpochs(ctx context.Context, state *registry.State, los
 func checkEpochsUnused(state *registry.State, update *registry.Update, skipped []skippedEntry) error {
 	usedBy := map[EpochName]string{}
 	for _, entry := range skipped {
-		for _, committee := range buildReplay(state, entry.update).Committees {
+		for _, committee := range buildReplay(state, registry.Update{Committees: entry.committees}).Committees {
 			usedBy[EpochName{committee.Name, committee.Epoch}] = entry.path
 		}
 	}

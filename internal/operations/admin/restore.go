@@ -82,7 +82,10 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 		return nil, err
 	}
 	a.ReportProgress("Replaying %d journal entries and importing %d proofs.", len(journal), len(options.Evidence))
-	state := registry.NewState(a.mesh.Genesis)
+	state, err := a.fetchInitialState(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := a.replayJournal(ctx, state, journal, result); err != nil {
 		return nil, err
 	}
@@ -165,9 +168,7 @@ func chooseRestoreID(statuses []statusReply, journal []journalEntry) uint64 {
 		id = max(id, status.response.GetRestoreId()+registry.MinRestoreIDStep)
 	}
 	for _, entry := range journal {
-		for _, restore := range entry.update.Restores {
-			id = max(id, restore.ID+registry.MinRestoreIDStep)
-		}
+		id = max(id, entry.restoreID+registry.MinRestoreIDStep)
 	}
 	return id
 }
@@ -206,13 +207,9 @@ func (a *Admin) finishRestores(ctx context.Context, restores []registry.Restore)
 }
 
 func listLatestRestoredEpochs(state *registry.State) []EpochName {
-	latest := map[string]uint64{}
-	for _, epoch := range state.Epochs() {
-		latest[epoch.Name] = max(latest[epoch.Name], epoch.Number)
-	}
 	names := []EpochName{}
-	for _, epoch := range state.Epochs() {
-		if epoch.IsRestored() && epoch.Number == latest[epoch.Name] {
+	for _, committee := range state.ListCommittees() {
+		if epoch := state.FindEpoch(committee, slices.Max(state.ListEpochNumbers(committee))); epoch.IsRestored() {
 			names = append(names, getEpochName(epoch))
 		}
 	}

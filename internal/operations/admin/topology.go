@@ -73,20 +73,14 @@ func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
 	}
 	for _, id := range a.listGroups() {
 		group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.listOwners(id))}
+		usage := state.GetGroupUsage(id)
+		group.EpochCount, group.OpenEpochCount = int(usage.EpochCount), int(usage.OpenEpochCount)
 		if int(id) >= state.GroupCount() {
 			group.State = GroupAdded
 		} else if state.IsDrained(id) {
 			group.State = GroupDrained
 		}
 		result.Groups = append(result.Groups, group)
-	}
-	for _, epoch := range state.Epochs() {
-		for _, id := range epoch.Stripes {
-			result.Groups[id].EpochCount++
-			if !epoch.IsSealed(registry.AllRounds) {
-				result.Groups[id].OpenEpochCount++
-			}
-		}
 	}
 	return result, nil
 }

@@ -77,8 +77,8 @@ func TestDocumentedExampleApplies(t *testing.T) {
 		t.Fatal(err)
 	}
 	log := registrytest.NewLog(t, 1)
-	if warnings := applyPlan(t, log, &file.Update); len(warnings) > 0 || len(log.Epochs()) == 0 {
-		t.Errorf("the example registers %d epochs with warnings %q, expected an epoch and no warning", len(log.Epochs()), warnings)
+	if warnings := applyPlan(t, log, &file.Update); len(warnings) > 0 || len(log.ListEpochs()) == 0 {
+		t.Errorf("the example registers %d epochs with warnings %q, expected an epoch and no warning", len(log.ListEpochs()), warnings)
 	}
 }
 

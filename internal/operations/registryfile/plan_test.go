@@ -152,7 +152,7 @@ func TestWarningsMatchTheVerifiersWeights(t *testing.T) {
 		t.Fatalf("%d warnings, expected at least 32", len(warnings))
 	}
 	text := strings.Join(warnings, "\n")
-	for _, epoch := range log.Epochs() {
+	for _, epoch := range log.ListEpochs() {
 		weight := log.Resolve(epoch).SelectIndependent(0b111).Count()
 		if hasWarning := strings.Contains(text, fmt.Sprintf("epoch %d cannot", epoch.Number)); hasWarning != (weight < epoch.Threshold) {
 			t.Errorf("epoch %d has weight %d, but hasWarning is %t", epoch.Number, weight, hasWarning)

@@ -14,8 +14,8 @@ type Lookup struct {
 	ID RequestID
 	// Key selects one placement, and the addresses of the key's owners. Such a reply
 	// fits in a new connection's first round trip. An unregistered epoch gets an Abstention.
-	// If Key.Committee is empty, the reply is instead a page of the epochs that
-	// are not entirely sealed, from FirstEpochID on.
+	// If Key.Committee is empty, the reply is instead a page of the current epochs
+	// (registry.State.GetCurrentPlacements) from FirstEpochID on.
 	Key          certificate.Key
 	FirstEpochID uint32
 	// AddressBookVersion is that of the last complete list of nodes that the client

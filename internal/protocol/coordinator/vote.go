@@ -149,7 +149,7 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 	o.vote = clientwire.Vote{
 		Verdict: decision.Verdict, Reason: decision.Reason, Threshold: o.epoch.Threshold,
 		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()), RestoreID: h.Registry.GetRestoreID(h.Group),
-		EpochCount: uint32(len(h.Registry.Epochs())), AddressBookVersion: c.log.GetAddressBook().Version,
+		EpochCount: h.Registry.EpochCount(), AddressBookVersion: c.log.GetAddressBook().Version,
 		Signers: c.coder.Append(o.vote.Signers[:0], (*clientwire.SignerList)(signers)),
 	}
 	if decision.Verdict == certificate.VerdictRefuse {

@@ -150,10 +150,5 @@ func (h *Host) DependOn(size uint64) wire.Dependency {
 	return wire.Dependency{Checkpoint: h.Registry.CheckpointAt(size)}
 }
 
-// FindEpoch returns the committee epoch of a record's key, or nil.
-func (h *Host) FindEpoch(key storage.Key) *registry.Epoch {
-	if epochs := h.Registry.Epochs(); int(key.Space) < len(epochs) {
-		return epochs[key.Space]
-	}
-	return nil
-}
+// FindEpoch returns the committee epoch of a record's key, as State.FindEpochByID does.
+func (h *Host) FindEpoch(key storage.Key) *registry.Epoch { return h.Registry.FindEpochByID(key.Space) }

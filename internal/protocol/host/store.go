@@ -43,6 +43,8 @@ const (
 	SpaceAddressBook
 	SpaceRegistryLog // Round is the entry's index
 	SpaceProofs      // Round counts the proofs that this node found
+	SpaceSnapshot    // the registry's state, which follows from SpaceRegistryLog
+	SpacePlacements  // Round is the index of the entry that registered the epochs
 
 	// FirstMetadataSpace leaves room for later kinds of metadata.
 	FirstMetadataSpace uint32 = math.MaxUint32 - 255

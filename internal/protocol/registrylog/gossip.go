@@ -1,7 +1,6 @@
 package registrylog
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -17,7 +16,9 @@ const (
 	pullTimeout       = 100 * time.Millisecond
 	// A node receives a push from each neighbor, so only small suffixes are pushed.
 	maxPushBytes = 8 << 10
-	maxPullBytes = 1 << 20
+	maxPullBytes = 1<<20 + registry.MaxUpdateBytes
+	// maxOpenPulls bounds the memory for peers that pull old entries. The others ask again.
+	maxOpenPulls = 4
 	// relayVisitsPerHeartbeat connects a relay to 120 groups within 15 s.
 	relayVisitsPerHeartbeat = 8
 )
@@ -32,6 +33,8 @@ type gossipState struct {
 	// nextSource showed nextSize entries while a pull was outstanding.
 	nextSource *host.Peer
 	nextSize   uint64
+	// openPullCount is the number of peers' pulls that wait for the disk.
+	openPullCount int
 	// ownerSizes has, by slot, the longest log from which an owner of this group sent entries.
 	ownerSizes [topology.MaxReplicas]uint64
 }
@@ -181,22 +184,25 @@ func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
 }
 
 func (l *Log) handlePull(from host.Peer, m *wire.LogPull) {
-	start := min(m.StartIndex, l.host.Registry.Size())
-	l.host.Send(from, l.buildEntries(start, maxPullBytes+registry.MaxUpdateBytes))
+	state := l.host.Registry
+	start := min(m.StartIndex, state.Size())
+	if _, isRecent := l.findRecentEntries(start, 0); !isRecent && l.gossip.openPullCount >= maxOpenPulls {
+		return
+	}
+	l.gossip.openPullCount++
+	l.ReadEntries(start, maxPullBytes, func(entries [][]byte, err error) {
+		l.gossip.openPullCount--
+		if err == nil {
+			l.host.Send(from, &wire.LogEntries{Start: state.CheckpointAt(start), Entries: entries, Latest: state.Checkpoint()})
+		}
+	})
 }
 
-// buildEntries returns as many entries from start on as fit in maxBytes.
+// buildEntries returns as many entries from start on as are in memory and fit in
+// maxBytes. The receiver pulls the others.
 func (l *Log) buildEntries(start uint64, maxBytes int) *wire.LogEntries {
-	state := l.host.Registry
-	message := &wire.LogEntries{Start: state.CheckpointAt(start), Latest: state.Checkpoint()}
-	for index := start; index < state.Size(); index++ {
-		entry := state.GetEntry(index)
-		if maxBytes -= len(entry); maxBytes < 0 {
-			break
-		}
-		message.Entries = append(message.Entries, entry)
-	}
-	return message
+	entries, _ := l.findRecentEntries(start, maxBytes)
+	return &wire.LogEntries{Start: l.host.Registry.CheckpointAt(start), Entries: entries, Latest: l.host.Registry.Checkpoint()}
 }
 
 // pushEntries forwards new entries without waiting for the local disk: a chosen
@@ -225,7 +231,7 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 		case index == state.Size():
 			l.appendEntry(entry)
 			l.gossip.pullDeadline = time.Time{}
-		case index < state.Size() && !bytes.Equal(entry, state.GetEntry(index)):
+		case index < state.Size() && state.CheckpointAt(index).Extend(entry) != state.CheckpointAt(index+1):
 			l.host.Send(from, l.buildFork(index+1, false))
 			return
 		}

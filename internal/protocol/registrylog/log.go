@@ -1,5 +1,6 @@
 // Package registrylog replicates the registry: one hash-chained log of rare
-// facts that every verifier holds in full.
+// facts that every verifier has in full on its disk (entries.go). A start replays
+// only the entries after the last snapshot of the derived state (snapshot.go).
 //
 // The owners of the registry group choose each entry by Multi-Paxos
 // (acceptor.go, proposer.go), and gossip carries it to all nodes (gossip.go).
@@ -10,27 +11,25 @@
 package registrylog
 
 import (
-	"bytes"
-	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
-	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // Log is one node's part in the replication of the registry. It is the only
 // writer of host.Registry.
 type Log struct {
-	host        *host.Host
-	splitView   error
-	pruned      map[uint32]uint64
-	flushedSize uint64
+	host         *host.Host
+	splitView    error
+	pruneVersion uint64
+	flushedSize  uint64
+
+	recentEntries     [][]byte
+	unsavedPlacements []unsavedValue
+	snapshots         snapshotState
 
 	addressBook addressBook
 	gossip      gossipState
@@ -46,41 +45,17 @@ type Log struct {
 	relay    relayState
 }
 
-// storedEntry is a log entry as a stored value.
-type storedEntry []byte
-
-func (e *storedEntry) Code(c *codec.Coder) { c.Bytes((*[]byte)(e)) }
-
 // New loads the log from the store. initialBook is the address book in the
 // node's configuration. An error stops the host.
 func New(h *host.Host, initialBook authority.Signed) *Log {
 	l := &Log{host: h}
-	for entry := storedEntry(nil); h.Load(l.getNextEntryKey(), &entry); {
-		l.applyEntry(entry)
-	}
+	l.loadSnapshot()
+	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)
 	l.loadAddressBook(initialBook)
 	l.loadProofs()
 	l.gossip.pushedSize = h.Registry.Size()
 	return l
-}
-
-func (l *Log) getNextEntryKey() storage.Key {
-	return storage.Key{Space: host.SpaceRegistryLog, Round: l.host.Registry.Size()}
-}
-
-// appendEntry stores and applies a chosen entry.
-func (l *Log) appendEntry(data []byte) {
-	key, entry := l.getNextEntryKey(), storedEntry(bytes.Clone(data))
-	l.applyEntry(entry)
-	l.host.Put(key, 0, &entry)
-}
-
-func (l *Log) applyEntry(entry []byte) {
-	// Skipping an entry from a later release could hide evidence, so stop.
-	if err := l.host.Registry.AppendWithVerifiedProofs(entry, l.isProofVerified); err != nil {
-		l.host.Fail(fmt.Errorf("apply registry log entry %d: %w", l.host.Registry.Size(), err))
-	}
 }
 
 // canVote reports whether this node counts in majorities.
@@ -126,6 +101,7 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 
 // Flush acts on everything that changed in a batch of events.
 func (l *Log) Flush() {
+	l.savePlacements()
 	l.announceOnce()
 	if size := l.host.Registry.Size(); size != l.flushedSize {
 		l.flushedSize = size
@@ -140,28 +116,26 @@ func (l *Log) Flush() {
 	l.pushProofs()
 	l.driveSync()
 	l.driveProposer()
+	l.saveSnapshot()
 }
 
 // pruneStore applies a prune only after its barrier. The store never forgets a
 // pruned range, but corruption can erase the entry, and then recovery must find
 // it at a peer. Otherwise the node would endorse anything in that range.
 func (l *Log) pruneStore() {
-	pruned := l.host.Registry.GetPrunedRanges()
-	maps.DeleteFunc(pruned, func(epochID uint32, round uint64) bool {
-		applied, isApplied := l.pruned[epochID]
-		return (!isApplied || applied != round) && !l.isPruneStored(l.host.Registry.Epochs()[epochID], round)
-	})
-	if !maps.Equal(pruned, l.pruned) {
-		l.pruned = pruned
-		// A crash must not leave records deleted and the entry that seals them lost.
-		l.host.RunWhenDurable(func() { l.host.Store.Prune(pruned) })
+	state := l.host.Registry
+	if state.GetPruneVersion() == l.pruneVersion {
+		return
 	}
-}
-
-func (l *Log) isPruneStored(epoch *registry.Epoch, throughRound uint64) bool {
-	prune := registry.Range{Committee: epoch.Name, Epoch: epoch.Number, ThroughRound: throughRound}
-	status, err := l.host.Registry.CheckUpdate(&registry.Update{Prunes: []registry.Range{prune}})
-	return err == nil && status == registry.UpdateStored
+	l.pruneVersion = state.GetPruneVersion()
+	pruned := make(map[uint32]uint64)
+	for _, stored := range state.ListStoredPrunes() {
+		for id := stored.FirstID; id <= stored.LastID; id++ {
+			pruned[id] = stored.ThroughRound
+		}
+	}
+	// A crash must not leave records deleted and the entry that seals them lost.
+	l.host.RunWhenDurable(func() { l.host.Store.Prune(pruned) })
 }
 
 // Tick handles timeouts and periodic work.

@@ -11,8 +11,11 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
-// maxPageStripes bounds a page to about 50 KB, and its time on the event loop.
-const maxPageStripes = 32 << 10
+// These bound a page to about 50 KB, and its time on the event loop.
+const (
+	maxPageStripes    = 32 << 10
+	maxPagePlacements = 2048
+)
 
 // costPerPageEntry is the CPU time to list and encode one node or placement.
 const costPerPageEntry = time.Microsecond
@@ -48,21 +51,24 @@ func (v *Voter) getAccount(session Session) *admission.Account {
 func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
 	return &clientwire.LookupReply{
 		ID: m.ID, Replicas: v.host.Layout.Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
-		EpochCount: uint32(len(v.host.Registry.Epochs())),
+		EpochCount: v.host.Registry.EpochCount(),
 	}
 }
 
 func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
-	reply, book, epochs := v.newLookupReply(m), v.log.GetAddressBook(), v.host.Registry.Epochs()
+	reply, book := v.newLookupReply(m), v.log.GetAddressBook()
 	if book.Version > m.AddressBookVersion {
 		reply.Nodes = ListNodes(book, 0, len(book.Nodes))
 	}
-	reply.NextEpochID = min(m.FirstEpochID, reply.EpochCount)
-	for stripeCount := 0; reply.NextEpochID < reply.EpochCount && stripeCount < maxPageStripes; reply.NextEpochID++ {
-		if epoch := epochs[reply.NextEpochID]; !epoch.IsSealed(registry.AllRounds) {
-			reply.Placements = append(reply.Placements, getPlacement(epoch))
-			stripeCount += len(epoch.Stripes)
+	reply.NextEpochID = reply.EpochCount
+	stripeCount := 0
+	for id, placement := range v.host.Registry.GetCurrentPlacements(m.FirstEpochID) {
+		if stripeCount >= maxPageStripes || len(reply.Placements) == maxPagePlacements {
+			reply.NextEpochID = id
+			break
 		}
+		reply.Placements = append(reply.Placements, clientwire.Placement(placement))
+		stripeCount += len(placement.Stripes)
 	}
 	return reply
 }

@@ -89,14 +89,18 @@ func (r *Run) registerPopulation(ctx context.Context, administrator *admin.Admin
 func (r *Run) fetchTopology(ctx context.Context, endpoint string) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	response, err := r.control.Service(endpoint).GetTopology(ctx, &qcmeshv1.GetTopologyRequest{})
-	if err != nil {
-		return err
-	}
 	placements := make(map[string]topology.Stripes)
-	for _, placement := range response.Placements {
-		for _, group := range placement.Groups {
-			placements[placement.Committee] = append(placements[placement.Committee], topology.GroupID(group))
+	var response *qcmeshv1.GetTopologyResponse
+	for response == nil || response.NextPlacementOffset < response.EpochCount {
+		request := &qcmeshv1.GetTopologyRequest{PlacementOffset: response.GetNextPlacementOffset(), CurrentOnly: true}
+		var err error
+		if response, err = r.control.Service(endpoint).GetTopology(ctx, request); err != nil {
+			return err
+		}
+		for _, placement := range response.Placements {
+			for _, group := range placement.Groups {
+				placements[placement.Committee] = append(placements[placement.Committee], topology.GroupID(group))
+			}
 		}
 	}
 	r.stripes = make([]topology.Stripes, len(r.History.Committees))

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -40,7 +39,7 @@ func (k *checker) observeLog(p *process) {
 		return
 	}
 	for k.log.Size() < local.Size() {
-		k.appendEntry(local.GetEntry(k.log.Size()))
+		k.appendEntry(p.store.findEntry(k.log.Size()))
 	}
 	k.updateFacts()
 	for group := range topology.GroupID(k.mesh.getGroupCount()) {
@@ -119,7 +118,7 @@ func (k *checker) checkLogDurability(group topology.GroupID) {
 	}
 	if size := k.log.Size(); group == topology.RegistryGroup && size > 0 && k.hasMajority(group, func(p *process) bool {
 		register := p.verifier.Log.GetAcceptorState()
-		return register.Index < size-1 || register.Index == size-1 && !bytes.Equal(register.Value, k.log.GetEntry(size-1))
+		return register.Index < size-1 || register.Index == size-1 && !hasEntryAt(k.log, size-1, register.Value)
 	}) {
 		reportViolation("log durability", "entry %d is chosen, but a majority of the acceptors is active without it", size-1)
 	}

@@ -1,14 +1,12 @@
 package simulation
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
 // restoreHistory is what the restores of one run have left.
@@ -145,12 +143,7 @@ func (m *mesh) listCurrentDisks() []image {
 // clone returns a checker that later entries and new keys do not change.
 func (k *checker) clone() *checker {
 	copied := *k
-	copied.log = registry.NewState(k.mesh.genesis)
-	for index := range k.log.Size() {
-		if err := copied.log.Append(k.log.GetEntry(index)); err != nil {
-			reportViolation("log agreement", "%v", err)
-		}
-	}
+	copied.log = k.mesh.cloneLog(k.log)
 	copied.unstored = slices.Clone(k.unstored)
 	return &copied
 }
@@ -170,13 +163,7 @@ func (m *mesh) hasAbandonedLog(p *process) bool {
 
 func (m *mesh) hasAbandonedEntries(content *image) bool {
 	log, index := m.restores.abandonedLog, m.restores.sharedSize
-	if log == nil || log.Size() == index {
-		return false
-	}
-	entry := log.GetEntry(index)
-	return slices.ContainsFunc(content.records, func(r logRecord) bool {
-		return r.Key.Space == host.SpaceRegistryLog && bytes.HasSuffix(r.value, entry)
-	})
+	return log != nil && log.Size() > index && hasEntryAt(log, index, content.findEntry(index))
 }
 
 // checkObsoleteDisk requires a reason for which p sets its disk aside.

@@ -384,6 +384,131 @@ func (x *ReadRegistryLogResponse) GetCheckpoint() *Checkpoint {
 	return nil
 }
 
+type ReadRegistrySnapshotRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Only describe the snapshot.
+	OmitData      bool `protobuf:"varint,2,opt,name=omit_data,json=omitData,proto3" json:"omit_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRegistrySnapshotRequest) Reset() {
+	*x = ReadRegistrySnapshotRequest{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRegistrySnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRegistrySnapshotRequest) ProtoMessage() {}
+
+func (x *ReadRegistrySnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRegistrySnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ReadRegistrySnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadRegistrySnapshotRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadRegistrySnapshotRequest) GetOmitData() bool {
+	if x != nil {
+		return x.OmitData
+	}
+	return false
+}
+
+type ReadRegistrySnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log prefix that the snapshot covers. Nodes with the same checkpoint
+	// have the same bytes.
+	Checkpoint *Checkpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The size of the whole snapshot, or 0 if the node has none.
+	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The SHA-256 of the whole snapshot.
+	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRegistrySnapshotResponse) Reset() {
+	*x = ReadRegistrySnapshotResponse{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRegistrySnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRegistrySnapshotResponse) ProtoMessage() {}
+
+func (x *ReadRegistrySnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRegistrySnapshotResponse.ProtoReflect.Descriptor instead.
+func (*ReadRegistrySnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadRegistrySnapshotResponse) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ReadRegistrySnapshotResponse) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *ReadRegistrySnapshotResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ReadRegistrySnapshotResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type InstallAddressBookRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	SignedAddressBook []byte                 `protobuf:"bytes,1,opt,name=signed_address_book,json=signedAddressBook,proto3" json:"signed_address_book,omitempty"`
@@ -393,7 +518,7 @@ type InstallAddressBookRequest struct {
 
 func (x *InstallAddressBookRequest) Reset() {
 	*x = InstallAddressBookRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +530,7 @@ func (x *InstallAddressBookRequest) String() string {
 func (*InstallAddressBookRequest) ProtoMessage() {}
 
 func (x *InstallAddressBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +543,7 @@ func (x *InstallAddressBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallAddressBookRequest.ProtoReflect.Descriptor instead.
 func (*InstallAddressBookRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InstallAddressBookRequest) GetSignedAddressBook() []byte {
@@ -436,7 +561,7 @@ type InstallAddressBookResponse struct {
 
 func (x *InstallAddressBookResponse) Reset() {
 	*x = InstallAddressBookResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +573,7 @@ func (x *InstallAddressBookResponse) String() string {
 func (*InstallAddressBookResponse) ProtoMessage() {}
 
 func (x *InstallAddressBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +586,7 @@ func (x *InstallAddressBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallAddressBookResponse.ProtoReflect.Descriptor instead.
 func (*InstallAddressBookResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 type BeginRestoreRequest struct {
@@ -473,7 +598,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +610,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +623,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BeginRestoreRequest) GetSignedOrder() []byte {
@@ -516,7 +641,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +653,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +666,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type ScanMarksRequest struct {
@@ -554,7 +679,7 @@ type ScanMarksRequest struct {
 
 func (x *ScanMarksRequest) Reset() {
 	*x = ScanMarksRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +691,7 @@ func (x *ScanMarksRequest) String() string {
 func (*ScanMarksRequest) ProtoMessage() {}
 
 func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +704,7 @@ func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksRequest.ProtoReflect.Descriptor instead.
 func (*ScanMarksRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanMarksRequest) GetPublicKey() []byte {
@@ -608,7 +733,7 @@ type KeyMark struct {
 
 func (x *KeyMark) Reset() {
 	*x = KeyMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +745,7 @@ func (x *KeyMark) String() string {
 func (*KeyMark) ProtoMessage() {}
 
 func (x *KeyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +758,7 @@ func (x *KeyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMark.ProtoReflect.Descriptor instead.
 func (*KeyMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyMark) GetCommittee() string {
@@ -674,7 +799,7 @@ type ScanMarksResponse struct {
 
 func (x *ScanMarksResponse) Reset() {
 	*x = ScanMarksResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +811,7 @@ func (x *ScanMarksResponse) String() string {
 func (*ScanMarksResponse) ProtoMessage() {}
 
 func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +824,7 @@ func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksResponse.ProtoReflect.Descriptor instead.
 func (*ScanMarksResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanMarksResponse) GetMarks() []*KeyMark {
@@ -741,7 +866,18 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x125\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x15.qcmesh.v1.CheckpointR\n" +
-	"checkpoint\"K\n" +
+	"checkpoint\"R\n" +
+	"\x1bReadRegistrySnapshotRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1b\n" +
+	"\tomit_data\x18\x02 \x01(\bR\bomitData\"\xa0\x01\n" +
+	"\x1cReadRegistrySnapshotResponse\x125\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x15.qcmesh.v1.CheckpointR\n" +
+	"checkpoint\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"K\n" +
 	"\x19InstallAddressBookRequest\x12.\n" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"\x1c\n" +
 	"\x1aInstallAddressBookResponse\"8\n" +
@@ -760,12 +896,13 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"e\n" +
 	"\x11ScanMarksResponse\x12(\n" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken2\xef\x04\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken2\xd8\x05\n" +
 	"\fAdminService\x12L\n" +
 	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
 	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
 	"\x0eImportEvidence\x12 .qcmesh.v1.ImportEvidenceRequest\x1a!.qcmesh.v1.ImportEvidenceResponse\x12X\n" +
-	"\x0fReadRegistryLog\x12!.qcmesh.v1.ReadRegistryLogRequest\x1a\".qcmesh.v1.ReadRegistryLogResponse\x12a\n" +
+	"\x0fReadRegistryLog\x12!.qcmesh.v1.ReadRegistryLogRequest\x1a\".qcmesh.v1.ReadRegistryLogResponse\x12g\n" +
+	"\x14ReadRegistrySnapshot\x12&.qcmesh.v1.ReadRegistrySnapshotRequest\x1a'.qcmesh.v1.ReadRegistrySnapshotResponse\x12a\n" +
 	"\x12InstallAddressBook\x12$.qcmesh.v1.InstallAddressBookRequest\x1a%.qcmesh.v1.InstallAddressBookResponse\x12O\n" +
 	"\fBeginRestore\x12\x1e.qcmesh.v1.BeginRestoreRequest\x1a\x1f.qcmesh.v1.BeginRestoreResponse\x12F\n" +
 	"\tScanMarks\x12\x1b.qcmesh.v1.ScanMarksRequest\x1a\x1c.qcmesh.v1.ScanMarksResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
@@ -782,51 +919,56 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
-	(*ApplyUpdateRequest)(nil),          // 0: qcmesh.v1.ApplyUpdateRequest
-	(*ApplyUpdateResponse)(nil),         // 1: qcmesh.v1.ApplyUpdateResponse
-	(*ListReceivedUpdatesRequest)(nil),  // 2: qcmesh.v1.ListReceivedUpdatesRequest
-	(*ListReceivedUpdatesResponse)(nil), // 3: qcmesh.v1.ListReceivedUpdatesResponse
-	(*ImportEvidenceRequest)(nil),       // 4: qcmesh.v1.ImportEvidenceRequest
-	(*ImportEvidenceResponse)(nil),      // 5: qcmesh.v1.ImportEvidenceResponse
-	(*ReadRegistryLogRequest)(nil),      // 6: qcmesh.v1.ReadRegistryLogRequest
-	(*ReadRegistryLogResponse)(nil),     // 7: qcmesh.v1.ReadRegistryLogResponse
-	(*InstallAddressBookRequest)(nil),   // 8: qcmesh.v1.InstallAddressBookRequest
-	(*InstallAddressBookResponse)(nil),  // 9: qcmesh.v1.InstallAddressBookResponse
-	(*BeginRestoreRequest)(nil),         // 10: qcmesh.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),        // 11: qcmesh.v1.BeginRestoreResponse
-	(*ScanMarksRequest)(nil),            // 12: qcmesh.v1.ScanMarksRequest
-	(*KeyMark)(nil),                     // 13: qcmesh.v1.KeyMark
-	(*ScanMarksResponse)(nil),           // 14: qcmesh.v1.ScanMarksResponse
-	(*Evidence)(nil),                    // 15: qcmesh.v1.Evidence
-	(*Checkpoint)(nil),                  // 16: qcmesh.v1.Checkpoint
-	(*Mark)(nil),                        // 17: qcmesh.v1.Mark
+	(*ApplyUpdateRequest)(nil),           // 0: qcmesh.v1.ApplyUpdateRequest
+	(*ApplyUpdateResponse)(nil),          // 1: qcmesh.v1.ApplyUpdateResponse
+	(*ListReceivedUpdatesRequest)(nil),   // 2: qcmesh.v1.ListReceivedUpdatesRequest
+	(*ListReceivedUpdatesResponse)(nil),  // 3: qcmesh.v1.ListReceivedUpdatesResponse
+	(*ImportEvidenceRequest)(nil),        // 4: qcmesh.v1.ImportEvidenceRequest
+	(*ImportEvidenceResponse)(nil),       // 5: qcmesh.v1.ImportEvidenceResponse
+	(*ReadRegistryLogRequest)(nil),       // 6: qcmesh.v1.ReadRegistryLogRequest
+	(*ReadRegistryLogResponse)(nil),      // 7: qcmesh.v1.ReadRegistryLogResponse
+	(*ReadRegistrySnapshotRequest)(nil),  // 8: qcmesh.v1.ReadRegistrySnapshotRequest
+	(*ReadRegistrySnapshotResponse)(nil), // 9: qcmesh.v1.ReadRegistrySnapshotResponse
+	(*InstallAddressBookRequest)(nil),    // 10: qcmesh.v1.InstallAddressBookRequest
+	(*InstallAddressBookResponse)(nil),   // 11: qcmesh.v1.InstallAddressBookResponse
+	(*BeginRestoreRequest)(nil),          // 12: qcmesh.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),         // 13: qcmesh.v1.BeginRestoreResponse
+	(*ScanMarksRequest)(nil),             // 14: qcmesh.v1.ScanMarksRequest
+	(*KeyMark)(nil),                      // 15: qcmesh.v1.KeyMark
+	(*ScanMarksResponse)(nil),            // 16: qcmesh.v1.ScanMarksResponse
+	(*Evidence)(nil),                     // 17: qcmesh.v1.Evidence
+	(*Checkpoint)(nil),                   // 18: qcmesh.v1.Checkpoint
+	(*Mark)(nil),                         // 19: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
-	15, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	16, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	17, // 2: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
-	13, // 3: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
-	0,  // 4: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
-	2,  // 5: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
-	4,  // 6: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
-	6,  // 7: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
-	8,  // 8: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
-	10, // 9: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	12, // 10: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	1,  // 11: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 12: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	5,  // 13: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	7,  // 14: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	9,  // 15: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	11, // 16: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	14, // 17: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	17, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	18, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	18, // 2: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	19, // 3: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	15, // 4: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
+	0,  // 5: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
+	2,  // 6: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
+	4,  // 7: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
+	6,  // 8: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
+	8,  // 9: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
+	10, // 10: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
+	12, // 11: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
+	14, // 12: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	1,  // 13: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 14: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	5,  // 15: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	7,  // 16: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	9,  // 17: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	11, // 18: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	13, // 19: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	16, // 20: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	13, // [13:21] is the sub-list for method output_type
+	5,  // [5:13] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_admin_proto_init() }
@@ -841,7 +983,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

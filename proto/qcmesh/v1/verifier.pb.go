@@ -1695,8 +1695,11 @@ type GetTopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Placements are append-only. Skip this many that the client already has.
 	PlacementOffset uint32 `protobuf:"varint,1,opt,name=placement_offset,json=placementOffset,proto3" json:"placement_offset,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of the remaining placements, return only each committee's two highest epochs
+	// that are not entirely sealed. Continue from next_placement_offset.
+	CurrentOnly   bool `protobuf:"varint,2,opt,name=current_only,json=currentOnly,proto3" json:"current_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTopologyRequest) Reset() {
@@ -1734,6 +1737,13 @@ func (x *GetTopologyRequest) GetPlacementOffset() uint32 {
 		return x.PlacementOffset
 	}
 	return 0
+}
+
+func (x *GetTopologyRequest) GetCurrentOnly() bool {
+	if x != nil {
+		return x.CurrentOnly
+	}
+	return false
 }
 
 type Node struct {
@@ -1883,7 +1893,13 @@ type GetTopologyResponse struct {
 	Replicas           uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	AddressBookVersion uint64                 `protobuf:"varint,3,opt,name=address_book_version,json=addressBookVersion,proto3" json:"address_book_version,omitempty"`
 	Nodes              []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Placements         []*Placement           `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
+	// One page, which keeps the response under 4 MiB.
+	Placements []*Placement `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
+	// The placement_offset of the next page, or of a later call for new epochs.
+	NextPlacementOffset uint32 `protobuf:"varint,6,opt,name=next_placement_offset,json=nextPlacementOffset,proto3" json:"next_placement_offset,omitempty"`
+	// The number of epochs ever registered. There is another page if it exceeds
+	// next_placement_offset.
+	EpochCount uint32 `protobuf:"varint,7,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
 	// The groups that `qcmesh topology retire` has removed. Their nodes are not
 	// listed, and all certificates of those nodes are revoked.
 	RetiredGroups []uint32 `protobuf:"varint,20,rep,packed,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
@@ -1954,6 +1970,20 @@ func (x *GetTopologyResponse) GetPlacements() []*Placement {
 		return x.Placements
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetNextPlacementOffset() uint32 {
+	if x != nil {
+		return x.NextPlacementOffset
+	}
+	return 0
+}
+
+func (x *GetTopologyResponse) GetEpochCount() uint32 {
+	if x != nil {
+		return x.EpochCount
+	}
+	return 0
 }
 
 func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
@@ -2658,9 +2688,10 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"statements\x12:\n" +
 	"\x19possibly_accepted_digests\x18\x03 \x03(\fR\x17possiblyAcceptedDigests\x12%\n" +
 	"\x05marks\x18\x04 \x03(\v2\x0f.qcmesh.v1.MarkR\x05marks\x12-\n" +
-	"\x12history_incomplete\x18\x05 \x01(\bR\x11historyIncomplete\"?\n" +
+	"\x12history_incomplete\x18\x05 \x01(\bR\x11historyIncomplete\"b\n" +
 	"\x12GetTopologyRequest\x12)\n" +
-	"\x10placement_offset\x18\x01 \x01(\rR\x0fplacementOffset\"\x8a\x01\n" +
+	"\x10placement_offset\x18\x01 \x01(\rR\x0fplacementOffset\x12!\n" +
+	"\fcurrent_only\x18\x02 \x01(\bR\vcurrentOnly\"\x8a\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12\x14\n" +
@@ -2670,7 +2701,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\tPlacement\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xfb\x01\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xd0\x02\n" +
 	"\x13GetTopologyResponse\x12\x12\n" +
 	"\x04mesh\x18\x01 \x01(\tR\x04mesh\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x120\n" +
@@ -2678,7 +2709,10 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x0f.qcmesh.v1.NodeR\x05nodes\x124\n" +
 	"\n" +
 	"placements\x18\x05 \x03(\v2\x14.qcmesh.v1.PlacementR\n" +
-	"placements\x12%\n" +
+	"placements\x122\n" +
+	"\x15next_placement_offset\x18\x06 \x01(\rR\x13nextPlacementOffset\x12\x1f\n" +
+	"\vepoch_count\x18\a \x01(\rR\n" +
+	"epochCount\x12%\n" +
 	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"\x12\n" +
 	"\x10GetStatusRequest\"=\n" +
 	"\n" +

@@ -37,7 +37,9 @@ type Log struct {
 	*registry.State
 	Genesis   registry.Genesis
 	Authority authority.Signer
-	t         testing.TB
+	// Entries has what AppendEntry has appended.
+	Entries [][]byte
+	t       testing.TB
 }
 
 // NewLog returns an empty log whose methods fail t on an error.
@@ -50,9 +52,20 @@ func NewLog(t testing.TB, groupCount int) *Log {
 // AppendEntry encodes and appends entry.
 func (l *Log) AppendEntry(entry registry.Entry) {
 	l.t.Helper()
-	if err := l.Append(codec.Append(nil, &entry)); err != nil {
+	encoded := codec.Append(nil, &entry)
+	if err := l.Append(encoded); err != nil {
 		l.t.Fatal(err)
 	}
+	l.Entries = append(l.Entries, encoded)
+}
+
+// ListEpochs returns the epochs that are not retired, in registration order.
+func (l *Log) ListEpochs() []*registry.Epoch {
+	var epochs []*registry.Epoch
+	for id := range l.GetPlacements(0) {
+		epochs = append(epochs, l.FindEpochByID(id))
+	}
+	return epochs
 }
 
 // Apply signs each update, which must be valid, and appends it as one entry.

@@ -113,7 +113,8 @@ func (l *Log) handleProposal(`},
 		{"model/topology/topology.go", "RecoveryQuorum() int { return l.Majority()", "RecoveryQuorum() int { return l.BlockingCount()"},
 	}},
 	{"pruning before the barrier", []edit{
-		{"protocol/registrylog/log.go", "status == registry.UpdateStored", "status != registry.UpdateNew"},
+		{"model/registry/listing.go", "row.closure.Value().stored.pruned; pruned", "row.closure.Value().logged.pruned; pruned"},
+		{"model/registry/apply.go", "next.stored.pruned != row.closure.Value().stored.pruned", "next.logged.pruned != row.closure.Value().logged.pruned"},
 	}},
 	{"no witnesses", []edit{
 		{"protocol/replica/witness.go", ", group != r.host.Group", ", false"},

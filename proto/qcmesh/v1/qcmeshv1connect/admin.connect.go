@@ -45,6 +45,9 @@ const (
 	// AdminServiceReadRegistryLogProcedure is the fully-qualified name of the AdminService's
 	// ReadRegistryLog RPC.
 	AdminServiceReadRegistryLogProcedure = "/qcmesh.v1.AdminService/ReadRegistryLog"
+	// AdminServiceReadRegistrySnapshotProcedure is the fully-qualified name of the AdminService's
+	// ReadRegistrySnapshot RPC.
+	AdminServiceReadRegistrySnapshotProcedure = "/qcmesh.v1.AdminService/ReadRegistrySnapshot"
 	// AdminServiceInstallAddressBookProcedure is the fully-qualified name of the AdminService's
 	// InstallAddressBook RPC.
 	AdminServiceInstallAddressBookProcedure = "/qcmesh.v1.AdminService/InstallAddressBook"
@@ -68,6 +71,9 @@ type AdminServiceClient interface {
 	ImportEvidence(context.Context, *v1.ImportEvidenceRequest) (*v1.ImportEvidenceResponse, error)
 	// ReadRegistryLog returns a page of log entries.
 	ReadRegistryLog(context.Context, *v1.ReadRegistryLogRequest) (*v1.ReadRegistryLogResponse, error)
+	// ReadRegistrySnapshot returns a page of the node's newest snapshot of the
+	// state that the log derives. Its format is private to one release.
+	ReadRegistrySnapshot(context.Context, *v1.ReadRegistrySnapshotRequest) (*v1.ReadRegistrySnapshotResponse, error)
 	// InstallAddressBook gives the node an address book, which it gossips.
 	InstallAddressBook(context.Context, *v1.InstallAddressBookRequest) (*v1.InstallAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
@@ -112,6 +118,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ReadRegistryLog")),
 			connect.WithClientOptions(opts...),
 		),
+		readRegistrySnapshot: connect.NewClient[v1.ReadRegistrySnapshotRequest, v1.ReadRegistrySnapshotResponse](
+			httpClient,
+			baseURL+AdminServiceReadRegistrySnapshotProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ReadRegistrySnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		installAddressBook: connect.NewClient[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse](
 			httpClient,
 			baseURL+AdminServiceInstallAddressBookProcedure,
@@ -135,13 +147,14 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	applyUpdate         *connect.Client[v1.ApplyUpdateRequest, v1.ApplyUpdateResponse]
-	listReceivedUpdates *connect.Client[v1.ListReceivedUpdatesRequest, v1.ListReceivedUpdatesResponse]
-	importEvidence      *connect.Client[v1.ImportEvidenceRequest, v1.ImportEvidenceResponse]
-	readRegistryLog     *connect.Client[v1.ReadRegistryLogRequest, v1.ReadRegistryLogResponse]
-	installAddressBook  *connect.Client[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse]
-	beginRestore        *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
-	scanMarks           *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
+	applyUpdate          *connect.Client[v1.ApplyUpdateRequest, v1.ApplyUpdateResponse]
+	listReceivedUpdates  *connect.Client[v1.ListReceivedUpdatesRequest, v1.ListReceivedUpdatesResponse]
+	importEvidence       *connect.Client[v1.ImportEvidenceRequest, v1.ImportEvidenceResponse]
+	readRegistryLog      *connect.Client[v1.ReadRegistryLogRequest, v1.ReadRegistryLogResponse]
+	readRegistrySnapshot *connect.Client[v1.ReadRegistrySnapshotRequest, v1.ReadRegistrySnapshotResponse]
+	installAddressBook   *connect.Client[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse]
+	beginRestore         *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
+	scanMarks            *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
 }
 
 // ApplyUpdate calls qcmesh.v1.AdminService.ApplyUpdate.
@@ -174,6 +187,15 @@ func (c *adminServiceClient) ImportEvidence(ctx context.Context, req *v1.ImportE
 // ReadRegistryLog calls qcmesh.v1.AdminService.ReadRegistryLog.
 func (c *adminServiceClient) ReadRegistryLog(ctx context.Context, req *v1.ReadRegistryLogRequest) (*v1.ReadRegistryLogResponse, error) {
 	response, err := c.readRegistryLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadRegistrySnapshot calls qcmesh.v1.AdminService.ReadRegistrySnapshot.
+func (c *adminServiceClient) ReadRegistrySnapshot(ctx context.Context, req *v1.ReadRegistrySnapshotRequest) (*v1.ReadRegistrySnapshotResponse, error) {
+	response, err := c.readRegistrySnapshot.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -220,6 +242,9 @@ type AdminServiceHandler interface {
 	ImportEvidence(context.Context, *v1.ImportEvidenceRequest) (*v1.ImportEvidenceResponse, error)
 	// ReadRegistryLog returns a page of log entries.
 	ReadRegistryLog(context.Context, *v1.ReadRegistryLogRequest) (*v1.ReadRegistryLogResponse, error)
+	// ReadRegistrySnapshot returns a page of the node's newest snapshot of the
+	// state that the log derives. Its format is private to one release.
+	ReadRegistrySnapshot(context.Context, *v1.ReadRegistrySnapshotRequest) (*v1.ReadRegistrySnapshotResponse, error)
 	// InstallAddressBook gives the node an address book, which it gossips.
 	InstallAddressBook(context.Context, *v1.InstallAddressBookRequest) (*v1.InstallAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
@@ -260,6 +285,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ReadRegistryLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceReadRegistrySnapshotHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceReadRegistrySnapshotProcedure,
+		svc.ReadRegistrySnapshot,
+		connect.WithSchema(adminServiceMethods.ByName("ReadRegistrySnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceInstallAddressBookHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceInstallAddressBookProcedure,
 		svc.InstallAddressBook,
@@ -288,6 +319,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceImportEvidenceHandler.ServeHTTP(w, r)
 		case AdminServiceReadRegistryLogProcedure:
 			adminServiceReadRegistryLogHandler.ServeHTTP(w, r)
+		case AdminServiceReadRegistrySnapshotProcedure:
+			adminServiceReadRegistrySnapshotHandler.ServeHTTP(w, r)
 		case AdminServiceInstallAddressBookProcedure:
 			adminServiceInstallAddressBookHandler.ServeHTTP(w, r)
 		case AdminServiceBeginRestoreProcedure:
@@ -317,6 +350,10 @@ func (UnimplementedAdminServiceHandler) ImportEvidence(context.Context, *v1.Impo
 
 func (UnimplementedAdminServiceHandler) ReadRegistryLog(context.Context, *v1.ReadRegistryLogRequest) (*v1.ReadRegistryLogResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.ReadRegistryLog is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ReadRegistrySnapshot(context.Context, *v1.ReadRegistrySnapshotRequest) (*v1.ReadRegistrySnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.ReadRegistrySnapshot is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) InstallAddressBook(context.Context, *v1.InstallAddressBookRequest) (*v1.InstallAddressBookResponse, error) {

@@ -1,0 +1,168 @@
+package registry
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// currentEpochsPerCommittee covers a rollover, during which two epochs are in use.
+const currentEpochsPerCommittee = 2
+
+// EpochCount returns the number of epochs ever registered, which is the next ID.
+func (s *State) EpochCount() uint32 { return s.epochs.count }
+
+// ListCommittees returns the committees' names, sorted, in a new slice.
+func (s *State) ListCommittees() []string {
+	names := make([]string, len(s.epochs.committees))
+	for index := range names {
+		names[index] = s.epochs.committees[index].name
+	}
+	slices.Sort(names)
+	return names
+}
+
+// ListEpochNumbers returns the numbers of a committee's epochs, retired ones
+// included, in ascending order.
+func (s *State) ListEpochNumbers(name string) []uint64 {
+	index, found := s.epochs.byName[name]
+	if !found {
+		return nil
+	}
+	committee := &s.epochs.committees[index]
+	var numbers []uint64
+	for _, retired := range committee.retired {
+		for offset := range uint64(retired.count) {
+			numbers = append(numbers, retired.first+offset)
+		}
+	}
+	for _, id := range committee.rowIDs {
+		numbers = append(numbers, s.epochs.findRow(id).number)
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// ListCommitteesOfSigner returns the names of the committees in which publicKey
+// has been a member in any epoch.
+func (s *State) ListCommitteesOfSigner(publicKey certificate.PublicKey) []string {
+	var names []string
+	for _, index := range s.selectSigner(publicKey).committees {
+		names = append(names, s.epochs.committees[index].name)
+	}
+	return names
+}
+
+// Placement lists the groups of a committee epoch.
+type Placement struct {
+	Committee string
+	Epoch     uint64
+	Stripes   topology.Stripes
+}
+
+// Code implements codec.Value.
+func (p *Placement) Code(c *codec.Coder) {
+	c.String(&p.Committee)
+	codec.Uint(c, &p.Epoch)
+	stripes := newGroupSet(p.Stripes...)
+	if stripes.Code(c); c.IsDecoding() {
+		p.Stripes = stripes.listGroups()
+	}
+}
+
+func (s *State) buildPlacement(row *epochRow) Placement {
+	return Placement{Committee: s.epochs.getCommittee(row).name, Epoch: row.number, Stripes: row.stripes.listGroups()}
+}
+
+// GetPlacements iterates, by ascending ID from firstID, over the epochs that are not retired.
+func (s *State) GetPlacements(firstID uint32) iter.Seq2[uint32, Placement] {
+	return func(yield func(uint32, Placement) bool) {
+		index, _ := s.epochs.findRowIndex(firstID)
+		for rows := s.epochs.rows; index < len(rows) && yield(rows[index].id, s.buildPlacement(&rows[index])); {
+			index++
+		}
+	}
+}
+
+// GetCurrentPlacements is GetPlacements for the current epochs only: the two with
+// the highest numbers among those of a committee that are not entirely sealed.
+func (s *State) GetCurrentPlacements(firstID uint32) iter.Seq2[uint32, Placement] {
+	if s.currentIDs == nil {
+		s.currentIDs = s.listCurrentIDs()
+	}
+	start, _ := slices.BinarySearch(s.currentIDs, firstID)
+	return func(yield func(uint32, Placement) bool) {
+		for _, id := range s.currentIDs[start:] {
+			if !yield(id, s.buildPlacement(s.epochs.findRow(id))) {
+				return
+			}
+		}
+	}
+}
+
+func (s *State) listCurrentIDs() []uint32 {
+	ids := make([]uint32, 0, len(s.epochs.committees))
+	for index := range s.epochs.committees {
+		limit := len(ids) + currentEpochsPerCommittee
+		for _, id := range slices.Backward(s.epochs.committees[index].rowIDs) {
+			if len(ids) == limit {
+				break
+			}
+			if !s.epochs.findRow(id).isSealed() {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// FindRegistration returns the index of the entry that registered the epoch with
+// an ID below EpochCount.
+func (s *State) FindRegistration(id uint32) uint64 {
+	return uint64(sort.Search(len(s.entries), func(index int) bool { return s.entries[index].epochCount > id }))
+}
+
+// PrunedRange is the rounds from 0 to ThroughRound of the epochs with IDs from FirstID to LastID.
+type PrunedRange struct {
+	FirstID, LastID uint32
+	ThroughRound    uint64
+}
+
+// GetPruneVersion returns a number that changes whenever ListStoredPrunes does.
+// It is 0 until the first prune is stored.
+func (s *State) GetPruneVersion() uint64 { return s.pruneVersion }
+
+// ListStoredPrunes returns the prunes whose barriers are complete, by ascending ID.
+// Consecutive retired epochs form one range.
+func (s *State) ListStoredPrunes() []PrunedRange {
+	var ranges []PrunedRange
+	var nextID uint32
+	addRetiredBelow := func(id uint32) {
+		if nextID < id {
+			ranges = append(ranges, PrunedRange{FirstID: nextID, LastID: id - 1, ThroughRound: AllRounds})
+		}
+		nextID = id + 1
+	}
+	for index := range s.epochs.rows {
+		row := &s.epochs.rows[index]
+		addRetiredBelow(row.id)
+		if pruned := row.closure.Value().stored.pruned; pruned.hasRounds {
+			ranges = append(ranges, PrunedRange{FirstID: row.id, LastID: row.id, ThroughRound: pruned.last})
+		}
+	}
+	addRetiredBelow(s.epochs.count)
+	return ranges
+}
+
+// ListUnretiredEpochsOfSigner returns, by ID, the epochs that may have records and
+// in which publicKey is a member. Later entries do not update these copies.
+func (s *State) ListUnretiredEpochsOfSigner(publicKey certificate.PublicKey) map[uint32]*Epoch {
+	epochs, selection := make(map[uint32]*Epoch), s.selectSigner(publicKey)
+	selection.visitRows(func(row *epochRow) { epochs[row.id] = s.buildView(row.number, row.definition, row) })
+	return epochs
+}

@@ -1,0 +1,190 @@
+package registry
+
+import (
+	"fmt"
+	"unique"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
+)
+
+// snapshotFormatVersion must change with the layout below, and with any change to
+// what a log derives. A reader that rejects a snapshot replays the log instead.
+const snapshotFormatVersion = 1
+
+// AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
+// equal bytes, so nodes can vouch for each other's snapshots by a digest.
+func (s *State) AppendSnapshot(buffer []byte) []byte { return codec.Append(buffer, (*snapshot)(s)) }
+
+// LoadSnapshot returns the state that AppendSnapshot encoded. It checks the format
+// version and the mesh, but not the content: the caller must authenticate data.
+func LoadSnapshot(genesis Genesis, data []byte) (*State, error) {
+	s := NewState(genesis)
+	if err := codec.Decode(data, (*snapshot)(s)); err != nil {
+		return nil, fmt.Errorf("registry snapshot: %w", err)
+	}
+	return s, nil
+}
+
+// snapshot is a State without its indexes and caches, which decoding rebuilds.
+type snapshot State
+
+func (p *snapshot) Code(c *codec.Coder) {
+	s := (*State)(p)
+	version, genesisHead := snapshotFormatVersion, s.genesisHead
+	if codec.Uint(c, &version); version != snapshotFormatVersion {
+		c.Fail("format version is %d, expected %d", version, snapshotFormatVersion)
+	}
+	if c.Array(genesisHead[:]); genesisHead != s.genesisHead {
+		c.Fail("genesis hash is %x, expected %x", genesisHead, s.genesisHead)
+	}
+	codec.Slice(c, &s.entries, func(entry *entrySummary, c *codec.Coder) {
+		c.Array(entry.head[:])
+		codec.Uint(c, &entry.epochCount)
+	})
+	codec.Slice(c, &s.updates, func(update *LoggedUpdate, c *codec.Coder) {
+		codec.Uint(c, &update.LogSize)
+		c.Array(update.Hash[:])
+		c.Bool(&update.IsValid)
+	})
+	s.graph.Code(c)
+	codec.Slice(c, &s.groups, (*group).Code)
+	s.epochs.Code(c)
+	s.memberships.Code(c)
+	codec.Uint(c, &s.pruneVersion)
+	codec.Uint(c, &s.retiredEpoch.Version)
+	s.codeEvidence(c)
+	s.codeRevocations(c)
+	codec.Uint(c, &s.lastBarrierID)
+	codePointers(c, &s.barriers, func(barrier *pendingBarrier) { s.codeBarrier(barrier, c) })
+}
+
+func codePointers[T any](c *codec.Coder, values *[]*T, codeValue func(*T)) {
+	codec.Slice(c, values, func(pointer **T, _ *codec.Coder) {
+		if *pointer == nil {
+			*pointer = new(T)
+		}
+		codeValue(*pointer)
+	})
+}
+
+func (s *State) codeEvidence(c *codec.Coder) {
+	codePointers(c, &s.evidence, func(logged *LoggedEvidence) {
+		codec.Evidence(&logged.Evidence, c)
+		if c.Bool(&logged.Stored); c.IsDecoding() {
+			setMapEntry(&s.evidenceBySigner, logged.PublicKey, logged)
+		}
+	})
+}
+
+func (s *State) codeRevocations(c *codec.Coder) {
+	names := s.revocations
+	if codeStrings(c, &names); c.IsDecoding() {
+		for _, name := range names {
+			s.addRevocation(name)
+		}
+	}
+}
+
+func (s *State) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
+	codec.Uint(c, &barrier.ID)
+	codec.Uint(c, &barrier.Size)
+	codeIntegers(c, &barrier.Groups)
+	hasEvidence, logged := barrier.evidence != nil, new(LoggedEvidence)
+	if hasEvidence {
+		logged = barrier.evidence
+	}
+	if c.Bool(&hasEvidence); hasEvidence {
+		c.Array(logged.PublicKey[:])
+		barrier.evidence = s.FindEvidence(logged.PublicKey)
+	}
+	codec.Slice(c, &barrier.edges, func(edge *lineage.Edge, c *codec.Coder) {
+		if edge.Code(c); c.IsDecoding() {
+			setMapEntry(&s.isEdgePending, *edge, true)
+		}
+	})
+	codec.Slice(c, &barrier.ranges, func(pending *pendingRanges, c *codec.Coder) {
+		codec.Uint(c, &pending.epochID)
+		pending.closedRounds.Code(c)
+	})
+	codec.Slice(c, &barrier.restores, (*Restore).Code)
+}
+
+func (g *group) Code(c *codec.Coder) {
+	codec.Uint(c, &g.usage.EpochCount)
+	codec.Uint(c, &g.usage.UnretiredEpochCount)
+	codec.Uint(c, &g.usage.OpenEpochCount)
+	c.Bool(&g.isDrained)
+	codec.Uint(c, &g.restoreID)
+	codec.Uint(c, &g.storedRestoreID)
+}
+
+func (m *membershipIndex) Code(c *codec.Coder) {
+	codeIntegers(c, &m.firstLinks)
+	codec.Slice(c, &m.memberships, func(element *membership, c *codec.Coder) {
+		codec.Uint(c, &element.committee)
+		codec.Uint(c, &element.nextLink)
+	})
+}
+
+func (t *epochTable) Code(c *codec.Coder) {
+	codec.Uint(c, &t.count)
+	if c.Bytes((*[]byte)(&t.definitions)); c.IsDecoding() {
+		t.definitions = append(definitionPool(nil), t.definitions...)
+	}
+	codec.Slice(c, &t.committees, func(committee *committeeRecord, c *codec.Coder) {
+		if c.String(&committee.name); c.IsDecoding() {
+			setMapEntry(&t.byName, committee.name, committeeIndex(len(t.byName)))
+		}
+		codeIntegers(c, &committee.rowIDs)
+		codec.Slice(c, (*[]retiredRange)(&committee.retired), func(retired *retiredRange, c *codec.Coder) {
+			codec.Uint(c, &retired.first)
+			codec.Uint(c, &retired.count)
+			codec.Uint(c, &retired.definition)
+		})
+		codec.Uint(c, &committee.latestDefinition)
+	})
+	// Growing a large table by appends would leave several times its size in garbage.
+	rowCount := len(t.rows)
+	if codec.Uint(c, &rowCount); c.IsDecoding() {
+		t.rows = make([]epochRow, 0, min(rowCount, int(t.count)))
+	}
+	previous := epochRow{closure: unique.Make(closure{})}
+	codec.Slice(c, &t.rows, func(row *epochRow, c *codec.Coder) {
+		row.codeAfter(&previous, c)
+		previous = *row
+	})
+}
+
+// codeAfter omits a closure that equals the previous row's, and shares equal stripes with it.
+func (r *epochRow) codeAfter(previous *epochRow, c *codec.Coder) {
+	if c.IsDecoding() {
+		*r = *previous
+	}
+	codec.Uint(c, &r.id)
+	codec.Uint(c, &r.definition)
+	codec.Uint(c, &r.number)
+	codec.Uint(c, &r.version)
+	r.stripes.Code(c)
+	hasOwnClosure := r.closure != previous.closure
+	if c.Bool(&hasOwnClosure); hasOwnClosure {
+		own := r.closure.Value()
+		own.logged.Code(c)
+		own.stored.Code(c)
+		own.restoredGroups.Code(c)
+		r.closure = unique.Make(own)
+	}
+}
+
+func (r *closedRounds) Code(c *codec.Coder) {
+	for _, prefix := range [...]*roundPrefix{&r.sealed, &r.pruned} {
+		if c.Bool(&prefix.hasRounds); c.IsDecoding() {
+			prefix.last = 0
+		}
+		if prefix.hasRounds {
+			codec.Uint(c, &prefix.last)
+		}
+	}
+}
+
+func (g *groupSet) Code(c *codec.Coder) { c.String((*string)(g)) }

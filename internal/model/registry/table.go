@@ -1,0 +1,139 @@
+package registry
+
+import (
+	"cmp"
+	"slices"
+	"unique"
+)
+
+// epochTable holds every registered epoch. An epoch has a row, of about 70 bytes,
+// until its prune of all rounds is stored. It is then retired: it only extends one
+// of its committee's ranges of epoch numbers, and loses its ID and its stripes.
+type epochTable struct {
+	// count includes the retired epochs, and is the next ID.
+	count uint32
+	// rows is in ascending order of ID.
+	rows        []epochRow
+	committees  []committeeRecord
+	byName      map[string]committeeIndex
+	definitions definitionPool
+}
+
+type epochRow struct {
+	id              uint32
+	definition      definitionOffset
+	number, version uint64
+	stripes         groupSet
+	// closure is interned, because nearly all rows have one of a few values.
+	closure unique.Handle[closure]
+}
+
+// closure says which of an epoch's records are final, deleted or possibly lost.
+type closure struct {
+	logged, stored closedRounds
+	restoredGroups groupSet
+}
+
+var (
+	allRounds      = newRoundPrefix(AllRounds)
+	retiredClosure = closure{logged: closedRounds{allRounds, allRounds}, stored: closedRounds{allRounds, allRounds}}
+)
+
+func (r *epochRow) isSealed() bool { return r.closure.Value().logged.sealed == allRounds }
+
+func (r *epochRow) isRetired() bool { return r.closure.Value().stored.pruned == allRounds }
+
+type committeeRecord struct {
+	name string
+	// rowIDs lists the committee's rows in ascending order of epoch number.
+	rowIDs  []uint32
+	retired retiredRanges
+	// latestDefinition is that of the last registration.
+	latestDefinition definitionOffset
+}
+
+// findRowIndex returns the index of the first row whose ID is at least id.
+func (t *epochTable) findRowIndex(id uint32) (index int, found bool) {
+	// Epochs retire roughly in order, so every later epoch usually still has its row.
+	index = len(t.rows) - (int(t.count) - int(id))
+	if 0 <= index && index < len(t.rows) && t.rows[index].id == id {
+		return index, true
+	}
+	return slices.BinarySearchFunc(t.rows, id, func(row epochRow, id uint32) int { return cmp.Compare(row.id, id) })
+}
+
+// findRow returns nil for a retired epoch. The row moves when the table changes size.
+func (t *epochTable) findRow(id uint32) *epochRow {
+	if index, found := t.findRowIndex(id); found {
+		return &t.rows[index]
+	}
+	return nil
+}
+
+func (t *epochTable) searchNumber(committee *committeeRecord, number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(committee.rowIDs, number, func(id uint32, number uint64) int {
+		return cmp.Compare(t.findRow(id).number, number)
+	})
+}
+
+// findEpoch returns the definition of a registered epoch, and its row unless it is retired.
+func (t *epochTable) findEpoch(key epochKey) (row *epochRow, offset definitionOffset, isRegistered bool) {
+	index, found := t.byName[key.name]
+	if !found {
+		return nil, 0, false
+	}
+	committee := &t.committees[index]
+	if position, found := t.searchNumber(committee, key.number); found {
+		row = t.findRow(committee.rowIDs[position])
+		return row, row.definition, true
+	}
+	offset, isRegistered = committee.retired.find(key.number)
+	return nil, offset, isRegistered
+}
+
+func (t *epochTable) getCommittee(row *epochRow) *committeeRecord {
+	return &t.committees[t.definitions.getCommittee(row.definition)]
+}
+
+// addCommittee returns the index of name, and adds a record if there is none.
+func (t *epochTable) addCommittee(name string) committeeIndex {
+	index, found := t.byName[name]
+	if !found {
+		index = committeeIndex(len(t.committees))
+		t.committees = append(t.committees, committeeRecord{name: name})
+		setMapEntry(&t.byName, name, index)
+	}
+	return index
+}
+
+// addRow appends a row whose ID is above all others.
+func (t *epochTable) addRow(row epochRow) *epochRow {
+	t.rows, t.count = append(t.rows, row), row.id+1
+	committee := t.getCommittee(&row)
+	position := len(committee.rowIDs)
+	if position > 0 && t.findRow(committee.rowIDs[position-1]).number > row.number {
+		position, _ = t.searchNumber(committee, row.number)
+	}
+	committee.rowIDs = slices.Insert(committee.rowIDs, position, row.id)
+	return &t.rows[len(t.rows)-1]
+}
+
+// retireRow moves an epoch to its committee's ranges. Its row stays until removeRetiredRows.
+func (t *epochTable) retireRow(row *epochRow) {
+	committee := t.getCommittee(row)
+	position, _ := t.searchNumber(committee, row.number)
+	committee.rowIDs = shrinkSlice(slices.Delete(committee.rowIDs, position, position+1))
+	committee.retired.add(row.number, row.definition)
+}
+
+func (t *epochTable) removeRetiredRows() {
+	t.rows = shrinkSlice(slices.DeleteFunc(t.rows, func(row epochRow) bool { return row.isRetired() }))
+}
+
+// shrinkSlice frees the array of a slice that uses less than a quarter of it.
+func shrinkSlice[T any](values []T) []T {
+	if 4*len(values) < cap(values) {
+		return append([]T(nil), values...)
+	}
+	return values
+}

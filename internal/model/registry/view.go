@@ -1,0 +1,149 @@
+package registry
+
+import (
+	"slices"
+	"weak"
+
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+)
+
+// The cache has room for an old and a new epoch of every committee, and for
+// spareViewCount others.
+const spareViewCount = 4096
+
+// viewCache holds the Epoch values that requests use. They are views, built on
+// demand from the epochTable, so an epoch that nobody asks about has none.
+type viewCache struct {
+	byKey map[epochKey]*Epoch
+	byID  map[uint32]*Epoch
+	// queue has the values of byKey, oldest first.
+	queue []*Epoch
+	// byCommittee also has the evicted views that an open request still holds. They
+	// must follow the log too, or that request could miss evidence or a seal.
+	byCommittee map[committeeIndex][]weak.Pointer[Epoch]
+	// stale has the committees that the current entry has changed.
+	stale map[committeeIndex]bool
+}
+
+// FindEpoch returns a committee epoch, or nil if it is not registered.
+func (s *State) FindEpoch(committee string, epoch uint64) *Epoch {
+	if view := s.views.byKey[epochKey{committee, epoch}]; view != nil {
+		return view
+	}
+	row, offset, isRegistered := s.epochs.findEpoch(epochKey{committee, epoch})
+	if !isRegistered {
+		return nil
+	}
+	return s.cacheView(s.buildView(epoch, offset, row))
+}
+
+// FindEpochByID returns nil for an ID that is not assigned yet. For a retired epoch
+// it returns a stand-in without a name or members, in which all rounds are pruned.
+func (s *State) FindEpochByID(id uint32) *Epoch {
+	if view := s.views.byID[id]; view != nil {
+		return view
+	}
+	if row := s.epochs.findRow(id); row != nil {
+		return s.cacheView(s.buildView(row.number, row.definition, row))
+	}
+	if id < s.epochs.count || id == RetiredEpochID {
+		return &s.retiredEpoch
+	}
+	return nil
+}
+
+// buildView describes an epoch as of now. Its row is nil if it is retired.
+func (s *State) buildView(number uint64, offset definitionOffset, row *epochRow) *Epoch {
+	d := s.epochs.definitions.get(offset)
+	view := &Epoch{
+		ID: RetiredEpochID, Name: s.epochs.committees[d.committee].name, Number: number,
+		Threshold: d.threshold, Members: make([]Member, d.memberCount), definition: offset,
+	}
+	for index, node := range d.getMembers() {
+		publicKey, _ := s.graph.GetPublicKey(node)
+		view.Members[index] = Member{ID: s.graph.GetID(node), PublicKey: publicKey}
+	}
+	if row != nil {
+		view.ID, view.Stripes = row.id, row.stripes.listGroups()
+	} else {
+		view.Stripes = s.listUndrainedGroups(d.stripeCount)
+	}
+	s.refreshView(view)
+	return view
+}
+
+// refreshView sets the fields that later entries can change.
+func (s *State) refreshView(view *Epoch) {
+	current := retiredClosure
+	view.Version = s.Size()
+	if row := s.epochs.findRow(view.ID); row != nil {
+		current, view.Version = row.closure.Value(), row.version
+	}
+	view.logged, view.RestoredGroups = current.logged, current.restoredGroups.listGroups()
+	for index := range view.Members {
+		if logged := s.FindEvidence(view.Members[index].PublicKey); logged != nil {
+			view.Accused |= bitset.Only(index)
+			if logged.Stored {
+				view.Quarantined |= bitset.Only(index)
+			}
+		}
+	}
+}
+
+func (s *State) cacheView(view *Epoch) *Epoch {
+	v := &s.views
+	if len(v.queue) >= spareViewCount+2*len(s.epochs.committees) {
+		v.removeFromIndexes(v.queue[0])
+		v.queue[0], v.queue = nil, v.queue[1:]
+	}
+	v.queue = append(v.queue, view)
+	setMapEntry(&v.byKey, epochKey{view.Name, view.Number}, view)
+	if view.ID != RetiredEpochID {
+		setMapEntry(&v.byID, view.ID, view)
+	}
+	committee := s.epochs.definitions.getCommittee(view.definition)
+	held := v.byCommittee[committee]
+	if len(held) == cap(held) {
+		held = slices.DeleteFunc(held, func(pointer weak.Pointer[Epoch]) bool { return pointer.Value() == nil })
+		held = slices.Grow(held, len(held))
+	}
+	setMapEntry(&v.byCommittee, committee, append(held, weak.Make(view)))
+	return view
+}
+
+func (v *viewCache) removeFromIndexes(view *Epoch) {
+	delete(v.byKey, epochKey{view.Name, view.Number})
+	delete(v.byID, view.ID)
+}
+
+func (v *viewCache) evictViews(shouldEvict func(*Epoch) bool) {
+	v.queue = slices.DeleteFunc(v.queue, func(view *Epoch) bool {
+		isEvicted := shouldEvict(view)
+		if isEvicted {
+			v.removeFromIndexes(view)
+		}
+		return isEvicted
+	})
+}
+
+// visitViews calls visit with every view of committee that may be in use.
+func (v *viewCache) visitViews(committee committeeIndex, visit func(*Epoch)) {
+	for _, pointer := range v.byCommittee[committee] {
+		if view := pointer.Value(); view != nil {
+			visit(view)
+		}
+	}
+}
+
+func (v *viewCache) markStale(committee committeeIndex) {
+	if len(v.byCommittee[committee]) > 0 {
+		setMapEntry(&v.stale, committee, true)
+	}
+}
+
+func (s *State) refreshStaleViews() {
+	for committee := range s.views.stale {
+		s.views.visitViews(committee, s.refreshView)
+	}
+	s.views.stale = nil
+}
