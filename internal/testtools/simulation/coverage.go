@@ -29,6 +29,8 @@ const (
 	pendingEvidence
 	sharedLineage
 	sealedKey
+	retiredEpoch
+	startFromSnapshot
 	evidenceAfterFaults
 	restoredGroup
 	restoredRegistryGroup
@@ -83,6 +85,8 @@ var situationNames = [situationCount]string{
 	pendingEvidence:          "an answer preceded the storing of its evidence",
 	sharedLineage:            "shared lineage lowered a weight",
 	sealedKey:                "a sealed key was refused",
+	retiredEpoch:             "a key of a retired epoch was refused",
+	startFromSnapshot:        "a node started from a registry snapshot",
 	evidenceAfterFaults:      "evidence was logged after the faults, without a request",
 	restoredGroup:            "a group was restored from a backup",
 	restoredRegistryGroup:    "the registry group was restored from a backup",

@@ -172,6 +172,9 @@ func (k *checker) checkLogsEqual() error {
 			return fmt.Errorf("%s has %d of %d registry log entries", n.id, size, k.log.Size())
 		}
 	}
+	for _, n := range k.mesh.nodes {
+		k.checkRegistry(n.findProcess(0))
+	}
 	return nil
 }
 

@@ -54,6 +54,8 @@ type process struct {
 	hasRecovered bool
 	// hasBeenActive is set when an active verifier begins to recover again.
 	hasBeenActive bool
+	// snapshotSize is the log size of the registry snapshot from which the process started.
+	snapshotSize uint64
 	// hadDuplicate is set if the node had a second disk during this process.
 	hadDuplicate bool
 	isExiting    bool
@@ -81,6 +83,7 @@ func startProcess(n *node, d *disk) *process {
 		AddressBook:   d.addressBook,
 		KeyGeneration: d.keyGeneration,
 	}, p.getTime())
+	p.snapshotSize = p.verifier.Log.GetSnapshotHeader().Checkpoint.Size
 	p.runEvent(func() {})
 	return p
 }

@@ -42,6 +42,8 @@ var requestKinds = []func(*workload){
 	(*workload).declareParent,
 	(*workload).sealRounds,
 	(*workload).raceUpdates,
+	(*workload).rollOver,
+	(*workload).submitRaceWithoutLog,
 }
 
 // start sends requests during the next duration, in a mix of its own.
