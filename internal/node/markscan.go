@@ -60,7 +60,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 	scan, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*markScan, error)) {
 		if v.Replica.IsServing() {
 			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.Store, end, v.Registry.ListUnretiredEpochsOfSigner(signer), signer}, nil)
+			done(&markScan{v.Store, end, v.Registry.ListUnprunedEpochsOfSigner(signer), signer}, nil)
 		} else {
 			done(nil, fmt.Errorf("%w: %s is not active", host.ErrUnavailable, v.ID))
 		}

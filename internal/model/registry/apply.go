@@ -51,8 +51,8 @@ func (s *State) applyGroups(groupCount int, drains []topology.GroupID) {
 	for _, id := range drains {
 		s.groups[id].isDrained = true
 	}
-	if addedCount+len(drains) > 0 { // the undrained groups answer for the retired epochs
-		s.views.evictViews(func(view *Epoch) bool { return view.ID == RetiredEpochID })
+	if addedCount+len(drains) > 0 { // the undrained groups answer for the compacted epochs
+		s.views.evictViews(func(view *Epoch) bool { return view.ID == CompactedEpochID })
 	}
 }
 
@@ -111,7 +111,7 @@ func (s *State) addDefinition(committee *Committee, memberNodes []lineage.Node) 
 		return offset
 	}
 	var previous definition
-	if len(record.rowIDs)+len(record.retired) > 0 {
+	if len(record.rowIDs)+len(record.compacted) > 0 {
 		previous = s.epochs.definitions.get(record.latestDefinition)
 	}
 	for _, node := range memberNodes {
@@ -163,7 +163,7 @@ func (s *State) closeRounds(barrier *pendingBarrier, row *epochRow, next closure
 
 // setClosure also keeps the groups' usage and the committee's ranges up to date.
 func (s *State) setClosure(row *epochRow, next closure) {
-	wasSealed, wasRetired := row.isSealed(), row.isRetired()
+	wasSealed, wasCompacted := row.isSealed(), row.isCompacted()
 	if next.stored.pruned != row.closure.Value().stored.pruned {
 		s.pruneVersion++
 	}
@@ -175,11 +175,11 @@ func (s *State) setClosure(row *epochRow, next closure) {
 			s.groups[id].usage.OpenEpochCount--
 		}
 	}
-	if row.isRetired() && !wasRetired {
-		s.epochs.retireRow(row)
-		s.retiredEpoch.Version = s.Size()
+	if row.isCompacted() && !wasCompacted {
+		s.epochs.compactRow(row)
+		s.compactedEpoch.Version = s.Size()
 		for _, id := range row.stripes.listGroups() {
-			s.groups[id].usage.UnretiredEpochCount--
+			s.groups[id].usage.UnprunedEpochCount--
 		}
 	}
 }

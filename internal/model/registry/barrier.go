@@ -14,7 +14,7 @@ import (
 type Barrier struct {
 	// ID counts from 1. Size is the log size that includes the item's entry.
 	ID, Size uint64
-	// Groups lists the groups of the affected epochs in ascending order. A retired
+	// Groups lists the groups of the affected epochs in ascending order. A compacted
 	// epoch accepts nothing, so its groups are not among them.
 	Groups []topology.GroupID
 }
@@ -29,7 +29,7 @@ type pendingBarrier struct {
 
 	// The remaining fields collect the affected epochs until openBarrier.
 	groups groupSet
-	// needsMarker is also set if only retired epochs are affected. Markers name barriers
+	// needsMarker is also set if only compacted epochs are affected. Markers name barriers
 	// by count, so this rule is part of the log format.
 	needsMarker bool
 }
@@ -84,8 +84,8 @@ func (s *State) applyMarkers(barrierIDs []uint64) {
 	for _, barrierID := range barrierIDs {
 		s.applyMarker(barrierID)
 	}
-	if hasRetiredRows := s.retiredEpoch.Version == s.Size(); hasRetiredRows {
-		s.epochs.removeRetiredRows()
+	if hasCompactedRows := s.compactedEpoch.Version == s.Size(); hasCompactedRows {
+		s.epochs.removeCompactedRows()
 		s.views.evictViews(func(view *Epoch) bool { return s.epochs.findRow(view.ID) == nil })
 	}
 }
@@ -108,7 +108,7 @@ func (s *State) storeFacts(barrier *pendingBarrier) {
 		delete(s.isEdgePending, edge)
 	}
 	for _, pending := range barrier.ranges {
-		// A later barrier may have completed first, and retired the epoch.
+		// A later barrier may have completed first, and compacted the epoch.
 		if row := s.epochs.findRow(pending.epochID); row != nil {
 			next := row.closure.Value()
 			next.stored = next.stored.join(pending.closedRounds)

@@ -106,7 +106,7 @@ func (c *change) getClosedRounds(target *Range) (logged, stored closedRounds, er
 	case row != nil:
 		return row.closure.Value().logged, row.closure.Value().stored, nil
 	case isRegistered:
-		return retiredClosure.logged, retiredClosure.stored, nil
+		return compactedClosure.logged, compactedClosure.stored, nil
 	case c.newCommittees[key] == nil:
 		err = cmp.Or(certificate.ValidateName("committee", key.name), fmt.Errorf("%s is not registered", key))
 	}

@@ -17,27 +17,27 @@ type Member struct {
 	PublicKey certificate.PublicKey
 }
 
-// RetiredEpochID is the ID of every retired epoch: one whose prune of all rounds is
+// CompactedEpochID is the ID of every compacted epoch: one whose prune of all rounds is
 // stored. Such an epoch has no records, so it needs no key space of its own.
-const RetiredEpochID uint32 = 1<<32 - 1<<16
+const CompactedEpochID uint32 = 1<<32 - 1<<16
 
 // Epoch is a registered committee epoch. Only its State modifies it, and keeps it
 // up to date for as long as any caller holds it. The fields from ID to Stripes are
 // immutable, so any goroutine may read them and call FindMember.
 type Epoch struct {
-	// ID counts the epochs in registration order, or is RetiredEpochID.
+	// ID counts the epochs in registration order, or is CompactedEpochID.
 	ID        uint32
 	Name      string
 	Number    uint64
 	Threshold int
 	Members   []Member
-	// Stripes of a retired epoch are the first undrained groups, since any group can refuse.
+	// Stripes of a compacted epoch are the first undrained groups, since any group can refuse.
 	Stripes topology.Stripes
 
 	// Version is the log size just after the last entry that affects the epoch:
 	// its registration, evidence against a member, a seal, a prune, a restore,
 	// or a new parent of a member's ancestor. Markers do not change it. For a
-	// retired epoch it may be any later size.
+	// compacted epoch it may be any later size.
 	Version uint64
 	// Accused holds the members with evidence in the log.
 	Accused bitset.Set

@@ -26,7 +26,7 @@ func (s *State) ListCommittees() []string {
 	return names
 }
 
-// ListEpochNumbers returns the numbers of a committee's epochs, retired ones
+// ListEpochNumbers returns the numbers of a committee's epochs, compacted ones
 // included, in ascending order.
 func (s *State) ListEpochNumbers(name string) []uint64 {
 	index, found := s.epochs.byName[name]
@@ -35,9 +35,9 @@ func (s *State) ListEpochNumbers(name string) []uint64 {
 	}
 	committee := &s.epochs.committees[index]
 	var numbers []uint64
-	for _, retired := range committee.retired {
-		for offset := range uint64(retired.count) {
-			numbers = append(numbers, retired.first+offset)
+	for _, compacted := range committee.compacted {
+		for offset := range uint64(compacted.count) {
+			numbers = append(numbers, compacted.first+offset)
 		}
 	}
 	for _, id := range committee.rowIDs {
@@ -78,7 +78,7 @@ func (s *State) buildPlacement(row *epochRow) Placement {
 	return Placement{Committee: s.epochs.getCommittee(row).name, Epoch: row.number, Stripes: row.stripes.listGroups()}
 }
 
-// GetPlacements iterates, by ascending ID from firstID, over the epochs that are not retired.
+// GetPlacements iterates, by ascending ID from firstID, over the epochs that are not compacted.
 func (s *State) GetPlacements(firstID uint32) iter.Seq2[uint32, Placement] {
 	return func(yield func(uint32, Placement) bool) {
 		index, _ := s.epochs.findRowIndex(firstID)
@@ -138,11 +138,11 @@ type PrunedRange struct {
 func (s *State) GetPruneVersion() uint64 { return s.pruneVersion }
 
 // ListStoredPrunes returns the prunes whose barriers are complete, by ascending ID.
-// Consecutive retired epochs form one range.
+// Consecutive compacted epochs form one range.
 func (s *State) ListStoredPrunes() []PrunedRange {
 	var ranges []PrunedRange
 	var nextID uint32
-	addRetiredBelow := func(id uint32) {
+	addCompactedBelow := func(id uint32) {
 		if nextID < id {
 			ranges = append(ranges, PrunedRange{FirstID: nextID, LastID: id - 1, ThroughRound: AllRounds})
 		}
@@ -150,18 +150,18 @@ func (s *State) ListStoredPrunes() []PrunedRange {
 	}
 	for index := range s.epochs.rows {
 		row := &s.epochs.rows[index]
-		addRetiredBelow(row.id)
+		addCompactedBelow(row.id)
 		if pruned := row.closure.Value().stored.pruned; pruned.hasRounds {
 			ranges = append(ranges, PrunedRange{FirstID: row.id, LastID: row.id, ThroughRound: pruned.last})
 		}
 	}
-	addRetiredBelow(s.epochs.count)
+	addCompactedBelow(s.epochs.count)
 	return ranges
 }
 
-// ListUnretiredEpochsOfSigner returns, by ID, the epochs that may have records and
+// ListUnprunedEpochsOfSigner returns, by ID, the epochs that may have records and
 // in which publicKey is a member. Later entries do not update these copies.
-func (s *State) ListUnretiredEpochsOfSigner(publicKey certificate.PublicKey) map[uint32]*Epoch {
+func (s *State) ListUnprunedEpochsOfSigner(publicKey certificate.PublicKey) map[uint32]*Epoch {
 	epochs, selection := make(map[uint32]*Epoch), s.selectSigner(publicKey)
 	selection.visitRows(func(row *epochRow) { epochs[row.id] = s.buildView(row.number, row.definition, row) })
 	return epochs

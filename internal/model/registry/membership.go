@@ -48,7 +48,7 @@ func (m *membershipIndex) getCommittees(signer lineage.Node) iter.Seq[committeeI
 // signerSelection finds the epochs that have a member in a set of lineage nodes.
 type signerSelection struct {
 	epochs *epochTable
-	// committees has, in ascending order, those with such an epoch, retired or not.
+	// committees has, in ascending order, those with such an epoch, compacted or not.
 	committees []committeeIndex
 	contains   func(lineage.Node) bool
 }
@@ -82,7 +82,7 @@ func (s *signerSelection) matchesDefinition(offset definitionOffset) bool {
 	return slices.ContainsFunc(d.getMembers(), s.contains)
 }
 
-// visitRows calls visit with each selected epoch that is not retired.
+// visitRows calls visit with each selected epoch that is not compacted.
 func (s *signerSelection) visitRows(visit func(*epochRow)) {
 	for _, committee := range s.committees {
 		var checked definitionOffset

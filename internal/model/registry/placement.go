@@ -10,8 +10,8 @@ import (
 type GroupUsage struct {
 	// EpochCount includes every epoch that was ever registered.
 	EpochCount uint32
-	// UnretiredEpochCount leaves out those whose prune of all rounds is stored.
-	UnretiredEpochCount uint32
+	// UnprunedEpochCount leaves out those whose prune of all rounds is stored.
+	UnprunedEpochCount uint32
 	// OpenEpochCount leaves out those that are entirely sealed. It is the group's load.
 	OpenEpochCount uint32
 }
@@ -48,7 +48,7 @@ func (s *State) placeStripes(epochID uint32, stripeCount int) topology.Stripes {
 		stripes[index] = topology.GroupID(rank & groupMask)
 		usage := &s.groups[stripes[index]].usage
 		usage.EpochCount++
-		usage.UnretiredEpochCount++
+		usage.UnprunedEpochCount++
 		usage.OpenEpochCount++
 	}
 	slices.Sort(stripes)

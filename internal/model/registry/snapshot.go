@@ -52,7 +52,7 @@ func (p *snapshot) Code(c *codec.Coder) {
 	s.epochs.Code(c)
 	s.memberships.Code(c)
 	codec.Uint(c, &s.pruneVersion)
-	codec.Uint(c, &s.retiredEpoch.Version)
+	codec.Uint(c, &s.compactedEpoch.Version)
 	s.codeEvidence(c)
 	s.codeRevocations(c)
 	codec.Uint(c, &s.lastBarrierID)
@@ -112,7 +112,7 @@ func (s *State) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
 
 func (g *group) Code(c *codec.Coder) {
 	codec.Uint(c, &g.usage.EpochCount)
-	codec.Uint(c, &g.usage.UnretiredEpochCount)
+	codec.Uint(c, &g.usage.UnprunedEpochCount)
 	codec.Uint(c, &g.usage.OpenEpochCount)
 	c.Bool(&g.isDrained)
 	codec.Uint(c, &g.restoreID)
@@ -137,10 +137,10 @@ func (t *epochTable) Code(c *codec.Coder) {
 			setMapEntry(&t.byName, committee.name, committeeIndex(len(t.byName)))
 		}
 		codeIntegers(c, &committee.rowIDs)
-		codec.Slice(c, (*[]retiredRange)(&committee.retired), func(retired *retiredRange, c *codec.Coder) {
-			codec.Uint(c, &retired.first)
-			codec.Uint(c, &retired.count)
-			codec.Uint(c, &retired.definition)
+		codec.Slice(c, (*[]compactedRange)(&committee.compacted), func(compacted *compactedRange, c *codec.Coder) {
+			codec.Uint(c, &compacted.first)
+			codec.Uint(c, &compacted.count)
+			codec.Uint(c, &compacted.definition)
 		})
 		codec.Uint(c, &committee.latestDefinition)
 	})

@@ -51,9 +51,9 @@ type State struct {
 	epochs       epochTable
 	memberships  membershipIndex
 	pruneVersion uint64
-	// retiredEpoch stands in for all retired epochs. Its Version is that of the last retirement.
-	retiredEpoch Epoch
-	views        viewCache
+	// compactedEpoch stands in for all compacted epochs. Its Version is that of the last compaction.
+	compactedEpoch Epoch
+	views          viewCache
 	// currentIDs caches listCurrentIDs, and is nil after a registration or a seal.
 	currentIDs []uint32
 
@@ -71,7 +71,7 @@ type State struct {
 // NewState returns the state of an empty log.
 func NewState(genesis Genesis) *State {
 	s := &State{genesis: genesis, groups: make([]group, genesis.GroupCount)}
-	s.retiredEpoch = Epoch{ID: RetiredEpochID, logged: retiredClosure.logged}
+	s.compactedEpoch = Epoch{ID: CompactedEpochID, logged: compactedClosure.logged}
 	s.genesisHead = sha256.Sum256(codec.Append(append(make([]byte, 0, 96), genesisDomain...), &s.genesis))
 	return s
 }

@@ -7,10 +7,10 @@ import (
 )
 
 // epochTable holds every registered epoch. An epoch has a row, of about 70 bytes,
-// until its prune of all rounds is stored. It is then retired: it only extends one
+// until its prune of all rounds is stored. It is then compacted: it only extends one
 // of its committee's ranges of epoch numbers, and loses its ID and its stripes.
 type epochTable struct {
-	// count includes the retired epochs, and is the next ID.
+	// count includes the compacted epochs, and is the next ID.
 	count uint32
 	// rows is in ascending order of ID.
 	rows        []epochRow
@@ -35,26 +35,26 @@ type closure struct {
 }
 
 var (
-	allRounds      = newRoundPrefix(AllRounds)
-	retiredClosure = closure{logged: closedRounds{allRounds, allRounds}, stored: closedRounds{allRounds, allRounds}}
+	allRounds        = newRoundPrefix(AllRounds)
+	compactedClosure = closure{logged: closedRounds{allRounds, allRounds}, stored: closedRounds{allRounds, allRounds}}
 )
 
 func (r *epochRow) isSealed() bool { return r.closure.Value().logged.sealed == allRounds }
 
-func (r *epochRow) isRetired() bool { return r.closure.Value().stored.pruned == allRounds }
+func (r *epochRow) isCompacted() bool { return r.closure.Value().stored.pruned == allRounds }
 
 type committeeRecord struct {
 	name string
 	// rowIDs lists the committee's rows in ascending order of epoch number.
-	rowIDs  []uint32
-	retired retiredRanges
+	rowIDs    []uint32
+	compacted compactedRanges
 	// latestDefinition is that of the last registration.
 	latestDefinition definitionOffset
 }
 
 // findRowIndex returns the index of the first row whose ID is at least id.
 func (t *epochTable) findRowIndex(id uint32) (index int, found bool) {
-	// Epochs retire roughly in order, so every later epoch usually still has its row.
+	// Epochs are pruned roughly in order, so every later epoch usually still has its row.
 	index = len(t.rows) - (int(t.count) - int(id))
 	if 0 <= index && index < len(t.rows) && t.rows[index].id == id {
 		return index, true
@@ -62,7 +62,7 @@ func (t *epochTable) findRowIndex(id uint32) (index int, found bool) {
 	return slices.BinarySearchFunc(t.rows, id, func(row epochRow, id uint32) int { return cmp.Compare(row.id, id) })
 }
 
-// findRow returns nil for a retired epoch. The row moves when the table changes size.
+// findRow returns nil for a compacted epoch. The row moves when the table changes size.
 func (t *epochTable) findRow(id uint32) *epochRow {
 	if index, found := t.findRowIndex(id); found {
 		return &t.rows[index]
@@ -76,7 +76,7 @@ func (t *epochTable) searchNumber(committee *committeeRecord, number uint64) (in
 	})
 }
 
-// findEpoch returns the definition of a registered epoch, and its row unless it is retired.
+// findEpoch returns the definition of a registered epoch, and its row unless it is compacted.
 func (t *epochTable) findEpoch(key epochKey) (row *epochRow, offset definitionOffset, isRegistered bool) {
 	index, found := t.byName[key.name]
 	if !found {
@@ -87,7 +87,7 @@ func (t *epochTable) findEpoch(key epochKey) (row *epochRow, offset definitionOf
 		row = t.findRow(committee.rowIDs[position])
 		return row, row.definition, true
 	}
-	offset, isRegistered = committee.retired.find(key.number)
+	offset, isRegistered = committee.compacted.find(key.number)
 	return nil, offset, isRegistered
 }
 
@@ -118,16 +118,16 @@ func (t *epochTable) addRow(row epochRow) *epochRow {
 	return &t.rows[len(t.rows)-1]
 }
 
-// retireRow moves an epoch to its committee's ranges. Its row stays until removeRetiredRows.
-func (t *epochTable) retireRow(row *epochRow) {
+// compactRow moves an epoch to its committee's ranges. Its row stays until removeCompactedRows.
+func (t *epochTable) compactRow(row *epochRow) {
 	committee := t.getCommittee(row)
 	position, _ := t.searchNumber(committee, row.number)
 	committee.rowIDs = shrinkSlice(slices.Delete(committee.rowIDs, position, position+1))
-	committee.retired.add(row.number, row.definition)
+	committee.compacted.add(row.number, row.definition)
 }
 
-func (t *epochTable) removeRetiredRows() {
-	t.rows = shrinkSlice(slices.DeleteFunc(t.rows, func(row epochRow) bool { return row.isRetired() }))
+func (t *epochTable) removeCompactedRows() {
+	t.rows = shrinkSlice(slices.DeleteFunc(t.rows, func(row epochRow) bool { return row.isCompacted() }))
 }
 
 // shrinkSlice frees the array of a slice that uses less than a quarter of it.

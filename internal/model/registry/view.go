@@ -37,7 +37,7 @@ func (s *State) FindEpoch(committee string, epoch uint64) *Epoch {
 	return s.cacheView(s.buildView(epoch, offset, row))
 }
 
-// FindEpochByID returns nil for an ID that is not assigned yet. For a retired epoch
+// FindEpochByID returns nil for an ID that is not assigned yet. For a compacted epoch
 // it returns a stand-in without a name or members, in which all rounds are pruned.
 func (s *State) FindEpochByID(id uint32) *Epoch {
 	if view := s.views.byID[id]; view != nil {
@@ -46,17 +46,17 @@ func (s *State) FindEpochByID(id uint32) *Epoch {
 	if row := s.epochs.findRow(id); row != nil {
 		return s.cacheView(s.buildView(row.number, row.definition, row))
 	}
-	if id < s.epochs.count || id == RetiredEpochID {
-		return &s.retiredEpoch
+	if id < s.epochs.count || id == CompactedEpochID {
+		return &s.compactedEpoch
 	}
 	return nil
 }
 
-// buildView describes an epoch as of now. Its row is nil if it is retired.
+// buildView describes an epoch as of now. Its row is nil if it is compacted.
 func (s *State) buildView(number uint64, offset definitionOffset, row *epochRow) *Epoch {
 	d := s.epochs.definitions.get(offset)
 	view := &Epoch{
-		ID: RetiredEpochID, Name: s.epochs.committees[d.committee].name, Number: number,
+		ID: CompactedEpochID, Name: s.epochs.committees[d.committee].name, Number: number,
 		Threshold: d.threshold, Members: make([]Member, d.memberCount), definition: offset,
 	}
 	for index, node := range d.getMembers() {
@@ -74,7 +74,7 @@ func (s *State) buildView(number uint64, offset definitionOffset, row *epochRow)
 
 // refreshView sets the fields that later entries can change.
 func (s *State) refreshView(view *Epoch) {
-	current := retiredClosure
+	current := compactedClosure
 	view.Version = s.Size()
 	if row := s.epochs.findRow(view.ID); row != nil {
 		current, view.Version = row.closure.Value(), row.version
@@ -98,7 +98,7 @@ func (s *State) cacheView(view *Epoch) *Epoch {
 	}
 	v.queue = append(v.queue, view)
 	setMapEntry(&v.byKey, epochKey{view.Name, view.Number}, view)
-	if view.ID != RetiredEpochID {
+	if view.ID != CompactedEpochID {
 		setMapEntry(&v.byID, view.ID, view)
 	}
 	committee := s.epochs.definitions.getCommittee(view.definition)

@@ -89,7 +89,7 @@ func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, er
 				continue
 			}
 			names = append(names, getEpochName(epoch))
-			if epoch.ID != registry.RetiredEpochID {
+			if epoch.ID != registry.CompactedEpochID {
 				scan.epochs[getEpochName(epoch)], groups = epoch, append(groups, epoch.Stripes...)
 			}
 		}

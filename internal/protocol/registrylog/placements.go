@@ -10,7 +10,7 @@ import (
 )
 
 // placementRecord is the stored list of the epochs that one entry registered. The
-// registry forgets the placements of retired epochs, and GetTopology pages through all.
+// registry forgets the placements of compacted epochs, and GetTopology pages through all.
 type placementRecord struct {
 	firstID    uint32
 	placements []registry.Placement

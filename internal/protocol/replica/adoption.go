@@ -122,7 +122,7 @@ func (a *Adoption) CheckRecords() {
 	h := a.host
 	for _, summary := range a.sample {
 		epoch := h.FindEpoch(summary.Key)
-		if epoch == nil || epoch.ID == registry.RetiredEpochID {
+		if epoch == nil || epoch.ID == registry.CompactedEpochID {
 			continue
 		}
 		key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: summary.Key.Round}

@@ -163,7 +163,7 @@ func (k *checker) checkRefusal(c *call, history *keyHistory) {
 	isJustified := k.logged.computeWeight(c.valid&^history.equivocators) < k.logged.getThreshold(c.key)
 	if c.result.Reason == certificate.ReasonSealed {
 		k.mesh.mark(sealedKey)
-		k.mesh.markIf(retiredEpoch, k.findEpoch(c.key).ID == registry.RetiredEpochID)
+		k.mesh.markIf(compactedEpoch, k.findEpoch(c.key).ID == registry.CompactedEpochID)
 		isJustified = k.logged.isSealed(c.key) || k.findEpoch(c.key).IsRestored()
 	}
 	if !isJustified {

@@ -29,7 +29,7 @@ const (
 	pendingEvidence
 	sharedLineage
 	sealedKey
-	retiredEpoch
+	compactedEpoch
 	startFromSnapshot
 	evidenceAfterFaults
 	restoredGroup
@@ -85,7 +85,7 @@ var situationNames = [situationCount]string{
 	pendingEvidence:          "an answer preceded the storing of its evidence",
 	sharedLineage:            "shared lineage lowered a weight",
 	sealedKey:                "a sealed key was refused",
-	retiredEpoch:             "a key of a retired epoch was refused",
+	compactedEpoch:           "a key of a compacted epoch was refused",
 	startFromSnapshot:        "a node started from a registry snapshot",
 	evidenceAfterFaults:      "evidence was logged after the faults, without a request",
 	restoredGroup:            "a group was restored from a backup",

@@ -59,7 +59,7 @@ func (l *Log) AppendEntry(entry registry.Entry) {
 	l.Entries = append(l.Entries, encoded)
 }
 
-// ListEpochs returns the epochs that are not retired, in registration order.
+// ListEpochs returns the epochs that are not compacted, in registration order.
 func (l *Log) ListEpochs() []*registry.Epoch {
 	var epochs []*registry.Epoch
 	for id := range l.GetPlacements(0) {
