@@ -8,6 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
+	"github.com/wilhaven/qcmesh/receipt"
 )
 
 // forwarder asks a key's owners for their votes, when this node cannot coordinate it.
@@ -20,9 +21,9 @@ type forwarder struct {
 }
 
 func (s *server) newForwarder() *forwarder {
-	directory := collector.NewDirectory(nil, s.layout.Replicas)
+	directory, tlsConfig := collector.NewDirectory(nil, s.layout.Replicas), s.config.Credentials.ClientConfig()
 	return &forwarder{directory: directory, Router: router.New(router.Config{
-		TLS: s.loop.GetNodeRevocations().RestrictConfig(s.config.Credentials.ClientConfig()), Directory: directory,
+		TLS: s.loop.GetNodeRevocations().RestrictConfig(tlsConfig), Directory: directory, VoteChecker: receipt.NewChecker(tlsConfig.RootCAs),
 	})}
 }
 
@@ -43,6 +44,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	}
 	f.Start(&collector.Call{
 		Certificate: &v.Certificate, Client: v.Client, Stripes: topology.Stripes{group}, Deadline: arrival.Add(collector.AttemptTimeout),
+		IncludeReceipt: v.IncludeReceipt,
 		Done: func(result *certificate.Result, err error) {
 			f.limit.release(v.Client)
 			if err != nil {

@@ -71,6 +71,7 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 		Node: config, FileSystem: fileSystem, Logger: logger,
 		Coordinator: coordinator.Config{
 			Signatures:       signature.NewVerifier(signatureCacheBytes),
+			Signer:           config.Credentials,
 			WorkerCount:      max(tuneRuntime(config.HostNodeCount)-1, 1), // One thread is the loop's.
 			IsOversubscribed: isOversubscribed(config.HostNodeCount),
 		},

@@ -55,7 +55,7 @@ func (b httpBackend) CheckCaller(ctx context.Context) error {
 
 func (b httpBackend) Submit(request *api.Request) {
 	v := b.server.newVerification(request.Caller.Name, httpSink{request}, time.Now())
-	v.Certificate = *request.Certificate
+	v.Certificate, v.IncludeReceipt = *request.Certificate, request.IncludeReceipt
 	v.WaitTime, v.releaseSlot = request.Slot.WaitTime, request.Slot.Release
 	b.server.loop.Verify(&v.Request)
 }

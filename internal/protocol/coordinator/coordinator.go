@@ -12,6 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -41,6 +42,9 @@ type Request struct {
 	// gets only holds. Repair belongs to such a request.
 	Voter  Voter
 	Repair clientwire.Repair
+	// IncludeReceipt has the owner sign its vote. A receipt needs a majority of such
+	// votes, so a request for a verdict is redirected.
+	IncludeReceipt bool
 	// WaitTime is the part of RequestTimeout that passed before Verify.
 	WaitTime time.Duration
 	// IsOverClientLimit is set before a hold that any request of this client
@@ -67,8 +71,8 @@ func (r *Request) GetLoad() clientwire.Load {
 type Responder interface {
 	// Respond delivers a result that is valid only during the call.
 	Respond(result *certificate.Result)
-	// Redirect reports that this node is not an active owner of the key, which
-	// belongs to group. The request arrived at arrival.
+	// Redirect reports that this node is not an active owner of the key, which belongs
+	// to group, or that the verdict needs a receipt. The request arrived at arrival.
 	Redirect(group topology.GroupID, arrival time.Time)
 }
 
@@ -83,6 +87,8 @@ type Config struct {
 	// Policy outlives the coordinator. If it is nil, the coordinator creates its own.
 	Policy     *admission.Policy
 	Signatures SignatureVerifier
+	// Signer signs the votes for receipts.
+	Signer attestation.Signer
 	// WorkerCount bounds the batches of signatures that are checked at once.
 	WorkerCount int
 	// IsOversubscribed means that many verifiers share each CPU of this host.
@@ -106,6 +112,7 @@ type Coordinator struct {
 	progress    mergeProgress
 	// unsyncedVotes is ordered by position.
 	unsyncedVotes []unsyncedVote
+	signing       signingQueue
 	nextAnnounce  time.Time
 	reads         []*read
 	flushedSize   uint64
@@ -197,7 +204,8 @@ func (c *Coordinator) admit(request *Request, sender *client, epoch *registry.Ep
 		request.Responder.Respond(c.buildHold(certificate.ReasonNoMajority))
 		return
 	}
-	if group := epoch.Stripes.Locate(request.Certificate.Key); group != c.host.Group || !c.replica.IsServing() {
+	needsAllVotes := request.IncludeReceipt && request.Voter == nil
+	if group := epoch.Stripes.Locate(request.Certificate.Key); group != c.host.Group || !c.replica.IsServing() || needsAllVotes {
 		sender.account.Charge(c.host.Now, admission.CostReply)
 		request.Responder.Redirect(group, arrival)
 		return
@@ -310,6 +318,7 @@ func (c *Coordinator) Flush() {
 		c.revisitMerges()
 	}
 	c.sendDurableVotes()
+	c.startSigning()
 	c.startChecks()
 }
 

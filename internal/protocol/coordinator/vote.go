@@ -134,7 +134,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	}
 	c.buildVote(o, &facts, decision, merged.Marks)
 	o.stage = stageSync
-	c.unsyncedVotes = append(c.unsyncedVotes, unsyncedVote{o, o.attempt.id, c.host.Store.GetEnd()})
+	c.queueVote(o)
 }
 
 // listProofs prefers a conflict on the operation's key to another proof.

@@ -90,7 +90,7 @@ func (v *Voter) handleVoteRequest(session Session, m *clientwire.VoteRequest) {
 	b := v.takeBallot()
 	spareSignatures := b.Certificate.Signatures
 	*b = ballot{voter: v, session: session, id: m.ID}
-	b.Request = coordinator.Request{Certificate: m.Certificate, Repair: m.Repair, Client: client, Responder: b, Voter: b}
+	b.Request = coordinator.Request{Certificate: m.Certificate, Repair: m.Repair, IncludeReceipt: m.IncludeReceipt, Client: client, Responder: b, Voter: b}
 	m.Certificate.Signatures, m.Repair.Proofs = spareSignatures, nil // the decoder must not overwrite the ballot's
 	v.coordinator.Verify(&b.Request)
 }

@@ -1,0 +1,104 @@
+// An implementation of docs/receipts.md that shares no code with the product.
+// Usage: node check.mjs CA_FILE RECEIPT_FILE...
+// It prints one line per receipt: "valid" with each vote's leaf hash and root, or "invalid" with the cause.
+import assert from "node:assert/strict";
+import { X509Certificate, createHash, verify } from "node:crypto";
+import { readFileSync } from "node:fs";
+
+const hashParts = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
+
+function encodeInteger(byteCount, value) {
+  assert(BigInt(value) >= 0n && BigInt(value) < 1n << BigInt(8 * byteCount), `${value} does not fit in ${byteCount} bytes`);
+  return Buffer.from(BigInt(value).toString(16).padStart(2 * byteCount, "0"), "hex");
+}
+
+function encodeName(name) {
+  assert.match(name, /^[\w.:/-]{1,128}$/);
+  return Buffer.concat([encodeInteger(1, name.length), Buffer.from(name)]);
+}
+
+function decodeHash(text) {
+  const value = Buffer.from(text, "base64");
+  assert.equal(value.length, 32);
+  return value;
+}
+
+function hashLeaf(receipt, vote) {
+  return hashParts(
+    Buffer.of(0), Buffer.from("qcmesh/receipt-vote/v1\n"),
+    encodeName(receipt.mesh), decodeHash(receipt.genesisHash), encodeInteger(1, receipt.replicas),
+    encodeName(receipt.committee), encodeInteger(8, receipt.epoch), encodeInteger(8, receipt.round), decodeHash(receipt.headDigest),
+    encodeInteger(1, receipt.threshold), encodeInteger(1, receipt.signers.length), ...receipt.signers.map(decodeHash),
+    encodeName(receipt.client), encodeInteger(4, vote.node), encodeInteger(8, vote.unixTimeUs),
+    encodeInteger(8, vote.registrySize), decodeHash(vote.registryHead),
+    ...vote.owners.flatMap((owner) => [encodeInteger(8, owner.incarnation), encodeInteger(8, owner.minKeyGeneration)]),
+  );
+}
+
+// The last hash of a path is the root's other child.
+function computeRoot(leaf, index, count, path) {
+  if (count === 1) {
+    assert.equal(path.length, 0, "the path is too long");
+    return leaf;
+  }
+  assert(path.length > 0, "the path is too short");
+  const leftCount = 2 ** Math.floor(Math.log2(count - 1));
+  const [sibling, rest] = [decodeHash(path.at(-1)), path.slice(0, -1)];
+  return index < leftCount
+    ? hashParts(Buffer.of(1), computeRoot(leaf, index, leftCount, rest), sibling)
+    : hashParts(Buffer.of(1), sibling, computeRoot(leaf, index - leftCount, count - leftCount, rest));
+}
+
+function checkVote(authorities, receipt, vote) {
+  const der = Buffer.from(vote.nodeCertificate, "base64");
+  const certificate = new X509Certificate(der);
+  assert(certificate.raw.equals(der), "the certificate has trailing bytes");
+  const time = Number(vote.unixTimeUs) / 1000;
+  const isValidAtTime = (issued) => Date.parse(issued.validFrom) <= time && time <= Date.parse(issued.validTo);
+  assert(isValidAtTime(certificate), "the certificate is not valid at the vote's time");
+  assert(authorities.some((ca) => isValidAtTime(ca) && certificate.checkIssued(ca) && certificate.verify(ca.publicKey)), "unknown CA");
+  const subject = Object.fromEntries(certificate.subject.split("\n").map((line) => line.split("=")));
+  assert.deepEqual([subject.OU, subject.CN, subject.serialNumber ?? "0"], ["node", `node-${vote.node}`, vote.keyGeneration]);
+  const statedReplicas = certificate.subjectAltName?.match(/URI:urn:qcmesh:replicas:(\d+)/)?.[1];
+  assert(statedReplicas === undefined || Number(statedReplicas) === receipt.replicas, "the certificate states another group size");
+
+  assert.equal(vote.owners.length, receipt.replicas);
+  assert(vote.leafIndex < vote.leafCount && vote.leafCount <= 256, "leafIndex or leafCount is out of range");
+  const leaf = hashLeaf(receipt, vote);
+  const root = computeRoot(leaf, vote.leafIndex, vote.leafCount, vote.path);
+  const message = Buffer.concat([Buffer.from("qcmesh/receipt-root/v1\n"), encodeInteger(2, vote.leafCount), root]);
+  assert(verify("sha256", message, certificate.publicKey, Buffer.from(vote.signature, "base64")), "the signature is false");
+  return { leaf, root, statesReplicas: statedReplicas !== undefined };
+}
+
+function checkReceipt(authorities, receipt) {
+  const { replicas, signers, threshold, votes } = receipt;
+  assert.equal(receipt.version, 1);
+  assert(replicas >= 1 && replicas <= 9, "replicas is out of range");
+  assert(threshold >= 1 && threshold <= signers.length && signers.length <= 32, "threshold or signers is out of range");
+  assert.equal(new Set(signers).size, signers.length, "a signer is counted twice");
+  const checked = votes.map((vote) => checkVote(authorities, receipt, vote));
+  assert.equal(new Set(votes.map((vote) => vote.node)).size, votes.length, "a node has two votes");
+  assert(2 * votes.length > replicas, "the votes are no majority");
+  assert(votes.length >= 3 || checked.some((vote) => vote.statesReplicas), "the group size is not confirmed");
+  for (const vote of votes) {
+    for (const other of votes) {
+      const slot = other.node % replicas;
+      assert.equal(vote.node - (vote.node % replicas), other.node - slot, "the votes are from two groups");
+      assert(vote.registrySize !== other.registrySize || vote.registryHead === other.registryHead, "the registry logs differ");
+      assert(BigInt(vote.owners[slot].incarnation) <= BigInt(other.owners[slot].incarnation), "a vote is fenced");
+      assert(BigInt(vote.owners[slot].minKeyGeneration) <= BigInt(other.keyGeneration), "a key is revoked");
+    }
+  }
+  return checked.flatMap(({ leaf, root }) => [leaf.toString("hex"), root.toString("hex")]);
+}
+
+const [caPath, ...receiptPaths] = process.argv.slice(2);
+const authorities = readFileSync(caPath, "utf8").match(/-----BEGIN[^]+?-----END CERTIFICATE-----/g).map((pem) => new X509Certificate(pem));
+for (const path of receiptPaths) {
+  try {
+    console.log("valid", ...checkReceipt(authorities, JSON.parse(readFileSync(path, "utf8"))));
+  } catch (error) {
+    console.log("invalid", error.message.split("\n")[0]);
+  }
+}
