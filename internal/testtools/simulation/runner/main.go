@@ -14,10 +14,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -30,6 +34,9 @@ var (
 	failedTestPattern   = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 	propertyPattern     = regexp.MustCompile(`violation of ([^:]+):`)
 )
+
+// progressMutants each lack a rule that only progress depends on.
+var progressMutants []mutant
 
 func main() {
 	flag.Parse()
@@ -55,26 +62,44 @@ func runVariants() error {
 	if err := original.Run(); err != nil || !*isMutating {
 		return err
 	}
-	var failures []error
-	for _, m := range mutants {
-		if strings.Contains(m.name, *mutantFilter) {
-			if err := runMutant(directory, m); err != nil {
-				failures = append(failures, fmt.Errorf("mutant %q: %w", m.name, err))
-			}
+	return runMutants(directory)
+}
+
+// runMutants runs several mutants at once, because a build and the scenarios each use few cores.
+func runMutants(directory string) error {
+	const coresPerMutant = 2
+	var runs errgroup.Group
+	runs.SetLimit(max(runtime.GOMAXPROCS(0)/coresPerMutant, 1))
+	all := slices.Concat(mutants, progressMutants)
+	failures := make([]error, len(all))
+	for index, m := range all {
+		if !strings.Contains(m.name, *mutantFilter) {
+			continue
 		}
+		runs.Go(func() error {
+			if err := runMutant(filepath.Join(directory, strconv.Itoa(index)), m, index < len(mutants)); err != nil {
+				failures[index] = fmt.Errorf("mutant %q: %w", m.name, err)
+			}
+			return nil
+		})
 	}
-	return errors.Join(failures...)
+	return errors.Join(runs.Wait(), errors.Join(failures...))
 }
 
 func buildCommand(binary string, arguments ...string) *exec.Cmd {
 	command := exec.Command(binary, append(arguments,
 		"-seed", strconv.FormatUint(*firstSeed, 10), "-schedules", strconv.FormatUint(*scheduleCount, 10))...)
 	// The live heap is a few megabytes, so the default would collect constantly.
-	command.Env = append(os.Environ(), "GOGC=1000", "GOMEMLIMIT=1GiB")
+	command.Env = append(os.Environ(), "GOGC=1000", "GOMEMLIMIT=512MiB")
 	return command
 }
 
-func runMutant(directory string, m mutant) error {
+// runMutant requires a violation, which must be one of safety if isUnsafe.
+func runMutant(directory string, m mutant, isUnsafe bool) error {
+	if err := os.Mkdir(directory, 0o700); err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
 	binary, err := buildSimulator(directory, slices.Concat(signatureCache, m.edits))
 	if err != nil {
 		return err
@@ -85,7 +110,10 @@ func runMutant(directory string, m mutant) error {
 	properties := findSubmatches(propertyPattern, slices.Concat(random, directed))
 	fmt.Printf("%s\n  violates:  %s\n  schedules: %s of %d\n  scenarios: %s\n", m.name, properties,
 		findSubmatches(failureCountPattern, random), *scheduleCount, findSubmatches(failedTestPattern, directed))
-	if properties == "" || properties == "progress" {
+	switch {
+	case properties == "":
+		return errors.New("no violation was found")
+	case properties == "progress" && isUnsafe:
 		return errors.New("no safety violation was found")
 	}
 	return nil

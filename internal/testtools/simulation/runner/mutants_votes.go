@@ -1,0 +1,64 @@
+package main
+
+func init() {
+	mutants = append(mutants,
+		mutant{"votes that agree on the verdict only", []edit{
+			{"protocol/collector/count.go", " && a.Counted == b.Counted", ""},
+		}},
+		mutant{"no discard rule at the client", []edit{
+			{"protocol/collector/count.go", " && !votes[a].Vector.Fences(b, &votes[b].Vector)", ""},
+		}},
+		mutant{"no union of the votes' marks", []edit{
+			{"protocol/collector/count.go", "vote.Marks...", "first.Marks..."},
+		}},
+		mutant{"a verdict on one vote too few", []edit{
+			{"protocol/collector/count.go", "FindCompatible(usable, majority,", "FindCompatible(usable, max(majority-1, 1),"},
+		}},
+		mutant{"a vote before fsync", []edit{
+			{"protocol/coordinator/vote.go", " && c.unsyncedVotes[count].position <= h.GetDurableEnd()", ""},
+		}},
+		mutant{"a vote counted for the wrong node", []edit{
+			{"protocol/collector/link.go", "node != link.Node", "false"},
+		}},
+		mutant{"an owner that stores a client's unverified conflicts", []edit{
+			{"protocol/coordinator/check.go", "proof.VerifyForMesh(mesh) != nil", "false"},
+		}},
+		mutant{"an owner that stores a client's unverified proofs", []edit{
+			{"protocol/coordinator/check.go", "proof.VerifyForMesh(mesh) != nil", "false"},
+			{"protocol/coordinator/vote.go", "proof.Key != o.Certificate.Key", "true"},
+			{"protocol/registrylog/proofs.go", "evidence.VerifyForMesh(l.host.Genesis.Anchor.Mesh)", "nil"},
+		}},
+		mutant{"a small group size believed from one verifier", []edit{
+			{"protocol/collector/directory.go", "len(d.claimants) < confirmers.Majority()", "confirmers.Majority() < 0"},
+		}},
+		mutant{"votes that count a signer with a known proof", []edit{
+			{"protocol/collector/repair.go", "a.votes[slot].Counted&a.repair.accused == 0", "true"},
+		}},
+		mutant{"no audit", []edit{
+			{"protocol/collector/audit.go", "g.audit.checkpoint.Size > 0", "false"},
+		}},
+		mutant{"an audit of the registry log only", []edit{
+			{"protocol/collector/audit.go", " && progress.unconfirmed == 0", ""},
+		}},
+		mutant{"an audit of acceptances only", []edit{
+			{"protocol/collector/audit.go", "progress.hasCheckpoint && ", ""},
+		}},
+		mutant{"an audit that ignores restores", []edit{
+			{"protocol/collector/audit.go", "restoreID <= g.audit.restoreID", "restoreID >= 0"},
+		}},
+		mutant{"an audit that ignores prunes", []edit{
+			{"protocol/voter/audit.go", "epoch.MayLackHistory(accepted.Key.Round)", "false"},
+		}},
+	)
+	progressMutants = append(progressMutants,
+		mutant{"a repair that waits for silent owners", []edit{
+			{"protocol/collector/repair.go", "a.voted.Count() >= a.flow.group.layout.Majority()", "a.getAwaited() == 0 && a.voted != 0"},
+		}},
+		mutant{"an uncounted vote that fences", []edit{
+			{"protocol/collector/repair.go", "a.votes[slot].Counted&a.repair.accused == 0", "a.votes[slot].Counted&a.repair.accused == 0 && !a.isFenced(slot)"},
+		}},
+		mutant{"a client that believes unverified proofs", []edit{
+			{"protocol/collector/repair.go", "proof.Verify() != nil", "false"},
+		}},
+	)
+}
