@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -41,9 +40,10 @@ type attempt struct {
 	repair repairState
 	audit  auditProgress
 
-	// failure is the most informative reason for which an owner did not vote.
-	failure outcome
-	isShed  bool
+	// failure is the highest-ranking reason for which an owner did not vote.
+	failure, rejection outcome
+	rejectionCount     int
+	isShed             bool
 }
 
 func (c *Collector) openAttempt(call *Call, f *flow) *attempt {
@@ -153,16 +153,9 @@ func (c *Collector) advanceVoting(a *attempt) {
 	}
 }
 
-// hasAnswer reports whether a verifier has answered, so that a failure is a hold and not an error.
-func (a *attempt) hasAnswer() bool {
-	return a.voted != 0 || a.failure.result != nil || errors.Is(a.failure.err, ErrRejected)
-}
-
 // failSlot records that the owner at slot will not answer its open request.
 func (c *Collector) failSlot(a *attempt, slot int, failure outcome, load clientwire.Load) {
-	if rankFailure(failure) >= rankFailure(a.failure) {
-		a.failure = failure
-	}
+	a.recordFailure(failure)
 	a.isShed = a.isShed || load == clientwire.LoadShed
 	switch a.phase {
 	case phaseVoting:
@@ -172,19 +165,6 @@ func (c *Collector) failSlot(a *attempt, slot int, failure outcome, load clientw
 	case phaseCoordinated:
 		c.abandonCoordinator(a, slot)
 	}
-}
-
-// rankFailure orders the owners' failures by how much they tell the caller.
-func rankFailure(failure outcome) int {
-	switch {
-	case errors.Is(failure.err, ErrRejected):
-		return 3
-	case failure.result == nil:
-		return 0
-	case failure.result.Reason == certificate.ReasonNoMajority:
-		return 1
-	}
-	return 2
 }
 
 func (c *Collector) handleAttemptTimeout(a *attempt) {
@@ -200,26 +180,14 @@ func (c *Collector) handleAttemptTimeout(a *attempt) {
 	}
 }
 
-func (a *attempt) getFailure() outcome {
-	switch {
-	case rankFailure(a.failure) > 0:
-		return a.failure
-	case a.voted != 0:
-		return newHold(certificate.ReasonNoMajority)
-	case a.failure.err != nil:
-		return a.failure
-	}
-	return outcome{err: context.DeadlineExceeded}
-}
-
 // failAttempt ends an attempt that reached no verdict.
 func (c *Collector) failAttempt(a *attempt) {
 	failure, f := a.getFailure(), a.flow
-	switch {
-	case f == nil:
+	switch rank := rankFailure(failure); {
+	case f == nil, rank == rankRejected:
 	case a.isShed:
 		c.adjustWindow(f, clientwire.LoadShed)
-	case rankFailure(failure) <= 1 && a.voted.Count() < f.group.layout.Majority():
+	case rank < rankSpecific && a.voted.Count() < f.group.layout.Majority():
 		c.pauseFlow(f, failure.clone())
 		c.refreshIfDue(true) // the owners may have been replaced
 	}

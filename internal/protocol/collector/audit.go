@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -75,8 +76,12 @@ func (c *Collector) startAudit(a *attempt, deciding quorum.Slots) {
 
 // handleAuditReply requires each remembered fact at one owner of the majority.
 func (c *Collector) handleAuditReply(link *Link, reply *clientwire.AuditReply) {
-	a, _ := c.takeAnswer(link, reply.ID)
-	if a == nil || a.phase != phaseAuditing {
+	a, slot := c.takeAnswer(link, reply.ID)
+	if a == nil {
+		return
+	}
+	if a.phase != phaseAuditing {
+		c.failSlot(a, slot, outcome{err: fmt.Errorf("%s sent an audit reply in place of a vote", link.Node)}, clientwire.LoadNormal)
 		return
 	}
 	progress := &a.audit

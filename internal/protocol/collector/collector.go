@@ -238,7 +238,7 @@ func newHold(reason certificate.Reason) outcome {
 func (call *Call) record(o outcome) {
 	if o.result != nil {
 		call.result = o.result
-	} else {
+	} else if call.err == nil || !errors.Is(o.err, context.DeadlineExceeded) { // silence explains less
 		call.err = o.err
 	}
 }
@@ -284,7 +284,7 @@ func (c *Collector) finish(call *Call, cause error) {
 		call.err = nil
 	case call.err == nil:
 		call.err = cause
-	case cause != nil:
+	case cause != nil && !errors.Is(call.err, cause):
 		call.err = fmt.Errorf("%w; last attempt: %w", cause, call.err)
 	}
 	c.finished = append(c.finished, call)

@@ -62,9 +62,10 @@ func (c *Collector) deliverVerdict(a *attempt, deciding quorum.Slots) {
 		return
 	}
 	a.flow.group.rememberVerdict(a, deciding)
-	load, isOutdated := clientwire.LoadNormal, c.Directory.isBehind(&a.votes[deciding.First()])
+	load, isOutdated := clientwire.LoadNormal, false
 	for slot := range deciding.All() {
 		load = max(load, min(a.votes[slot].Load, clientwire.LoadCongested))
+		isOutdated = isOutdated || c.Directory.isBehind(&a.votes[slot])
 	}
 	c.succeed(a, result, load)
 	c.refreshIfDue(isOutdated)

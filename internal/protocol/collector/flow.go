@@ -2,6 +2,7 @@ package collector
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -33,6 +34,8 @@ type flow struct {
 	// backlog is a stack. Under lasting overload a queue would always send the call
 	// that is about to expire, and none would finish in time.
 	backlog []*Call
+	// sweepSize is the length at which the calls that ended in the backlog are removed.
+	sweepSize int
 
 	// failure is the cause of the last pause, until an attempt gets a verdict.
 	failure     outcome
@@ -66,8 +69,9 @@ func (c *Collector) enterFlow(call *Call, f *flow) {
 	} else if call.result == nil {
 		call.record(newHold(certificate.ReasonOverloaded))
 	}
-	for len(f.backlog) > 0 && f.backlog[0].isFinished {
-		f.backlog[0], f.backlog = nil, f.backlog[1:]
+	if len(f.backlog) >= f.sweepSize {
+		f.backlog = slices.DeleteFunc(f.backlog, func(waiting *Call) bool { return waiting.isFinished })
+		f.sweepSize = 2*len(f.backlog) + 1
 	}
 	f.backlog = append(f.backlog, call)
 	c.wait(call)

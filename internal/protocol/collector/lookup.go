@@ -2,11 +2,12 @@ package collector
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
@@ -18,6 +19,8 @@ const (
 	minRefreshInterval = 250 * time.Millisecond
 	maxRefreshInterval = time.Minute
 )
+
+var errUnconfirmedReplicas = errors.New(`too few endpoints confirm the group size; set "replicas" in the client's configuration`)
 
 type lookupState struct {
 	// open is short, because calls for one key's epoch share a lookup.
@@ -76,7 +79,7 @@ func (d *Directory) buildPageRequest() clientwire.Lookup {
 func (c *Collector) refreshIfDue(isOutdated bool) {
 	isReading := slices.ContainsFunc(c.lookups.open, func(l *lookup) bool { return l.request.Key.Committee == "" })
 	if !isReading && !c.isClosed && c.Directory.claimRefresh(c.now, isOutdated) {
-		c.startLookup(&lookup{request: c.Directory.buildPageRequest()}, 1)
+		c.startLookup(&lookup{request: c.Directory.buildPageRequest()}, c.chooseRefreshLinks())
 	}
 }
 
@@ -84,7 +87,7 @@ func (c *Collector) refreshIfDue(isOutdated bool) {
 // calls done once, during an event.
 func (c *Collector) Refresh(done func(error)) {
 	c.Directory.claimRefresh(c.now, true)
-	c.startLookup(&lookup{request: c.Directory.buildPageRequest(), done: done}, lookupFanOut)
+	c.startLookup(&lookup{request: c.Directory.buildPageRequest(), done: done}, c.chooseLookupLinks())
 }
 
 func (c *Collector) awaitLookup(call *Call) {
@@ -96,57 +99,16 @@ func (c *Collector) awaitLookup(call *Call) {
 			return
 		}
 	}
-	c.startLookup(&lookup{request: clientwire.Lookup{Key: key}, calls: []*Call{call}}, lookupFanOut)
+	c.startLookup(&lookup{request: clientwire.Lookup{Key: key}, calls: []*Call{call}}, c.chooseLookupLinks())
 }
 
-func (c *Collector) startLookup(l *lookup, fanOut int) {
+func (c *Collector) startLookup(l *lookup, links []*Link) {
 	l.timer.owner, l.request.ID, l.failure = l, c.newRequestID(), outcome{err: context.DeadlineExceeded}
-	l.unanswered = c.chooseLookupLinks(fanOut)
+	l.unanswered = links
 	c.lookups.open = append(c.lookups.open, l)
 	c.setTimer(&l.timer, c.now.Add(AttemptTimeout))
 	for _, link := range l.unanswered {
 		c.sendRequest(link, c.encode(&l.request))
-	}
-}
-
-// chooseLookupLinks prefers links that have just answered. It then draws from the
-// known nodes and the seeds, so it depends on no particular one of them.
-func (c *Collector) chooseLookupLinks(count int) []*Link {
-	var links []*Link
-	add := func(link *Link) {
-		isSameVerifier := func(other *Link) bool { return other.Endpoint == link.Endpoint }
-		if link != nil && !link.isClosed && len(links) < count && !slices.ContainsFunc(links, isSameVerifier) {
-			links = append(links, link)
-		}
-	}
-	for _, link := range c.lookups.recentLinks {
-		add(link)
-	}
-	layout, seeds := topology.Layout{Replicas: c.Directory.getReplicas()}, c.Directory.seeds
-	var nodeIDs []topology.NodeID
-	if layout.Replicas > 0 {
-		nodeIDs = c.Directory.listNodeIDs()
-	}
-	if len(links) == count {
-		return links
-	}
-	for _, index := range c.Random.Perm(len(nodeIDs) + len(seeds)) {
-		switch {
-		case len(links) == count:
-			return links
-		case index < len(nodeIDs):
-			add(c.getGroup(layout.Group(nodeIDs[index]), layout).getVoteLink(c, layout.Slot(nodeIDs[index]), true))
-		default:
-			add(c.getEndpointLink(linkAddress{seeds[index-len(nodeIDs)], clientwire.VoteProtocol}))
-		}
-	}
-	return links
-}
-
-func (s *lookupState) recordAnswer(link *Link) {
-	if !slices.Contains(s.recentLinks[:], link) {
-		copy(s.recentLinks[1:], s.recentLinks[:])
-		s.recentLinks[0] = link
 	}
 }
 
@@ -169,11 +131,13 @@ func (c *Collector) handleLookupReply(link *Link, reply *clientwire.LookupReply)
 	c.Directory.joinReply(link.Node, &l.request, reply)
 	isPage := l.request.Key.Committee == ""
 	switch {
-	case c.Directory.getReplicas() == 0 || !isPage && c.findGroup(l.request.Key, c.Directory.FindStripes(l.request.Key)) == nil:
+	case c.Directory.getReplicas() == 0:
+		c.failLookupLink(l, outcome{err: fmt.Errorf("%w: %s reports %d", errUnconfirmedReplicas, link.Node, reply.Replicas)})
+	case !isPage && c.findGroup(l.request.Key, c.Directory.FindStripes(l.request.Key)) == nil:
 		c.failLookupLink(l, newHold(certificate.ReasonNoMajority))
 	case isPage && l.request.FirstEpochID < reply.NextEpochID && reply.NextEpochID < reply.EpochCount:
 		c.removeLookup(l)
-		c.startLookup(&lookup{request: c.Directory.buildPageRequest(), done: l.done}, 1)
+		c.startLookup(&lookup{request: c.Directory.buildPageRequest(), done: l.done}, []*Link{link})
 	default:
 		c.endLookup(l, outcome{})
 	}
@@ -181,9 +145,7 @@ func (c *Collector) handleLookupReply(link *Link, reply *clientwire.LookupReply)
 
 // failLookupLink records why one verifier gave no usable reply.
 func (c *Collector) failLookupLink(l *lookup, failure outcome) {
-	if l.failure.result == nil || failure.result != nil {
-		l.failure = failure
-	}
+	l.failure.raise(failure)
 	// A verifier reports an unknown committee only after a majority read of the registry log.
 	isFinal := failure.result != nil && failure.result.Reason == certificate.ReasonUnknownCommittee
 	if isFinal || len(l.unanswered) == 0 {

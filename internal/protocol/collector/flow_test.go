@@ -1,0 +1,143 @@
+package collector
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+func (h *harness) startCalls(count int) (calls []*testCall) {
+	for range count {
+		calls = append(calls, h.startCall(true, time.Hour))
+	}
+	return calls
+}
+
+// answerRounds endorses all open requests, roundCount times.
+func (h *harness) answerRounds(roundCount int, load clientwire.Load) {
+	for range roundCount {
+		h.endorse(h.takeRequests(), load)
+	}
+}
+
+func TestFullWindowSendsTheNewestCallNext(t *testing.T) {
+	h := newConnectedHarness(t)
+	calls := h.startCalls(initialWindow + 10)
+	requireEqual(t, "the number of open attempts", h.CountOpenAttempts(), initialWindow)
+	h.endorse(h.takeRequests()[:testReplicas], clientwire.LoadNormal)
+	h.answerRounds(1, clientwire.LoadNormal)
+	requireEqual(t, "isDone of the newest waiting call", calls[len(calls)-1].isDone, true)
+	requireEqual(t, "isDone of the oldest waiting call", calls[initialWindow].isDone, false)
+}
+
+func TestWindowShrinksUnderCongestionAndGrowsAgain(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.startCalls(5000)
+	h.answerRounds(20, clientwire.LoadCongested)
+	requireEqual(t, "the number of open attempts under congestion", h.CountOpenAttempts(), 1)
+	if h.answerRounds(50, clientwire.LoadNormal); h.CountOpenAttempts() < 100 {
+		t.Errorf("%d attempts are open 50 round trips after the congestion, expected at least 100", h.CountOpenAttempts())
+	}
+}
+
+func TestGroupWithoutAMajorityGetsOneAttemptAtATime(t *testing.T) {
+	for name, abstention := range map[string]clientwire.Abstention{
+		"recovering": noMajority,
+		"shedding":   {Reason: certificate.ReasonOverloaded, Load: clientwire.LoadShed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newConnectedHarness(t)
+			calls := h.startCalls(200)
+			failFor := func(duration time.Duration) (attemptCount int) {
+				for end := h.now.Add(duration); h.now.Before(end); {
+					requests := h.waitForRequests()
+					votes := selectRequests[*clientwire.VoteRequest](requests)
+					attemptCount += len(votes) / testReplicas
+					h.answerLookups(selectRequests[*clientwire.Lookup](requests))
+					h.abstain(votes, abstention)
+				}
+				return attemptCount
+			}
+			failFor(5 * time.Second)
+			if count := failFor(20 * time.Second); count < 13 || count > 40 {
+				t.Errorf("200 calls made %d attempts in 20 s, expected 13 to 40", count)
+			}
+			for start := h.now; slices.ContainsFunc(calls, func(call *testCall) bool { return !call.isDone }); {
+				requests := h.waitForRequests()
+				h.answerLookups(selectRequests[*clientwire.Lookup](requests))
+				h.endorse(selectRequests[*clientwire.VoteRequest](requests), clientwire.LoadNormal)
+				if elapsed := h.now.Sub(start); elapsed > 3*maxRetryDelay/2 {
+					t.Fatalf("a call is still open %v after the group recovered", elapsed)
+				}
+			}
+		})
+	}
+}
+
+func TestOverloadedKeyDoesNotPauseItsGroup(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.startCall(false, time.Minute)
+	h.abstain(h.takeRequests(), clientwire.Abstention{Reason: certificate.ReasonOverloaded})
+	h.startCalls(10)
+	requireEqual(t, "the number of open attempts", h.CountOpenAttempts(), 10)
+}
+
+func TestBacklogDropsEndedCallsAboveALongOne(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.startCalls(initialWindow + 1)
+	for range 10_000 {
+		h.startCall(true, time.Microsecond)
+		h.advanceTime(time.Microsecond)
+	}
+	if count := len(h.groups[0].flows[""].backlog); count > 100 {
+		t.Errorf("the backlog has %d elements for one waiting call, expected at most 100", count)
+	}
+}
+
+func TestSilentOwnerIsSkippedAndThenDialedAgain(t *testing.T) {
+	h := newConnectedHarness(t)
+	runCall := func() (silent []request) {
+		call := h.startCall(false, time.Minute)
+		requests := h.takeRequests()
+		h.endorse(requests[:testReplicas-1], clientwire.LoadNormal)
+		h.requireReason(call, certificate.ReasonQuorumMet)
+		return requests[testReplicas-1:]
+	}
+	var unanswered []request
+	for range 2 * maxLag {
+		unanswered = append(unanswered, runCall()...)
+	}
+	requireEqual(t, "the number of requests to the silent owner", len(unanswered), maxLag+1)
+	h.advanceTime(maxSilence)
+	requireEqual(t, "the number of requests when the link closes", len(runCall()), 0)
+	h.advanceTime(maxRetryDelay)
+	requireEqual(t, "whether the next request has a new link", runCall()[0].link != unanswered[0].link, true)
+}
+
+func TestOwnerThatHasJustFailedIsDialedOnlyIfNeeded(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.startCall(false, time.Minute)
+	requests := h.takeRequests()
+	h.closeLinks(requests[3:])
+	h.endorse(requests[:3], clientwire.LoadNormal)
+
+	call := h.startCall(false, time.Minute)
+	requests = h.takeRequests()
+	requireEqual(t, "the number of requests", len(requests), 3)
+	h.abstain(requests[:1], noMajority)
+	h.endorse(slices.Concat(requests[1:], h.takeRequests()), clientwire.LoadNormal)
+	h.requireReason(call, certificate.ReasonQuorumMet)
+}
+
+func TestVerifierForgetsTheFlowOfAnIdleClient(t *testing.T) {
+	h := newConnectedHarness(t)
+	call := &Call{Certificate: h.startCall(true, 0).Certificate, Client: "client/a", Deadline: h.now.Add(time.Second), Done: func(*certificate.Result, error) {}}
+	h.Start(call)
+	h.answerRounds(1, clientwire.LoadNormal)
+	requireEqual(t, "the number of flows", len(h.groups[0].flows), 2)
+	h.advanceTime(flowRetention)
+	requireEqual(t, "the number of flows later", len(h.groups[0].flows), 1)
+}

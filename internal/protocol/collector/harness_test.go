@@ -1,0 +1,241 @@
+package collector
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+const testReplicas = 5
+
+// request is a frame that the collector has sent. message is nil in the coordinated protocol.
+type request struct {
+	link    *Link
+	id      clientwire.RequestID
+	message clientwire.Message
+}
+
+// harness is the environment and the driver of a collector. A test plays the verifiers.
+type harness struct {
+	*Collector
+	t        *testing.T
+	requests []request
+	links    []*Link
+	// addressBookVersion and minKeyGenerations are what the verifiers report.
+	addressBookVersion uint64
+	minKeyGenerations  map[topology.NodeID]topology.KeyGeneration
+}
+
+// testCall records the outcome of a call.
+type testCall struct {
+	Call
+	isDone bool
+}
+
+func newHarness(t *testing.T, replicas, seedCount int) *harness {
+	var seeds []string
+	for id := range topology.NodeID(seedCount) {
+		seeds = append(seeds, id.String())
+	}
+	h := &harness{t: t, addressBookVersion: 1}
+	h.Collector = New(Config{Directory: NewDirectory(seeds, replicas), Environment: environment{h}, Random: rand.New(rand.NewPCG(1, 2))})
+	h.SetTime(time.Unix(1_800_000_000, 0))
+	return h
+}
+
+// newConnectedHarness returns a collector that knows the mesh of two groups, and has had one verdict.
+func newConnectedHarness(t *testing.T) *harness {
+	h := newHarness(t, testReplicas, testReplicas)
+	h.Refresh(func(error) {})
+	h.answerLookups(h.takeRequests())
+	call := h.startCall(true, time.Minute)
+	h.endorse(h.takeRequests(), clientwire.LoadNormal)
+	h.requireReason(call, certificate.ReasonQuorumMet)
+	return h
+}
+
+type environment struct{ *harness }
+
+func (e environment) Open(link *Link) { e.links = append(e.links, link) }
+
+func (environment) Close(*Link) {}
+
+func (e environment) Send(link *Link, frame []byte) {
+	sent := request{link: link}
+	if link.Protocol == clientwire.VerifyProtocol {
+		decoded := clientwire.Request{Certificate: new(certificate.Certificate)}
+		e.requireNoError(codec.Decode(frame, &decoded))
+		sent.id = decoded.ID
+	} else {
+		message, err := new(clientwire.Decoder).Decode(bytes.Clone(frame))
+		e.requireNoError(err)
+		switch sent.message = message; m := message.(type) {
+		case *clientwire.VoteRequest:
+			sent.id = m.ID
+		case *clientwire.Lookup:
+			sent.id = m.ID
+		case *clientwire.AuditRequest:
+			sent.id = m.ID
+		}
+	}
+	e.requests = append(e.requests, sent)
+}
+
+func (h *harness) requireNoError(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func requireEqual[T comparable](t *testing.T, subject string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Fatalf("%s is %v, expected %v", subject, actual, expected)
+	}
+}
+
+func (h *harness) requireReason(call *testCall, expected certificate.Reason) {
+	h.t.Helper()
+	if !call.isDone || call.result == nil || call.result.Reason != expected {
+		h.t.Fatalf("the call has isDone %t, result %+v and error %v, expected the reason %s", call.isDone, call.result, call.err, expected)
+	}
+}
+
+func (h *harness) endEvent() {
+	h.Tick()
+	for _, call := range h.TakeFinished(nil) {
+		call.Complete()
+	}
+}
+
+// advanceTime runs each timer at its deadline.
+func (h *harness) advanceTime(duration time.Duration) {
+	end := h.now.Add(duration)
+	for next, isWaiting := h.GetNextTick(); isWaiting && !next.After(end); next, isWaiting = h.GetNextTick() {
+		h.SetTime(next)
+		h.endEvent()
+	}
+	h.SetTime(end)
+}
+
+// waitForRequests advances the time to the next frames, and returns them.
+func (h *harness) waitForRequests() []request {
+	h.t.Helper()
+	for len(h.requests) == 0 {
+		next, isWaiting := h.GetNextTick()
+		if !isWaiting {
+			h.t.Fatal("the collector has no timer, expected it to send a request")
+		}
+		h.advanceTime(next.Sub(h.now))
+	}
+	return h.takeRequests()
+}
+
+func (h *harness) takeRequests() []request {
+	taken := h.requests
+	h.requests = nil
+	return taken
+}
+
+// startCall submits a certificate of epoch 1, which is placed on group 0.
+func (h *harness) startCall(retries bool, timeout time.Duration) *testCall {
+	return h.startCallInEpoch(1, retries, timeout)
+}
+
+func (h *harness) startCallInEpoch(epoch uint64, retries bool, timeout time.Duration) *testCall {
+	call := new(testCall)
+	call.Call = Call{
+		Certificate: &certificate.Certificate{
+			Key: certificate.Key{Committee: "payments", Epoch: epoch, Round: uint64(h.lastID)}, Signatures: make([]certificate.Signature, 1),
+		},
+		Deadline: h.now.Add(timeout), Retries: retries,
+		Done: func(*certificate.Result, error) {
+			requireEqual(h.t, "isDone before Done", call.isDone, false)
+			call.isDone = true
+		},
+	}
+	h.Start(&call.Call)
+	h.endEvent()
+	return call
+}
+
+func (h *harness) getNode(link *Link) topology.NodeID {
+	id, err := topology.ParseNodeID(link.Endpoint)
+	h.requireNoError(err)
+	return id
+}
+
+func (h *harness) deliverFrame(link *Link, frame []byte) {
+	if !link.isConnected {
+		h.requireNoError(h.HandleConnect(link, h.getNode(link), 0))
+	}
+	h.requireNoError(h.HandleFrame(link, frame))
+	h.endEvent()
+}
+
+func (h *harness) reply(to request, message clientwire.Message) {
+	h.deliverFrame(to.link, clientwire.Append(new(codec.Coder), nil, message))
+}
+
+func (h *harness) buildEndorsement(to request) *clientwire.Vote {
+	return &clientwire.Vote{
+		ID: to.id, Verdict: certificate.VerdictAccept, Reason: certificate.ReasonQuorumMet, Threshold: 1, Counted: 1,
+		EpochCount: 1, AddressBookVersion: h.addressBookVersion,
+		Signers: codec.Append(nil, &clientwire.SignerList{{Status: certificate.SignerStatusCounted}}),
+	}
+}
+
+func (h *harness) endorse(requests []request, load clientwire.Load) {
+	for _, to := range requests {
+		vote := h.buildEndorsement(to)
+		vote.Load = load
+		h.reply(to, vote)
+	}
+}
+
+func (h *harness) abstain(requests []request, abstention clientwire.Abstention) {
+	for _, to := range requests {
+		abstention.ID = to.id
+		h.reply(to, &abstention)
+	}
+}
+
+func (h *harness) buildLookupReply(to request) *clientwire.LookupReply {
+	reply := &clientwire.LookupReply{
+		ID: to.id, Replicas: testReplicas, AddressBookVersion: h.addressBookVersion, NextEpochID: 1, EpochCount: 1,
+		Placements: []clientwire.Placement{{Committee: "payments", Epoch: max(to.message.(*clientwire.Lookup).Key.Epoch, 1), Stripes: topology.Stripes{0}}},
+	}
+	for id := range topology.NodeID(2 * testReplicas) {
+		reply.Nodes = append(reply.Nodes, clientwire.Node{ID: id, Endpoint: id.String(), MinKeyGeneration: h.minKeyGenerations[id]})
+	}
+	return reply
+}
+
+func (h *harness) answerLookups(requests []request) {
+	for _, to := range requests {
+		h.reply(to, h.buildLookupReply(to))
+	}
+}
+
+func (h *harness) closeLinks(requests []request) {
+	for _, to := range requests {
+		h.HandleClose(to.link, fmt.Errorf("dial %s: connection refused", to.link.Endpoint))
+		h.endEvent()
+	}
+}
+
+func selectRequests[T clientwire.Message](requests []request) []request {
+	return slices.DeleteFunc(slices.Clone(requests), func(sent request) bool {
+		_, matches := sent.message.(T)
+		return !matches
+	})
+}

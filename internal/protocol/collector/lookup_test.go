@@ -1,0 +1,164 @@
+package collector
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+func TestCallsShareALookupThatEndsAtItsFirstReply(t *testing.T) {
+	h := newHarness(t, 0, testReplicas)
+	h.startCalls(10)
+	lookups := h.takeRequests()
+	requireEqual(t, "the number of lookup requests", len(lookups), lookupFanOut)
+	h.answerLookups(lookups[2:])
+	requireEqual(t, "the number of open attempts", h.CountOpenAttempts(), 10)
+}
+
+func TestLookupFindsTheOneVerifierThatAnswers(t *testing.T) {
+	h := newConnectedHarness(t)
+	call := h.startCallInEpoch(2, true, time.Minute)
+	for h.CountOpenAttempts() == 0 {
+		// Node 7 is no seed, and has never been asked.
+		h.answerLookups(slices.DeleteFunc(h.waitForRequests(), func(to request) bool { return h.getNode(to.link) != 7 }))
+	}
+	h.answerRounds(1, clientwire.LoadNormal)
+	h.requireReason(call, certificate.ReasonQuorumMet)
+}
+
+func TestUnknownCommitteeIsAHoldAtOnce(t *testing.T) {
+	h := newConnectedHarness(t)
+	call := h.startCallInEpoch(2, false, time.Minute)
+	h.abstain(h.takeRequests()[:1], clientwire.Abstention{Reason: certificate.ReasonUnknownCommittee})
+	h.requireReason(call, certificate.ReasonUnknownCommittee)
+}
+
+func TestRejectedLookupIsReportedAlthoughASeedIsDown(t *testing.T) {
+	h := newHarness(t, testReplicas, testReplicas)
+	call := h.startCall(true, time.Minute)
+	lookups := h.takeRequests()
+	h.abstain(lookups[:2], rejection)
+	h.closeLinks(lookups[2:])
+	requireError(t, call, ErrRejected)
+}
+
+func TestOneRejectedLookupDoesNotEndACall(t *testing.T) {
+	h := newHarness(t, testReplicas, testReplicas)
+	call := h.startCall(false, time.Minute)
+	lookups := h.takeRequests()
+	h.abstain(lookups[:2], noMajority)
+	h.abstain(lookups[2:], rejection)
+	h.requireReason(call, certificate.ReasonNoMajority)
+}
+
+func TestSmallGroupSizeNeedsConfirmation(t *testing.T) {
+	h := newHarness(t, 0, testReplicas)
+	claimOneReplica := func(lookups []request) {
+		for _, to := range lookups {
+			reply := h.buildLookupReply(to)
+			reply.Replicas = 1
+			h.reply(to, reply)
+		}
+	}
+	call := h.startCall(false, time.Minute)
+	lookups := h.takeRequests()
+	claimOneReplica(lookups[:2])
+	h.closeLinks(lookups[2:])
+	if call.err == nil || !strings.Contains(call.err.Error(), `set "replicas"`) {
+		t.Fatalf("the call has result %+v and error %v, expected an error that names the setting", call.result, call.err)
+	}
+	for h.startCall(true, time.Minute); h.CountOpenAttempts() == 0; {
+		claimOneReplica(h.waitForRequests())
+	}
+	requireEqual(t, "the number of claimants", len(h.Directory.claimants) >= 3, true)
+}
+
+func TestMisroutedCallLooksItsEpochUpAgain(t *testing.T) {
+	h := newConnectedHarness(t)
+	call := h.startCall(true, time.Minute)
+	h.abstain(h.takeRequests(), clientwire.Abstention{IsMisrouted: true})
+	for _, to := range h.waitForRequests() {
+		reply := h.buildLookupReply(to)
+		reply.Placements[0].Stripes = topology.Stripes{1}
+		h.reply(to, reply)
+	}
+	requests := h.waitForRequests()
+	requireEqual(t, "the first owner", requests[0].link.Node, testReplicas)
+	h.endorse(requests, clientwire.LoadNormal)
+	h.requireReason(call, certificate.ReasonQuorumMet)
+}
+
+func TestRefreshReadsAllPages(t *testing.T) {
+	h := newHarness(t, testReplicas, testReplicas)
+	outcome := errors.New("done was not called")
+	h.Refresh(func(err error) { outcome = err })
+	for page := range uint32(3) {
+		to := h.takeRequests()[0]
+		requireEqual(t, "FirstEpochID", to.message.(*clientwire.Lookup).FirstEpochID, page)
+		reply := h.buildLookupReply(to)
+		reply.NextEpochID, reply.EpochCount = page+1, 3
+		h.reply(to, reply)
+	}
+	h.requireNoError(outcome)
+}
+
+// A revoked node that still runs answers first, and hides the address book that revokes it.
+func TestRevokedNodeCannotHideItsRevocation(t *testing.T) {
+	for _, isCoordinated := range []bool{false, true} {
+		for revoked := range topology.NodeID(testReplicas) {
+			h := newHarness(t, testReplicas, 1)
+			h.IsCoordinated, h.Directory.seeds = isCoordinated, []string{revoked.String()}
+			interval := minRefreshInterval
+			if isCoordinated {
+				interval = maxRefreshInterval // a coordinator's response has no address book version
+			}
+			for range 10 {
+				h.startCall(false, time.Minute)
+				h.answerAsMeshThatRevoked(revoked)
+				h.advanceTime(interval)
+			}
+			if h.Directory.CheckKey(revoked, 0) == nil {
+				t.Fatalf("isCoordinated %t: the client still trusts %s after 10 refresh intervals", isCoordinated, revoked)
+			}
+			h.startCall(false, time.Minute)
+			h.startCallInEpoch(2, false, time.Minute)
+			for _, to := range h.takeRequests() {
+				if to.link.isConnected && to.link.Node == revoked {
+					t.Errorf("isCoordinated %t: %T went to %s on the connection with its revoked key", isCoordinated, to.message, revoked)
+				}
+			}
+		}
+	}
+}
+
+func (h *harness) answerAsMeshThatRevoked(revoked topology.NodeID) {
+	for len(h.requests) > 0 {
+		requests := h.takeRequests()
+		if index := slices.IndexFunc(requests, func(to request) bool { return h.getNode(to.link) == revoked }); index > 0 {
+			requests[0], requests[index] = requests[index], requests[0]
+		}
+		for _, to := range requests {
+			h.addressBookVersion, h.minKeyGenerations = 2, map[topology.NodeID]topology.KeyGeneration{revoked: 2}
+			if h.getNode(to.link) == revoked {
+				h.addressBookVersion, h.minKeyGenerations = 1, nil
+			}
+			switch _, isLookup := to.message.(*clientwire.Lookup); {
+			case h.Directory.CheckKey(h.getNode(to.link), 0) != nil:
+				h.closeLinks([]request{to})
+			case isLookup:
+				h.answerLookups([]request{to})
+			case to.message == nil:
+				h.deliverFrame(to.link, codec.Append(nil, &clientwire.Response{ID: to.id, Result: &certificate.Result{Verdict: certificate.VerdictAccept}}))
+			default:
+				h.endorse([]request{to}, clientwire.LoadNormal)
+			}
+		}
+	}
+}
