@@ -71,6 +71,9 @@ func addLoadFlags(command *cobra.Command, c *loadgen.Config) {
 	flags.IntVar(&c.CommitteeCount, "committees", c.CommitteeCount, "committees that carry the valid load")
 	flags.IntVar(&c.SignerCount, "signers", c.SignerCount, "honest signers")
 	flags.IntVar(&c.StripeCount, "stripe-count", c.StripeCount, "stripes per committee (default: the registry's)")
+	flags.IntVar(&c.AgedEpochCount, "aged-epochs", 0, "first register, seal and prune this many earlier epochs of the committees, a day's worth at a time")
+	flags.DurationSliceVar(&c.RolloverOffsets, "rollover-at", nil, "`offsets` in the timed part, in ascending order, at which all committees start their next epoch")
+	flags.DurationVar(&c.RolloverLead, "rollover-lead", c.RolloverLead, "how long before a rollover its epochs are registered")
 	flags.Float64Var(&c.RecheckShare, "recheck-share", c.RecheckShare, "re-checks per new certificate")
 	flags.Float64Var(&c.ConflictRate, "conflict-rate", c.ConflictRate, "contested keys per second")
 	flags.IntVar(&c.EquivocatorCommitteeCount, "equivocator-committees", c.EquivocatorCommitteeCount,

@@ -2,6 +2,7 @@ package loadgen_test
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -44,20 +47,26 @@ func TestSpraysOnOneMesh(t *testing.T) {
 	}
 }
 
-func TestCheckMergesShardsAndFailsOnViolation(t *testing.T) {
-	t.Parallel()
-	mesh := meshtest.StartMesh(t, 10)
+// runShards runs two shards at once, and returns the paths of their histories.
+func runShards(t *testing.T, mesh *meshtest.Mesh, arguments ...string) []string {
 	paths := []string{filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "history")}
 	startAt := fmt.Sprint(time.Now().Unix() + 10)
 	var shards sync.WaitGroup
 	for index, path := range paths {
 		shards.Go(func() {
 			t.Run("shard", func(t *testing.T) {
-				runLoad(t, mesh, 100, "--shard", fmt.Sprintf("%d/2", index), "--start-at", startAt, "--history", path)
+				runLoad(t, mesh, 100, append([]string{"--shard", fmt.Sprintf("%d/2", index), "--start-at", startAt, "--history", path}, arguments...)...)
 			})
 		})
 	}
 	shards.Wait()
+	return paths
+}
+
+func TestCheckMergesShardsAndFailsOnViolation(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	paths := runShards(t, mesh)
 	var report history.Report
 	meshtest.RunCommand(t, 0, "check", "--json", "--affected-nodes=node-7", paths[0], paths[1]).DecodeJSON(&report)
 	if report.AcceptedCount != 200 || report.Affected.Count == 0 || report.Kinds["conflict"].RefusedCount == 0 {
@@ -70,4 +79,42 @@ func TestCheckMergesShardsAndFailsOnViolation(t *testing.T) {
 	recorded.Operations[index].Verdict = certificate.VerdictAccept
 	meshtest.RequireNoError(t, recorded.WriteFile(paths[1]))
 	meshtest.RunCommand(t, 1, "check", paths[0], paths[1]).RequireText("VIOLATION false-acceptance")
+}
+
+func TestShardsRollOverOnAgedMesh(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	paths := runShards(t, mesh, "--aged-epochs=50", "--rollover-at=300ms,700ms", "--rollover-lead=300ms")
+	var report history.Report
+	meshtest.RunCommand(t, 0, "check", "--json", paths[0], paths[1]).DecodeJSON(&report)
+	if report.AcceptedCount != 200 {
+		t.Errorf("expected 200 acceptances:\n%s", &report)
+	}
+
+	recorded, err := history.ReadFile(paths[1])
+	meshtest.RequireNoError(t, err)
+	countsByEpoch, lastGroups := map[uint64]int{}, map[topology.GroupID]bool{}
+	for _, operation := range recorded.Operations {
+		if epoch := recorded.Committees[operation.Committee].Epoch; operation.Kind == history.KindNew {
+			countsByEpoch[epoch]++
+			lastGroups[operation.Group] = lastGroups[operation.Group] || epoch == 6
+		}
+	}
+	if expected := map[uint64]int{4: 30, 5: 40, 6: 30}; !maps.Equal(countsByEpoch, expected) {
+		t.Errorf("new certificates by epoch are %v, expected %v", countsByEpoch, expected)
+	}
+	if !lastGroups[0] || !lastGroups[1] {
+		t.Errorf("the last epoch's operations have groups %v, expected both", lastGroups)
+	}
+
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	for _, committee := range recorded.Committees[:20] {
+		for number := uint64(1); number <= 6; number++ {
+			epoch := state.FindEpoch(committee.Name, number)
+			if epoch == nil || epoch.IsPruned(registry.AllRounds) != (number <= 3) {
+				t.Fatalf("committee %q epoch %d is %+v, expected epochs 1 to 3 pruned and 4 to 6 live", committee.Name, number, epoch)
+			}
+		}
+	}
 }

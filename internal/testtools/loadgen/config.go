@@ -28,6 +28,7 @@ const (
 	// maxRequestsPerShard keeps a shard under about 40 GB of signatures.
 	maxRequestsPerShard = 50_000_000
 	maxPopulation       = 1_000_000
+	maxAgedEpochCount   = 100_000_000
 )
 
 // Config describes a run. Rates and counts are totals over all shards.
@@ -48,6 +49,13 @@ type Config struct {
 	SignerCount    int
 	// StripeCount is 0 for the registry's default.
 	StripeCount int
+	// AgedEpochCount epochs are registered, sealed and pruned before the run. It is
+	// rounded up to a multiple of CommitteeCount.
+	AgedEpochCount int
+	// RolloverOffsets are the times in the timed part at which every committee of the
+	// valid load starts its next epoch, which is registered RolloverLead earlier.
+	RolloverOffsets []time.Duration
+	RolloverLead    time.Duration
 
 	// ConflictRate is the number of contested keys per second.
 	ConflictRate float64
@@ -84,7 +92,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Rate: 1000, Duration: 10 * time.Second, WarmUp: 500 * time.Millisecond, Timeout: 30 * time.Second, Seed: 1,
-		ClientCount: 16, CommitteeCount: 2000, SignerCount: 20_000,
+		ClientCount: 16, CommitteeCount: 2000, SignerCount: 20_000, RolloverLead: 3 * time.Second,
 		ConflictRate: 1, MaxConflictGap: 500 * time.Millisecond, EquivocatorCommitteeCount: 3,
 		RecheckShare: 0.05, SprayCount: 5000, SprayAt: time.Second, ShardCount: 1,
 	}
@@ -107,6 +115,8 @@ func (c *Config) Validate() error {
 		validateRange("re-check share", c.RecheckShare, 0, 1),
 		validateRange("shard count", c.ShardCount, 1, 10_000),
 		validateRange("shard index", c.ShardIndex, 0, c.ShardCount-1),
+		validateRange("aged epoch count", c.AgedEpochCount, 0, maxAgedEpochCount),
+		c.validateRollovers(),
 		c.validateSpray(),
 	)
 	if err != nil {

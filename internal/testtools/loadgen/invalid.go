@@ -93,7 +93,7 @@ func (p *planner) planClonesAndForgeries() (requests []request) {
 	for index := range p.config.countPerShard(rate, p.config.Duration) {
 		offset := p.config.computeOffset(index, rate)
 		clone := p.newQuorumRequest(history.KindClone, offset, p.addKey(chooseElement(p.random, p.population.cloneCommittees)))
-		forgery := p.newQuorumRequest(history.KindForgery, offset, p.addKey(int(p.zipf.Uint64())))
+		forgery := p.newQuorumRequest(history.KindForgery, offset, p.addKey(p.chooseCommittee(offset)))
 		for forgedCount := 1 + p.random.IntN(spareCount+1); forgery.forged.Count() < forgedCount; {
 			forgery.forged |= forgery.valid & (1 << p.random.IntN(memberCount))
 		}

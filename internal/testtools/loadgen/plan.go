@@ -115,8 +115,8 @@ func (p *planner) newQuorumRequest(kind history.Kind, offset time.Duration, subj
 }
 
 // planSchedule returns new certificates and their re-checks for duration, merged
-// with extras, in send order.
-func (p *planner) planSchedule(duration time.Duration, extras []request) []request {
+// with extras, in send order. The schedule begins at start, relative to the timed part.
+func (p *planner) planSchedule(start, duration time.Duration, extras []request) []request {
 	slices.SortStableFunc(extras, func(a, b request) int { return cmp.Compare(a.offset, b.offset) })
 	newCount := p.config.countPerShard(p.config.Rate, duration)
 	recheckShare := p.config.RecheckShare + p.config.DirectShare
@@ -128,7 +128,7 @@ func (p *planner) planSchedule(duration time.Duration, extras []request) []reque
 		for len(extras) > 0 && extras[0].offset <= offset {
 			requests, extras = append(requests, extras[0]), extras[1:]
 		}
-		subject := p.addKey(int(p.zipf.Uint64()))
+		subject := p.addKey(p.chooseCommittee(start + offset))
 		requests = append(requests, p.newQuorumRequest(history.KindNew, offset, subject))
 		if draw := p.random.Float64(); draw < recheckShare {
 			earlier := subject - uint32(p.random.IntN(min(index, recheckWindow)+1))

@@ -57,7 +57,8 @@ func newPopulation(config *Config, runID string) *population {
 		p.honestSigners = append(p.honestSigners, p.addSigner(p.chooseHost(index%len(p.hosts))))
 	}
 	for range config.CommitteeCount {
-		p.addCommittee(p.chooseIndependentSigners())
+		committee := p.addCommittee(p.chooseIndependentSigners())
+		p.Committees[committee].Epoch += uint64(config.getAgedDayCount())
 	}
 	p.vacancies = p.random.Perm(config.CommitteeCount)
 	for index := range cloneCommitteeCount {

@@ -13,12 +13,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 const (
 	// controlTimeout bounds one call to one verifier, which may be paused.
-	controlTimeout      = 3 * time.Second
+	controlTimeout = 3 * time.Second
+	// registrationTimeout applies to each year of the mesh's age.
 	registrationTimeout = 10 * time.Minute
 	pollInterval        = 200 * time.Millisecond
 	// connectConcurrency is the number of clients that open connections at once.
@@ -35,13 +37,12 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	if err != nil {
 		return nil, err
 	}
-	defer administrator.Close()
 	clientConfig, err := client.LoadConfig(deployment.GetClientDirectory(meshDirectory))
 	if err != nil {
 		return nil, err
 	}
 	clientConfig.Coordinated = config.Coordinated
-	run := &Run{progress: progress, endpoints: clientConfig.Endpoints}
+	run := &Run{progress: progress, administrator: administrator, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
 	if run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config); err != nil {
 		return nil, err
@@ -49,7 +50,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	if run.control, err = client.New(clientConfig); err != nil {
 		return nil, err
 	}
-	if err = run.registerPopulation(ctx, administrator); err == nil {
+	if err = run.registerPopulation(ctx); err == nil {
 		err = run.connectClients(ctx, administrator.CA())
 	}
 	if err != nil {
@@ -59,24 +60,31 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	return run, nil
 }
 
-func (r *Run) registerPopulation(ctx context.Context, administrator *admin.Admin) error {
-	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+func (r *Run) registerPopulation(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout*time.Duration(1+r.config.getAgedDayCount()/365))
 	defer cancel()
 	if !r.config.StartAt.IsZero() {
 		ctx, cancel = context.WithDeadline(ctx, r.config.StartAt)
 		defer cancel()
 	}
 	if r.config.ShardIndex == 0 {
-		fmt.Fprintf(r.progress, "Registering %d committees and %d lineage IDs\n", len(r.History.Committees), len(r.History.Lineage))
-		// The warnings are about the clone committees, which lack a quorum on purpose.
-		if _, err := administrator.Apply(ctx, r.BuildUpdate()); err != nil {
+		fmt.Fprintf(r.progress, "Registering %d committees and %d lineage IDs\n", len(r.listInitialCommittees()), len(r.History.Lineage))
+		if err := r.registerEpochs(ctx); err != nil {
 			return fmt.Errorf("register the committees before the start: %w", err)
 		}
 	}
+	if err := r.waitForPlacements(ctx, r.listInitialCommittees()); err != nil {
+		return err
+	}
+	r.waitForRegistryGossip(ctx)
+	return nil
+}
+
+// waitForPlacements appends the placements of committees to r.stripes.
+func (r *Run) waitForPlacements(ctx context.Context, committees []history.Committee) error {
 	for {
-		err := r.tryEndpoints(ctx, r.fetchTopology)
+		err := r.tryEndpoints(ctx, func(ctx context.Context, endpoint string) error { return r.fetchTopology(ctx, endpoint, committees) })
 		if err == nil {
-			r.waitForRegistryGossip(ctx)
 			return nil
 		}
 		if SleepUntil(ctx, time.Now().Add(pollInterval)) != nil {
@@ -85,30 +93,34 @@ func (r *Run) registerPopulation(ctx context.Context, administrator *admin.Admin
 	}
 }
 
-// fetchTopology fails unless the verifier knows the placement of every committee.
-func (r *Run) fetchTopology(ctx context.Context, endpoint string) error {
+// fetchTopology fails unless the verifier knows the placements of committees.
+func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []history.Committee) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	placements := make(map[string]topology.Stripes)
+	placements := make(map[admin.EpochName]topology.Stripes)
+	// The first call skips an old mesh's history. A later one reads what was registered since.
+	request := &qcmeshv1.GetTopologyRequest{PlacementOffset: r.epochCount, CurrentOnly: r.stripes == nil}
 	var response *qcmeshv1.GetTopologyResponse
-	for response == nil || response.NextPlacementOffset < response.EpochCount {
-		request := &qcmeshv1.GetTopologyRequest{PlacementOffset: response.GetNextPlacementOffset(), CurrentOnly: true}
+	for ; response == nil || response.NextPlacementOffset < response.EpochCount; request.PlacementOffset = response.NextPlacementOffset {
 		var err error
 		if response, err = r.control.Service(endpoint).GetTopology(ctx, request); err != nil {
 			return err
 		}
 		for _, placement := range response.Placements {
+			name := admin.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
 			for _, group := range placement.Groups {
-				placements[placement.Committee] = append(placements[placement.Committee], topology.GroupID(group))
+				placements[name] = append(placements[name], topology.GroupID(group))
 			}
 		}
 	}
-	r.stripes = make([]topology.Stripes, len(r.History.Committees))
-	for index, committee := range r.History.Committees {
-		if r.stripes[index] = placements[committee.Name]; r.stripes[index] == nil {
-			return fmt.Errorf("%s does not know committee %q", endpoint, committee.Name)
+	stripes := make([]topology.Stripes, len(committees))
+	for index, committee := range committees {
+		stripes[index] = placements[admin.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]
+		if stripes[index] == nil {
+			return fmt.Errorf("%s does not know committee %q epoch %d", endpoint, committee.Name, committee.Epoch)
 		}
 	}
+	r.stripes, r.epochCount = append(r.stripes, stripes...), response.EpochCount
 	r.History.Replicas, r.History.GroupCount = int(response.Replicas), len(response.Nodes)/int(response.Replicas)
 	return nil
 }

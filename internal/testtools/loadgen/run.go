@@ -10,9 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
@@ -27,11 +30,14 @@ const (
 type Run struct {
 	*Workload
 
-	progress  io.Writer
-	control   *client.Client // for every call but Verify
-	clients   []*client.Client
-	endpoints []string           // by node ID
-	stripes   []topology.Stripes // by committee
+	progress      io.Writer
+	administrator *admin.Admin
+	control       *client.Client // for every call but Verify
+	clients       []*client.Client
+	endpoints     []string           // by node ID, unless a group is retired
+	stripes       []topology.Stripes // by committee, without the rollovers' until the timed part has ended
+	// epochCount is the registry's when stripes was last extended.
+	epochCount uint32
 
 	listingsMutex sync.Mutex
 }
@@ -42,7 +48,7 @@ func (r *Run) Close() error {
 	for _, c := range r.clients {
 		err = errors.Join(err, c.Close())
 	}
-	return errors.Join(err, r.control.Close())
+	return errors.Join(err, r.control.Close(), r.administrator.Close())
 }
 
 // Execute sends the warm-up and the timed part, and completes the history with
@@ -68,11 +74,17 @@ func (r *Run) Execute(ctx context.Context) error {
 
 	fmt.Fprintf(r.progress, "Sending %d requests over %v\n", len(r.timed), r.config.Duration)
 	cpuBefore := getProcessCPUTime()
-	if err := r.SendTimed(ctx, start, r.Submit); err != nil {
+	timed, timedContext := errgroup.WithContext(ctx)
+	timed.Go(func() error { return r.registerRollovers(timedContext, start) })
+	timed.Go(func() error { return r.SendTimed(timedContext, start, r.Submit) })
+	if err := timed.Wait(); err != nil {
 		return err
 	}
 	r.History.GeneratorCPU = getProcessCPUTime() - cpuBefore
 	r.History.Usage = subtractUsage(r.fetchStatuses(ctx, controlTimeout), before)
+	if err := r.locateRolloverOperations(ctx); err != nil {
+		return err
+	}
 
 	// The registry group may be down on purpose, and the other answers still count.
 	if err := r.tryEndpoints(ctx, r.RecordListing); err != nil {
@@ -104,7 +116,7 @@ func (r *Run) tryEndpoints(ctx context.Context, attempt func(ctx context.Context
 // Submit is the SubmitFunc that sends a call to the mesh, from a random client.
 func (r *Run) Submit(call *Call) {
 	sender := r.clients[rand.IntN(len(r.clients))]
-	call.Operation.Group = r.stripes[call.Operation.Committee].Locate(call.Certificate.Key)
+	r.locateOperation(call.Operation)
 	switch {
 	case call.request.direct:
 		node := topology.NodeID(rand.IntN(len(r.endpoints)))

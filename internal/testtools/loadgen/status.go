@@ -68,14 +68,15 @@ func (r *Run) waitForRegistryGossip(ctx context.Context) {
 func subtractUsage(after, before []*qcmeshv1.GetStatusResponse) (nodes []history.NodeUsage) {
 	for node := range after {
 		start, end := before[node].GetUsage(), after[node].GetUsage()
-		if start == nil || end == nil {
+		id, err := topology.ParseNodeID(after[node].GetNodeId())
+		if start == nil || end == nil || err != nil {
 			continue
 		}
 		if before[node].BootId != after[node].BootId {
 			start = new(qcmeshv1.Usage)
 		}
 		nodes = append(nodes, history.NodeUsage{
-			Node:                  topology.NodeID(node),
+			Node:                  id,
 			CPUSeconds:            end.CpuSeconds - start.CpuSeconds,
 			PeerMessageCount:      end.SentPeerMessageCount - start.SentPeerMessageCount,
 			SyncCount:             end.SyncCount - start.SyncCount,

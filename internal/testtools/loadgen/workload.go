@@ -70,17 +70,18 @@ func (w *Workload) planRequests() {
 	if config.Spray != SprayNone {
 		sprayedCommittee = population.addContestedCommittee(allMembers)
 	}
+	population.addRolloverEpochs(config)
 
 	planner := newPlanner(config, population)
 	invalid := planner.planClonesAndForgeries()
 	for index := config.ShardIndex; index < len(conflicts); index += config.ShardCount {
 		invalid = append(invalid, planner.planConflict(conflicts[index])...)
 	}
-	w.warmUp = planner.planSchedule(config.WarmUp, nil)
+	w.warmUp = planner.planSchedule(-config.WarmUp, config.WarmUp, nil)
 	for index := range w.warmUp {
 		w.warmUp[index].kind = history.KindUntimed
 	}
-	w.timed = planner.planSchedule(config.Duration, invalid)
+	w.timed = planner.planSchedule(0, config.Duration, invalid)
 	if config.Spray != SprayNone {
 		spray := planner.planSpray(sprayedCommittee)
 		w.timed, w.sprayCount = append(w.timed, spray...), len(spray)
@@ -138,27 +139,37 @@ func deriveDigest(committee uint32, round uint64, id history.DigestID) certifica
 	return digest
 }
 
-// BuildUpdate returns the lineage and the committees to register.
+// BuildUpdate returns the lineage, and the epochs that are live at the start.
 func (w *Workload) BuildUpdate() *registry.Update {
-	findIDs := func(indexes []int) (ids []string) {
-		for _, index := range indexes {
-			ids = append(ids, w.History.Lineage[index].ID)
-		}
-		return ids
-	}
-	update := new(registry.Update)
+	update := &registry.Update{Committees: w.buildCommittees(w.listInitialCommittees())}
 	for index, declaration := range w.History.Lineage {
 		update.Lineage = append(update.Lineage, registry.Declaration{
-			ID: declaration.ID, Parents: findIDs(declaration.Parents), PublicKey: w.keys[index].publicKey,
-		})
-	}
-	for _, committee := range w.History.Committees {
-		update.Committees = append(update.Committees, registry.Committee{
-			Name: committee.Name, Epoch: committee.Epoch, Threshold: committee.Threshold,
-			Members: findIDs(committee.Members), StripeCount: w.config.StripeCount,
+			ID: declaration.ID, Parents: w.findIDs(declaration.Parents), PublicKey: w.keys[index].publicKey,
 		})
 	}
 	return update
+}
+
+func (w *Workload) listInitialCommittees() []history.Committee {
+	return w.History.Committees[:w.config.getFirstRolloverCommittee(w.History.Committees)]
+}
+
+func (w *Workload) buildCommittees(committees []history.Committee) (definitions []registry.Committee) {
+	for _, committee := range committees {
+		definitions = append(definitions, registry.Committee{
+			Name: committee.Name, Epoch: committee.Epoch, Threshold: committee.Threshold,
+			Members: w.findIDs(committee.Members), StripeCount: w.config.StripeCount,
+		})
+	}
+	return definitions
+}
+
+// findIDs returns the IDs at indexes into History.Lineage.
+func (w *Workload) findIDs(indexes []int) (ids []string) {
+	for _, index := range indexes {
+		ids = append(ids, w.History.Lineage[index].ID)
+	}
+	return ids
 }
 
 // fillCertificate overwrites output with the certificate of r. The signatures
