@@ -50,7 +50,7 @@ func readMarkPage(t *testing.T, scan *markScan, token string, limit int, rounds 
 
 func TestMarkScanFollowsRelocatedRecords(t *testing.T) {
 	store, scan := openMarkedStore(t, 1)
-	store.Prune(map[uint32]uint64{1: markedRoundCount})
+	store.Prune(storage.KeySet{{FirstSpace: 1, LastSpace: 1, ThroughRound: markedRoundCount}})
 	for isRemoved := false; !isRemoved; time.Sleep(time.Millisecond) {
 		isRemoved = true
 		if err := store.ReadRecords([]storage.Position{0}, func(storage.Key, []byte) { isRemoved = false }); err != nil {

@@ -47,7 +47,7 @@ func (s *Store) replaceRuns(inputs []*run) error {
 			if len(writer.entries) == 0 && s.isClosing() {
 				return errClosed
 			}
-			if pruned.containsKey(next.getKey()) {
+			if pruned.Contains(next.getKey()) {
 				return nil
 			}
 			return writer.addEntry(next)

@@ -61,8 +61,9 @@
 //	"qcmeshkv" | version | store ID | journal salt | journal size (0 without a journal) |
 //	origin | checkpoint | prune pending |
 //	list of segments (base | end | salt | list of holes (start | end)) |
-//	list of runs (salt | entry count | space count) | list of pruned ranges (space | round)
+//	list of runs (salt | entry count | space count) |
+//	list of pruned ranges (first space + 2^32 * number of further spaces | round)
 //
-// Version 2 lacks the three fields after the version, and pads batches to 512 bytes. Open keeps its
-// segments as they are, and starts a new one.
+// Version 2 lacks the three fields after the version, has one space per pruned range, and pads batches
+// to 512 bytes. Open keeps its segments as they are, and starts a new one.
 package storage

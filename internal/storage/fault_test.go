@@ -220,7 +220,7 @@ func TestPruneDeletesOnlyRangesThatAreDurable(t *testing.T) {
 	store := openMemoryStore(t, fileSystem)
 	defer store.closeStore()
 	requireNoError(t, load.writeBatches(store, 40, 12))
-	load.pruned = roundLimits{0: 1000, 1: 1000}
+	load.pruned = KeySet{{0, 1, 1000}}
 	var images []crashImage
 	fileSystem.setHook(func(operation, name string) error {
 		if operation == "remove" && strings.HasSuffix(name, ".log") {
@@ -229,7 +229,7 @@ func TestPruneDeletesOnlyRangesThatAreDurable(t *testing.T) {
 		}
 		return nil
 	})
-	store.Prune(roundLimits{0: 1000})
+	store.Prune(KeySet{{0, 0, 1000}})
 	store.waitForPrune(load.pruned)
 	fileSystem.setHook(nil)
 	requireEqual(t, "several segments were removed", len(images) > 2, true)

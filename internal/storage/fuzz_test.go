@@ -21,7 +21,7 @@ func FuzzManifest(f *testing.F) {
 		origin:   OriginSalvaged,
 		segments: []segment{{end: 900, holes: []hole{{100, 200}}}, {base: 1024, end: 1024}},
 		runs:     []*run{{entryCount: 3, spaceCount: 1}},
-		pruned:   roundLimits{4: 5},
+		pruned:   KeySet{{4, 6, 5}},
 	})
 	f.Add(seed[:len(seed)-checksumSize])
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -53,7 +53,7 @@ func (s *Store) GetCopy(key Key) ([]byte, error) {
 func (s *Store) findValue(key Key, mode readMode, buffers *readBuffers) ([]byte, error) {
 	for {
 		before := s.manifest.Load()
-		latest, found, err := s.findEntry(key, s.pruned, mode, &buffers.block)
+		latest, found, err := s.findEntry(key, s.getPruned(), mode, &buffers.block)
 		if !found {
 			return nil, err
 		}
@@ -91,18 +91,18 @@ func (s *Store) HasStoredRecently(key Key, fingerprint uint64) bool {
 func (s *Store) GetFingerprint(key Key) (fingerprint uint64, found bool, err error) {
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
-	latest, found, err := s.findEntry(key, s.pruned, readBlocking, &buffers.block)
+	latest, found, err := s.findEntry(key, s.getPruned(), readBlocking, &buffers.block)
 	return latest.fingerprint, found, err
 }
 
-// findEntry returns the latest entry of key, unless key is in pruned, which it reads under mutex.
-func (s *Store) findEntry(key Key, pruned roundLimits, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
-	s.mutex.Lock()
-	isPruned, recent := pruned.containsKey(key), s.recent.findLatest(key)
-	s.mutex.Unlock()
-	if isPruned {
+// findEntry returns the latest entry of key, unless key is in pruned.
+func (s *Store) findEntry(key Key, pruned KeySet, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
+	if pruned.Contains(key) {
 		return entry{}, false, nil
 	}
+	s.mutex.Lock()
+	recent := s.recent.findLatest(key)
+	s.mutex.Unlock()
 	if recent != nil {
 		return *recent, true, nil
 	}

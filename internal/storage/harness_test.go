@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -118,10 +117,10 @@ func (s *testStore) commitAndWait() error {
 }
 
 // waitForPrune returns once the space of expected is freed, or the store has failed.
-func (s *testStore) waitForPrune(expected roundLimits) {
+func (s *testStore) waitForPrune(expected KeySet) {
 	waitUntil(s.t, "pruning has finished", func() bool {
 		current := s.manifest.Load()
-		return maps.Equal(current.pruned, expected) && !current.prunePending || s.getFailure() != nil
+		return slices.Equal(current.pruned, expected) && !current.prunePending || s.getFailure() != nil
 	})
 }
 
@@ -172,7 +171,7 @@ type put struct {
 type history struct {
 	puts         []put
 	durableCount int
-	pruned       roundLimits
+	pruned       KeySet
 }
 
 func (h *history) getLatest(count int) map[Key]int {
@@ -204,7 +203,7 @@ func (h *history) verifyPrefix(store *testStore) int {
 		value = bytes.Clone(value) // verifyLookups calls GetCached, which reuses the memory.
 		requireEqual(t, "value is nil", value == nil, fingerprint == 0)
 		store.verifyLookups(key, uint64(fingerprint), value)
-		if fingerprint == 0 && h.pruned.containsKey(key) {
+		if fingerprint == 0 && h.pruned.Contains(key) {
 			continue
 		}
 		if fingerprint != latest[key] {
@@ -240,13 +239,13 @@ type workload struct {
 }
 
 func newWorkload(seed, roundCount uint64) *workload {
-	return &workload{random: rand.New(rand.NewPCG(seed, 2)), roundCount: roundCount, history: history{pruned: roundLimits{}}}
+	return &workload{random: rand.New(rand.NewPCG(seed, 2)), roundCount: roundCount}
 }
 
 func (w *workload) copyHistory() history {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return history{puts: slices.Clip(w.puts), durableCount: w.durableCount, pruned: maps.Clone(w.pruned)}
+	return history{puts: slices.Clip(w.puts), durableCount: w.durableCount, pruned: w.pruned}
 }
 
 // generateKey mixes dense rounds, rounds spread over 64 bits, and a few frequently overwritten keys.
@@ -297,7 +296,7 @@ func (w *workload) writeBatches(store *testStore, batchCount, maxBatchSize int) 
 func (w *workload) pruneThrough(store *testStore, keys ...Key) {
 	w.mutex.Lock()
 	for _, key := range keys {
-		w.pruned.includeKey(key)
+		w.pruned = w.pruned.Union(KeySet{{key.Space, key.Space, key.Round}})
 	}
 	w.mutex.Unlock()
 	store.Prune(w.pruned)

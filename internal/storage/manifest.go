@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -32,27 +31,10 @@ type manifest struct {
 	checkpoint   Position  // The runs cover every record before it.
 	segments     []segment // Ascending and never empty. The last one is active.
 	runs         []*run    // Oldest first.
-	pruned       roundLimits
+	pruned       KeySet
 	prunePending bool // The space of the pruned ranges is not all freed yet.
 
 	frontiers map[uint32]frontier // By space, over all runs. Not stored.
-}
-
-// roundLimits is a set of keys: for each space, the rounds up to and including a limit.
-type roundLimits map[uint32]uint64
-
-func (l roundLimits) containsKey(key Key) bool {
-	limit, found := l[key.Space]
-	return found && key.Round <= limit
-}
-
-// includeKey raises a limit so that the set contains key, and reports whether that changed the set.
-func (l roundLimits) includeKey(key Key) bool {
-	if l.containsKey(key) {
-		return false
-	}
-	l[key.Space] = key.Round
-	return true
 }
 
 func (m *manifest) setRuns(runs []*run) {
@@ -159,8 +141,8 @@ func encodeManifest(m *manifest) []byte {
 		appendFields(listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
 	}
 	appendFields(uint64(len(m.pruned)))
-	for _, space := range slices.Sorted(maps.Keys(m.pruned)) {
-		appendFields(uint64(space), m.pruned[space])
+	for _, pruned := range m.pruned {
+		appendFields(uint64(pruned.LastSpace-pruned.FirstSpace)<<32|uint64(pruned.FirstSpace), pruned.ThroughRound)
 	}
 	return sealBlock(data, 0, 0, 0)
 }
@@ -208,6 +190,21 @@ func (d *fieldDecoder) readSegment(previousEnd Position) segment {
 	return result
 }
 
+func (d *fieldDecoder) readPrunedRanges() (pruned KeySet) {
+	var lowestSpace uint64
+	for range d.readCount("pruned range count", 0) {
+		spaces := d.readField("pruned spaces", 0, math.MaxUint64)
+		first := spaces & math.MaxUint32
+		last := first + spaces>>32
+		if d.err == nil && (first < lowestSpace || last > math.MaxUint32) {
+			d.err = newCorruptionError("manifest has pruned spaces %d to %d, expected a part of %d to %d", first, last, lowestSpace, uint32(math.MaxUint32))
+		}
+		pruned = pruned.appendRange(KeyRange{uint32(first), uint32(last), d.readField("pruned round", 0, math.MaxUint64)})
+		lowestSpace = last + 1
+	}
+	return pruned
+}
+
 func decodeManifest(block []byte) (*manifest, error) {
 	payload, valid := verifyBlock(block, 0, 0)
 	payload, hasMagic := bytes.CutPrefix(payload, []byte(manifestMagic))
@@ -215,7 +212,7 @@ func decodeManifest(block []byte) (*manifest, error) {
 		return nil, newCorruptionError("manifest of %d bytes has a wrong checksum or magic", len(block))
 	}
 	decoder := fieldDecoder{data: payload}
-	result := &manifest{version: decoder.readField("version", 1, math.MaxUint64), pruned: roundLimits{}}
+	result := &manifest{version: decoder.readField("version", 1, math.MaxUint64)}
 	switch result.version {
 	case unjournaledFormatVersion:
 	case formatVersion:
@@ -240,10 +237,7 @@ func decodeManifest(block []byte) (*manifest, error) {
 			spaceCount: int(decoder.readField("run space count", 1, maxRunEntryCount)),
 		})
 	}
-	for range decoder.readCount("pruned range count", 0) {
-		space := uint32(decoder.readField("pruned space", 0, math.MaxUint32))
-		result.pruned[space] = decoder.readField("pruned round", 0, math.MaxUint64)
-	}
+	result.pruned = decoder.readPrunedRanges()
 	if decoder.err != nil {
 		return nil, decoder.err
 	}

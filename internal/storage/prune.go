@@ -1,9 +1,6 @@
 package storage
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 const (
 	// Pruning rewrites a segment if less than maxLivePercent of it is live.
@@ -12,19 +9,20 @@ const (
 	relocationBatchSize = 256 << 10
 )
 
-// Prune drops, for each space in throughRound, the rounds up to and including the given one.
-// Get and GetFingerprint report those keys as absent from now on; scans may return their records
-// until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
-func (s *Store) Prune(throughRound map[uint32]uint64) {
+// Prune drops keys. Get and GetFingerprint report them as absent from now on; scans may return their
+// records until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
+func (s *Store) Prune(keys KeySet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for space, round := range throughRound {
-		if s.pruned.includeKey(Key{Space: space, Round: round}) {
-			s.pruneRequested = true
-			s.compactorSignal.notify()
-		}
+	if union := s.getPruned().Union(keys); !slices.Equal(union, s.getPruned()) {
+		s.pruned.Store(&union)
+		s.pruneRequested = true
+		s.compactorSignal.notify()
 	}
 }
+
+// getPruned returns the pruned keys, of which the manifest may still lack some.
+func (s *Store) getPruned() KeySet { return *s.pruned.Load() }
 
 // GetRelocationEnd returns how far a scan must continue to see the keys of the segments that
 // pruning has removed since Open: the end of the last record that was relocated from such a
@@ -77,7 +75,7 @@ func (s *Store) pruneIfRequested() error {
 		return nil
 	}
 	s.pruneRequested = false
-	pruned := maps.Clone(s.pruned)
+	pruned := s.getPruned()
 	s.mutex.Unlock()
 
 	// Sealing first makes the Puts before Prune durable before any effect of Prune is.
@@ -118,7 +116,7 @@ func (s *Store) findSparseSegments() ([]segment, error) {
 	current := s.manifest.Load()
 	liveSizes := make([]Position, len(current.segments))
 	err := mergeRuns(current.runs, func(live *entry) error {
-		if current.pruned.containsKey(live.getKey()) {
+		if current.pruned.Contains(live.getKey()) {
 			return nil
 		}
 		if index := current.findSegmentIndex(live.position); live.position >= current.segments[index].base {

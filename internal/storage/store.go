@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,6 @@ type Store struct {
 	buffer            logBuffer
 	recent            *recentIndex
 	origin            Origin
-	pruned            roundLimits
 	pruneRequested    bool
 	rotationRequested bool
 	flushTarget       uint64 // The highest argument of requestFlush.
@@ -39,6 +37,7 @@ type Store struct {
 	failure           error
 
 	// Written under mutex, and read without it.
+	pruned          atomic.Pointer[KeySet]
 	durable         atomic.Uint64 // A Position.
 	writtenEnd      atomic.Uint64 // A Position. The durable records after it are only in the journal.
 	durableSequence atomic.Uint64 // Entries of recent below it are durable.
@@ -75,7 +74,6 @@ func startStore(state *recovery, direct WritableFile, options Options) *Store {
 		reportedEnd:     state.end,
 		recent:          state.recent,
 		origin:          state.manifest.origin,
-		pruned:          roundLimits{},
 		pruneRequested:  state.manifest.prunePending,
 		writerSignal:    make(signal, 1),
 		flusherSignal:   make(signal, 1),
@@ -86,7 +84,7 @@ func startStore(state *recovery, direct WritableFile, options Options) *Store {
 		s.recent = newRecentIndex(state.end, options.limits.entryRetention)
 	}
 	s.progress.L = &s.mutex
-	maps.Copy(s.pruned, state.manifest.pruned)
+	s.pruned.Store(new(state.manifest.pruned))
 	active := state.manifest.getActiveSegment()
 	active.file = activeFile{active.file, active.base, s}
 	s.manifest.Store(state.manifest)

@@ -80,7 +80,7 @@ func TestRandomOperationsMatchMap(t *testing.T) {
 			key := load.generateKey()
 			value, err := store.Get(key)
 			requireEqual(t, "error", err, nil)
-			if latest[key] == 0 || load.pruned.containsKey(key) {
+			if latest[key] == 0 || load.pruned.Contains(key) {
 				requireEqual(t, "value is nil", value == nil, true)
 			} else if value == nil || !bytes.Equal(value, load.puts[latest[key]-1].value) {
 				t.Fatalf("Get(%v) does not return the value of Put %d", key, latest[key])
@@ -236,8 +236,8 @@ func TestRelocationEndCoversSupersedingRecord(t *testing.T) {
 	store.Put(Key{Space: 1}, 1, make([]byte, smallLimits.segmentSize))
 	requireNoError(t, store.commitAndWait())
 	secondEnd := store.Put(Key{Space: 1}, 2, nil)
-	store.Prune(roundLimits{0: 1})
-	store.waitForPrune(roundLimits{0: 1})
+	store.Prune(KeySet{{0, 0, 1}})
+	store.waitForPrune(KeySet{{0, 0, 1}})
 	requireNoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("the superseded record was not removed") }))
 	requireEqual(t, "relocation end", store.GetRelocationEnd(), secondEnd)
 }

@@ -30,7 +30,7 @@ type Store interface {
 	GetEnd() storage.Position
 	ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error)
 	ReadRecords(positions []storage.Position, visit func(key storage.Key, value []byte)) error
-	Prune(throughRound map[uint32]uint64)
+	Prune(keys storage.KeySet)
 	GetRelocationEnd() storage.Position
 }
 

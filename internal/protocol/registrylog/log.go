@@ -17,6 +17,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // Log is one node's part in the replication of the registry. It is the only
@@ -128,11 +129,9 @@ func (l *Log) pruneStore() {
 		return
 	}
 	l.pruneVersion = state.GetPruneVersion()
-	pruned := make(map[uint32]uint64)
+	var pruned storage.KeySet
 	for _, stored := range state.ListStoredPrunes() {
-		for id := stored.FirstID; id <= stored.LastID; id++ {
-			pruned[id] = stored.ThroughRound
-		}
+		pruned = append(pruned, storage.KeyRange{FirstSpace: stored.FirstID, LastSpace: stored.LastID, ThroughRound: stored.ThroughRound})
 	}
 	// A crash must not leave records deleted and the entry that seals them lost.
 	l.host.RunWhenDurable(func() { l.host.Store.Prune(pruned) })

@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -19,17 +18,17 @@ type logRecord struct {
 }
 
 // image is the content of a disk. Copies of an image share memory, so its
-// records and map are replaced, never modified.
+// records and ranges are replaced, never modified.
 type image struct {
 	records []logRecord
 	end     storage.Position
 	origin  storage.Origin
-	pruned  map[uint32]uint64
+	pruned  storage.KeySet
 }
 
 // findRecord returns the latest record of key, or nil.
 func (i *image) findRecord(key storage.Key) *logRecord {
-	if throughRound, isPruned := i.pruned[key.Space]; isPruned && key.Round <= throughRound {
+	if i.pruned.Contains(key) {
 		return nil
 	}
 	for index := len(i.records) - 1; index >= 0; index-- {
@@ -206,12 +205,8 @@ func (s *store) ReadRecords(positions []storage.Position, visit func(storage.Key
 	return nil
 }
 
-func (s *store) Prune(throughRound map[uint32]uint64) {
-	p, pruned := s.process, make(map[uint32]uint64)
-	maps.Copy(pruned, s.pruned)
-	for space, round := range throughRound {
-		pruned[space] = max(pruned[space], round)
-	}
+func (s *store) Prune(keys storage.KeySet) {
+	p, pruned := s.process, s.pruned.Union(keys)
 	s.pruned, p.disk.pruned = pruned, pruned
 	p.schedule(p.mesh.drawDuration(50*p.mesh.maxSyncDelay), func() {
 		if !s.isSyncBlocked {
