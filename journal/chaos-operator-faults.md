@@ -58,3 +58,7 @@ The same chaos code on the first release's protocol, with 10 nodes and one run p
 
 With the fixes for those in place, 5 of the first 24 seeds found a new fault. During a restore of the whole mesh, the registry group answered
 majority reads before the exported evidence was imported. `ListEvidence`, and so `evidence export`, returned a short list as complete.
+
+More kinds of fault make each one rarer: a default run now has about 1.5 power losses, where the 15 earlier kinds would give about 2.7. With direct
+votes, a server without the barrier was caught in 2 of 3 seeds, and one that votes before its write is durable in only 1 of 4. Weighting the
+power loss more heavily is untried.
