@@ -27,7 +27,10 @@ groups:
 
       - alert: QcmeshRequestsOnHold
         # Nodes stay ready during a partition, which QcmeshNoMajority therefore misses.
-        expr: sum by (job, group, reason) (rate(qcmesh_verdicts_total{reason=~"no_majority|overloaded"}[1m])) > 0
+        # One recovering owner abstains with no_majority while its group decides, so that reason is not taken from votes.
+        expr: >-
+          sum by (job, group, reason) (rate(qcmesh_verdicts_total{reason=~"no_majority|overloaded|rollback_detected"}[1m])) > 0
+          or sum by (job, group, reason) (rate(qcmesh_votes_total{reason="overloaded"}[1m])) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
