@@ -209,6 +209,7 @@ func (c *connection) pushReply(frame []byte, observe func()) {
 				c.closeWithError(err)
 			}
 			clear(frame) // exposes a collector that retains the bytes
+			s.runSignatureCheck()
 		})
 		s.current = nil
 	})

@@ -57,6 +57,7 @@ const (
 	repairedRegistryLog
 	brokenConnection
 	auditedGroup
+	batchedReceipt
 	situationCount
 )
 
@@ -113,6 +114,7 @@ var situationNames = [situationCount]string{
 	repairedRegistryLog:      "a client asked owners for a longer registry log",
 	brokenConnection:         "a connection broke during a call",
 	auditedGroup:             "a client audited a group that had restarted",
+	batchedReceipt:           "a receipt had a vote that shared its signature",
 }
 
 func (s Situation) String() string { return situationNames[s] }

@@ -36,6 +36,8 @@ type liars struct {
 	mesh  *mesh
 	nodes []*node
 	lies  lie
+	// changeSignedVote, if set, is applied to each vote for a receipt.
+	changeSignedVote func(*connection, *clientwire.Vote)
 }
 
 func (l *liars) isLying(c *connection, lies lie) bool {
@@ -105,6 +107,11 @@ func (l *liars) forgeLookupReply(request *clientwire.Lookup) *clientwire.LookupR
 // alter returns what is sent in place of an honest reply.
 func (l *liars) alter(c *connection, message clientwire.Message) clientwire.Message {
 	honest, isVote := message.(*clientwire.Vote)
+	if isVote && len(honest.Attestation) > 0 && l != nil && l.changeSignedVote != nil && slices.Contains(l.nodes, c.node) {
+		honest = new(*honest)
+		l.changeSignedVote(c, honest)
+		return honest
+	}
 	if !isVote || !l.isLying(c, falseVectors|falseProofs) {
 		return message
 	}

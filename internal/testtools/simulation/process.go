@@ -79,7 +79,7 @@ func startProcess(n *node, d *disk) *process {
 			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
-		Coordinator:   coordinator.Config{Signatures: cachingVerifier{}, WorkerCount: 2},
+		Coordinator:   coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
 		AddressBook:   d.addressBook,
 		KeyGeneration: d.keyGeneration,
 	}, p.getTime())

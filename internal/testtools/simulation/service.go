@@ -36,12 +36,14 @@ type service struct {
 	cuts []*cut
 	// isForgingProofs adds false proofs to the requests for votes.
 	isForgingProofs bool
+	asksForReceipts bool
 	exchangeLog
 }
 
 // serviceConfig is a Go client's configuration.
 type serviceConfig struct {
-	isCoordinated bool
+	isCoordinated   bool
+	asksForReceipts bool
 	// learnsReplicas leaves the group size out, as a config.json of the first release does.
 	learnsReplicas bool
 	// seeds are the configured endpoints. The default is every node.
@@ -60,7 +62,9 @@ func (m *mesh) addService(config serviceConfig) *service {
 	if config.learnsReplicas {
 		replicas = 0
 	}
-	return m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, replicas), config.isCoordinated)
+	s := m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, replicas), config.isCoordinated)
+	s.asksForReceipts = config.asksForReceipts
+	return s
 }
 
 func (m *mesh) startService(name string, directory *collector.Directory, isCoordinated bool) *service {
@@ -126,7 +130,7 @@ func (s *service) startCall(submitted submission, request *collector.Call) *call
 
 func (s *service) runCall(c *call, request *collector.Call) {
 	built := c.buildCertificate()
-	request.Certificate = &built
+	request.Certificate, request.IncludeReceipt = &built, s.asksForReceipts
 	request.Done = func(result *certificate.Result, err error) {
 		if (result == nil) == (err == nil) || errors.Is(err, collector.ErrRejected) && s.mesh.liars == nil || s.getTime().After(request.Deadline) {
 			reportViolation("the client's contract", "%s ended %s with %+v and %v, %v after its deadline", s, c.submission, result, err, s.getTime().Sub(request.Deadline))
@@ -136,6 +140,7 @@ func (s *service) runCall(c *call, request *collector.Call) {
 		if err != nil {
 			result = new(certificate.NewHold(certificate.ReasonNoMajority))
 		}
+		s.checkReceipt(c, result)
 		c.Respond(result)
 	}
 	s.openCalls = append(s.openCalls, c)

@@ -12,6 +12,7 @@ func (m *mesh) addServices() {
 	m.serviceRate = drawElement(m.random, 0, 0.7, 0.7, 0.9, 1)
 	for range 1 + m.random.IntN(3) {
 		s := m.addService(serviceConfig{isCoordinated: m.drawBool(0.15), learnsReplicas: m.drawBool(0.3)})
+		s.asksForReceipts = len(m.clients) == 1 && !s.collector.IsCoordinated
 		s.isForgingProofs = m.drawBool(0.1)
 		m.clients = append(m.clients, s)
 	}

@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+// resignWith returns a lie that changes an attestation and gives it a true signature.
+func resignWith(change func(*clientwire.Attestation)) func(*connection, *clientwire.Vote) {
+	return func(c *connection, vote *clientwire.Vote) {
+		var attested clientwire.Attestation
+		requireDecoded(vote.Attestation, codec.Decode(vote.Attestation, &attested))
+		signed := c.service.exchanges[vote.ID].buildCertificate()
+		attested.FillFromVote(&signed, c.service.mesh.layout, c.node.id, vote)
+		change(&attested)
+		attested.Vote.Signature, _ = computeSignature(&attested.Acceptance, &attested.Vote) // an invalid vote gets none
+		vote.Attestation = codec.Append(nil, &attested)
+	}
+}
+
+func omitSignature(_ *connection, vote *clientwire.Vote) { vote.Attestation = nil }
+
+// service.checkReceipt asserts that each receipt is valid.
+func TestMinorityOfFalseSignaturesSpoilsNoReceipt(t *testing.T) {
+	for name, lie := range map[string]func(*connection, *clientwire.Vote){
+		"missing":        omitSignature,
+		"truncated":      func(_ *connection, vote *clientwire.Vote) { vote.Attestation = vote.Attestation[:50] },
+		"another digest": resignWith(func(a *clientwire.Attestation) { a.Acceptance.HeadDigest[0]++ }),
+		"another node":   resignWith(func(a *clientwire.Attestation) { a.Vote.Node = (a.Vote.Node + 1) % 5 }),
+		"another mesh":   resignWith(func(a *clientwire.Attestation) { a.Acceptance.GenesisHash[0]++ }),
+		"another client": resignWith(func(a *clientwire.Attestation) { a.Acceptance.Client = "other" }),
+		"too few owners": resignWith(func(a *clientwire.Attestation) { a.Vote.Owners = a.Vote.Owners[:1] }),
+		"revokes the others": resignWith(func(a *clientwire.Attestation) {
+			for slot := range a.Vote.Owners {
+				if slot != int(a.Vote.Node) {
+					a.Vote.Owners[slot].MinKeyGeneration = math.MaxUint64
+				}
+			}
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				client := s.addConnectedService(serviceConfig{asksForReceipts: true})
+				s.addLiars(0)
+				s.liars.changeSignedVote = lie
+				for range 10 {
+					s.requireReason(client.submitOnce(s.moveToUnusedRound(certificateX)), certificate.ReasonQuorumMet)
+				}
+			})
+		})
+	}
+}
+
+func TestReceiptRequestHoldsWithoutAMajorityOfSignatures(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client := s.addConnectedService(serviceConfig{asksForReceipts: true})
+		s.liars = &liars{mesh: s.mesh, nodes: slices.Clone(s.nodes[:3]), changeSignedVote: omitSignature}
+		s.requireReason(client.submitOnce(s.moveToUnusedRound(certificateX)), certificate.ReasonNoMajority)
+	})
+}
