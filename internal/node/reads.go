@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"strconv"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -59,7 +60,7 @@ func buildEvidencePage(v *protocol.Verifier, offset int) *qcmeshv1.ListEvidenceR
 		}
 		add(proof.Evidence, proof.Stored)
 	}
-	for _, proof := range v.Log.ListUnloggedProofs() {
+	for _, proof := range v.Log.ListVerifiedProofs(math.MaxInt) {
 		add(proof, false)
 	}
 	return page

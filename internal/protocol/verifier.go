@@ -64,6 +64,8 @@ type Verifier struct {
 	// deferred has the messages whose dependency is still being pulled.
 	deferred     []deferredMessage
 	deferredSize uint64
+	// handleMessage is the method value of HandleMessage, which is allocated once.
+	handleMessage func(host.Peer, wire.Encoded)
 }
 
 type deferredMessage struct {
@@ -76,6 +78,7 @@ type deferredMessage struct {
 // Flush it and check Err.
 func New(config Config, now time.Time) *Verifier {
 	v := &Verifier{Host: host.New(config.Host, now), keyGeneration: config.KeyGeneration, lastTick: now}
+	v.handleMessage = v.HandleMessage
 	v.loadOwnStore(config)
 	v.stopIfRevoked()
 	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
@@ -138,6 +141,9 @@ func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
 		if len(v.deferred) < maxDeferredMessages {
 			v.deferred = append(v.deferred, deferredMessage{from, bytes.Clone(encoded), v.Now.Add(deferralTimeout)})
 		}
+		return
+	}
+	if v.Log.DeferMessage(from, message, encoded, v.handleMessage) {
 		return
 	}
 	v.Coordinator.Handle(from, message)

@@ -58,6 +58,8 @@ const (
 	// WorkCopy is part of a copy between nodes. It may compute or wait for long, and
 	// no request waits for it.
 	WorkCopy
+	// WorkProofs computes for milliseconds, so it must never run on the event loop.
+	WorkProofs
 )
 
 // Config holds a Host's immutable inputs.

@@ -1,10 +1,13 @@
 package registrylog
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -12,11 +15,14 @@ import (
 
 const maxBarrierResendInterval = time.Second
 
-// barrierState is a registry owner's progress on one pending fact. Every
+// entryBarriers is a registry owner's progress on the pending facts of one entry.
+// They need the same confirmations, so they share one tally per group. Every
 // registry owner tracks every barrier, so any of them can finish it, and each
 // barrier completes independently of the others.
-type barrierState struct {
-	id, size uint64
+type entryBarriers struct {
+	size          uint64
+	barriers      []*barrierState
+	completeCount int
 	// waiting has the groups that have not confirmed yet.
 	waiting  []groupTally
 	since    time.Time
@@ -24,46 +30,104 @@ type barrierState struct {
 	isSent   bool
 }
 
-type groupTally struct {
-	group topology.GroupID
-	tally quorum.Tally
+type barrierState struct {
+	id                uint64
+	waitingGroupCount int
 }
 
-func (b *barrierState) isComplete() bool { return len(b.waiting) == 0 }
+type groupTally struct {
+	group    topology.GroupID
+	tally    quorum.Tally
+	barriers []*barrierState
+}
+
+// searchGroup returns the index that group has or would have in the sorted e.waiting.
+func (e *entryBarriers) searchGroup(group topology.GroupID) (index int, found bool) {
+	return sort.Find(len(e.waiting), func(index int) int { return cmp.Compare(group, e.waiting[index].group) })
+}
+
+func (e *entryBarriers) addBarrier(pending *registry.Barrier) {
+	barrier := &barrierState{id: pending.ID}
+	for _, group := range pending.Groups {
+		index, found := e.searchGroup(group)
+		if !found {
+			e.waiting = slices.Insert(e.waiting, index, groupTally{group: group})
+		}
+		e.waiting[index].barriers = append(e.waiting[index].barriers, barrier)
+		barrier.waitingGroupCount++
+	}
+	e.barriers = append(e.barriers, barrier)
+	e.countIfComplete(barrier)
+}
+
+func (e *entryBarriers) countIfComplete(barrier *barrierState) {
+	if barrier.waitingGroupCount == 0 {
+		e.completeCount++
+	}
+}
+
+// removeMarked forgets the barriers whose markers are in the log.
+func (e *entryBarriers) removeMarked(state *registry.State) {
+	if state.CountBarriers(e.size) == len(e.barriers) {
+		return
+	}
+	isMarked := func(barrier *barrierState) bool { return !state.IsBarrierPending(barrier.id) }
+	e.barriers, e.completeCount = slices.DeleteFunc(e.barriers, isMarked), 0
+	for _, barrier := range e.barriers {
+		e.countIfComplete(barrier)
+	}
+	for index := range e.waiting {
+		e.waiting[index].barriers = slices.DeleteFunc(e.waiting[index].barriers, isMarked)
+	}
+	e.waiting = slices.DeleteFunc(e.waiting, func(waiting groupTally) bool { return len(waiting.barriers) == 0 })
+}
 
 // hasDueMarker reports whether a complete barrier justifies an entry. For one
 // resend interval it waits for the other barriers of its entry: a request
 // usually needs them all, and each entry costs every node an fsync.
 func (l *Log) hasDueMarker() bool {
-	index := slices.IndexFunc(l.barriers, (*barrierState).isComplete)
-	if index < 0 {
-		return false
+	for _, entry := range l.barriers {
+		if entry.completeCount > 0 {
+			return len(entry.waiting) == 0 || l.host.IsDue(entry.since.Add(resendInterval))
+		}
 	}
-	oldest := l.barriers[index]
-	return l.host.IsDue(oldest.since.Add(resendInterval)) ||
-		!slices.ContainsFunc(l.barriers, func(other *barrierState) bool { return other.size == oldest.size && !other.isComplete() })
+	return false
+}
+
+func (l *Log) listCompleteBarriers() []uint64 {
+	var ids []uint64
+	for _, entry := range l.barriers {
+		if entry.completeCount == 0 {
+			continue
+		}
+		for _, barrier := range entry.barriers {
+			if barrier.waitingGroupCount == 0 {
+				ids = append(ids, barrier.id)
+			}
+		}
+	}
+	return ids
 }
 
 // reconcileBarriers makes l.barriers mirror the registry's pending barriers.
 func (l *Log) reconcileBarriers() {
-	if l.host.Group != topology.RegistryGroup {
+	h := l.host
+	if h.Group != topology.RegistryGroup {
 		return
 	}
-	known := make(map[uint64]*barrierState, len(l.barriers))
-	for _, barrier := range l.barriers {
-		known[barrier.id] = barrier
-	}
-	l.barriers = nil
-	for _, pending := range l.host.Registry.GetPendingBarriers() {
-		barrier := known[pending.ID]
-		if barrier == nil {
-			barrier = &barrierState{id: pending.ID, size: pending.Size, since: l.host.Now}
-			barrier.nextSend = l.host.Now.Add(2 * l.getTakeoverDelay())
-			for _, group := range pending.Groups {
-				barrier.waiting = append(barrier.waiting, groupTally{group: group})
-			}
+	var lastID uint64
+	l.barriers = slices.DeleteFunc(l.barriers, func(entry *entryBarriers) bool {
+		lastID = entry.barriers[len(entry.barriers)-1].id
+		entry.removeMarked(h.Registry)
+		return len(entry.barriers) == 0
+	})
+	var entry *entryBarriers
+	for _, pending := range h.Registry.ListBarriersAfter(lastID) {
+		if entry == nil || entry.size != pending.Size {
+			entry = &entryBarriers{size: pending.Size, since: h.Now, nextSend: h.Now.Add(2 * l.getTakeoverDelay())}
+			l.barriers = append(l.barriers, entry)
 		}
-		l.barriers = append(l.barriers, barrier)
+		entry.addBarrier(&pending)
 	}
 }
 
@@ -76,20 +140,20 @@ func (l *Log) driveBarriers() {
 	}
 	var direct, relayed [topology.MaxReplicas][]topology.GroupID // by slot
 	startIndex := h.Registry.Size()
-	for _, barrier := range l.barriers {
-		if !h.IsDue(barrier.nextSend) {
+	for _, entry := range l.barriers {
+		if !h.IsDue(entry.nextSend) {
 			continue
 		}
 		for slot := range h.Layout.Replicas {
-			if !barrier.isSent && l.canRelay(slot) {
-				relayed[slot] = barrier.addUnconfirmedGroups(relayed[slot], slot)
+			if !entry.isSent && l.canRelay(slot) {
+				relayed[slot] = entry.addUnconfirmedGroups(relayed[slot], slot)
 			} else {
-				direct[slot] = barrier.addUnconfirmedGroups(direct[slot], slot)
+				direct[slot] = entry.addUnconfirmedGroups(direct[slot], slot)
 			}
 		}
 		// The newest entry is the one that gossip is least likely to have delivered.
-		barrier.isSent, startIndex = true, barrier.size-1
-		barrier.nextSend = h.Now.Add(min(resendInterval+h.Now.Sub(barrier.since)/4, maxBarrierResendInterval))
+		entry.isSent, startIndex = true, entry.size-1
+		entry.nextSend = h.Now.Add(min(resendInterval+h.Now.Sub(entry.since)/4, maxBarrierResendInterval))
 	}
 	for slot, groups := range relayed {
 		if len(groups) > 0 {
@@ -103,9 +167,9 @@ func (l *Log) driveBarriers() {
 
 // addUnconfirmedGroups adds the groups that wait for their owner at slot to the
 // sorted set groups.
-func (b *barrierState) addUnconfirmedGroups(groups []topology.GroupID, slot int) []topology.GroupID {
-	for index := range b.waiting {
-		if waiting := &b.waiting[index]; !waiting.tally.GetValid().Has(slot) {
+func (e *entryBarriers) addUnconfirmedGroups(groups []topology.GroupID, slot int) []topology.GroupID {
+	for index := range e.waiting {
+		if waiting := &e.waiting[index]; !waiting.tally.GetValid().Has(slot) {
 			groups = append(groups, waiting.group)
 		}
 	}
@@ -142,15 +206,19 @@ func (l *Log) handleBarrierReply(from host.Peer, m *wire.BarrierReply) {
 func (l *Log) countConfirmation(confirmation wire.Confirmation) {
 	layout := l.host.Layout
 	group := layout.Group(confirmation.Node)
-	for _, barrier := range l.barriers {
-		index := slices.IndexFunc(barrier.waiting, func(waiting groupTally) bool { return waiting.group == group })
-		if index < 0 || confirmation.Reply.Size < barrier.size {
+	for _, entry := range l.barriers {
+		index, found := entry.searchGroup(group)
+		if !found || confirmation.Reply.Size < entry.size {
 			continue
 		}
-		tally := &barrier.waiting[index].tally
+		tally := &entry.waiting[index].tally
 		tally.Add(layout.Slot(confirmation.Node), &confirmation.Reply.Vector)
 		if tally.GetValid().Count() >= layout.Majority() {
-			barrier.waiting = slices.Delete(barrier.waiting, index, index+1)
+			for _, barrier := range entry.waiting[index].barriers {
+				barrier.waitingGroupCount--
+				entry.countIfComplete(barrier)
+			}
+			entry.waiting = slices.Delete(entry.waiting, index, index+1)
 		}
 	}
 }

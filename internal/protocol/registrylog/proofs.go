@@ -1,7 +1,7 @@
 package registrylog
 
 import (
-	"slices"
+	"container/list"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -11,63 +11,94 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	proofResendInterval = 250 * time.Millisecond
-	maxProofsPerMessage = 256
-)
-
-// proofPool holds the verified proofs that are not stored yet, one per signer.
+// proofPool holds the proofs that are not stored yet. Thousands of signers may
+// equivocate at once, so no event of the protocol scans all of them.
 type proofPool struct {
-	pending  []*pendingProof
+	// bySigner has one verified proof per signer. Each is in unlogged or in logged.
 	bySigner map[certificate.PublicKey]*pendingProof
-	// savedCount is the number of proofs in the store's proof space.
-	savedCount uint64
+	unlogged list.List // of *pendingProof
+	// logged is in log order, and starts with a proof that is not stored.
+	logged []*pendingProof
 	// reconciledCount is the number of logged proofs that the pool has seen.
 	reconciledCount int
-	hasUnpushed     bool
-	nextResend      time.Time
+
+	// unverified is the queue of submitted proofs that wait for their check, and
+	// lastUnverified has the newest of them for each signer.
+	unverified     []*pendingProof
+	lastUnverified map[certificate.PublicKey]*pendingProof
+
+	// savedCount is the number of proofs in the store's proof space.
+	savedCount uint64
+	checker    proofChecker
+	sender     proofSender
 }
 
 type pendingProof struct {
 	evidence certificate.Evidence
 	since    time.Time
-	isLogged bool
-	isPushed bool
-	// isOwn makes this node responsible for getting the proof into the log.
-	isOwn bool
-	// submitters first sent the proof to this registry owner. A request probably
-	// waits there, so they get new entries directly.
-	submitters []host.Peer
+	// inLog is the log's proof against the signer, or nil.
+	inLog *registry.LoggedEvidence
+	// unloggedElement is in proofPool.unlogged until inLog is set.
+	unloggedElement *list.Element
+	sendState
 }
 
 func (p *pendingProof) Code(c *codec.Coder) { codec.Evidence(&p.evidence, c) }
+
+func (p *pendingProof) isStored() bool { return p.inLog != nil && p.inLog.Stored }
+
+// findProof returns a proof against signer, a verified one if possible, or nil.
+func (p *proofPool) findProof(signer certificate.PublicKey) *pendingProof {
+	if proof := p.bySigner[signer]; proof != nil {
+		return proof
+	}
+	return p.lastUnverified[signer]
+}
 
 func (l *Log) getNextProofKey() storage.Key {
 	return storage.Key{Space: host.SpaceProofs, Round: l.proofs.savedCount}
 }
 
+// loadProofs verifies the saved proofs again, because SubmitProof saves them first.
 func (l *Log) loadProofs() {
 	l.proofs.bySigner = make(map[certificate.PublicKey]*pendingProof)
+	l.proofs.lastUnverified = make(map[certificate.PublicKey]*pendingProof)
+	var proofs []certificate.Evidence
 	for saved := new(pendingProof); l.host.Load(l.getNextProofKey(), saved); l.proofs.savedCount++ {
-		if l.host.Registry.FindEvidence(saved.evidence.PublicKey) == nil {
-			l.addProof(&saved.evidence).isOwn = true
+		if l.isNewSigner(&saved.evidence) {
+			proofs = append(proofs, saved.evidence)
+		}
+	}
+	for index, err := range l.verifyInParallel(proofs) {
+		if err == nil {
+			l.takeOwnership(l.addProof(&proofs[index]))
 		}
 	}
 }
 
-// addProof returns the pool's proof against evidence's signer, adding evidence
-// if there is none.
+func (l *Log) writeProof(proof *pendingProof) {
+	l.host.Put(l.getNextProofKey(), 0, proof)
+	l.proofs.savedCount++
+}
+
+// isNewSigner reports whether this node has no verified proof against evidence's signer.
+func (l *Log) isNewSigner(evidence *certificate.Evidence) bool {
+	return l.proofs.bySigner[evidence.PublicKey] == nil && l.host.Registry.FindEvidence(evidence.PublicKey) == nil
+}
+
+// addProof returns the pool's proof against the signer of the verified evidence,
+// adding evidence if there is none.
 func (l *Log) addProof(evidence *certificate.Evidence) *pendingProof {
-	proof := l.proofs.bySigner[evidence.PublicKey]
+	pool := &l.proofs
+	proof := pool.bySigner[evidence.PublicKey]
 	if proof == nil {
-		proof = &pendingProof{evidence: *evidence, since: l.host.Now}
-		l.proofs.bySigner[evidence.PublicKey] = proof
-		l.proofs.pending = append(l.proofs.pending, proof)
-		l.proofs.hasUnpushed = true
+		proof = &pendingProof{evidence: *evidence, since: l.GetPendingSince(evidence.PublicKey)}
+		pool.bySigner[evidence.PublicKey] = proof
+		proof.unloggedElement = pool.unlogged.PushBack(proof)
+		pool.sender.unpushed = append(pool.sender.unpushed, proof)
 	}
 	return proof
 }
@@ -90,107 +121,106 @@ func (l *Log) ListConflictProofs(epoch *registry.Epoch, round uint64, r *record.
 	return proofs
 }
 
-// SubmitProof saves authentic evidence and sends it to the registry group until
-// the log holds evidence against its signer, also across restarts.
+// SubmitProof saves evidence whose statements have passed a signature check, and
+// stops counting its signer. It sends the proof to the registry group until the
+// log holds evidence against that signer, also across restarts.
+//
+// Quarantine is permanent, so the proof first gets the check that every other
+// node will apply. Until then it can delay a verdict but cannot cause a refusal.
 func (l *Log) SubmitProof(evidence *certificate.Evidence) {
-	if l.host.Registry.FindEvidence(evidence.PublicKey) != nil {
+	pool := &l.proofs
+	if !l.isNewSigner(evidence) {
+		l.reportProof(evidence)
 		return
 	}
-	// The statements passed the batch verifier, but quarantine is permanent and
-	// every other node will apply the check in saveProof.
-	proof, err := l.saveProof(evidence)
-	if err != nil {
-		l.host.Logger.Error("a stored conflict does not verify", "key", evidence.Key, "error", err)
+	if last := pool.lastUnverified[evidence.PublicKey]; last != nil && last.evidence == *evidence {
 		return
 	}
-	if proof.isOwn {
+	proof := &pendingProof{evidence: *evidence, since: l.GetPendingSince(evidence.PublicKey)}
+	l.writeProof(proof)
+	pool.unverified, pool.lastUnverified[evidence.PublicKey] = append(pool.unverified, proof), proof
+	l.checkLater([]certificate.Evidence{*evidence}, l.isNewSigner, l.finishSubmission)
+}
+
+// finishSubmission follows the check of the oldest unverified proof.
+func (l *Log) finishSubmission() {
+	pool := &l.proofs
+	proof := pool.unverified[0]
+	pool.unverified[0], pool.unverified = nil, pool.unverified[1:]
+	if l.isNewSigner(&proof.evidence) {
+		if err := l.checkProof(&proof.evidence); err != nil {
+			l.host.Logger.Error("a stored conflict does not verify", "key", proof.evidence.Key, "error", err)
+		} else {
+			l.addProof(&proof.evidence)
+		}
+	}
+	l.reportProof(&proof.evidence)
+	if pool.lastUnverified[proof.evidence.PublicKey] == proof {
+		delete(pool.lastUnverified, proof.evidence.PublicKey)
+	}
+}
+
+// reportProof takes ownership of the verified proof against evidence's signer, if
+// the pool has one and the log has none.
+func (l *Log) reportProof(evidence *certificate.Evidence) {
+	proof := l.proofs.bySigner[evidence.PublicKey]
+	if proof == nil || proof.ownElement != nil || l.host.Registry.FindEvidence(evidence.PublicKey) != nil {
 		return
 	}
-	proof.isOwn = true
-	l.proofs.hasUnpushed, l.proofs.nextResend = true, time.Time{}
+	l.takeOwnership(proof)
 	l.host.Logger.Warn("signer equivocated", "publicKey", evidence.PublicKey.String(),
 		"committee", evidence.Committee, "epoch", evidence.Epoch, "round", evidence.Round)
 }
 
-// saveProof returns the pool's proof against evidence's signer. If there is none,
-// it verifies evidence and writes it to the store, so that a restart cannot make
-// this node count a signer that it has excluded.
-func (l *Log) saveProof(evidence *certificate.Evidence) (*pendingProof, error) {
-	if known := l.proofs.bySigner[evidence.PublicKey]; known != nil {
-		return known, nil
-	}
-	if err := l.checkProof(evidence); err != nil {
-		return nil, err
-	}
-	proof := l.addProof(evidence)
-	l.host.Put(l.getNextProofKey(), 0, proof)
-	l.proofs.savedCount++
-	return proof, nil
-}
-
-// JoinProofs saves the proofs from another node whose signers have no evidence
-// in the log. It stops at the first invalid one.
+// JoinProofs saves the valid proofs from another node whose signers have none
+// yet, so that a restart cannot make this node count a signer that it has excluded.
+// It verifies on the event loop only the proofs that DeferMessage has not seen.
 func (l *Log) JoinProofs(source topology.NodeID, proofs []certificate.Evidence) {
+	var rejection error
 	for index := range proofs {
-		if l.host.Registry.FindEvidence(proofs[index].PublicKey) != nil {
+		if !l.isNewSigner(&proofs[index]) {
 			continue
 		}
-		if _, err := l.saveProof(&proofs[index]); err != nil {
-			l.host.Logger.Warn("rejected evidence", "peer", source, "error", err)
-			return
+		if err := l.checkProof(&proofs[index]); err != nil {
+			rejection = err
+			continue
 		}
+		l.writeProof(l.addProof(&proofs[index]))
 	}
-}
-
-func (l *Log) checkProof(evidence *certificate.Evidence) error {
-	return evidence.VerifyForMesh(l.host.Genesis.Anchor.Mesh)
+	if rejection != nil {
+		l.host.Logger.Warn("rejected evidence", "peer", source, "error", rejection)
+	}
 }
 
 // isProofVerified compares the whole proof. A match on the signer alone would let
 // an invalid one take effect at some nodes and not at others.
 func (l *Log) isProofVerified(evidence *certificate.Evidence) bool {
+	if err, isChecked := l.proofs.checker.results[*evidence]; isChecked {
+		return err == nil
+	}
 	known := l.proofs.bySigner[evidence.PublicKey]
 	return known != nil && known.evidence == *evidence
 }
 
-func (l *Log) handleProofs(from host.Peer, m *wire.Proofs) {
-	l.JoinProofs(from.Node, m.Evidence)
-	for index := range m.Evidence {
-		proof := l.proofs.bySigner[m.Evidence[index].PublicKey]
-		if proof != nil && l.host.Group == topology.RegistryGroup && len(proof.submitters) < l.host.Layout.Replicas {
-			proof.submitters = append(proof.submitters, from)
-		}
-	}
-}
-
-func (l *Log) listSubmitters() []host.Peer {
-	var submitters []host.Peer
-	for _, proof := range l.proofs.pending {
-		for _, submitter := range proof.submitters {
-			if !slices.Contains(submitters, submitter) {
-				submitters = append(submitters, submitter)
-			}
-		}
-	}
-	return submitters
-}
-
 // reconcileProofs updates the pool after the log has grown.
 func (l *Log) reconcileProofs() {
-	logged := l.host.Registry.ListEvidence()
-	for _, evidence := range logged[l.proofs.reconciledCount:] {
-		if !evidence.Stored {
-			l.addProof(&evidence.Evidence).isLogged = true
+	pool, logged := &l.proofs, l.host.Registry.ListEvidence()
+	for _, evidence := range logged[pool.reconciledCount:] {
+		if evidence.Stored && pool.bySigner[evidence.PublicKey] == nil {
+			continue
 		}
+		proof := l.addProof(&evidence.Evidence)
+		pool.unlogged.Remove(proof.unloggedElement)
+		pool.sender.releaseOwnership(proof)
+		proof.inLog, proof.unloggedElement = evidence, nil
+		pool.logged = append(pool.logged, proof)
 	}
-	l.proofs.reconciledCount = len(logged)
-	l.proofs.pending = slices.DeleteFunc(l.proofs.pending, func(proof *pendingProof) bool {
-		isStored := l.isQuarantined(proof.evidence.PublicKey)
-		if isStored {
-			delete(l.proofs.bySigner, proof.evidence.PublicKey)
-		}
-		return isStored
-	})
+	pool.reconciledCount = len(logged)
+	for len(pool.logged) > 0 && pool.logged[0].isStored() {
+		delete(pool.bySigner, pool.logged[0].evidence.PublicKey)
+		pool.logged[0], pool.logged = nil, pool.logged[1:]
+	}
+	pool.sender.removeServedSubmitters()
 }
 
 func (l *Log) isQuarantined(signer certificate.PublicKey) bool {
@@ -198,62 +228,33 @@ func (l *Log) isQuarantined(signer certificate.PublicKey) bool {
 	return logged != nil && logged.Stored
 }
 
-// ListUnloggedProofs returns the known proofs whose signer has none in the log.
-func (l *Log) ListUnloggedProofs() []certificate.Evidence {
-	return l.selectUnlogged(func(*pendingProof) bool { return true })
+// ListVerifiedProofs returns up to limit verified proofs whose signer has none in the log.
+func (l *Log) ListVerifiedProofs(limit int) []certificate.Evidence {
+	var proofs []certificate.Evidence
+	for element := l.proofs.unlogged.Front(); element != nil && len(proofs) < limit; element = element.Next() {
+		proofs = append(proofs, element.Value.(*pendingProof).evidence)
+	}
+	return proofs
 }
 
-func (l *Log) selectUnlogged(include func(*pendingProof) bool) []certificate.Evidence {
-	var selected []certificate.Evidence
-	for _, proof := range l.proofs.pending {
-		if !proof.isLogged && include(proof) {
-			selected = append(selected, proof.evidence)
+// ListUnloggedProofs returns every proof that this node applies and that the log
+// lacks. It includes the unverified ones, so it is for a node that will check them.
+func (l *Log) ListUnloggedProofs() []certificate.Evidence {
+	proofs := l.ListVerifiedProofs(l.proofs.unlogged.Len())
+	for _, proof := range l.proofs.unverified {
+		if l.isNewSigner(&proof.evidence) {
+			proofs = append(proofs, proof.evidence)
 		}
 	}
-	return selected
-}
-
-func (l *Log) buildProofMessages(include func(*pendingProof) bool) []*wire.Proofs {
-	var messages []*wire.Proofs
-	for chunk := range slices.Chunk(l.selectUnlogged(include), maxProofsPerMessage) {
-		messages = append(messages, &wire.Proofs{Evidence: chunk})
-	}
-	return messages
-}
-
-// pushProofs floods new proofs, so that they take effect even while the
-// registry group is down.
-func (l *Log) pushProofs() {
-	if !l.proofs.hasUnpushed {
-		return
-	}
-	l.proofs.hasUnpushed = false
-	l.resendProofs()
-	isOrigin := slices.ContainsFunc(l.proofs.pending, func(proof *pendingProof) bool { return proof.isOwn && !proof.isPushed })
-	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return !proof.isPushed }) {
-		l.flood(message, isOrigin)
-	}
-	for _, proof := range l.proofs.pending {
-		proof.isPushed = true
-	}
-}
-
-func (l *Log) resendProofs() {
-	if len(l.proofs.pending) == 0 || !l.host.IsDue(l.proofs.nextResend) {
-		return
-	}
-	l.proofs.nextResend = l.host.Now.Add(proofResendInterval)
-	for _, message := range l.buildProofMessages(func(proof *pendingProof) bool { return proof.isOwn }) {
-		l.host.Broadcast(topology.RegistryGroup, 0, message)
-	}
+	return proofs
 }
 
 // GetUnlogged returns the members of epoch with a proof that is not in the log.
 func (l *Log) GetUnlogged(epoch *registry.Epoch) bitset.Set {
 	var members bitset.Set
-	if len(l.proofs.pending) > 0 {
+	if l.proofs.unlogged.Len() > 0 || len(l.proofs.unverified) > 0 {
 		for index := range epoch.Members {
-			if l.proofs.bySigner[epoch.Members[index].PublicKey] != nil {
+			if l.proofs.findProof(epoch.Members[index].PublicKey) != nil {
 				members |= bitset.Only(index)
 			}
 		}
@@ -265,14 +266,14 @@ func (l *Log) GetUnlogged(epoch *registry.Epoch) bitset.Set {
 func (l *Log) ListMemberProofs(epoch *registry.Epoch, members bitset.Set) []certificate.Evidence {
 	var proofs []certificate.Evidence
 	for index := range members.All() {
-		proofs = append(proofs, l.proofs.bySigner[epoch.Members[index].PublicKey].evidence)
+		proofs = append(proofs, l.proofs.findProof(epoch.Members[index].PublicKey).evidence)
 	}
 	return proofs
 }
 
 // GetPendingSince returns when this node learned of the pending proof against signer.
 func (l *Log) GetPendingSince(signer certificate.PublicKey) time.Time {
-	if proof := l.proofs.bySigner[signer]; proof != nil {
+	if proof := l.proofs.findProof(signer); proof != nil {
 		return proof.since
 	}
 	return l.host.Now // logged in the current batch of events
@@ -280,6 +281,10 @@ func (l *Log) GetPendingSince(signer certificate.PublicKey) time.Time {
 
 // CountProofs returns the numbers of signers with pending and with stored evidence.
 func (l *Log) CountProofs() (pendingCount, storedCount int) {
-	pendingCount = len(l.proofs.pending)
-	return pendingCount, l.proofs.reconciledCount - (pendingCount - len(l.ListUnloggedProofs()))
+	for _, proof := range l.proofs.logged {
+		if !proof.isStored() {
+			pendingCount++
+		}
+	}
+	return pendingCount + l.proofs.unlogged.Len(), l.proofs.reconciledCount - pendingCount
 }

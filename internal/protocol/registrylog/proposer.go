@@ -1,7 +1,6 @@
 package registrylog
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -77,8 +76,7 @@ func (l *Log) shouldPropose() bool {
 	}
 	// Every acceptor knows of new proofs and of a proposal left unfinished.
 	hadWork := p.hasWork
-	p.hasWork = l.getAcceptor().HasValue() ||
-		slices.ContainsFunc(l.proofs.pending, func(proof *pendingProof) bool { return !proof.isLogged })
+	p.hasWork = l.getAcceptor().HasValue() || l.proofs.unlogged.Len() > 0
 	if !hadWork {
 		p.idleSince = l.host.Now
 	}
@@ -133,15 +131,9 @@ func (l *Log) handleVote(from host.Peer, m *wire.Vote) {
 // buildEntry batches this node's work. The entry is empty if the only work was
 // to settle a register that no majority accepted.
 func (l *Log) buildEntry() []byte {
-	proofs := l.ListUnloggedProofs()
-	entry := registry.Entry{Evidence: proofs[:min(len(proofs), maxProofsPerMessage)]}
+	entry := registry.Entry{Evidence: l.ListVerifiedProofs(maxProofsPerMessage), Markers: l.listCompleteBarriers()}
 	if update := l.findNewUpdate(); update != nil {
 		entry.Updates = append(entry.Updates, update)
-	}
-	for _, barrier := range l.barriers {
-		if barrier.isComplete() {
-			entry.Markers = append(entry.Markers, barrier.id)
-		}
 	}
 	return codec.Append(nil, &entry)
 }

@@ -55,7 +55,7 @@ func (l *Log) handleRelayReply(from host.Peer, m *wire.RelayReply) {
 	for _, confirmation := range m.Confirmations {
 		l.countConfirmation(confirmation)
 	}
-	if slices.ContainsFunc(l.barriers, func(barrier *barrierState) bool { return !barrier.isComplete() }) {
+	if slices.ContainsFunc(l.barriers, func(entry *entryBarriers) bool { return len(entry.waiting) > 0 }) {
 		l.host.Send(from, &wire.Relay{Dependency: l.host.DependOn(0)})
 	}
 }

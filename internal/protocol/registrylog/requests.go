@@ -123,20 +123,30 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 // ImportEvidence verifies proofs from outside the mesh and calls done once all
 // their signers are quarantined. If one is invalid, none is imported.
 func (l *Log) ImportEvidence(proofs []certificate.Evidence, done func(error)) {
+	if l.proofs.checker.queuedCount >= maxQueuedProofs {
+		done(fmt.Errorf("%w: %d proofs already wait for verification", host.ErrUnavailable, l.proofs.checker.queuedCount))
+		return
+	}
+	l.checkLater(proofs, func(*certificate.Evidence) bool { return true }, func() { l.finishImport(proofs, done) })
+	l.startChecks() // a failed verifier is not flushed, and must still answer
+}
+
+func (l *Log) finishImport(proofs []certificate.Evidence, done func(error)) {
 	for index := range proofs {
 		if err := l.checkProof(&proofs[index]); err != nil {
 			done(fmt.Errorf("evidence[%d]: %w", index, err))
 			return
 		}
 	}
+	l.JoinProofs(l.host.ID, proofs)
 	for index := range proofs {
-		l.SubmitProof(&proofs[index])
+		l.reportProof(&proofs[index])
 	}
-	isPending := func(proof certificate.Evidence) bool { return !l.isQuarantined(proof.PublicKey) }
-	l.addWaiter(&waiter{
-		subject:  "the evidence to be stored",
-		deadline: l.host.Now.Add(storeTimeout),
-		poll:     func() (bool, error) { return !slices.ContainsFunc(proofs, isPending), nil },
-		done:     done,
-	})
+	poll := func() (bool, error) {
+		for len(proofs) > 0 && l.isQuarantined(proofs[0].PublicKey) {
+			proofs = proofs[1:]
+		}
+		return len(proofs) == 0, nil
+	}
+	l.addWaiter(&waiter{subject: "the evidence to be stored", deadline: l.host.Now.Add(storeTimeout), poll: poll, done: done})
 }

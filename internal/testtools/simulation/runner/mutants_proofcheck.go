@@ -1,0 +1,21 @@
+package main
+
+func init() {
+	mutants = append(mutants,
+		mutant{"a submitted proof that applies only after its check", []edit{
+			{"protocol/registrylog/proofs.go", " || len(l.proofs.unverified) > 0", ""},
+		}},
+		mutant{"a submitted proof that is not saved", []edit{
+			{"protocol/registrylog/proofs.go", "l.writeProof(proof)", ""},
+		}},
+		mutant{"a submitted proof dropped for an unverified one of its signer", []edit{
+			{"protocol/registrylog/proofs.go", " && last.evidence == *evidence", ""},
+		}},
+		mutant{"saved proofs trusted at a start", []edit{
+			{"protocol/registrylog/proofs.go", "\t\tif err == nil {", "\t\tif err == nil || index >= 0 {"},
+		}},
+		mutant{"a proof check whose failures are ignored", []edit{
+			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[proofs[index]] = err", "_, _ = index, err"},
+		}},
+	)
+}
