@@ -16,6 +16,9 @@ const (
 	maxQueuedProofs = 1 << 16
 	// maxChecksPerBatch bounds the callbacks of one event.
 	maxChecksPerBatch = 256
+	// maxProofsPerOffload takes about 1.5 ms, for which a node with one thread
+	// reads no connection.
+	maxProofsPerOffload = 32
 )
 
 // proofChecker verifies proofs off the event loop, one batch at a time and in the
@@ -61,12 +64,24 @@ func (l *Log) startChecks() {
 		}
 	}
 	c.isRunning = true
-	mesh := l.host.Genesis.Anchor.Mesh
+	l.verifyBatch(proofs, results, checkCount)
+}
+
+// verifyBatch adds the outcomes of proofs to results, one offload after another, and
+// then finishes the first checkCount checks of the queue.
+func (l *Log) verifyBatch(proofs []certificate.Evidence, results map[certificate.Evidence]error, checkCount int) {
+	mesh, chunk := l.host.Genesis.Anchor.Mesh, proofs[:min(len(proofs), maxProofsPerOffload)]
 	l.host.Environment.Offload(host.WorkProofs, func() {
-		for index, err := range certificate.VerifyEvidenceList(mesh, proofs) {
-			results[proofs[index]] = err
+		for index, err := range certificate.VerifyEvidenceList(mesh, chunk) {
+			results[chunk[index]] = err
 		}
-	}, func() { l.finishChecks(checkCount, results) })
+	}, func() {
+		if remaining := proofs[len(chunk):]; len(remaining) > 0 {
+			l.verifyBatch(remaining, results, checkCount)
+		} else {
+			l.finishChecks(checkCount, results)
+		}
+	})
 }
 
 func (l *Log) finishChecks(checkCount int, results map[certificate.Evidence]error) {

@@ -15,7 +15,7 @@ func init() {
 			{"protocol/registrylog/proofs.go", "\t\tif err == nil {", "\t\tif err == nil || index >= 0 {"},
 		}},
 		mutant{"a proof check whose failures are ignored", []edit{
-			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[proofs[index]] = err", "_, _ = index, err"},
+			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
 		}},
 	)
 }
