@@ -96,7 +96,9 @@ func (s *State) applyMarker(barrierID uint64) {
 	})
 	if found {
 		s.storeFacts(s.barriers[index])
-		s.barriers = slices.Delete(s.barriers, index, index+1)
+		// Markers mostly follow the order of the barriers, so few precede this one.
+		copy(s.barriers[1:], s.barriers[:index])
+		s.barriers[0], s.barriers = nil, s.barriers[1:]
 	}
 }
 

@@ -33,7 +33,7 @@ func (e environment) Offload(kind host.WorkKind, work, done func()) {
 	switch l, item := e.loop, (offload{work, done}); kind {
 	case host.WorkCPU:
 		l.workers.pending = append(l.workers.pending, item)
-	case host.WorkDisk:
+	case host.WorkDisk, host.WorkProofs:
 		go l.runOffload(item)
 	case host.WorkCopy:
 		go func() {

@@ -28,7 +28,7 @@ func getEntryKey(index uint64) storage.Key {
 // replayEntries applies the stored entries that follow the registry's state.
 func (l *Log) replayEntries() {
 	for entry := storedEntry(nil); l.host.Load(getEntryKey(l.host.Registry.Size()), &entry); {
-		l.applyEntry(entry)
+		l.replayEntry(entry)
 	}
 }
 

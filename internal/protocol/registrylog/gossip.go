@@ -111,9 +111,7 @@ func (l *Log) tickGossip() {
 		// The offset keeps nodes that started together from dialing one peer at once.
 		peer := peers[(l.gossip.heartbeatCount+int(l.host.ID))%len(peers)]
 		l.host.Send(peer, l.buildGossip())
-		for _, message := range l.buildProofMessages(func(*pendingProof) bool { return true }) {
-			l.host.Send(peer, message)
-		}
+		l.repeatProofs(peer)
 	}
 }
 

@@ -7,11 +7,10 @@
 // Gossip alone gives no real-time guarantee, so a fact that lowers a weight is
 // only pending until a majority of every affected group holds it; then a marker
 // makes it stored (barrier.go, relay.go). New proofs of equivocation spread ahead
-// of the log (proofs.go).
+// of the log (proofs.go, proofcheck.go, proofsend.go).
 package registrylog
 
 import (
-	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -42,7 +41,7 @@ type Log struct {
 	// Used in the registry group only.
 	acceptor wire.AcceptorState
 	proposer proposerState
-	barriers []*barrierState
+	barriers []*entryBarriers
 	relay    relayState
 }
 
@@ -114,6 +113,7 @@ func (l *Log) Flush() {
 		l.pruneStore()
 	}
 	l.forwardConfirmations()
+	l.startChecks()
 	l.pushProofs()
 	l.driveSync()
 	l.driveProposer()
@@ -147,7 +147,6 @@ func (l *Log) Tick() {
 
 // IsBusy reports whether a short timeout is running.
 func (l *Log) IsBusy() bool {
-	isOwn := func(proof *pendingProof) bool { return proof.isOwn }
-	return len(l.waiters) > 0 || slices.ContainsFunc(l.proofs.pending, isOwn) || l.gossip.nextSource != nil ||
-		l.isAcceptor() && (len(l.proofs.pending) > 0 || len(l.barriers) > 0 || l.proposer.request != nil || l.getAcceptor().HasValue())
+	return len(l.waiters) > 0 || l.hasProofWork() || l.gossip.nextSource != nil ||
+		l.isAcceptor() && (len(l.barriers) > 0 || l.proposer.request != nil || l.getAcceptor().HasValue())
 }

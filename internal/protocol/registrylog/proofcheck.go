@@ -120,6 +120,10 @@ func (l *Log) DeferMessage(from host.Peer, message wire.Message, encoded wire.En
 		return false
 	}
 	if l.proofs.checker.queuedCount < maxQueuedProofs {
+		if _, hasEntries := message.(*wire.LogEntries); hasEntries {
+			// Until the entries are appended, another pull would bring the same ones.
+			l.gossip.pullDeadline = l.host.Now.Add(heartbeatInterval)
+		}
 		retained := bytes.Clone(encoded)
 		l.checkLater(proofs, isNeeded, func() {
 			if !isFromEntries {

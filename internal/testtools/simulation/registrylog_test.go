@@ -216,7 +216,8 @@ func TestEveryNodeRejectsInvalidEvidence(t *testing.T) {
 			proofs := invalid[index : index+1]
 			for _, n := range s.nodes {
 				var importErr error
-				if n.getProcess().verifier.Log.ImportEvidence(proofs, func(err error) { importErr = err }); importErr == nil {
+				n.getProcess().verifier.Log.ImportEvidence(proofs, func(err error) { importErr = err })
+				if s.runFor(shortWait); importErr == nil {
 					t.Errorf("%s did not reject the import of proof %d", n.id, index)
 				}
 			}
