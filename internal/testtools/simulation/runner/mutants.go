@@ -57,7 +57,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/registrylog/barrier.go", "range pending.Groups", "range pending.Groups[:0]"},
 	}},
 	{"a barrier that counts confirmations of a shorter log", []edit{
-		{"protocol/registrylog/barrier.go", " || confirmation.Reply.Size < barrier.size", ""},
+		{"protocol/registrylog/barrier.go", " || confirmation.Reply.Size < entry.size", ""},
 	}},
 	{"a logged proof trusted because its signer has another", []edit{
 		{"protocol/registrylog/proofs.go", " && known.evidence == *evidence", ""},

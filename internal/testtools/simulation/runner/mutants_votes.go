@@ -26,7 +26,7 @@ func init() {
 		mutant{"an owner that stores a client's unverified proofs", []edit{
 			{"protocol/coordinator/check.go", "proof.VerifyForMesh(mesh) != nil", "false"},
 			{"protocol/coordinator/vote.go", "proof.Key != o.Certificate.Key", "true"},
-			{"protocol/registrylog/proofs.go", "evidence.VerifyForMesh(l.host.Genesis.Anchor.Mesh)", "nil"},
+			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
 		}},
 		mutant{"a small group size believed from one verifier", []edit{
 			{"protocol/collector/directory.go", "len(d.claimants) < confirmers.Majority()", "confirmers.Majority() < 0"},
