@@ -143,9 +143,12 @@ func runInDirectory(ctx context.Context, config *Config, directory string, baseP
 func (i *injector) completeReport() error {
 	outages, duration := slices.Concat(i.findOutages(i.failures), i.holds), time.Since(i.start)
 	var histories []*history.History
-	for _, s := range i.stages {
+	for index, s := range i.stages {
 		// All times in the report count from the start of the run, as in the fault log.
 		s.History.Outages, s.History.TimedStart, s.History.Duration = outages, 0, duration
+		if !i.config.getLoadConfig(index).Coordinated {
+			s.History.Outages = slices.Concat(outages, i.findClientOutages(i.failures))
+		}
 		for _, seal := range s.seals {
 			s.History.Seals = append(s.History.Seals, *seal)
 		}

@@ -68,6 +68,7 @@ var faultKinds = []faultKind{
 	newPartition("partition", clientPartitionShare, selectBothDirections),
 	newPartition("outbound partition", clientPartitionShare, func(inside, outside *machine) []link { return []link{{inside, outside}} }),
 	newPartition("inbound partition", clientPartitionShare, func(inside, outside *machine) []link { return []link{{outside, inside}} }),
+	{name: "client partition", scope: scopeNetwork, inject: cutClients, heal: isolation.heal},
 	slowDisk,
 	newMarkerFault("full disk", fullDiskMarker),
 	newMarkerFault("failing fsync", failingSyncMarker),
@@ -132,6 +133,15 @@ const clientPartitionShare = 0.5
 
 func selectBothDirections(inside, outside *machine) []link {
 	return []link{{inside, outside}, {outside, inside}}
+}
+
+// cutClients separates only the clients from the targets, so every verifier keeps its majority.
+func cutClients(i *injector, fault *Fault) error {
+	for _, inside := range listMachines(fault.targets) {
+		fault.blockedLinks = append(fault.blockedLinks, selectBothDirections(inside, i.clientMachine)...)
+	}
+	i.network.changeBlockCounts(fault.blockedLinks, 1)
+	return nil
 }
 
 func newPartition(name string, clientShare float64, selectLinks func(inside, outside *machine) []link) faultKind {

@@ -140,3 +140,15 @@ func (c *cluster) findOutages(periods failureLog) (outages []history.Outage) {
 	}
 	return outages
 }
+
+// findClientOutages returns the further intervals for a client that uses direct votes.
+// It must reach a majority itself, whatever the verifiers can reach.
+func (c *cluster) findClientOutages(periods failureLog) (outages []history.Outage) {
+	t := newTimeline(periods, c.layout.Majority())
+	for group := range topology.GroupID(c.getGroupCount()) {
+		outages = t.appendOutages(outages, history.Outage{Group: group, IsAtClient: true}, func(index int) int {
+			return t.findDecision(index, c.clientMachine, c.getOwners(group))
+		})
+	}
+	return outages
+}

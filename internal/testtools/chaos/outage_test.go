@@ -63,6 +63,18 @@ func TestFindOutages(t *testing.T) {
 	}
 }
 
+func TestDirectVotesNeedAMajorityThatTheClientReaches(t *testing.T) {
+	for unreachableCount, expected := range [][]history.Outage{2: nil, 3: {{Start: 1, End: math.MaxInt64, IsAtClient: true}}} {
+		c := newTestCluster(t)
+		for _, m := range listMachines(c.nodes[:unreachableCount]) {
+			c.network.changeBlockCounts([]link{{m, c.clientMachine}}, 1)
+		}
+		if actual := c.findClientOutages(failureLog{{1, c.findFailures()}}); !slices.Equal(actual, expected) {
+			t.Errorf("%d unreachable owners: outages are %v, expected %v", unreachableCount, actual, expected)
+		}
+	}
+}
+
 func TestOutageLastsUntilARoundTripIsPossible(t *testing.T) {
 	for _, test := range []struct {
 		// states names the blocked directions of node 0. Change i takes from 10i to 10i+1.

@@ -38,6 +38,7 @@ const (
 	situationRollback           Situation = "conflicts sent after an owner lost its disk since the first answer"
 	situationRace               Situation = "conflicts sent before the first digest was answered"
 	situationNoMajority         Situation = "requests sent while their group had no majority"
+	situationIsolatedClient     Situation = "requests for direct votes from a client that was cut off from a working majority"
 	situationIsolated           Situation = "requests sent to a verifier that was down or cut off from a working majority"
 	situationPendingEvidence    Situation = "answers with evidence that was not stored yet"
 	situationQuarantine         Situation = "quorums refused because of evidence from another committee"
@@ -47,7 +48,7 @@ const (
 var situations = []Situation{
 	situationOverlap, situationStaleRecovery, situationExit, situationRevertedSnapshot, situationHold, situationInterruptedRestore, situationSealed,
 	situationRollback, situationRace,
-	situationNoMajority, situationIsolated, situationPendingEvidence, situationQuarantine, situationQuorumLost,
+	situationNoMajority, situationIsolatedClient, situationIsolated, situationPendingEvidence, situationQuarantine, situationQuorumLost,
 }
 
 // Report is the outcome of a run.
@@ -103,11 +104,15 @@ func (r *Report) countRequestSituations(layout topology.Layout, h *history.Histo
 	contested := make(map[uint32][2]*history.Operation)
 	for index := range h.Operations {
 		o := &h.Operations[index]
-		hasOutage := func(verifier history.Verifier) bool {
-			return slices.ContainsFunc(h.Outages, func(outage history.Outage) bool { return outage.Verifier == verifier && outage.CoversStart(o) })
+		hasOutage := func(verifier history.Verifier, isAtClient bool) bool {
+			return slices.ContainsFunc(h.Outages, func(outage history.Outage) bool {
+				return outage.Verifier == verifier && outage.IsAtClient == isAtClient && outage.CoversStart(o)
+			})
 		}
-		r.countSituation(situationNoMajority, hasOutage(history.AnyVerifier))
-		r.countSituation(situationIsolated, o.Verifier != history.AnyVerifier && hasOutage(o.Verifier))
+		lacksMajority := hasOutage(history.AnyVerifier, false)
+		r.countSituation(situationNoMajority, lacksMajority)
+		r.countSituation(situationIsolatedClient, !lacksMajority && hasOutage(history.AnyVerifier, true))
+		r.countSituation(situationIsolated, o.Verifier != history.AnyVerifier && hasOutage(o.Verifier, false))
 		r.countSituation(situationPendingEvidence, o.EvidencePending != 0)
 		r.countSituation(situationQuarantine, o.Kind == history.KindProbe && o.IsRefused() && o.Reason != certificate.ReasonSealed)
 		r.countSituation(situationSealed, o.Kind != history.KindUntimed && o.Reason == certificate.ReasonSealed)

@@ -149,6 +149,7 @@ func TestCheckOutages(t *testing.T) {
 		"same verifier":      {Outage{End: time.Second, Verifier: SelectVerifier(2)}, []Rule{RuleMajority}},
 		"other verifier":     {outage: Outage{End: time.Second, Verifier: SelectVerifier(3)}},
 		"other group":        {outage: Outage{End: time.Second, Group: 1}},
+		"at the client":      {outage: Outage{End: time.Second, IsAtClient: true}},
 		"starts late":        {outage: Outage{Start: 11 * time.Millisecond, End: time.Second}},
 		"ends early":         {outage: Outage{End: 19 * time.Millisecond}},
 	} {
@@ -158,6 +159,9 @@ func TestCheckOutages(t *testing.T) {
 			assertBrokenRules(t, test.expected, history)
 		})
 	}
+	history := newHistory(sendRequest(10, 20, 0, low).withAcceptance(0))
+	history.Outages = []Outage{{End: time.Second, IsAtClient: true}}
+	assertBrokenRules(t, []Rule{RuleMajority}, history)
 }
 
 func newStoredProof(signer int) ListedEvidence {

@@ -106,12 +106,15 @@ type Outage struct {
 	Group      topology.GroupID
 	Verifier   Verifier
 	Start, End time.Duration
+	// IsAtClient means that the client itself had no such round trip, although a verifier
+	// may have had one. It covers the requests for which the client chose the verifiers.
+	IsAtClient bool `json:",omitempty"`
 }
 
 // CoversStart reports whether the outage affected operation when it was sent.
 func (o *Outage) CoversStart(operation *Operation) bool {
 	return o.Start < operation.Start && operation.Start < o.End && o.Group == operation.Group &&
-		(o.Verifier == AnyVerifier || o.Verifier == operation.Verifier)
+		(o.Verifier == AnyVerifier && !o.IsAtClient || o.Verifier == operation.Verifier)
 }
 
 // Verifier is a node ID plus one, or AnyVerifier.
