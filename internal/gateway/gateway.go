@@ -18,6 +18,8 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/node/api"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
 // service implements qcmesh.v1.VerifierService.
@@ -65,14 +67,14 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 
 // admitRequests applies the limits of one identity to all requests together.
 func admitRequests(next http.Handler, address net.Addr) http.Handler {
-	caller := new(api.Callers).GetCaller("gateway")
+	caller := (&api.Callers{Policy: admission.NewPolicy(admission.Config{})}).GetCaller("gateway")
 	_, isTCP := address.(*net.TCPAddr)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := checkNotFromBrowser(r); isTCP && err != nil {
 			api.WriteError(w, r, connect.CodePermissionDenied, err)
 			return
 		}
-		caller.Serve(next, w, r)
+		caller.Serve(next, w, r, clientwire.MaxRequestBytes)
 	})
 }
 

@@ -45,7 +45,5 @@ func (b *backend) Submit(request *api.Request) {
 			request.Respond(new(certificate.NewHold(certificate.ReasonNoMajority)))
 		}
 	})
-	if request.Slot.Release != nil {
-		request.Slot.Release() // calls for a failed group must not delay the others
-	}
+	request.Slot.Release() // calls for a failed group must not delay the others
 }

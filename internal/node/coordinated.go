@@ -32,6 +32,7 @@ func (f *verifySession) HandleFrame(payload []byte) error {
 		return err
 	}
 	if err := f.checkRequest(); err != nil {
+		f.chargeRejection()
 		f.sendOnLoop(clientwire.Response{ID: f.request.ID, Rejection: err.Error()})
 		return nil //nolint:nilerr // A rejected request leaves the connection open.
 	}
@@ -70,7 +71,6 @@ func (f *verifySession) sendOnLoop(response clientwire.Response) {
 }
 
 func (f *verifySession) deliverOnLoop(v *verification, result *certificate.Result) {
-	f.recordLoad(v.GetLoad())
 	f.sendOnLoop(clientwire.Response{ID: v.id, Result: result, Load: v.GetLoad()})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
@@ -15,7 +16,6 @@ import (
 type forwarder struct {
 	*router.Router
 	directory *collector.Directory
-	limit     forwardLimit
 	// addressBook is the last one that directory got. It is owned by the event loop.
 	addressBook *topology.AddressBook
 }
@@ -34,7 +34,9 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 		f.addressBook = book
 		f.directory.SetNodes(book.Version, voter.ListNodes(book, 0, len(book.Nodes)))
 	}
-	if !f.limit.acquire(v.Client) {
+	account := s.policy.GetAccount(v.Client)
+	if !account.Acquire(admission.Forwards, 1) {
+		account.ChargeAlways(time.Now(), admission.CostShed)
 		v.IsOverClientLimit = true
 		v.Respond(new(certificate.NewHold(certificate.ReasonOverloaded)))
 		return
@@ -46,7 +48,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 		Certificate: &v.Certificate, Client: v.Client, Stripes: topology.Stripes{group}, Deadline: arrival.Add(collector.AttemptTimeout),
 		IncludeReceipt: v.IncludeReceipt,
 		Done: func(result *certificate.Result, err error) {
-			f.limit.release(v.Client)
+			account.Release(admission.Forwards, 1)
 			if err != nil {
 				result = new(certificate.NewHold(certificate.ReasonNoMajority))
 			}

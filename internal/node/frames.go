@@ -4,23 +4,24 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net/http"
+	"math/rand/v2"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
-// A connection is not read for a moment after its client exceeds its share.
-// Otherwise a client that retries at once would turn all CPU into holds.
 const (
-	pausePerShedRequest = 200 * time.Microsecond
-	maxPause            = 25 * time.Millisecond
+	maxQueuedResponseBytes = 32 << 20
+	// memoryPerQueuedByte allows for the spare capacity and the garbage of a growing queue.
+	memoryPerQueuedByte = 4
+	// resumeInterval is the mean time between two connections of one identity that resume
+	// after a pause. Each would otherwise wake only to find the identity in debt again.
+	resumeInterval = 200 * time.Microsecond
 )
-
-const maxQueuedResponseBytes = 32 << 20
 
 var errCertificateExpired = errors.New("the client's certificate has expired")
 
@@ -35,10 +36,10 @@ type framedConnection struct {
 	server *server
 	caller identity.Identity
 	// notAfter is the expiry time of the caller's certificate.
-	notAfter  time.Time
-	tls       *tls.Conn
-	conn      *transport.Conn
-	shedCount int
+	notAfter time.Time
+	tls      *tls.Conn
+	conn     *transport.Conn
+	account  *admission.Account
 }
 
 // serveFrames hands conn to the event loop.
@@ -49,12 +50,14 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 		conn.Close()
 		return
 	}
-	s.trackConnection(conn, http.StateNew)
-	s.idleConnections.addConnection(caller.Name, conn)
 	framed := &framedConnection{
-		server: s, caller: caller, notAfter: state.PeerCertificates[0].NotAfter,
+		server: s, caller: caller, account: s.policy.GetAccount(caller.Name), notAfter: state.PeerCertificates[0].NotAfter,
 		tls: conn, conn: s.loop.NewConn(framedProtocols[state.NegotiatedProtocol]),
 	}
+	framed.conn.SetLimits(framed)
+	// After a refusal, Serve finds the connection closed and finishes it.
+	s.connections.addConnection(&trackedConnection{conn: conn, account: framed.account, maxIdle: maxIdlePerIdentity, close: framed.conn.Close})
+	s.clientConnectionCount.Add(1)
 	if state.NegotiatedProtocol == clientwire.VoteProtocol {
 		framed.conn.Serve(ctx, conn, voteSession{framed})
 	} else {
@@ -70,17 +73,32 @@ func (f *framedConnection) checkExpiry(now time.Time) error {
 	return nil
 }
 
-func (f *framedConnection) recordLoad(load clientwire.Load) {
-	if load == clientwire.LoadShed {
-		f.shedCount++
+// chargeRejection slows a client whose requests never reach admission.
+func (f *framedConnection) chargeRejection() { f.account.ChargeAlways(time.Now(), admission.CostShed) }
+
+// GetReadDelay implements transport.Limits.
+func (f *framedConnection) GetReadDelay() time.Duration {
+	delay := time.Until(f.account.GetResumeTime())
+	if delay <= 0 {
+		return 0
 	}
+	return delay + rand.N(time.Duration(max(f.account.GetHeld(admission.Connections), 1))*resumeInterval)
+}
+
+// ResizeQueue implements transport.Limits.
+func (f *framedConnection) ResizeQueue(addedBytes int) bool {
+	if addedBytes > 0 {
+		return f.account.Acquire(admission.Memory, memoryPerQueuedByte*addedBytes)
+	}
+	f.account.Release(admission.Memory, memoryPerQueuedByte*-addedBytes)
+	return true
 }
 
 // HandleIdle implements transport.Handler.
-func (f *framedConnection) HandleIdle() {
-	f.conn.PauseReading(min(time.Duration(f.shedCount)*pausePerShedRequest, maxPause))
-	f.shedCount = 0
-}
+func (f *framedConnection) HandleIdle() { f.conn.PauseReading(f.GetReadDelay()) }
 
 // HandleClose implements transport.Handler.
-func (f *framedConnection) HandleClose(error) { f.server.trackConnection(f.tls, http.StateClosed) }
+func (f *framedConnection) HandleClose(error) {
+	f.server.connections.removeConnection(f.tls)
+	f.server.clientConnectionCount.Add(-1)
+}

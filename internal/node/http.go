@@ -13,6 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
@@ -22,8 +23,18 @@ import (
 // verifier was replaced after a storage failure.
 const callTimeout = 15 * time.Second
 
-// authorize passes on the requests of valid identities with one of roles,
-// up to each identity's limits.
+// limitRequests passes on every request of the API port within its identity's shares.
+func (s *server) limitRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, maxBodyBytes := getCredential(r.Context()), clientwire.MaxRequestBytes
+		if caller.Role == identity.RoleAdministrator {
+			maxBodyBytes = maxAdminRequestBytes
+		}
+		s.httpCallers.GetCaller(caller.Name).Serve(next, w, r, maxBodyBytes)
+	})
+}
+
+// authorize passes on the requests of valid identities with one of roles.
 func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := getCredential(r.Context())
@@ -38,13 +49,14 @@ func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handl
 			api.WriteError(w, r, connect.CodePermissionDenied, err)
 			return
 		}
-		s.httpCallers.GetCaller(caller.Name).Serve(next, w, r)
+		next.ServeHTTP(w, r)
 	})
 }
 
-// callLoop is eventloop.Call with API error codes.
+// callLoop is eventloop.Call with API error codes. It also waits if the client cancels,
+// because the work goes on, and must count toward the client's shares until it ends.
 func callLoop[T any](ctx context.Context, s *server, start func(v *protocol.Verifier, done func(T, error))) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
 	value, err := eventloop.Call(ctx, s.loop, start)
 	switch {

@@ -6,17 +6,16 @@ import (
 	"net"
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
-	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
 // protocolListener completes the TLS handshakes of the API port. It passes a framed
-// connection to serveFrames, and returns any other from Accept.
+// connection to the event loop, and returns any other from Accept.
 type protocolListener struct {
 	net.Listener
 	ctx         context.Context // ends with Close
 	cancel      context.CancelFunc
 	config      *tls.Config
-	handshakes  *transport.HandshakeLimiter
+	server      *server
 	serveFrames func(*tls.Conn)
 	accepted    chan acceptResult
 }
@@ -26,9 +25,9 @@ type acceptResult struct {
 	err  error
 }
 
-func newProtocolListener(inner net.Listener, config *tls.Config, handshakes *transport.HandshakeLimiter, serveFrames func(*tls.Conn)) net.Listener {
+func newProtocolListener(inner net.Listener, config *tls.Config, s *server, serveFrames func(*tls.Conn)) net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &protocolListener{inner, ctx, cancel, config, handshakes, serveFrames, make(chan acceptResult)}
+	l := &protocolListener{inner, ctx, cancel, config, s, serveFrames, make(chan acceptResult)}
 	go l.acceptConnections()
 	return l
 }
@@ -47,10 +46,16 @@ func (l *protocolListener) acceptConnections() {
 func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, api.ReadTimeout)
 	defer cancel()
-	if l.handshakes.Handshake(ctx, conn) == nil && framedProtocols[conn.ConnectionState().NegotiatedProtocol] != nil {
-		l.serveFrames(conn)
-	} else if !l.deliverResult(acceptResult{conn: conn}) {
-		conn.Close()
+	var accepted net.Conn = conn
+	if l.server.loop.Handshakes.Handshake(ctx, conn) == nil {
+		if framedProtocols[conn.ConnectionState().NegotiatedProtocol] != nil {
+			l.serveFrames(conn)
+			return
+		}
+		accepted = l.server.admitHTTPConnection(conn)
+	}
+	if accepted != nil && !l.deliverResult(acceptResult{conn: accepted}) {
+		accepted.Close()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -21,7 +23,14 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const markPageLength = 1 << 16
+const (
+	// A page is read in steps of markStepLength records, for up to markPageDuration or maxPageMarks.
+	markStepLength   = 256
+	markPageDuration = time.Second
+	maxPageMarks     = 4096
+	// scanCostFactor makes a scan pay more than its time. It takes a tenth of the threads beside requests.
+	scanCostFactor = 5
+)
 
 // markScan is what a search of the log needs; it runs off the event loop.
 type markScan struct {
@@ -68,11 +77,22 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 	if err != nil {
 		return nil, err
 	}
-	page, err := scan.readPage(start, markPageLength)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+	page := &qcmeshv1.ScanMarksResponse{}
+	for deadline := time.Now().Add(markPageDuration); ; {
+		stepStart := time.Now()
+		step, err := scan.readPage(start, markStepLength)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+		page.Marks, page.NextPageToken = append(page.Marks, step.Marks...), step.NextPageToken
+		api.GetCaller(ctx).Pace(ctx, scanCostFactor*time.Since(stepStart))
+		next, err := parseMarkPageToken(step.NextPageToken)
+		// A step that makes no progress has reached scan.end, which only the next page renews.
+		if step.NextPageToken == "" || next == start || len(page.Marks) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
+			return page, err
+		}
+		start = next
 	}
-	return page, nil
 }
 
 // readPage returns the marks in up to limit records from start. A position is valid within one

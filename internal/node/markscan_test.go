@@ -58,9 +58,9 @@ func TestMarkScanFollowsRelocatedRecords(t *testing.T) {
 		}
 	}
 	rounds := map[uint64]bool{}
-	for token := readMarkPage(t, scan, "", markPageLength, rounds); token != ""; {
+	for token := readMarkPage(t, scan, "", markStepLength, rounds); token != ""; {
 		scan.end.Position = store.GetRelocationEnd()
-		token = readMarkPage(t, scan, token, markPageLength, rounds)
+		token = readMarkPage(t, scan, token, markStepLength, rounds)
 	}
 	if len(rounds) != markedRoundCount {
 		t.Errorf("the scan found %d rounds, expected %d", len(rounds), markedRoundCount)

@@ -63,7 +63,7 @@ func (s *server) newMetricsHandler() http.Handler {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(s.verdicts.duration, statusCollector{s}, collectors.NewGoCollector(),
+	registry.MustRegister(s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	probe := func(needsReady bool) http.HandlerFunc {

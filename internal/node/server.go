@@ -10,10 +10,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/internal/base/logging"
@@ -21,6 +21,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -54,8 +55,8 @@ type server struct {
 	verdicts   verdictMetrics
 	voteCoders voteCoders
 
-	idleConnections       idleConnections
-	expiringConnections   expiringConnections
+	policy                *admission.Policy
+	connections           connectionTable
 	httpCallers           api.Callers
 	clientConnectionCount atomic.Int64
 }
@@ -111,24 +112,28 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 		defer (*listener).Close()
 	}
 
+	policy := admission.NewPolicy(admission.Config{ThreadCount: runtime.GOMAXPROCS(0), ConnectionCount: getConnectionLimit()})
+	loopConfig.Coordinator.Policy = policy
 	loop, err := eventloop.New(ctx, loopConfig)
 	if err != nil {
 		return err
 	}
 	defer loop.Close()
 
-	s := &server{config: config, logger: logger, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop}
-	s.Backend = httpBackend{s}
+	s := &server{config: config, logger: logger, layout: topology.Layout{Replicas: config.Genesis.Replicas}, loop: loop, policy: policy}
+	s.Backend, s.httpCallers.Policy, loop.Handshakes.AfterHandshake = httpBackend{s}, policy, s.connections.removeConnection
 	s.forwarder = s.newForwarder()
 	defer s.forwarder.Close()
 
 	errorLog := logging.NewErrorLog(logger, "HTTP server error")
-	metrics, apiServer := api.NewServer(s.newMetricsHandler()), s.newAPIServer()
+	apiServer := s.newAPIServer()
+	metrics, metricsListener := s.newMetricsServer(metricsListener)
 	metrics.ErrorLog, apiServer.ErrorLog = errorLog, errorLog
-	httpListener := newProtocolListener(apiListener, apiServer.TLSConfig.Clone(), loop.Handshakes, func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
+	httpListener := newProtocolListener(anonymousListener{apiListener, s, "API port", maxHandshakesPerAddress}, s.newAPITLSConfig(), s,
+		func(conn *tls.Conn) { s.serveFrames(ctx, conn) })
 	group.Go(func() error { return ignoreServerClosed(apiServer.Serve(httpListener)) })
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
-	go loop.ServePeers(peerListener)
+	go loop.ServePeers(anonymousListener{peerListener, s, "peer port", maxHandshakesPerAddress})
 	go s.runMonitor(ctx)
 	loop.Watch(ctx)
 	defer context.AfterFunc(stop, func() {
@@ -153,21 +158,24 @@ func ignoreServerClosed(err error) error {
 	return err
 }
 
-// newAPIServer serves gRPC and Connect JSON. Its TLS configuration also offers the framed protocols.
+// newAPIServer serves gRPC and Connect JSON.
 func (s *server) newAPIServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("/", s.authorize(api.NewHandler(s, qcmeshv1connect.AdminServiceName), identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
-	path, handler := qcmeshv1connect.NewAdminServiceHandler(s, api.HandlerOptions, connect.WithReadMaxBytes(maxAdminRequestBytes))
+	path, handler := qcmeshv1connect.NewAdminServiceHandler(s, api.HandlerOptions, api.LimitMessages(maxAdminRequestBytes))
 	mux.Handle(path, s.authorize(handler, identity.RoleAdministrator))
 	mux.Handle("/debug/pprof/", s.authorize(http.HandlerFunc(pprof.Index), identity.RoleAdministrator))
 	mux.Handle("/debug/pprof/profile", s.authorize(http.HandlerFunc(pprof.Profile), identity.RoleAdministrator))
 	mux.Handle("/debug/pprof/trace", s.authorize(http.HandlerFunc(pprof.Trace), identity.RoleAdministrator))
 
-	tlsConfig := s.config.Credentials.ServerConfig()
-	tlsConfig.NextProtos, tlsConfig.DynamicRecordSizingDisabled = []string{clientwire.VoteProtocol, clientwire.VerifyProtocol, "h2", "http/1.1"}, true
-	httpServer := api.NewServer(mux)
-	httpServer.Protocols.SetHTTP2(true)
-	httpServer.TLSConfig, httpServer.ConnState = tlsConfig, s.trackConnection
-	httpServer.ConnContext = s.expiringConnections.addConnection
+	httpServer := api.NewServer(s.limitRequests(mux))
+	httpServer.Protocols.SetUnencryptedHTTP2(true) // protocolListener terminates TLS
+	httpServer.ConnContext, httpServer.ConnState = addCredential, s.trackHTTPConnection
 	return httpServer
+}
+
+func (s *server) newAPITLSConfig() *tls.Config {
+	config := s.config.Credentials.ServerConfig()
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{clientwire.VoteProtocol, clientwire.VerifyProtocol, "h2", "http/1.1"}, true
+	return config
 }

@@ -26,7 +26,7 @@ type verification struct {
 	sink       sink
 	id         clientwire.RequestID
 	receivedAt time.Time
-	// releaseSlot is set for a Verify call over HTTP.
+	// releaseSlot is set for a request over HTTP.
 	releaseSlot func()
 }
 
@@ -67,12 +67,8 @@ func (h httpSink) deliver(_ clientwire.RequestID, result *certificate.Result) {
 	h.request.Respond(result)
 }
 
-func (h httpSink) deliverOnLoop(v *verification, result *certificate.Result) {
+func (h httpSink) deliverOnLoop(_ *verification, result *certificate.Result) {
 	copied := *result
 	copied.Signers = slices.Clone(result.Signers)
-	if v.IsOverClientLimit {
-		time.AfterFunc(time.Until(h.request.Caller.ScheduleHold(v.receivedAt)), func() { h.request.Respond(&copied) })
-	} else {
-		h.request.Respond(&copied)
-	}
+	h.request.Respond(&copied)
 }

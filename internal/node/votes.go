@@ -55,7 +55,9 @@ func (s voteSession) Send(message clientwire.Message) {
 		s.server.votes.counts[m.Reason].Add(1)
 	case *clientwire.Abstention:
 		s.server.votes.counts[m.Reason].Add(1)
-		s.recordLoad(m.Load)
+		if m.Rejection != "" {
+			s.chargeRejection()
+		}
 	}
 	if s.conn.Send(func(frame []byte) []byte { return clientwire.Append(&s.server.voteCoders.encoder, frame, message) }) {
 		s.server.loop.FlushLater(s.conn)

@@ -28,7 +28,11 @@ const (
 	maxHeaderBytes = 16 << 10
 	// maxConnectionStreams exceeds an identity's limits, so that a client that uses one
 	// HTTP/2 connection meets those limits and their error instead of blocking.
-	maxConnectionStreams = maxOpenCalls + maxOpenStreams + 1
+	maxConnectionStreams = 8192 + 256 + 1
+
+	// These bound what net/http buffers for a connection and for a stream that is not read.
+	maxFrameBytes        = 16 << 10
+	maxStreamWindowBytes = 256 << 10
 
 	// reflectionPathPrefix matches both versions of the reflection service.
 	reflectionPathPrefix = "/grpc.reflection."
@@ -43,28 +47,32 @@ var HandlerOptions = connect.WithHandlerOptions(
 // NewHandler serves service, health and reflection. Reflection also lists
 // otherServiceNames. Requests must reach the handler through Caller.Serve.
 func NewHandler(service qcmeshv1connect.VerifierServiceHandler, otherServiceNames ...string) http.Handler {
-	options := connect.WithHandlerOptions(HandlerOptions, connect.WithReadMaxBytes(clientwire.MaxRequestBytes))
 	serviceNames := append([]string{qcmeshv1connect.VerifierServiceName, grpchealth.HealthV1ServiceName}, otherServiceNames...)
 	reflector := grpcreflect.NewStaticReflector(serviceNames...)
-	mux := http.NewServeMux()
-	mux.Handle(qcmeshv1connect.NewVerifierServiceHandler(service, options))
-	mux.Handle(grpchealth.NewHandler(&healthChecker{service, serviceNames}, options))
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
-	return mux
+	return chargeDecompression(clientwire.MaxRequestBytes, func(limit connect.HandlerOption) http.Handler {
+		mux, options := http.NewServeMux(), connect.WithHandlerOptions(HandlerOptions, limit)
+		mux.Handle(qcmeshv1connect.NewVerifierServiceHandler(service, options))
+		mux.Handle(grpchealth.NewHandler(&healthChecker{service, serviceNames}, options))
+		mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+		mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+		return mux
+	})
 }
 
 // NewServer returns an HTTP/1.1 server with the API's timeouts. The caller adds
-// HTTP/2, with or without TLS, to its Protocols.
+// HTTP/2 to its Protocols.
 func NewServer(handler http.Handler) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	server := &http.Server{
-		Handler:        limitHeaders(handler),
-		Protocols:      &protocols,
-		ReadTimeout:    ReadTimeout,
-		WriteTimeout:   writeTimeout,
-		HTTP2:          &http.HTTP2Config{WriteByteTimeout: writeTimeout, MaxConcurrentStreams: maxConnectionStreams},
+		Handler:      handler,
+		Protocols:    &protocols,
+		ReadTimeout:  ReadTimeout,
+		WriteTimeout: writeTimeout,
+		HTTP2: &http.HTTP2Config{
+			WriteByteTimeout: writeTimeout, MaxConcurrentStreams: maxConnectionStreams,
+			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: maxStreamWindowBytes,
+		},
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
 	}

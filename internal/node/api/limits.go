@@ -2,57 +2,46 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
-// Bounds on one identity's HTTP requests, over all of its connections. Unlike the
-// coordinator's admission, they count a request while it is read and written too.
+// The memory of an open request without its headers and messages: goroutines,
+// buffers and the state of net/http.
 const (
-	maxOpenCalls   = 8192
-	maxOpenStreams = 256
+	callMemoryBytes   = 10 << 10
+	streamMemoryBytes = 96 << 10
 )
 
-// Over HTTP a hold costs nearly half as much as a verdict, and the connection cannot be
-// paused as a framed one can. So the holds of a client that exceeds its share are sent
-// holdInterval apart, but within maxHoldDelay. See journal/interfaces.md.
-const (
-	holdInterval = time.Millisecond
-	maxHoldDelay = time.Second
-)
-
-// Callers never removes an entry: there is one per identity that the CA issued.
-type Callers struct{ byName sync.Map }
+// Callers applies Policy to HTTP requests. It never removes an entry: there is one
+// per identity that the CA issued.
+type Callers struct {
+	Policy *admission.Policy
+	byName sync.Map
+}
 
 // GetCaller returns the same Caller for every call with one name.
 func (c *Callers) GetCaller(name string) *Caller {
 	caller, isKnown := c.byName.Load(name)
 	if !isKnown {
-		caller, _ = c.byName.LoadOrStore(name, &Caller{
-			Name:         name,
-			runningCalls: make(chan struct{}, maxRunningCalls),
-			calls:        requestCounter{kind: "calls", limit: maxOpenCalls},
-			streams:      requestCounter{kind: "streams", limit: maxOpenStreams},
-		})
+		caller, _ = c.byName.LoadOrStore(name, &Caller{Account: c.Policy.GetAccount(name)})
 	}
 	return caller.(*Caller)
 }
 
 // Caller is one identity's use of the HTTP API. It is safe for concurrent use.
 type Caller struct {
-	Name           string
-	calls, streams requestCounter
-	runningCalls   chan struct{}
-
-	mutex      sync.Mutex
-	nextHoldAt time.Time
+	*admission.Account
+	// These have the requests that wait for the identity's own earlier ones to end.
+	slots, reads, streamMemory waitQueue
+	// slotCount is guarded by the mutex of slots.
+	slotCount int
 }
 
 type callerKey struct{}
@@ -60,50 +49,104 @@ type callerKey struct{}
 // GetCaller returns the caller of a request that passed through Caller.Serve.
 func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
 
-// Serve passes a request to next, unless the caller has too many open requests.
-func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request) {
-	open, isStream := &c.calls, isStreamProcedure(r.URL.Path)
+// Serve passes a request to next within the caller's shares. It reads the body of a call
+// first, up to maxBodyBytes, so that a request waits for its turn before it is parsed.
+func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request, maxBodyBytes int) {
+	receivedAt, isStream := time.Now(), isStreamProcedure(r.URL.Path)
+	delay := c.Charge(receivedAt, admission.CostCall)
+	resource, memoryBytes := admission.Calls, callMemoryBytes
 	if isStream {
-		open = &c.streams
+		resource, memoryBytes = admission.Streams, streamMemoryBytes
 	}
-	if err := open.acquire(); err != nil {
-		WriteError(w, r, connect.CodeUnavailable, fmt.Errorf("identity %q: %w", c.Name, err))
+	if !c.acquireOrReject(w, r, resource, 1) {
 		return
 	}
-	defer open.release()
-	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, c))
-	if isStream && r.ProtoMajor == 2 { // Connect rejects a bidirectional stream over HTTP/1.1
-		w, r = prepareStream(w, r)
+	defer c.Release(resource, 1)
+	headerBytes := countHeaderBytes(r)
+	memoryBytes += headerBytes
+	if !c.acquireOrReject(w, r, admission.Memory, memoryBytes) {
+		return
 	}
-	if r.URL.Path == qcmeshv1connect.VerifierServiceVerifyProcedure {
-		slot := c.acquireSlot()
+	defer c.Release(admission.Memory, memoryBytes)
+	defer flushResponse(w, r)
+	if !checkHeaders(w, headerBytes) {
+		return
+	}
+
+	ctx := context.WithValue(r.Context(), callerKey{}, c)
+	if isStream {
+		sleep(ctx.Done(), delay)
+		r = r.WithContext(ctx)
+		if r.ProtoMajor == 2 { // Connect rejects a bidirectional stream over HTTP/1.1
+			w, r = prepareStream(w, r)
+		}
+		next.ServeHTTP(w, r)
+		return
+	}
+
+	body := c.readBody(r.Body, maxBodyBytes)
+	defer body.release()
+	sleep(ctx.Done(), time.Until(receivedAt.Add(delay)))
+	switch {
+	case body.isDenied:
+		c.reject(w, r, admission.Memory)
+		return
+	case r.URL.Path == qcmeshv1connect.VerifierServiceVerifyProcedure:
+		slot := c.acquireSlot(ctx, delay)
 		defer slot.Release()
-		r = r.WithContext(context.WithValue(r.Context(), slotKey{}, slot))
+		ctx = context.WithValue(ctx, slotKey{}, slot)
+	default:
+		release, isAcquired := c.acquireRead(ctx, r.URL.Path)
+		if !isAcquired {
+			c.reject(w, r, admission.Reads)
+			return
+		}
+		defer release()
 	}
+	r = r.WithContext(ctx)
+	r.Body = body
 	next.ServeHTTP(w, r)
 }
 
-// ScheduleHold returns the time at which to send the hold for a request.
-func (c *Caller) ScheduleHold(receivedAt time.Time) time.Time {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	sendAt := receivedAt.Add(min(max(c.nextHoldAt.Sub(receivedAt), 0), maxHoldDelay))
-	c.nextHoldAt = sendAt.Add(holdInterval)
-	return sendAt
-}
-
-type requestCounter struct {
-	kind      string
-	limit     int64
-	openCount atomic.Int64
-}
-
-func (c *requestCounter) acquire() error {
-	if c.openCount.Add(1) > c.limit {
-		c.release()
-		return fmt.Errorf("the limit of %d open %s at one server is reached", c.limit, c.kind)
+func (c *Caller) acquireOrReject(w http.ResponseWriter, r *http.Request, resource admission.Resource, amount int) (isAcquired bool) {
+	isAcquired = c.Acquire(resource, amount)
+	if !isAcquired {
+		c.reject(w, r, resource)
 	}
-	return nil
+	return isAcquired
 }
 
-func (c *requestCounter) release() { c.openCount.Add(-1) }
+// reject answers a request that exceeds the caller's share of resource. An error
+// that is never read occupies a goroutine too, so beyond a bound the request is reset.
+func (c *Caller) reject(w http.ResponseWriter, r *http.Request, resource admission.Resource) {
+	c.ChargeAlways(time.Now(), admission.CostShed)
+	if !c.Acquire(admission.Rejections, 1) {
+		panic(http.ErrAbortHandler)
+	}
+	defer c.Release(admission.Rejections, 1)
+	WriteError(w, r, connect.CodeUnavailable, c.DescribeDenial(resource))
+	flushResponse(w, r)
+}
+
+// flushResponse keeps a request open until its client has flow-control credit for the response.
+// net/http would wait for that after the handler has returned, where no share counts it.
+// Over HTTP/1.1 the connection counts instead.
+func flushResponse(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 2 {
+		_ = http.NewResponseController(w).Flush() // fails only if the client has gone
+	}
+}
+
+// Pace charges cost to the caller, and waits for as long as the policy asks or until ctx ends.
+func (c *Caller) Pace(ctx context.Context, cost time.Duration) {
+	sleep(ctx.Done(), c.Charge(time.Now(), cost))
+}
+
+func sleep(canceled <-chan struct{}, duration time.Duration) {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-canceled:
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -23,6 +24,11 @@ const (
 	maxStreamRequests = 1024
 	// streamBufferBytes is the default maximum size of an HTTP/2 frame.
 	streamBufferBytes = 16 << 10
+
+	// The memory of an unanswered request and its result.
+	streamRequestMemoryBytes = 1 << 10
+	memoryPerSignature       = 256
+	receiptMemoryBytes       = 4 << 10
 )
 
 type verifyStream = connect.BidiStream[qcmeshv1.VerifyStreamRequest, qcmeshv1.VerifyStreamResponse]
@@ -69,18 +75,23 @@ func prepareStream(w http.ResponseWriter, r *http.Request) (http.ResponseWriter,
 
 // VerifyStream implements the method of qcmesh.v1.VerifierService.
 func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error {
-	// unanswered has one element per request, so results can never fill.
-	results, unanswered := newChannelSink(ctx, maxStreamRequests+1), make(chan struct{}, maxStreamRequests)
+	// unanswered has one element per request, so results can never fill. Each is the
+	// memory that the caller holds for it.
+	results, unanswered := make(chan delivery, maxStreamRequests+1), make(chan int, maxStreamRequests)
 	ctx, cancel := context.WithCancel(ctx)
+	caller := GetCaller(ctx)
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		defer cancel()
-		sendResults(ctx, stream, results.deliveries, unanswered)
+		sendResults(ctx, stream, results, unanswered)
+		cancel()
+		for memoryBytes := range unanswered {
+			caller.releaseStreamMemory(memoryBytes)
+		}
 	})
 	defer sender.Wait()
 	defer close(unanswered)
 	for {
-		request, err := stream.Receive()
+		message, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil && isShuttingDown(ctx) {
@@ -91,28 +102,58 @@ func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error 
 		if err := v.Backend.CheckCaller(ctx); err != nil {
 			return connect.NewError(connect.CodePermissionDenied, err)
 		}
-		select {
-		case unanswered <- struct{}{}:
-			results.submit(v.Backend, request.RequestId, request.Certificate, request.IncludeReceipt)
-		case <-ctx.Done():
+		request, conversionErr := newRequest(ctx, message.Certificate, message.IncludeReceipt, results)
+		request.id = message.RequestId
+		if !reserveRequest(ctx, request, unanswered) {
 			return ctx.Err()
+		}
+		if conversionErr != nil {
+			request.Fail(connect.CodeInvalidArgument, conversionErr)
+		} else {
+			v.Backend.Submit(request)
 		}
 	}
 }
 
+// reserveRequest waits until the stream and its caller have room for request. It fails only if ctx ends.
+func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int) (isReserved bool) {
+	caller, memoryBytes := request.Caller, streamRequestMemoryBytes
+	if request.Certificate != nil {
+		memoryBytes += memoryPerSignature * len(request.Certificate.Signatures)
+	}
+	if request.IncludeReceipt {
+		memoryBytes += receiptMemoryBytes
+	}
+	caller.Pace(ctx, admission.CostStreamMessage)
+	if !caller.acquireStreamMemory(ctx, memoryBytes) {
+		return false
+	}
+	select {
+	case unanswered <- memoryBytes:
+		request.Slot = caller.acquireSlot(ctx, 0)
+		return true
+	case <-ctx.Done():
+		caller.releaseStreamMemory(memoryBytes)
+		return false
+	}
+}
+
 // sendResults flushes whenever no further result is ready.
-func sendResults(ctx context.Context, stream *verifyStream, results <-chan delivery, unanswered <-chan struct{}) {
+func sendResults(ctx context.Context, stream *verifyStream, results <-chan delivery, unanswered <-chan int) {
 	writer := ctx.Value(streamWriterKey{}).(*streamWriter)
 	defer func() { writer.isFlushDeferred = false }()
-	for range unanswered {
+	for memoryBytes := range unanswered {
+		var err error
 		select {
 		case <-ctx.Done():
-			return
+			err = ctx.Err()
 		case outcome := <-results:
 			writer.isFlushDeferred = len(results) > 0
-			if stream.Send(outcome.buildStreamResponse()) != nil {
-				return // the client has gone
-			}
+			err = stream.Send(outcome.buildStreamResponse())
+		}
+		GetCaller(ctx).releaseStreamMemory(memoryBytes)
+		if err != nil {
+			return // the client has gone
 		}
 	}
 }

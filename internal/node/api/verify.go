@@ -26,8 +26,7 @@ type Request struct {
 	// IncludeReceipt asks for an acceptance with its receipt.
 	IncludeReceipt bool
 	Caller         *Caller
-	// Slot is the zero value on a stream.
-	Slot Slot
+	Slot           Slot
 
 	id         uint64
 	deliveries chan<- delivery
@@ -35,11 +34,13 @@ type Request struct {
 
 // Respond takes ownership of result. It does not block.
 func (r *Request) Respond(result *certificate.Result) {
+	r.Slot.Release()
 	r.deliveries <- delivery{id: r.id, result: result}
 }
 
 // Fail answers with an error. It does not block.
 func (r *Request) Fail(code connect.Code, err error) {
+	r.Slot.Release()
 	r.deliveries <- delivery{id: r.id, err: connect.NewError(code, err)}
 }
 
@@ -49,28 +50,11 @@ type delivery struct {
 	err    *connect.Error
 }
 
-// channelSink receives the outcomes of one HTTP request.
-type channelSink struct {
-	caller *Caller
-	slot   Slot
-	// deliveries has room for every outcome that the sink can receive.
-	deliveries chan delivery
-}
-
-func newChannelSink(ctx context.Context, capacity int) *channelSink {
-	slot, _ := ctx.Value(slotKey{}).(Slot) // a stream has none
-	return &channelSink{caller: GetCaller(ctx), slot: slot, deliveries: make(chan delivery, capacity)}
-}
-
-// submit causes exactly one delivery for message.
-func (c *channelSink) submit(backend Backend, id uint64, message *qcmeshv1.Certificate, includeReceipt bool) {
+// newRequest converts message. Its outcome goes to deliveries, which must have room for it.
+// The request has no Certificate if there is an error.
+func newRequest(ctx context.Context, message *qcmeshv1.Certificate, includeReceipt bool, deliveries chan<- delivery) (*Request, error) {
 	converted, err := apiconvert.CertificateFromProto(message)
-	request := &Request{Certificate: converted, IncludeReceipt: includeReceipt, Caller: c.caller, Slot: c.slot, id: id, deliveries: c.deliveries}
-	if err != nil {
-		request.Fail(connect.CodeInvalidArgument, err)
-		return
-	}
-	backend.Submit(request)
+	return &Request{Certificate: converted, IncludeReceipt: includeReceipt, Caller: GetCaller(ctx), deliveries: deliveries}, err
 }
 
 // Verifier implements the Verify and VerifyStream methods on a Backend.
@@ -78,12 +62,17 @@ type Verifier struct{ Backend Backend }
 
 // Verify implements the method of qcmesh.v1.VerifierService.
 func (v Verifier) Verify(ctx context.Context, request *qcmeshv1.VerifyRequest) (*qcmeshv1.VerifyResponse, error) {
-	results := newChannelSink(ctx, 1)
-	results.submit(v.Backend, 0, request.Certificate, request.IncludeReceipt)
+	deliveries := make(chan delivery, 1)
+	submitted, err := newRequest(ctx, request.Certificate, request.IncludeReceipt, deliveries)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	submitted.Slot = ctx.Value(slotKey{}).(Slot)
+	v.Backend.Submit(submitted)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case outcome := <-results.deliveries:
+	case outcome := <-deliveries:
 		if outcome.err != nil {
 			return nil, outcome.err
 		}

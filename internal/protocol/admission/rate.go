@@ -20,10 +20,10 @@ const (
 // Estimates of CPU time, rounded up. Signature checks have none, because identities
 // take turns at them.
 const (
-	// CostHandshake is a TLS handshake with a client certificate.
-	CostHandshake = 500 * time.Microsecond
 	// CostCall is an HTTP request and its response, without their bytes.
 	CostCall = 300 * time.Microsecond
+	// CostStreamMessage is a request and a response on a stream, without their bytes.
+	CostStreamMessage = 30 * time.Microsecond
 	// CostParsedByte is a byte of HTTP, JSON or protobuf in its most expensive form.
 	CostParsedByte = 250 * time.Nanosecond
 	// CostCopiedByte is a byte of a frame or of a response.

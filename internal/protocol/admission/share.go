@@ -77,9 +77,13 @@ func (a *Account) Acquire(resource Resource, amount int) (isAcquired bool) {
 
 // DescribeDenial returns the error for an Acquire of resource that failed.
 func (a *Account) DescribeDenial(resource Resource) error {
+	return fmt.Errorf("identity %q: the limit of %d %s at one server is reached", a.Name, a.GetShare(resource), resources[resource].unit)
+}
+
+// GetShare returns the amount of resource up to which Acquire now succeeds.
+func (a *Account) GetShare(resource Resource) int {
 	p := &a.policy.pools[resource]
-	share := max(p.getShare(resource, p.used.Load()-a.held[resource].Load()), 0)
-	return fmt.Errorf("identity %q: the limit of %d %s at one server is reached", a.Name, share, resources[resource].unit)
+	return int(max(p.getShare(resource, p.used.Load()-a.held[resource].Load()), 0))
 }
 
 // Release returns what Acquire took.

@@ -20,9 +20,18 @@ const (
 // costPerPageEntry is the CPU time to list and encode one node or placement.
 const costPerPageEntry = time.Microsecond
 
+// maxPageDebt is the pause beyond which an identity gets no further page.
+const maxPageDebt = 10 * time.Millisecond
+
 func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 	account := v.getAccount(session)
 	if m.Key.Committee == "" {
+		// One read can hold thousands of lookups, and a pause only delays the next read.
+		if account.GetResumeTime().After(v.host.Now.Add(maxPageDebt)) {
+			account.ChargeAlways(v.host.Now, admission.CostReply)
+			session.Send(&clientwire.Abstention{ID: m.ID, Reason: certificate.ReasonOverloaded})
+			return
+		}
 		page := v.buildPage(m)
 		account.ChargeAlways(v.host.Now, admission.CostShed+time.Duration(len(page.Nodes)+len(page.Placements))*costPerPageEntry)
 		session.Send(page)

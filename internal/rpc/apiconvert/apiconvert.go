@@ -28,6 +28,9 @@ func CertificateFromProto(message *qcmeshv1.Certificate) (*certificate.Certifica
 	if message == nil {
 		return nil, errors.New("certificate is missing")
 	}
+	if count := len(message.Signatures); count > certificate.MaxSignatures { // before they are allocated
+		return nil, fmt.Errorf("signatures has %d elements, expected 1 to %d", count, certificate.MaxSignatures)
+	}
 	converted := &certificate.Certificate{
 		Key:        certificate.Key{Committee: message.Committee, Epoch: message.Epoch, Round: message.Round},
 		Signatures: make([]certificate.Signature, len(message.Signatures)),

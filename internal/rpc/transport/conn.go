@@ -65,6 +65,7 @@ type reader interface {
 type Conn struct {
 	protocol         *Protocol
 	reader           reader
+	limits           Limits
 	isFlushScheduled atomic.Bool
 
 	// Serve sets these, and the reader then owns them.
@@ -75,6 +76,8 @@ type Conn struct {
 
 	// flushMutex orders flushes, and is taken before mutex.
 	flushMutex sync.Mutex
+	// reportedBytes is the length of the queue as limits knows it.
+	reportedBytes int
 
 	mutex  sync.Mutex
 	frames pooledBuffer
@@ -165,6 +168,7 @@ func (c *Conn) finish(cause error) {
 		c.expiry.Stop()
 	}
 	c.splitter.partial.release()
+	c.reportShrunkQueue(0)
 	c.handler.HandleClose(cause)
 }
 
@@ -202,8 +206,8 @@ func (c *Conn) Flush() {
 
 	_, err := c.tls.Write(frames.data)
 	frames.release()
-	if err == nil && carrier.transmit() > c.protocol.MaxQueuedBytes {
-		err = errStalled
+	if err == nil {
+		err = c.transmitQueue(carrier)
 	}
 	if err != nil {
 		_ = c.fail(err)

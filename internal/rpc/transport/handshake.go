@@ -3,15 +3,22 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"runtime"
 
 	"golang.org/x/sync/semaphore"
 )
 
+// maxHandshakeBytes bounds the memory of an unauthenticated connection. A client sends about 3 KiB.
+const maxHandshakeBytes = 16 << 10
+
 // HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections.
 // A handshake takes a turn for each computation, and has none while it waits for the other end.
 type HandshakeLimiter struct {
+	// AfterHandshake, if set, gets the connection under TLS when its handshake has ended or failed.
+	AfterHandshake func(net.Conn)
+
 	turns *semaphore.Weighted
 	// entry admits one new handshake to the queue for turns, so those that have started finish first.
 	entry      *semaphore.Weighted
@@ -21,7 +28,7 @@ type HandshakeLimiter struct {
 // NewHandshakeLimiter returns a limiter that uses at most half of the threads. Each turn
 // starts with beforeTurn, which waits until more urgent work has run.
 func NewHandshakeLimiter(beforeTurn func(context.Context) error) *HandshakeLimiter {
-	return &HandshakeLimiter{semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), semaphore.NewWeighted(1), beforeTurn}
+	return &HandshakeLimiter{turns: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), entry: semaphore.NewWeighted(1), beforeTurn: beforeTurn}
 }
 
 // Handshake runs the handshake of a connection from Listen.
@@ -31,6 +38,9 @@ func (l *HandshakeLimiter) Handshake(ctx context.Context, conn *tls.Conn) error 
 	defer func() {
 		s.turn.release()
 		s.turn = nil
+		if l.AfterHandshake != nil {
+			l.AfterHandshake(s)
+		}
 	}()
 	return conn.HandshakeContext(ctx)
 }
@@ -40,12 +50,17 @@ type handshakeTurn struct {
 	ctx                context.Context
 	limiter            *HandshakeLimiter
 	hasEntered, isHeld bool
+	receivedBytes      int
 }
 
 // read returns with a turn, unless it fails.
 func (t *handshakeTurn) read(conn net.Conn, buffer []byte) (int, error) {
 	t.release()
+	if t.receivedBytes >= maxHandshakeBytes {
+		return 0, fmt.Errorf("the TLS handshake is incomplete after %d bytes, expected at most %d", t.receivedBytes, maxHandshakeBytes)
+	}
 	count, err := conn.Read(buffer)
+	t.receivedBytes += count
 	if err == nil {
 		err = t.acquire()
 	}

@@ -72,7 +72,15 @@ func (s *polledSocket) handleEvents(events uint32) {
 	if events&unix.EPOLLOUT != 0 {
 		s.socket.mutex.Lock()
 		s.writeQueue()
+		waitingBytes := len(s.socket.queue.data) - s.sentBytes
 		s.socket.mutex.Unlock()
+		s.conn.reportShrunkQueue(waitingBytes)
+	}
+	if s.conn.limits != nil && events&^unix.EPOLLOUT == unix.EPOLLIN {
+		if delay := s.conn.limits.GetReadDelay(); delay > 0 {
+			s.pauseReading(time.Now().Add(delay))
+			return
+		}
 	}
 	// The set reports an error or a hang-up also during a pause.
 	if events&^unix.EPOLLOUT != 0 {

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
+)
+
+const (
+	// memoryPerBodyByte covers a body and the response, which grows with it.
+	memoryPerBodyByte = 2
+	// bodyOverheadBytes is for a gRPC envelope, and for gzip's framing of incompressible data.
+	bodyOverheadBytes = 1 << 10
+)
+
+var errMemoryDenied = errors.New("the identity's share of memory is used")
+
+// bufferedBody replays the body of a call, and then the error that ended it.
+type bufferedBody struct {
+	caller      *Caller
+	content     bytes.Reader
+	err         error
+	memoryBytes int
+	// isDenied means that the body exceeded the caller's share of memory.
+	isDenied bool
+}
+
+// readBody reads no further than a message of maxBytes can reach. The result holds
+// memory of the caller until release.
+func (c *Caller) readBody(source io.ReadCloser, maxBytes int) *bufferedBody {
+	body := &bufferedBody{caller: c}
+	limited := http.MaxBytesReader(nil, source, int64(maxBytes+bodyOverheadBytes))
+	content, err := io.ReadAll(readerFunc(func(buffer []byte) (int, error) {
+		count, err := limited.Read(buffer)
+		if count > 0 && !c.Acquire(admission.Memory, memoryPerBodyByte*count) {
+			return 0, errMemoryDenied
+		}
+		body.memoryBytes += memoryPerBodyByte * count
+		return count, err
+	}))
+	body.content.Reset(content)
+	body.err, body.isDenied = err, errors.Is(err, errMemoryDenied)
+	return body
+}
+
+func (b *bufferedBody) Read(buffer []byte) (int, error) {
+	if b.content.Len() == 0 && b.err != nil {
+		return 0, b.err
+	}
+	return b.content.Read(buffer)
+}
+
+func (*bufferedBody) Close() error { return nil }
+
+func (b *bufferedBody) release() { b.caller.Release(admission.Memory, b.memoryBytes) }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
