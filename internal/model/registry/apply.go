@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"slices"
 	"unique"
 
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
@@ -87,9 +86,10 @@ func (s *State) selectEpochsBelow(edges []lineage.Edge) signerSelection {
 func (s *State) registerEpoch(committee *Committee, memberNodes []lineage.Node) {
 	stripes := s.placeStripes(s.epochs.count, committee.getStripeCount())
 	added := epochRow{
-		id: s.epochs.count, definition: s.addDefinition(committee, memberNodes), number: committee.Epoch,
+		id: s.epochs.count, committee: s.epochs.addCommittee(committee.Name), number: committee.Epoch,
 		version: s.Size(), stripes: newGroupSet(stripes...), closure: unique.Make(closure{}),
 	}
+	added.definition = s.addDefinition(added.committee, newDefinition(committee, memberNodes))
 	if rows := s.epochs.rows; len(rows) > 0 && rows[len(rows)-1].stripes == added.stripes {
 		added.stripes = rows[len(rows)-1].stripes // shares the memory
 	}
@@ -102,25 +102,17 @@ func (s *State) registerEpoch(committee *Committee, memberNodes []lineage.Node) 
 	}
 }
 
-func (s *State) addDefinition(committee *Committee, memberNodes []lineage.Node) definitionOffset {
-	d := definition{committee: s.epochs.addCommittee(committee.Name), threshold: committee.Threshold, stripeCount: committee.getStripeCount()}
-	d.memberCount = copy(d.memberNodes[:], memberNodes)
-	record := &s.epochs.committees[d.committee]
-	offset, isNew := s.epochs.definitions.add(&d, record.latestDefinition)
-	if !isNew {
-		return offset
+// addDefinition indexes the members of a new epoch of committee, and packs its definition.
+func (s *State) addDefinition(committee committeeIndex, d definition) packedDefinition {
+	added, latest := d.pack(), s.epochs.findLatestDefinition(committee)
+	if added == latest {
+		return latest // shares the memory
 	}
-	var previous definition
-	if len(record.rowIDs)+len(record.compacted) > 0 {
-		previous = s.epochs.definitions.get(record.latestDefinition)
+	for _, node := range d.getMembers() {
+		s.everMembers.add(node)
 	}
-	for _, node := range memberNodes {
-		if !slices.Contains(previous.getMembers(), node) {
-			s.memberships.add(node, d.committee)
-		}
-	}
-	record.latestDefinition = offset
-	return offset
+	s.memberships.addMembers(committee, added, latest)
+	return added
 }
 
 // applyRange applies a seal or a prune. The epoch has a row, because a change has no stored fact.
@@ -168,7 +160,7 @@ func (s *State) setClosure(row *epochRow, next closure) {
 		s.pruneVersion++
 	}
 	row.closure = unique.Make(next)
-	s.views.markStale(s.epochs.definitions.getCommittee(row.definition))
+	s.views.markStale(row.committee)
 	if row.isSealed() && !wasSealed {
 		s.currentIDs = nil
 		for _, id := range row.stripes.listGroups() {

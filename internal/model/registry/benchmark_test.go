@@ -2,10 +2,12 @@ package registry_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"runtime/metrics"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -110,4 +112,54 @@ func BenchmarkRequestPath(b *testing.B) {
 			log.Resolve(epoch).SelectIndependent(1<<11 - 1)
 		}
 	})
+}
+
+// BenchmarkLoadSnapshot loads a year of daily epochs of 2,000 committees on 120
+// groups. It also reports the size of the state, and the cost of a day's entries.
+func BenchmarkLoadSnapshot(b *testing.B) {
+	for _, retention := range []string{"prune", "seal", "none"} {
+		for _, changesMembers := range []bool{false, true} {
+			b.Run(fmt.Sprintf("retention=%s/changesMembers=%t", retention, changesMembers), func(b *testing.B) {
+				const dayCount = 350
+				log, random := registrytest.NewLog(b, 120), rand.New(rand.NewPCG(1, 2))
+				population := registrytest.Population{SignerCount: 20_000}.BuildUpdate(registrytest.DeriveFakeKey)
+				log.Apply(population)
+				signers, day := population.Lineage[len(population.Lineage)-20_000:], registry.Update{Committees: population.Committees}
+				start := time.Now()
+				for range dayCount - 1 {
+					day.Seals = nil
+					for index := range day.Committees {
+						committee := &day.Committees[index]
+						if retention != "none" {
+							day.Seals = append(day.Seals, buildPrune(committee.Name, committee.Epoch).Seals...)
+						}
+						if successor := signers[random.IntN(len(signers))].ID; changesMembers && !slices.Contains(committee.Members, successor) {
+							committee.Members[committee.Epoch%11] = successor
+						}
+						committee.Epoch++
+					}
+					if retention == "prune" {
+						day.Prunes = day.Seals
+					}
+					log.AppendEntry(registry.Entry{Updates: []authority.Signed{log.Authority.Sign(&day)}})
+					log.CompleteBarriers()
+				}
+				dayDuration := time.Since(start) / dayCount
+				log.Entries = nil
+				snapshot := log.AppendSnapshot(nil)
+				for b.Loop() {
+					if _, err := registry.LoadSnapshot(log.Genesis, snapshot); err != nil {
+						b.Fatal(err)
+					}
+				}
+				liveBefore, _ := readHeapMiB()
+				state := loadSnapshot(b, log)
+				live, _ := readHeapMiB()
+				runtime.KeepAlive([]any{state, log, snapshot, population})
+				b.ReportMetric(live-liveBefore, "state-MiB")
+				b.ReportMetric(float64(len(snapshot))/(1<<20), "snapshot-MiB")
+				b.ReportMetric(dayDuration.Seconds()*1000, "ms/day")
+			})
+		}
+	}
 }

@@ -11,9 +11,9 @@ import (
 
 func (m *Committee) getStripeCount() int { return cmp.Or(m.StripeCount, DefaultStripeCount) }
 
-func (s *State) buildCommittee(number uint64, offset definitionOffset) *Committee {
-	d := s.epochs.definitions.get(offset)
-	committee := &Committee{Name: s.epochs.committees[d.committee].name, Epoch: number, Threshold: d.threshold, StripeCount: d.stripeCount}
+func (s *State) buildCommittee(key epochKey, packed packedDefinition) *Committee {
+	d := packed.unpack()
+	committee := &Committee{Name: key.name, Epoch: key.number, Threshold: int(d.threshold), StripeCount: int(d.stripeCount)}
 	committee.Members = make([]string, d.memberCount)
 	for index, node := range d.getMembers() {
 		committee.Members[index] = s.graph.GetID(node)
@@ -31,8 +31,8 @@ func (c *change) addCommittee(committee *Committee) error {
 	}
 	key := epochKey{committee.Name, committee.Epoch}
 	earlier := c.newCommittees[key]
-	if _, offset, isRegistered := c.state.epochs.findEpoch(key); isRegistered {
-		earlier = c.state.buildCommittee(key.number, offset)
+	if _, packed, isRegistered := c.state.epochs.findEpoch(key); isRegistered {
+		earlier = c.state.buildCommittee(key, packed)
 	}
 	if earlier != nil {
 		return compareDefinitions(committee, earlier)

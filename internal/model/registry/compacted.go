@@ -1,50 +1,109 @@
 package registry
 
 import (
-	"math"
-	"slices"
-	"sort"
+	"bytes"
+	"encoding/binary"
+	"iter"
 )
 
-// compactedRange is count consecutive epoch numbers that have one definition.
-type compactedRange struct {
-	first      uint64
-	count      uint32
-	definition definitionOffset
+// maxBlockRanges bounds what the lookup of one compacted epoch decodes.
+const maxBlockRanges = 128
+
+// compactedEpochs lists a committee's compacted epochs, in the order of their
+// compaction, as ranges of consecutive numbers with one definition. The definitions
+// tell a repeated registration from a conflicting one, and let a refusal describe
+// each signer.
+type compactedEpochs struct {
+	blocks []compactedBlock
+	// lastEncoded is the last range in blocks, and open is the one that can still grow.
+	lastEncoded, open packedRange
 }
 
-func (r compactedRange) precedes(next compactedRange) bool {
-	return r.definition == next.definition && next.first-r.first == uint64(r.count) && r.count <= math.MaxUint32-next.count
+// compactedBlock encodes each range as varints, relative to the one before it: the
+// signed gap between the two, the count, and the delta of the definition.
+type compactedBlock struct {
+	lowest, highest uint64 // epoch numbers
+	rangeCount      int
+	encoded         []byte
 }
 
-// compactedRanges is disjoint and in ascending order. It keeps the definitions, so
-// that a repeated registration is still told apart from a conflicting one, and a
-// refusal still describes each signer.
-type compactedRanges []compactedRange
+// numberRange is count consecutive epoch numbers.
+type numberRange struct{ first, count uint64 }
 
-// countStarted returns the number of ranges that start at or before number.
-func (r compactedRanges) countStarted(number uint64) int {
-	return sort.Search(len(r), func(index int) bool { return r[index].first > number })
-}
+func (r numberRange) contains(number uint64) bool { return number-r.first < r.count }
 
-func (r compactedRanges) find(number uint64) (definitionOffset, bool) {
-	if index := r.countStarted(number) - 1; index >= 0 && number-r[index].first < uint64(r[index].count) {
-		return r[index].definition, true
-	}
-	return 0, false
+func (r numberRange) getLast() uint64 { return r.first + r.count - 1 }
+
+type packedRange struct {
+	numberRange
+	definition packedDefinition
 }
 
 // add inserts a number that no range has.
-func (r *compactedRanges) add(number uint64, offset definitionOffset) {
-	index := r.countStarted(number)
-	*r = slices.Insert(*r, index, compactedRange{first: number, count: 1, definition: offset})
-	r.mergeWithNext(index)
-	r.mergeWithNext(index - 1)
+func (e *compactedEpochs) add(number uint64, packed packedDefinition) {
+	if e.open.definition == packed && number > 0 && number-1 == e.open.getLast() {
+		e.open.count++
+		return
+	}
+	if e.open.count > 0 {
+		e.encodeOpenRange()
+	}
+	e.open = packedRange{numberRange{first: number, count: 1}, packed}
 }
 
-func (r *compactedRanges) mergeWithNext(index int) {
-	if ranges := *r; index >= 0 && index+1 < len(ranges) && ranges[index].precedes(ranges[index+1]) {
-		ranges[index].count += ranges[index+1].count
-		*r = slices.Delete(ranges, index+1, index+2)
+func (e *compactedEpochs) encodeOpenRange() {
+	if len(e.blocks) == 0 || e.blocks[len(e.blocks)-1].rangeCount == maxBlockRanges {
+		e.blocks, e.lastEncoded = append(e.blocks, compactedBlock{lowest: e.open.first}), packedRange{}
+	}
+	block := &e.blocks[len(e.blocks)-1]
+	block.lowest, block.highest = min(block.lowest, e.open.first), max(block.highest, e.open.getLast())
+	block.encoded = binary.AppendVarint(block.encoded, int64(e.open.first-e.lastEncoded.getLast()))
+	block.encoded = binary.AppendUvarint(block.encoded, e.open.count)
+	added, base := e.open.definition.unpack(), e.lastEncoded.definition.unpack()
+	block.encoded, e.lastEncoded = added.appendDelta(block.encoded, &base), e.open
+	if block.rangeCount++; block.rangeCount == maxBlockRanges {
+		block.encoded = bytes.Clone(block.encoded) // frees the spare capacity
+	}
+}
+
+// getRanges reuses the definition that it yields.
+func (b *compactedBlock) getRanges() iter.Seq2[numberRange, *definition] {
+	return func(yield func(numberRange, *definition) bool) {
+		var numbers numberRange
+		var d definition
+		for reader := varintReader(b.encoded); len(reader) > 0; {
+			numbers = numberRange{first: numbers.getLast() + uint64(reader.readSigned()), count: reader.readUnsigned()}
+			if d.applyDelta(&reader); !yield(numbers, &d) {
+				return
+			}
+		}
+	}
+}
+
+func (e *compactedEpochs) find(number uint64) (packedDefinition, bool) {
+	if e.open.contains(number) {
+		return e.open.definition, true
+	}
+	for index := range e.blocks {
+		if block := &e.blocks[index]; block.lowest <= number && number <= block.highest {
+			for numbers, d := range block.getRanges() {
+				if numbers.contains(number) {
+					return d.pack(), true
+				}
+			}
+		}
+	}
+	return "", false
+}
+
+// visitRanges passes a definition that is valid only during the call.
+func (e *compactedEpochs) visitRanges(visit func(numberRange, *definition)) {
+	for index := range e.blocks {
+		for numbers, d := range e.blocks[index].getRanges() {
+			visit(numbers, d)
+		}
+	}
+	if e.open.count > 0 {
+		visit(e.open.numberRange, new(e.open.definition.unpack()))
 	}
 }

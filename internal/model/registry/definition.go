@@ -1,73 +1,84 @@
 package registry
 
 import (
-	"bytes"
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 )
 
-// committeeIndex is an index into epochTable.committees.
-type committeeIndex uint32
-
 // definition is the part of a Committee that consecutive epochs usually share.
 type definition struct {
-	committee                           committeeIndex
-	threshold, stripeCount, memberCount int
+	threshold, stripeCount, memberCount uint32
 	memberNodes                         [certificate.MaxMembers]lineage.Node
+}
+
+const scalarFieldCount = 3
+
+func newDefinition(committee *Committee, memberNodes []lineage.Node) definition {
+	d := definition{threshold: uint32(committee.Threshold), stripeCount: uint32(committee.getStripeCount())}
+	d.memberCount = uint32(copy(d.memberNodes[:], memberNodes))
+	return d
 }
 
 func (d *definition) getMembers() []lineage.Node { return d.memberNodes[:d.memberCount] }
 
-// definitionPool packs definitions as varints: the four scalar fields, and then
-// each member's node as a signed difference from the previous member's.
-type definitionPool []byte
-
-// definitionOffset locates a definition in a definitionPool.
-type definitionOffset uint32
-
-func (d *definition) appendTo(buffer []byte) []byte {
-	for _, field := range [...]int{int(d.committee), d.threshold, d.stripeCount, d.memberCount} {
-		buffer = binary.AppendVarint(buffer, int64(field))
+// getField numbers the scalar fields first, and then the elements of memberNodes.
+func (d *definition) getField(index int) *uint32 {
+	if index < scalarFieldCount {
+		return [...]*uint32{&d.threshold, &d.stripeCount, &d.memberCount}[index]
 	}
-	var previous lineage.Node
-	for _, node := range d.getMembers() {
-		buffer, previous = binary.AppendVarint(buffer, int64(node)-int64(previous)), node
+	return (*uint32)(&d.memberNodes[index-scalarFieldCount])
+}
+
+// appendDelta encodes how d differs from base, as varints: a bitmap of the fields
+// that differ, and then the signed difference of each. A new member takes about 5 bytes.
+func (d *definition) appendDelta(buffer []byte, base *definition) []byte {
+	var changed uint64
+	for index := range scalarFieldCount + int(max(d.memberCount, base.memberCount)) {
+		if *d.getField(index) != *base.getField(index) {
+			changed |= 1 << index
+		}
+	}
+	for buffer = binary.AppendUvarint(buffer, changed); changed != 0; changed &= changed - 1 {
+		index := bits.TrailingZeros64(changed)
+		buffer = binary.AppendVarint(buffer, int64(*d.getField(index))-int64(*base.getField(index)))
 	}
 	return buffer
 }
 
-// add returns the offset of d, which is candidate if an equal definition is there.
-func (p *definitionPool) add(d *definition, candidate definitionOffset) (offset definitionOffset, isNew bool) {
-	end := len(*p)
-	extended := d.appendTo(*p)
-	if bytes.HasPrefix((*p)[candidate:], extended[end:]) {
-		*p = extended[:end]
-		return candidate, false
+// applyDelta consumes one result of appendDelta, whose base is d.
+func (d *definition) applyDelta(reader *varintReader) {
+	for changed := reader.readUnsigned(); changed != 0; changed &= changed - 1 {
+		*d.getField(bits.TrailingZeros64(changed)) += uint32(reader.readSigned())
 	}
-	*p = extended
-	return definitionOffset(end), true
 }
 
-func (p definitionPool) get(offset definitionOffset) (d definition) {
-	rest := p[offset:]
-	readField := func() int {
-		value, length := binary.Varint(rest)
-		rest = rest[length:]
-		return int(value)
-	}
-	d.committee, d.threshold, d.stripeCount, d.memberCount = committeeIndex(readField()), readField(), readField(), readField()
-	node := 0
-	for index := range d.memberCount {
-		node += readField()
-		d.memberNodes[index] = lineage.Node(node)
-	}
+// packedDefinition is a delta from the zero definition. Rows with equal ones share the bytes.
+type packedDefinition string
+
+func (d *definition) pack() packedDefinition {
+	return packedDefinition(d.appendDelta(make([]byte, 0, 128), new(definition)))
+}
+
+func (p packedDefinition) unpack() (d definition) {
+	reader := varintReader(p)
+	d.applyDelta(&reader)
 	return d
 }
 
-// getCommittee is get(offset).committee without decoding the members.
-func (p definitionPool) getCommittee(offset definitionOffset) committeeIndex {
-	value, _ := binary.Varint(p[offset:])
-	return committeeIndex(value)
+// varintReader reads bytes that this package wrote, so it reports no errors.
+type varintReader []byte
+
+func (r *varintReader) readUnsigned() uint64 {
+	value, length := binary.Uvarint(*r)
+	*r = (*r)[length:]
+	return value
+}
+
+func (r *varintReader) readSigned() int64 {
+	value, length := binary.Varint(*r)
+	*r = (*r)[length:]
+	return value
 }

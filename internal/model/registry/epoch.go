@@ -46,7 +46,7 @@ type Epoch struct {
 	// RestoredGroups lists the stripes that may have lost records of the epoch.
 	RestoredGroups []topology.GroupID
 
-	definition definitionOffset
+	definition packedDefinition
 	logged     closedRounds
 	relations  *lineage.Relations // nil until resolved
 }

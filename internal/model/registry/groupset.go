@@ -13,14 +13,15 @@ type groupSet string
 func newGroupSet(groups ...topology.GroupID) groupSet {
 	var bitmap []byte
 	for _, id := range groups {
-		bitmap = extendBitmap(bitmap, int(id/8)+1)
+		bitmap = extendWithZeros(bitmap, int(id/8)+1)
 		bitmap[id/8] |= 1 << (id % 8)
 	}
 	return groupSet(bitmap)
 }
 
-func extendBitmap(bitmap []byte, length int) []byte {
-	return append(bitmap, make([]byte, max(length-len(bitmap), 0))...)
+// extendWithZeros returns a slice of at least length elements.
+func extendWithZeros[T any](values []T, length int) []T {
+	return append(values, make([]T, max(length-len(values), 0))...)
 }
 
 func (g groupSet) contains(id topology.GroupID) bool {
@@ -36,7 +37,7 @@ func (g groupSet) union(other groupSet) groupSet {
 	if isSubset {
 		return g
 	}
-	bitmap := extendBitmap([]byte(g), len(other))
+	bitmap := extendWithZeros([]byte(g), len(other))
 	for index := range len(other) {
 		bitmap[index] |= other[index]
 	}

@@ -35,11 +35,11 @@ func (s *State) ListEpochNumbers(name string) []uint64 {
 	}
 	committee := &s.epochs.committees[index]
 	var numbers []uint64
-	for _, compacted := range committee.compacted {
-		for offset := range uint64(compacted.count) {
+	committee.compacted.visitRanges(func(compacted numberRange, _ *definition) {
+		for offset := range compacted.count {
 			numbers = append(numbers, compacted.first+offset)
 		}
-	}
+	})
 	for _, id := range committee.rowIDs {
 		numbers = append(numbers, s.epochs.findRow(id).number)
 	}
@@ -48,11 +48,19 @@ func (s *State) ListEpochNumbers(name string) []uint64 {
 }
 
 // ListCommitteesOfSigner returns the names of the committees in which publicKey
-// has been a member in any epoch.
+// has been a member in any epoch. It reads all compacted epochs, so it is for tools.
 func (s *State) ListCommitteesOfSigner(publicKey certificate.PublicKey) []string {
+	selection, isSelected := s.selectSigner(publicKey), make([]bool, len(s.epochs.committees))
+	selection.visitRows(func(row *epochRow) { isSelected[row.committee] = true })
 	var names []string
-	for _, index := range s.selectSigner(publicKey).committees {
-		names = append(names, s.epochs.committees[index].name)
+	for index := range s.epochs.committees {
+		committee := &s.epochs.committees[index]
+		committee.compacted.visitRanges(func(_ numberRange, d *definition) {
+			isSelected[index] = isSelected[index] || slices.ContainsFunc(d.getMembers(), selection.contains)
+		})
+		if isSelected[index] {
+			names = append(names, committee.name)
+		}
 	}
 	return names
 }
@@ -163,6 +171,6 @@ func (s *State) ListStoredPrunes() []PrunedRange {
 // in which publicKey is a member. Later entries do not update these copies.
 func (s *State) ListUnprunedEpochsOfSigner(publicKey certificate.PublicKey) map[uint32]*Epoch {
 	epochs, selection := make(map[uint32]*Epoch), s.selectSigner(publicKey)
-	selection.visitRows(func(row *epochRow) { epochs[row.id] = s.buildView(row.number, row.definition, row) })
+	selection.visitRows(func(row *epochRow) { epochs[row.id] = s.buildRowView(row) })
 	return epochs
 }

@@ -1,19 +1,24 @@
 package registry
 
 import (
-	"iter"
+	"math"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 )
 
-// membershipIndex lists the committees in which each signer has ever been a member,
-// as linked lists without pointers. A link is an index into memberships plus one;
-// 0 ends a list.
+// compactedCommittees stands for the committees of all compacted epochs, which are not indexed by signer.
+const compactedCommittees committeeIndex = math.MaxUint32
+
+// membershipIndex lists the committees in which each signer has a row, as linked
+// lists without pointers. A link is an index into memberships plus one; 0 ends a list.
+// A list also has repeats and former committees, until the index is rebuilt.
 type membershipIndex struct {
 	firstLinks  []uint32 // indexed by lineage.Node
 	memberships []membership
+	// rebuiltCount is the length of memberships after the last rebuild.
+	rebuiltCount int
 }
 
 type membership struct {
@@ -21,34 +26,70 @@ type membership struct {
 	nextLink  uint32
 }
 
-func (m *membershipIndex) add(signer lineage.Node, committee committeeIndex) {
-	for known := range m.getCommittees(signer) {
-		if known == committee {
-			return
+// addMembers indexes the members of added that previous, an indexed definition or "", lacks.
+func (m *membershipIndex) addMembers(committee committeeIndex, added, previous packedDefinition) {
+	if added == previous {
+		return
+	}
+	addedDefinition, previousDefinition := added.unpack(), previous.unpack()
+	for _, node := range addedDefinition.getMembers() {
+		m.firstLinks = extendWithZeros(m.firstLinks, int(node)+1)
+		link := m.firstLinks[node]
+		if link != 0 && m.memberships[link-1].committee == committee || slices.Contains(previousDefinition.getMembers(), node) {
+			continue
 		}
+		m.memberships = append(m.memberships, membership{committee: committee, nextLink: link})
+		m.firstLinks[node] = uint32(len(m.memberships))
 	}
-	if missing := int(signer) + 1 - len(m.firstLinks); missing > 0 {
-		m.firstLinks = append(m.firstLinks, make([]uint32, missing)...)
-	}
-	m.memberships = append(m.memberships, membership{committee: committee, nextLink: m.firstLinks[signer]})
-	m.firstLinks[signer] = uint32(len(m.memberships))
 }
 
-func (m *membershipIndex) getCommittees(signer lineage.Node) iter.Seq[committeeIndex] {
-	return func(yield func(committeeIndex) bool) {
-		if int(signer) >= len(m.firstLinks) {
-			return
-		}
-		for link := m.firstLinks[signer]; link != 0 && yield(m.memberships[link-1].committee); {
-			link = m.memberships[link-1].nextLink
+// rebuildIfDoubled drops the memberships of compacted epochs, at a constant cost per addition.
+func (m *membershipIndex) rebuildIfDoubled(epochs *epochTable) {
+	if len(m.memberships) > 2*m.rebuiltCount {
+		m.rebuild(epochs)
+	}
+}
+
+func (m *membershipIndex) rebuild(epochs *epochTable) {
+	*m = membershipIndex{}
+	for index := range epochs.committees {
+		var previous packedDefinition
+		for _, id := range epochs.committees[index].rowIDs {
+			row := epochs.findRow(id)
+			m.addMembers(row.committee, row.definition, previous)
+			previous = row.definition
 		}
 	}
+	m.rebuiltCount = len(m.memberships)
+}
+
+func (m *membershipIndex) appendCommittees(committees []committeeIndex, signer lineage.Node) []committeeIndex {
+	if int(signer) >= len(m.firstLinks) {
+		return committees
+	}
+	for link := m.firstLinks[signer]; link != 0; link = m.memberships[link-1].nextLink {
+		committees = append(committees, m.memberships[link-1].committee)
+	}
+	return committees
+}
+
+// nodeSet is a bitmap of lineage nodes.
+type nodeSet []byte
+
+func (s *nodeSet) add(node lineage.Node) {
+	*s = extendWithZeros(*s, int(node/8)+1)
+	(*s)[node/8] |= 1 << (node % 8)
+}
+
+func (s nodeSet) contains(node lineage.Node) bool {
+	return int(node/8) < len(s) && s[node/8]&(1<<(node%8)) != 0
 }
 
 // signerSelection finds the epochs that have a member in a set of lineage nodes.
 type signerSelection struct {
 	epochs *epochTable
-	// committees has, in ascending order, those with such an epoch, compacted or not.
+	// committees has, in ascending order, those that may have such an epoch. It is empty
+	// if none of the nodes was ever a member, and otherwise ends with compactedCommittees.
 	committees []committeeIndex
 	contains   func(lineage.Node) bool
 }
@@ -56,14 +97,17 @@ type signerSelection struct {
 func (s *State) selectSigners(nodes []lineage.Node) signerSelection {
 	selection := signerSelection{epochs: &s.epochs, contains: func(node lineage.Node) bool { return slices.Contains(nodes, node) }}
 	if len(nodes) > 1 {
-		isSelected := make([]bool, s.graph.NodeCount())
+		var selected nodeSet
 		for _, node := range nodes {
-			isSelected[node] = true
+			selected.add(node)
 		}
-		selection.contains = func(node lineage.Node) bool { return isSelected[node] }
+		selection.contains = selected.contains
+	}
+	if slices.ContainsFunc(nodes, s.everMembers.contains) {
+		selection.committees = append(selection.committees, compactedCommittees)
 	}
 	for _, node := range nodes {
-		selection.committees = slices.AppendSeq(selection.committees, s.memberships.getCommittees(node))
+		selection.committees = s.memberships.appendCommittees(selection.committees, node)
 	}
 	slices.Sort(selection.committees)
 	selection.committees = slices.Compact(selection.committees)
@@ -77,19 +121,22 @@ func (s *State) selectSigner(publicKey certificate.PublicKey) signerSelection {
 	return s.selectSigners(nil)
 }
 
-func (s *signerSelection) matchesDefinition(offset definitionOffset) bool {
-	d := s.epochs.definitions.get(offset)
+func (s *signerSelection) matchesDefinition(packed packedDefinition) bool {
+	d := packed.unpack()
 	return slices.ContainsFunc(d.getMembers(), s.contains)
 }
 
 // visitRows calls visit with each selected epoch that is not compacted.
 func (s *signerSelection) visitRows(visit func(*epochRow)) {
+	var checked packedDefinition
+	isMatch := false
 	for _, committee := range s.committees {
-		var checked definitionOffset
-		isMatch := false
-		for position, id := range s.epochs.committees[committee].rowIDs {
+		if committee == compactedCommittees {
+			return
+		}
+		for _, id := range s.epochs.committees[committee].rowIDs {
 			row := s.epochs.findRow(id)
-			if position == 0 || row.definition != checked {
+			if row.definition != checked {
 				checked, isMatch = row.definition, s.matchesDefinition(row.definition)
 			}
 			if isMatch {

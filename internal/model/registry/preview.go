@@ -40,7 +40,7 @@ func (s *State) PreviewUpdate(update *Update) (*Preview, error) {
 	})
 	slices.SortFunc(affected, func(a, b *epochRow) int { return cmp.Compare(a.id, b.id) })
 	for _, row := range affected {
-		preview.Reweighted = append(preview.Reweighted, *s.buildCommittee(row.number, row.definition))
+		preview.Reweighted = append(preview.Reweighted, *s.buildCommittee(s.epochs.getKey(row), row.definition))
 	}
 	return preview, nil
 }

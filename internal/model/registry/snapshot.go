@@ -1,8 +1,8 @@
 package registry
 
 import (
+	"bytes"
 	"fmt"
-	"unique"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
@@ -10,7 +10,7 @@ import (
 
 // snapshotFormatVersion must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const snapshotFormatVersion = 1
+const snapshotFormatVersion = 2
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
@@ -23,6 +23,7 @@ func LoadSnapshot(genesis Genesis, data []byte) (*State, error) {
 	if err := codec.Decode(data, (*snapshot)(s)); err != nil {
 		return nil, fmt.Errorf("registry snapshot: %w", err)
 	}
+	s.memberships.rebuild(&s.epochs)
 	return s, nil
 }
 
@@ -50,7 +51,7 @@ func (p *snapshot) Code(c *codec.Coder) {
 	s.graph.Code(c)
 	codec.Slice(c, &s.groups, (*group).Code)
 	s.epochs.Code(c)
-	s.memberships.Code(c)
+	codeOwnedBytes(c, (*[]byte)(&s.everMembers))
 	codec.Uint(c, &s.pruneVersion)
 	codec.Uint(c, &s.compactedEpoch.Version)
 	s.codeEvidence(c)
@@ -119,72 +120,9 @@ func (g *group) Code(c *codec.Coder) {
 	codec.Uint(c, &g.storedRestoreID)
 }
 
-func (m *membershipIndex) Code(c *codec.Coder) {
-	codeIntegers(c, &m.firstLinks)
-	codec.Slice(c, &m.memberships, func(element *membership, c *codec.Coder) {
-		codec.Uint(c, &element.committee)
-		codec.Uint(c, &element.nextLink)
-	})
-}
-
-func (t *epochTable) Code(c *codec.Coder) {
-	codec.Uint(c, &t.count)
-	if c.Bytes((*[]byte)(&t.definitions)); c.IsDecoding() {
-		t.definitions = append(definitionPool(nil), t.definitions...)
-	}
-	codec.Slice(c, &t.committees, func(committee *committeeRecord, c *codec.Coder) {
-		if c.String(&committee.name); c.IsDecoding() {
-			setMapEntry(&t.byName, committee.name, committeeIndex(len(t.byName)))
-		}
-		codeIntegers(c, &committee.rowIDs)
-		codec.Slice(c, (*[]compactedRange)(&committee.compacted), func(compacted *compactedRange, c *codec.Coder) {
-			codec.Uint(c, &compacted.first)
-			codec.Uint(c, &compacted.count)
-			codec.Uint(c, &compacted.definition)
-		})
-		codec.Uint(c, &committee.latestDefinition)
-	})
-	// Growing a large table by appends would leave several times its size in garbage.
-	rowCount := len(t.rows)
-	if codec.Uint(c, &rowCount); c.IsDecoding() {
-		t.rows = make([]epochRow, 0, min(rowCount, int(t.count)))
-	}
-	previous := epochRow{closure: unique.Make(closure{})}
-	codec.Slice(c, &t.rows, func(row *epochRow, c *codec.Coder) {
-		row.codeAfter(&previous, c)
-		previous = *row
-	})
-}
-
-// codeAfter omits a closure that equals the previous row's, and shares equal stripes with it.
-func (r *epochRow) codeAfter(previous *epochRow, c *codec.Coder) {
-	if c.IsDecoding() {
-		*r = *previous
-	}
-	codec.Uint(c, &r.id)
-	codec.Uint(c, &r.definition)
-	codec.Uint(c, &r.number)
-	codec.Uint(c, &r.version)
-	r.stripes.Code(c)
-	hasOwnClosure := r.closure != previous.closure
-	if c.Bool(&hasOwnClosure); hasOwnClosure {
-		own := r.closure.Value()
-		own.logged.Code(c)
-		own.stored.Code(c)
-		own.restoredGroups.Code(c)
-		r.closure = unique.Make(own)
+// codeOwnedBytes is Coder.Bytes for a value that must not keep the snapshot in memory.
+func codeOwnedBytes(c *codec.Coder, value *[]byte) {
+	if c.Bytes(value); c.IsDecoding() {
+		*value = bytes.Clone(*value)
 	}
 }
-
-func (r *closedRounds) Code(c *codec.Coder) {
-	for _, prefix := range [...]*roundPrefix{&r.sealed, &r.pruned} {
-		if c.Bool(&prefix.hasRounds); c.IsDecoding() {
-			prefix.last = 0
-		}
-		if prefix.hasRounds {
-			codec.Uint(c, &prefix.last)
-		}
-	}
-}
-
-func (g *groupSet) Code(c *codec.Coder) { c.String((*string)(g)) }

@@ -46,9 +46,11 @@ type State struct {
 	entries     []entrySummary
 	updates     []LoggedUpdate
 
-	graph        lineage.Graph
-	groups       []group
-	epochs       epochTable
+	graph  lineage.Graph
+	groups []group
+	epochs epochTable
+	// everMembers has the signers of all epochs, compacted ones included.
+	everMembers  nodeSet
 	memberships  membershipIndex
 	pruneVersion uint64
 	// compactedEpoch stands in for all compacted epochs. Its Version is that of the last compaction.
@@ -106,6 +108,7 @@ func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certif
 	}
 	s.entries[len(s.entries)-1].epochCount = s.epochs.count
 	s.refreshStaleViews()
+	s.memberships.rebuildIfDoubled(&s.epochs)
 	return nil
 }
 

@@ -6,22 +6,25 @@ import (
 	"unique"
 )
 
-// epochTable holds every registered epoch. An epoch has a row, of about 70 bytes,
+// epochTable holds every registered epoch. An epoch has a row, of about 80 bytes,
 // until its prune of all rounds is stored. It is then compacted: it only extends one
 // of its committee's ranges of epoch numbers, and loses its ID and its stripes.
 type epochTable struct {
 	// count includes the compacted epochs, and is the next ID.
 	count uint32
 	// rows is in ascending order of ID.
-	rows        []epochRow
-	committees  []committeeRecord
-	byName      map[string]committeeIndex
-	definitions definitionPool
+	rows       []epochRow
+	committees []committeeRecord
+	byName     map[string]committeeIndex
 }
+
+// committeeIndex is an index into epochTable.committees.
+type committeeIndex uint32
 
 type epochRow struct {
 	id              uint32
-	definition      definitionOffset
+	committee       committeeIndex
+	definition      packedDefinition
 	number, version uint64
 	stripes         groupSet
 	// closure is interned, because nearly all rows have one of a few values.
@@ -47,9 +50,7 @@ type committeeRecord struct {
 	name string
 	// rowIDs lists the committee's rows in ascending order of epoch number.
 	rowIDs    []uint32
-	compacted compactedRanges
-	// latestDefinition is that of the last registration.
-	latestDefinition definitionOffset
+	compacted compactedEpochs
 }
 
 // findRowIndex returns the index of the first row whose ID is at least id.
@@ -77,22 +78,34 @@ func (t *epochTable) searchNumber(committee *committeeRecord, number uint64) (in
 }
 
 // findEpoch returns the definition of a registered epoch, and its row unless it is compacted.
-func (t *epochTable) findEpoch(key epochKey) (row *epochRow, offset definitionOffset, isRegistered bool) {
+func (t *epochTable) findEpoch(key epochKey) (row *epochRow, packed packedDefinition, isRegistered bool) {
 	index, found := t.byName[key.name]
 	if !found {
-		return nil, 0, false
+		return nil, "", false
 	}
 	committee := &t.committees[index]
 	if position, found := t.searchNumber(committee, key.number); found {
 		row = t.findRow(committee.rowIDs[position])
 		return row, row.definition, true
 	}
-	offset, isRegistered = committee.compacted.find(key.number)
-	return nil, offset, isRegistered
+	packed, isRegistered = committee.compacted.find(key.number)
+	return nil, packed, isRegistered
 }
 
 func (t *epochTable) getCommittee(row *epochRow) *committeeRecord {
-	return &t.committees[t.definitions.getCommittee(row.definition)]
+	return &t.committees[row.committee]
+}
+
+func (t *epochTable) getKey(row *epochRow) epochKey {
+	return epochKey{t.getCommittee(row).name, row.number}
+}
+
+// findLatestDefinition returns that of the committee's row with the highest number, or "".
+func (t *epochTable) findLatestDefinition(committee committeeIndex) packedDefinition {
+	if ids := t.committees[committee].rowIDs; len(ids) > 0 {
+		return t.findRow(ids[len(ids)-1]).definition
+	}
+	return ""
 }
 
 // addCommittee returns the index of name, and adds a record if there is none.

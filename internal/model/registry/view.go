@@ -30,11 +30,11 @@ func (s *State) FindEpoch(committee string, epoch uint64) *Epoch {
 	if view := s.views.byKey[epochKey{committee, epoch}]; view != nil {
 		return view
 	}
-	row, offset, isRegistered := s.epochs.findEpoch(epochKey{committee, epoch})
+	row, packed, isRegistered := s.epochs.findEpoch(epochKey{committee, epoch})
 	if !isRegistered {
 		return nil
 	}
-	return s.cacheView(s.buildView(epoch, offset, row))
+	return s.cacheView(s.buildView(epochKey{committee, epoch}, packed, row))
 }
 
 // FindEpochByID returns nil for an ID that is not assigned yet. For a compacted epoch
@@ -44,7 +44,7 @@ func (s *State) FindEpochByID(id uint32) *Epoch {
 		return view
 	}
 	if row := s.epochs.findRow(id); row != nil {
-		return s.cacheView(s.buildView(row.number, row.definition, row))
+		return s.cacheView(s.buildRowView(row))
 	}
 	if id < s.epochs.count || id == CompactedEpochID {
 		return &s.compactedEpoch
@@ -52,12 +52,16 @@ func (s *State) FindEpochByID(id uint32) *Epoch {
 	return nil
 }
 
+func (s *State) buildRowView(row *epochRow) *Epoch {
+	return s.buildView(s.epochs.getKey(row), row.definition, row)
+}
+
 // buildView describes an epoch as of now. Its row is nil if it is compacted.
-func (s *State) buildView(number uint64, offset definitionOffset, row *epochRow) *Epoch {
-	d := s.epochs.definitions.get(offset)
+func (s *State) buildView(key epochKey, packed packedDefinition, row *epochRow) *Epoch {
+	d := packed.unpack()
 	view := &Epoch{
-		ID: CompactedEpochID, Name: s.epochs.committees[d.committee].name, Number: number,
-		Threshold: d.threshold, Members: make([]Member, d.memberCount), definition: offset,
+		ID: CompactedEpochID, Name: key.name, Number: key.number,
+		Threshold: int(d.threshold), Members: make([]Member, d.memberCount), definition: packed,
 	}
 	for index, node := range d.getMembers() {
 		publicKey, _ := s.graph.GetPublicKey(node)
@@ -66,7 +70,7 @@ func (s *State) buildView(number uint64, offset definitionOffset, row *epochRow)
 	if row != nil {
 		view.ID, view.Stripes = row.id, row.stripes.listGroups()
 	} else {
-		view.Stripes = s.listUndrainedGroups(d.stripeCount)
+		view.Stripes = s.listUndrainedGroups(int(d.stripeCount))
 	}
 	s.refreshView(view)
 	return view
@@ -98,10 +102,11 @@ func (s *State) cacheView(view *Epoch) *Epoch {
 	}
 	v.queue = append(v.queue, view)
 	setMapEntry(&v.byKey, epochKey{view.Name, view.Number}, view)
+	committee := compactedCommittees
 	if view.ID != CompactedEpochID {
 		setMapEntry(&v.byID, view.ID, view)
+		committee = s.epochs.byName[view.Name]
 	}
-	committee := s.epochs.definitions.getCommittee(view.definition)
 	held := v.byCommittee[committee]
 	if len(held) == cap(held) {
 		held = slices.DeleteFunc(held, func(pointer weak.Pointer[Epoch]) bool { return pointer.Value() == nil })
