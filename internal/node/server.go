@@ -135,6 +135,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 	group.Go(func() error { return ignoreServerClosed(metrics.Serve(metricsListener)) })
 	go loop.ServePeers(anonymousListener{peerListener, s, "peer port", maxHandshakesPerAddress})
 	go s.runMonitor(ctx)
+	go releaseMemoryAfterBursts(ctx)
 	loop.Watch(ctx)
 	defer context.AfterFunc(stop, func() {
 		logger.Info("shutting down")
