@@ -44,8 +44,17 @@ type ReceiptVote struct {
 	// tree. Path has the sibling hashes from this vote's leaf up.
 	LeafIndex, LeafCount int
 	Path                 [][32]byte
-	// Signature is ECDSA P-256 with SHA-256, in ASN.1 DER.
-	Signature []byte
+	// Signature is that of SigningKey over the root.
+	Signature SignatureBytes
+	Delegation
+}
+
+// Delegation ties the key that signs an owner's votes to the mesh's CA.
+type Delegation struct {
+	SigningKey PublicKey
+	// KeySignature is that of the node's TLS key over SigningKey: ECDSA P-256 with
+	// SHA-256, in ASN.1 DER.
+	KeySignature []byte
 	// NodeCertificate is the owner's X.509 certificate, in DER.
 	NodeCertificate []byte
 }

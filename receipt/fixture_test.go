@@ -76,7 +76,7 @@ func (d *draft) signVotes(t *testing.T) *certificate.Receipt {
 		credentials, err := d.issuers[index].NewCredentials(d.subjects[index])
 		meshtest.RequireNoError(t, err)
 		vote.Path = tree.AppendPath(nil, vote.LeafIndex)
-		vote.Signature, vote.NodeCertificate, err = credentials.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), vote.LeafCount))
+		vote.Signature, vote.Delegation, err = credentials.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), vote.LeafCount))
 		meshtest.RequireNoError(t, err)
 	}
 	return &d.Receipt

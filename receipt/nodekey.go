@@ -3,23 +3,31 @@ package receipt
 import (
 	"bytes"
 	"crypto/ecdsa"
-	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
-// maxNodeKeys bounds a checker's cache to about 4 MB.
+// maxNodeKeys bounds a checker's cache to about 10 MB.
 const maxNodeKeys = 4096
 
-// nodeKey is what a verified node certificate says.
+// signatureRules admit only signatures that every Ed25519 library accepts. Under the wider
+// rules of statements, an owner could make one that the client counts and an auditor rejects.
+var signatureRules = &ed25519.Options{Verify: &ed25519.VerifyOptions{CofactorlessVerify: true}}
+
+// nodeKey is what a verified delegation says.
 type nodeKey struct {
-	publicKey  *ecdsa.PublicKey
+	delegation certificate.Delegation
+	signingKey *ed25519.ExpandedPublicKey
 	node       topology.NodeID
 	generation topology.KeyGeneration
 	// replicas is 0 if the certificate does not state the group size.
@@ -27,25 +35,27 @@ type nodeKey struct {
 	// The certificate and its CA's are both valid from notBefore to notAfter.
 	notBefore, notAfter time.Time
 	// lastVerified spares the other votes of a batch their signature check.
-	lastVerified atomic.Pointer[signedDigest]
+	lastVerified atomic.Pointer[signedBatch]
 }
 
-type signedDigest struct {
-	digest    [sha256.Size]byte
-	signature []byte
+type signedBatch struct {
+	root      attestation.Hash
+	leafCount int
+	signature certificate.SignatureBytes
 }
 
 func (k *nodeKey) isValidAt(t time.Time) bool { return !t.Before(k.notBefore) && !t.After(k.notAfter) }
 
-// loadNodeKey verifies a certificate as of signedAt, so that a receipt outlives it.
-func (c *Checker) loadNodeKey(der []byte, signedAt time.Time) (*nodeKey, error) {
+// loadNodeKey verifies a delegation as of signedAt, so that a receipt outlives its certificate.
+func (c *Checker) loadNodeKey(d *certificate.Delegation, signedAt time.Time) (*nodeKey, error) {
 	c.mutex.Lock()
-	key := c.nodeKeys[string(der)]
+	key := c.nodeKeys[d.SigningKey]
 	c.mutex.Unlock()
-	if key != nil && key.isValidAt(signedAt) {
+	if key != nil && key.isValidAt(signedAt) &&
+		bytes.Equal(key.delegation.KeySignature, d.KeySignature) && bytes.Equal(key.delegation.NodeCertificate, d.NodeCertificate) {
 		return key, nil
 	}
-	key, err := verifyNodeCertificate(der, signedAt, c.authorities)
+	key, err := verifyDelegation(d, signedAt, c.authorities)
 	if err != nil {
 		return nil, err
 	}
@@ -54,12 +64,12 @@ func (c *Checker) loadNodeKey(der []byte, signedAt time.Time) (*nodeKey, error) 
 	if len(c.nodeKeys) >= maxNodeKeys {
 		clear(c.nodeKeys)
 	}
-	c.nodeKeys[string(der)] = key
+	c.nodeKeys[d.SigningKey] = key
 	return key, nil
 }
 
-func verifyNodeCertificate(der []byte, signedAt time.Time, authorities *x509.CertPool) (*nodeKey, error) {
-	leaf, err := x509.ParseCertificate(der)
+func verifyDelegation(d *certificate.Delegation, signedAt time.Time, authorities *x509.CertPool) (*nodeKey, error) {
+	leaf, err := x509.ParseCertificate(d.NodeCertificate)
 	if err != nil {
 		return nil, fmt.Errorf("nodeCertificate: %w", err)
 	}
@@ -80,6 +90,14 @@ func verifyNodeCertificate(der []byte, signedAt time.Time, authorities *x509.Cer
 			key.notAfter = issuer.NotAfter
 		}
 	}
+	publicKey, isECDSA := leaf.PublicKey.(*ecdsa.PublicKey)
+	if !isECDSA || !ecdsa.VerifyASN1(publicKey, attestation.HashKeyMessage(d.SigningKey), d.KeySignature) {
+		return nil, errors.New("keySignature is not the certificate's signature of signingKey")
+	}
+	key.delegation = certificate.Delegation{SigningKey: d.SigningKey, KeySignature: bytes.Clone(d.KeySignature), NodeCertificate: bytes.Clone(d.NodeCertificate)}
+	if key.signingKey, err = ed25519.NewExpandedPublicKey(d.SigningKey[:]); err != nil {
+		return nil, fmt.Errorf("signingKey: %w", err)
+	}
 	return key, key.readSubject(leaf)
 }
 
@@ -88,25 +106,20 @@ func (k *nodeKey) readSubject(leaf *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	publicKey, isECDSA := leaf.PublicKey.(*ecdsa.PublicKey)
-	if !isECDSA {
-		return fmt.Errorf("the certificate's key has type %s, expected ECDSA", leaf.PublicKeyAlgorithm)
-	}
-	k.publicKey, k.generation = publicKey, subject.KeyGeneration
 	var nodeErr, replicasErr error
+	k.generation = subject.KeyGeneration
 	k.node, nodeErr = topology.ParseNodeID(subject.Name)
 	k.replicas, replicasErr = identity.GetReplicas(leaf)
 	return errors.Join(nodeErr, replicasErr)
 }
 
-func (k *nodeKey) verifySignature(message, signature []byte) error {
-	digest := sha256.Sum256(message)
-	if last := k.lastVerified.Load(); last != nil && last.digest == digest && bytes.Equal(last.signature, signature) {
+func (k *nodeKey) verifyBatch(batch signedBatch) error {
+	if last := k.lastVerified.Load(); last != nil && *last == batch {
 		return nil
 	}
-	if !ecdsa.VerifyASN1(k.publicKey, digest[:], signature) {
+	if !ed25519.VerifyExpandedWithOptions(k.signingKey, attestation.BuildRootMessage(batch.root, batch.leafCount), batch.signature[:], signatureRules) {
 		return errors.New("the signature does not match the receipt's content")
 	}
-	k.lastVerified.Store(&signedDigest{digest, bytes.Clone(signature)})
+	k.lastVerified.Store(&batch)
 	return nil
 }

@@ -38,8 +38,8 @@ type Checker struct {
 
 	authorities *x509.CertPool
 	mutex       sync.Mutex
-	// nodeKeys has the verified node certificates, by their DER encoding.
-	nodeKeys map[string]*nodeKey
+	// nodeKeys has the verified delegations, by signing key.
+	nodeKeys map[certificate.PublicKey]*nodeKey
 }
 
 // NewChecker returns a checker that trusts the nodes of authorities, which must be
@@ -48,7 +48,7 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 	if authorities == nil {
 		authorities = x509.NewCertPool() // a nil pool would trust the system's CAs
 	}
-	return &Checker{authorities: authorities, nodeKeys: make(map[string]*nodeKey)}
+	return &Checker{authorities: authorities, nodeKeys: make(map[certificate.PublicKey]*nodeKey)}
 }
 
 // LoadChecker is NewChecker for a PEM file with one or more CA certificates.
@@ -123,7 +123,7 @@ func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certifica
 	if err != nil {
 		return nil, err
 	}
-	key, err := c.loadNodeKey(vote.NodeCertificate, vote.Time)
+	key, err := c.loadNodeKey(&vote.Delegation, vote.Time)
 	switch {
 	case err != nil:
 		return nil, err
@@ -134,5 +134,5 @@ func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certifica
 	case key.replicas != 0 && key.replicas != acceptance.Replicas:
 		return nil, fmt.Errorf("replicas is %d, but the certificate states %d", acceptance.Replicas, key.replicas)
 	}
-	return key, key.verifySignature(attestation.BuildRootMessage(root, vote.LeafCount), vote.Signature)
+	return key, key.verifyBatch(signedBatch{root, vote.LeafCount, vote.Signature})
 }

@@ -2,7 +2,7 @@
 // Usage: node check.mjs CA_FILE RECEIPT_FILE...
 // It prints one line per receipt: "valid" with each vote's leaf hash and root, or "invalid" with the cause.
 import assert from "node:assert/strict";
-import { X509Certificate, createHash, verify } from "node:crypto";
+import { X509Certificate, createHash, createPublicKey, verify } from "node:crypto";
 import { readFileSync } from "node:fs";
 
 const hashParts = (...parts) => createHash("sha256").update(Buffer.concat(parts)).digest();
@@ -17,7 +17,7 @@ function encodeName(name) {
   return Buffer.concat([encodeInteger(1, name.length), Buffer.from(name)]);
 }
 
-function decodeHash(text) {
+function decode32Bytes(text) {
   const value = Buffer.from(text, "base64");
   assert.equal(value.length, 32);
   return value;
@@ -26,11 +26,11 @@ function decodeHash(text) {
 function hashLeaf(receipt, vote) {
   return hashParts(
     Buffer.of(0), Buffer.from("qcmesh/receipt-vote/v1\n"),
-    encodeName(receipt.mesh), decodeHash(receipt.genesisHash), encodeInteger(1, receipt.replicas),
-    encodeName(receipt.committee), encodeInteger(8, receipt.epoch), encodeInteger(8, receipt.round), decodeHash(receipt.headDigest),
-    encodeInteger(1, receipt.threshold), encodeInteger(1, receipt.signers.length), ...receipt.signers.map(decodeHash),
+    encodeName(receipt.mesh), decode32Bytes(receipt.genesisHash), encodeInteger(1, receipt.replicas),
+    encodeName(receipt.committee), encodeInteger(8, receipt.epoch), encodeInteger(8, receipt.round), decode32Bytes(receipt.headDigest),
+    encodeInteger(1, receipt.threshold), encodeInteger(1, receipt.signers.length), ...receipt.signers.map(decode32Bytes),
     encodeName(receipt.client), encodeInteger(4, vote.node), encodeInteger(8, vote.unixTimeUs),
-    encodeInteger(8, vote.registrySize), decodeHash(vote.registryHead),
+    encodeInteger(8, vote.registrySize), decode32Bytes(vote.registryHead),
     ...vote.owners.flatMap((owner) => [encodeInteger(8, owner.incarnation), encodeInteger(8, owner.minKeyGeneration)]),
   );
 }
@@ -43,7 +43,7 @@ function computeRoot(leaf, index, count, path) {
   }
   assert(path.length > 0, "the path is too short");
   const leftCount = 2 ** Math.floor(Math.log2(count - 1));
-  const [sibling, rest] = [decodeHash(path.at(-1)), path.slice(0, -1)];
+  const [sibling, rest] = [decode32Bytes(path.at(-1)), path.slice(0, -1)];
   return index < leftCount
     ? hashParts(Buffer.of(1), computeRoot(leaf, index, leftCount, rest), sibling)
     : hashParts(Buffer.of(1), sibling, computeRoot(leaf, index - leftCount, count - leftCount, rest));
@@ -67,7 +67,10 @@ function checkVote(authorities, receipt, vote) {
   const leaf = hashLeaf(receipt, vote);
   const root = computeRoot(leaf, vote.leafIndex, vote.leafCount, vote.path);
   const message = Buffer.concat([Buffer.from("qcmesh/receipt-root/v1\n"), encodeInteger(2, vote.leafCount), root]);
-  assert(verify("sha256", message, certificate.publicKey, Buffer.from(vote.signature, "base64")), "the signature is false");
+  const keyMessage = Buffer.concat([Buffer.from("qcmesh/receipt-key/v1\n"), decode32Bytes(vote.signingKey)]);
+  assert(verify("sha256", keyMessage, certificate.publicKey, Buffer.from(vote.keySignature, "base64")), "keySignature is false");
+  const signingKey = createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: decode32Bytes(vote.signingKey).toString("base64url") } });
+  assert(verify(null, message, signingKey, Buffer.from(vote.signature, "base64")), "signature is false");
   return { leaf, root, statesReplicas: statedReplicas !== undefined };
 }
 

@@ -17,17 +17,24 @@
 //	uint64 registry size | 32-byte registry head
 //	for each slot: uint64 incarnation | uint64 minimum key generation
 //
-// The leaves of a batch form a Merkle tree (tree.go), and the owner signs:
+// The leaves of a batch form a Merkle tree (tree.go), whose root the owner signs
+// with an Ed25519 key:
 //
 //	"qcmesh/receipt-root/v1\n"
 //	uint16 leaf count
 //	32-byte root
 //
-// The signing key is also the node's TLS key. A message that TLS signs is longer
-// than 64 bytes in every version and this one has 57, so neither can pass for the other.
+// The node's TLS key delegates to that key by signing:
+//
+//	"qcmesh/receipt-key/v1\n"
+//	32-byte Ed25519 public key
+//
+// A message that TLS signs is longer than 64 bytes in every version, and this one
+// has 54, so neither can pass for the other.
 package attestation
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -39,13 +46,14 @@ import (
 const (
 	voteDomain = "qcmesh/receipt-vote/v1\n"
 	rootDomain = "qcmesh/receipt-root/v1\n"
+	keyDomain  = "qcmesh/receipt-key/v1\n"
 )
 
 // Signer holds a node's key. It is called off the event loop, and does not block.
 type Signer interface {
-	// SignMessage returns a signature of message, and the X.509 certificate of the
-	// key that made it. The caller does not modify either.
-	SignMessage(message []byte) (signature, nodeCertificate []byte, err error)
+	// SignMessage returns a signature of message, and the delegation to the key that
+	// made it. The caller does not modify the delegation's slices.
+	SignMessage(message []byte) (certificate.SignatureBytes, certificate.Delegation, error)
 }
 
 func appendLeaf(buffer []byte, a *certificate.Acceptance, vote *certificate.ReceiptVote) []byte {
@@ -76,6 +84,12 @@ func appendName(buffer []byte, name string) []byte {
 // BuildRootMessage returns the bytes that an owner signs for a batch.
 func BuildRootMessage(root Hash, leafCount int) []byte {
 	return append(binary.BigEndian.AppendUint16([]byte(rootDomain), uint16(leafCount)), root[:]...)
+}
+
+// HashKeyMessage returns the digest that a node's TLS key signs to delegate to signingKey.
+func HashKeyMessage(signingKey certificate.PublicKey) []byte {
+	digest := sha256.Sum256(append([]byte(keyDomain), signingKey[:]...))
+	return digest[:]
 }
 
 // Validate checks that an honest owner could have signed vote for a. It verifies no signature.

@@ -3,6 +3,8 @@ package attestation
 import (
 	"math/bits"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
 )
 
 // computeReferenceRoot is the recursive definition: the left subtree has the largest
@@ -35,9 +37,9 @@ func TestEveryPathOfEveryTreeLeadsToTheReferenceRoot(t *testing.T) {
 	}
 }
 
-func TestRootMessageIsShorterThanAnyThatTLSSigns(t *testing.T) {
+func TestKeyMessageIsShorterThanAnyThatTLSSigns(t *testing.T) {
 	const tlsPrefixBytes = 64 // two random values in TLS 1.2, and padding in TLS 1.3
-	if length := len(BuildRootMessage(Hash{}, MaxLeafCount)); length >= tlsPrefixBytes {
+	if length := len(keyDomain) + len(certificate.PublicKey{}); length >= tlsPrefixBytes {
 		t.Fatalf("message has %d bytes, expected fewer than %d", length, tlsPrefixBytes)
 	}
 }

@@ -29,7 +29,9 @@ func (m *Attestation) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Vote.LeafIndex)
 	codec.Uint(c, &m.Vote.LeafCount)
 	codec.Slice(c, &m.Vote.Path, func(hash *[32]byte, c *codec.Coder) { c.Array(hash[:]) })
-	c.Bytes(&m.Vote.Signature)
+	c.Array(m.Vote.Signature[:])
+	c.Array(m.Vote.SigningKey[:])
+	c.Bytes(&m.Vote.KeySignature)
 	c.Bytes(&m.Vote.NodeCertificate)
 }
 

@@ -39,6 +39,7 @@ type attempt struct {
 	voted  quorum.Slots
 	repair repairState
 	audit  auditProgress
+	checks checkQueue
 
 	// failure is the highest-ranking reason for which an owner did not vote.
 	failure, rejection outcome

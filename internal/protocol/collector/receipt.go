@@ -17,12 +17,17 @@ type VoteChecker interface {
 }
 
 // SignatureCheck is an endorsement that counts once its signature has been verified.
-// The driver runs it outside the collector, so that it delays no other call. A vote
-// that arrives after the verdict is never checked.
+// The driver runs it outside the collector, so that it delays no other call.
 type SignatureCheck struct {
 	link *Link
 	vote clientwire.Vote
 	err  error
+}
+
+// checkQueue keeps an attempt from verifying more signatures than its receipt needs.
+type checkQueue struct {
+	waiting      []*SignatureCheck
+	runningCount int
 }
 
 // Run verifies the signature. It shares no memory with the collector.
@@ -47,12 +52,23 @@ func (c *Collector) deferToSignatureCheck(link *Link, vote *clientwire.Vote) boo
 	check.err = codec.Decode(bytes.Clone(vote.Attestation), attested)
 	attested.FillFromVote(a.call.Certificate, a.flow.group.layout, link.Node, vote)
 	attested.Vote.KeyGeneration = uint64(link.keyGeneration)
-	c.signatureCheck = check
+	a.checks.waiting = append(a.checks.waiting, check)
+	c.startSignatureCheck(a)
 	return true
 }
 
-// TakeSignatureCheck returns the check that the last HandleFrame prepared, or nil.
-// The driver runs it, and then passes it to HandleSignatureCheck.
+// startSignatureCheck starts the next check, unless the running ones can complete a majority.
+// The end of each check calls it again, so none waits forever.
+func (c *Collector) startSignatureCheck(a *attempt) {
+	q := &a.checks
+	if len(q.waiting) > 0 && (q.runningCount == 0 || a.voted.Count()+q.runningCount < a.flow.group.layout.Majority()) {
+		c.signatureCheck, q.waiting = q.waiting[0], q.waiting[1:]
+		q.runningCount++
+	}
+}
+
+// TakeSignatureCheck returns the check that the last HandleFrame or HandleSignatureCheck
+// started, or nil. The driver runs it, and then passes it to HandleSignatureCheck.
 func (c *Collector) TakeSignatureCheck() *SignatureCheck {
 	check := c.signatureCheck
 	c.signatureCheck = nil
@@ -66,6 +82,10 @@ func (c *Collector) HandleSignatureCheck(check *SignatureCheck) {
 		c.handleVote(check.link, &check.vote)
 	} else if a, slot := c.takeAnswer(check.link, check.vote.ID); a != nil {
 		c.failSlot(a, slot, outcome{err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)}, clientwire.LoadNormal)
+	}
+	if a := c.byID[check.vote.ID]; a != nil {
+		a.checks.runningCount--
+		c.startSignatureCheck(a)
 	}
 }
 

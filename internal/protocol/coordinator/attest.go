@@ -74,11 +74,11 @@ func signBatch(signer attestation.Signer, votes []unsignedVote) error {
 		leaves[index] = attestation.HashLeaf(&votes[index].attestation.Acceptance, &votes[index].attestation.Vote)
 	}
 	tree := attestation.BuildTree(leaves)
-	signature, nodeCertificate, err := signer.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), len(votes)))
+	signature, delegation, err := signer.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), len(votes)))
 	for index := range votes {
 		vote := &votes[index].attestation.Vote
 		vote.LeafIndex, vote.LeafCount, vote.Path = index, len(votes), tree.AppendPath(nil, index)
-		vote.Signature, vote.NodeCertificate = signature, nodeCertificate
+		vote.Signature, vote.Delegation = signature, delegation
 	}
 	return err
 }
@@ -91,7 +91,7 @@ func (c *Coordinator) finishSigning(vote *unsignedVote, isSigned bool) {
 	case !isSigned:
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 	default:
-		const typicalAttestationBytes = 768
+		const typicalAttestationBytes = 1024
 		o.vote.Attestation = c.coder.Append(make([]byte, 0, typicalAttestationBytes), &vote.attestation)
 		index, _ := slices.BinarySearchFunc(c.unsyncedVotes, vote.position+1, func(queued unsyncedVote, end storage.Position) int {
 			return cmp.Compare(queued.position, end)

@@ -39,7 +39,7 @@ func receiptVoteToProto(vote *certificate.ReceiptVote) *qcmeshv1.ReceiptVote {
 	message := &qcmeshv1.ReceiptVote{
 		Node: vote.Node, KeyGeneration: vote.KeyGeneration, UnixTimeUs: vote.Time.UnixMicro(),
 		RegistrySize: vote.RegistrySize, RegistryHead: vote.RegistryHead[:], LeafIndex: uint32(vote.LeafIndex), LeafCount: uint32(vote.LeafCount),
-		Signature: vote.Signature, NodeCertificate: vote.NodeCertificate,
+		Signature: vote.Signature[:], SigningKey: vote.SigningKey[:], KeySignature: vote.KeySignature, NodeCertificate: vote.NodeCertificate,
 	}
 	for _, owner := range vote.Owners {
 		message.Owners = append(message.Owners, &qcmeshv1.OwnerState{Incarnation: owner.Incarnation, MinKeyGeneration: owner.MinKeyGeneration})
@@ -76,12 +76,13 @@ func copyReceiptVote(vote *certificate.ReceiptVote, message *qcmeshv1.ReceiptVot
 	*vote = certificate.ReceiptVote{
 		Node: message.GetNode(), KeyGeneration: message.GetKeyGeneration(), Time: time.UnixMicro(message.GetUnixTimeUs()).UTC(),
 		RegistrySize: message.GetRegistrySize(), LeafIndex: int(message.GetLeafIndex()), LeafCount: int(message.GetLeafCount()),
-		Signature: message.GetSignature(), NodeCertificate: message.GetNodeCertificate(),
+		Delegation: certificate.Delegation{KeySignature: message.GetKeySignature(), NodeCertificate: message.GetNodeCertificate()},
 	}
 	for _, owner := range message.GetOwners() {
 		vote.Owners = append(vote.Owners, certificate.OwnerState{Incarnation: owner.GetIncarnation(), MinKeyGeneration: owner.GetMinKeyGeneration()})
 	}
-	return cmp.Or(CopyField(vote.RegistryHead[:], message.GetRegistryHead(), "registryHead"), copyArrays(&vote.Path, message.GetPath(), "path"))
+	return cmp.Or(CopyField(vote.RegistryHead[:], message.GetRegistryHead(), "registryHead"), copyArrays(&vote.Path, message.GetPath(), "path"),
+		CopyField(vote.Signature[:], message.GetSignature(), "signature"), CopyField(vote.SigningKey[:], message.GetSigningKey(), "signingKey"))
 }
 
 func copyArrays[T ~[32]byte](targets *[]T, values [][]byte, field string) error {

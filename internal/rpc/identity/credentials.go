@@ -20,6 +20,8 @@ type Credentials struct {
 	roots     *x509.CertPool
 	directory string // empty if the credentials exist only in memory
 
+	delegatedKey atomic.Pointer[delegatedKey]
+
 	// keyPair is replaced under mutex, and may be read without it.
 	keyPair atomic.Pointer[tls.Certificate]
 	mutex   sync.Mutex

@@ -2,12 +2,18 @@ package identity
 
 import (
 	"crypto"
-	"crypto/sha256"
+	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net/url"
 	"strconv"
 	"strings"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
 )
 
 // replicasPrefix starts the URI in a node's certificate by which the CA states the
@@ -38,12 +44,36 @@ func GetReplicas(leaf *x509.Certificate) (int, error) {
 	return 0, nil
 }
 
-// SignMessage implements attestation.Signer with the key that handshakes last used.
-// It reads no file. The nonce is derived as in RFC 6979, which is faster than a random one.
-func (c *Credentials) SignMessage(message []byte) (signature, nodeCertificate []byte, err error) {
-	keyPair, digest := c.keyPair.Load(), sha256.Sum256(message)
-	signature, err = keyPair.PrivateKey.(crypto.Signer).Sign(nil, digest[:], crypto.SHA256)
-	return signature, keyPair.Leaf.Raw, err
+// delegatedKey signs receipts in place of one TLS key pair, at less than half of its
+// cost; see journal/receipts.md. It exists only in memory.
+type delegatedKey struct {
+	keyPair    *tls.Certificate
+	privateKey ed25519.PrivateKey
+	delegation certificate.Delegation
+}
+
+func newDelegatedKey(keyPair *tls.Certificate) (*delegatedKey, error) {
+	publicKey, privateKey, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	delegation := certificate.Delegation{SigningKey: certificate.PublicKey(publicKey), NodeCertificate: keyPair.Leaf.Raw}
+	delegation.KeySignature, err = keyPair.PrivateKey.(crypto.Signer).Sign(rand.Reader, attestation.HashKeyMessage(delegation.SigningKey), crypto.SHA256)
+	return &delegatedKey{keyPair, privateKey, delegation}, err
+}
+
+// SignMessage implements attestation.Signer for the certificate that was last adopted.
+// It reads no file.
+func (c *Credentials) SignMessage(message []byte) (certificate.SignatureBytes, certificate.Delegation, error) {
+	key, keyPair := c.delegatedKey.Load(), c.keyPair.Load()
+	if key == nil || !key.keyPair.Leaf.Equal(keyPair.Leaf) {
+		var err error
+		if key, err = newDelegatedKey(keyPair); err != nil {
+			return certificate.SignatureBytes{}, certificate.Delegation{}, err
+		}
+		c.delegatedKey.Store(key)
+	}
+	return certificate.SignatureBytes(ed25519.Sign(key.privateKey, message)), key.delegation, nil
 }
 
 // ReadAuthorityPool reads a PEM file with the certificates of one or more CAs.
@@ -53,11 +83,11 @@ func ReadAuthorityPool(path string) (*x509.CertPool, error) {
 		return nil, err
 	}
 	pool := x509.NewCertPool()
-	for _, certificate := range certificates {
-		if !certificate.IsCA {
-			return nil, fmt.Errorf("%s: the certificate of %q is not a CA's; expected a copy of the mesh's %s", path, certificate.Subject.CommonName, caFile)
+	for _, authority := range certificates {
+		if !authority.IsCA {
+			return nil, fmt.Errorf("%s: the certificate of %q is not a CA's; expected a copy of the mesh's %s", path, authority.Subject.CommonName, caFile)
 		}
-		pool.AddCert(certificate)
+		pool.AddCert(authority)
 	}
 	return pool, nil
 }

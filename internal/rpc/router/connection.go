@@ -67,9 +67,10 @@ func (c *connection) HandleFrame(payload []byte) error {
 	err := r.beginEvent().HandleFrame(c.link, payload)
 	check := r.collector.TakeSignatureCheck()
 	r.endEvent()
-	if check != nil {
+	for check != nil {
 		check.Run(r.voteChecker)
 		r.beginEvent().HandleSignatureCheck(check)
+		check = r.collector.TakeSignatureCheck()
 		r.endEvent()
 	}
 	return err

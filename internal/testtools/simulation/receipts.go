@@ -1,8 +1,7 @@
 package simulation
 
 import (
-	"bytes"
-	"crypto/sha256"
+	"crypto/sha512"
 	"errors"
 	"slices"
 
@@ -12,24 +11,21 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
-// hashSigner stands in for a node's TLS key. Its certificate is the node's name, and
-// its signature a hash of that and the message.
+// hashSigner stands in for a node's keys. Its signature is a hash of the node's name and the message.
 type hashSigner struct{ node topology.NodeID }
 
-func (s hashSigner) SignMessage(message []byte) (signature, nodeCertificate []byte, err error) {
-	nodeCertificate = []byte(s.node.String())
-	hash := sha256.Sum256(slices.Concat(nodeCertificate, message))
-	return hash[:], nodeCertificate, nil
+func (s hashSigner) SignMessage(message []byte) (certificate.SignatureBytes, certificate.Delegation, error) {
+	return sha512.Sum512(slices.Concat([]byte(s.node.String()), message)), certificate.Delegation{}, nil
 }
 
-// computeSignature returns what the vote's node would have signed it with.
-func computeSignature(a *certificate.Acceptance, vote *certificate.ReceiptVote) ([]byte, error) {
+// computeSignature returns the signature that the vote's node would make.
+func computeSignature(a *certificate.Acceptance, vote *certificate.ReceiptVote) (certificate.SignatureBytes, error) {
 	if err := attestation.Validate(a, vote); err != nil {
-		return nil, err
+		return certificate.SignatureBytes{}, err
 	}
 	root, err := attestation.ComputeRoot(attestation.HashLeaf(a, vote), vote.LeafIndex, vote.LeafCount, vote.Path)
 	if err != nil {
-		return nil, err
+		return certificate.SignatureBytes{}, err
 	}
 	signature, _, err := hashSigner{topology.NodeID(vote.Node)}.SignMessage(attestation.BuildRootMessage(root, vote.LeafCount))
 	return signature, err
@@ -40,7 +36,7 @@ type hashChecker struct{}
 
 func (hashChecker) CheckVote(a *certificate.Acceptance, vote *certificate.ReceiptVote) error {
 	expected, err := computeSignature(a, vote)
-	if err == nil && !bytes.Equal(vote.Signature, expected) {
+	if err == nil && vote.Signature != expected {
 		return errors.New("false signature")
 	}
 	return err
@@ -48,7 +44,7 @@ func (hashChecker) CheckVote(a *certificate.Acceptance, vote *certificate.Receip
 
 // runSignatureCheck follows HandleFrame, as in package router.
 func (s *service) runSignatureCheck() {
-	if check := s.collector.TakeSignatureCheck(); check != nil {
+	for check := s.collector.TakeSignatureCheck(); check != nil; check = s.collector.TakeSignatureCheck() {
 		check.Run(hashChecker{})
 		s.collector.HandleSignatureCheck(check)
 	}

@@ -798,10 +798,14 @@ type ReceiptVote struct {
 	LeafCount uint32 `protobuf:"varint,8,opt,name=leaf_count,json=leafCount,proto3" json:"leaf_count,omitempty"`
 	// The 32-byte sibling hashes, from the leaf up.
 	Path [][]byte `protobuf:"bytes,9,rep,name=path,proto3" json:"path,omitempty"`
-	// ECDSA P-256 with SHA-256, in ASN.1 DER.
-	Signature []byte `protobuf:"bytes,10,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Ed25519 over the root: 64 bytes, by the 32-byte signing_key.
+	Signature  []byte `protobuf:"bytes,10,opt,name=signature,proto3" json:"signature,omitempty"`
+	SigningKey []byte `protobuf:"bytes,11,opt,name=signing_key,json=signingKey,proto3" json:"signing_key,omitempty"`
+	// By the key of node_certificate over signing_key: ECDSA P-256 with SHA-256,
+	// in ASN.1 DER.
+	KeySignature []byte `protobuf:"bytes,12,opt,name=key_signature,json=keySignature,proto3" json:"key_signature,omitempty"`
 	// X.509, in DER.
-	NodeCertificate []byte `protobuf:"bytes,11,opt,name=node_certificate,json=nodeCertificate,proto3" json:"node_certificate,omitempty"`
+	NodeCertificate []byte `protobuf:"bytes,13,opt,name=node_certificate,json=nodeCertificate,proto3" json:"node_certificate,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -902,6 +906,20 @@ func (x *ReceiptVote) GetPath() [][]byte {
 func (x *ReceiptVote) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *ReceiptVote) GetSigningKey() []byte {
+	if x != nil {
+		return x.SigningKey
+	}
+	return nil
+}
+
+func (x *ReceiptVote) GetKeySignature() []byte {
+	if x != nil {
+		return x.KeySignature
 	}
 	return nil
 }
@@ -2606,7 +2624,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\asigners\x18\n" +
 	" \x03(\fR\asigners\x12\x16\n" +
 	"\x06client\x18\v \x01(\tR\x06client\x12,\n" +
-	"\x05votes\x18\f \x03(\v2\x16.qcmesh.v1.ReceiptVoteR\x05votes\"\xfe\x02\n" +
+	"\x05votes\x18\f \x03(\v2\x16.qcmesh.v1.ReceiptVoteR\x05votes\"\xc4\x03\n" +
 	"\vReceiptVote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12 \n" +
@@ -2621,8 +2639,11 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"leaf_count\x18\b \x01(\rR\tleafCount\x12\x12\n" +
 	"\x04path\x18\t \x03(\fR\x04path\x12\x1c\n" +
 	"\tsignature\x18\n" +
-	" \x01(\fR\tsignature\x12)\n" +
-	"\x10node_certificate\x18\v \x01(\fR\x0fnodeCertificate\"\\\n" +
+	" \x01(\fR\tsignature\x12\x1f\n" +
+	"\vsigning_key\x18\v \x01(\fR\n" +
+	"signingKey\x12#\n" +
+	"\rkey_signature\x18\f \x01(\fR\fkeySignature\x12)\n" +
+	"\x10node_certificate\x18\r \x01(\fR\x0fnodeCertificate\"\\\n" +
 	"\n" +
 	"OwnerState\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12,\n" +
