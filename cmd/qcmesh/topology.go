@@ -15,7 +15,7 @@ import (
 
 func newTopologyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "topology", Short: "Show the groups and their nodes, or change them", Args: cobra.NoArgs}
-	command.AddCommand(newAddCommand(global), newActivateCommand(global), newReplaceCommand(global), newDrainCommand(global))
+	command.AddCommand(newAddCommand(global), newActivateCommand(global), newReplaceCommand(global), newDrainCommand(global), newRetireCommand(global))
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
 		result, err := mesh.DescribeTopology(ctx)
 		if err != nil {
@@ -25,7 +25,8 @@ func newTopologyCommand(global *globalOptions) *cobra.Command {
 		return global.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Mesh %q, address book version %d\n", result.Mesh, result.AddressBookVersion)
 			for _, group := range result.Groups {
-				fmt.Fprintf(w, "Group %d: %s, %d committee epochs, %d of them open\n", group.ID, group.State, group.EpochCount, group.OpenEpochCount)
+				fmt.Fprintf(w, "Group %d: %s, %d committee epochs, %d of them open, %d not pruned\n",
+					group.ID, group.State, group.EpochCount, group.OpenEpochCount, group.UnprunedEpochCount)
 				printNodes(w, group.Nodes)
 			}
 		})
@@ -109,7 +110,27 @@ func newDrainCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		return global.printResult(map[string]any{"drainedGroups": groups}, func(w io.Writer) {
-			fmt.Fprintf(w, "Drained groups %v. Keep them running: they still own the keys of their committee epochs.\n", groups)
+			fmt.Fprintf(w, "Drained groups %v. Keep them running until their committee epochs are pruned, and then run `qcmesh topology retire`.\n", groups)
+		})
+	})
+}
+
+func newRetireCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "retire GROUP...", Short: "Permanently remove drained groups whose epochs are all pruned", Args: cobra.MinimumNArgs(1)}
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		groups, err := parseEach(arguments, parseGroupID)
+		if err != nil {
+			return err
+		}
+		result, err := mesh.RetireGroups(ctx, groups)
+		if err != nil {
+			return err
+		}
+		printWarnings(result.Warnings)
+		return global.printResult(result, func(w io.Writer) {
+			fmt.Fprintf(w, "Retired groups %v. These nodes exit, and their machines can be switched off:\n", result.Groups)
+			printNodes(w, result.Nodes)
+			fmt.Fprintln(w, "Write Prometheus's targets again.")
 		})
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/client"
@@ -89,6 +90,11 @@ func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*
 	for _, node := range response.Nodes {
 		observer.addresses = append(observer.addresses, topology.Address{API: node.Endpoint, Site: node.Site})
 	}
+	retired := slices.Repeat([]topology.Address{{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}}, observer.layout.Replicas)
+	for _, group := range response.RetiredGroups { // in ascending order
+		first := min(int(observer.layout.Owner(topology.GroupID(group), 0)), len(observer.addresses))
+		observer.addresses = slices.Insert(observer.addresses, first, retired...)
+	}
 	return observer, nil
 }
 
@@ -119,10 +125,13 @@ func (o *Observer) getNodeClient(id topology.NodeID) nodeClient {
 	return nodeClient{qcmeshv1connect.NewVerifierServiceClient(o.http, url), qcmeshv1connect.NewAdminServiceClient(o.http, url)}
 }
 
+// listGroups omits the retired groups.
 func (o *Observer) listGroups() []topology.GroupID {
-	groups := make([]topology.GroupID, len(o.addresses)/o.layout.Replicas)
-	for index := range groups {
-		groups[index] = topology.GroupID(index)
+	var groups []topology.GroupID
+	for group := range topology.GroupID(o.getGroupCount()) {
+		if !o.isRetired(group) {
+			groups = append(groups, group)
+		}
 	}
 	return groups
 }
@@ -135,7 +144,10 @@ func listNodeRange(first topology.NodeID, count int) []topology.NodeID {
 	return ids
 }
 
-func (o *Observer) listNodes() []topology.NodeID { return listNodeRange(0, len(o.addresses)) }
+// listNodes omits the nodes of retired groups.
+func (o *Observer) listNodes() []topology.NodeID {
+	return slices.DeleteFunc(listNodeRange(0, len(o.addresses)), func(id topology.NodeID) bool { return o.addresses[id].IsRetired() })
+}
 
 func (o *Observer) listOwners(group topology.GroupID) []topology.NodeID {
 	return listNodeRange(o.layout.Owner(group, 0), o.layout.Replicas)
@@ -146,6 +158,9 @@ func (o *Observer) ParseNodeID(text string) (topology.NodeID, error) {
 	id, err := topology.ParseNodeID(text)
 	if err == nil && int(id) >= len(o.addresses) {
 		return 0, fmt.Errorf("%s does not exist, expected node-0 to node-%d", id, len(o.addresses)-1)
+	}
+	if err == nil && o.addresses[id].IsRetired() {
+		return 0, fmt.Errorf("%s is in group %d, which is retired", id, o.layout.Group(id))
 	}
 	return id, err
 }

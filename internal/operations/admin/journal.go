@@ -57,6 +57,7 @@ type journalEntry struct {
 	// restoreID is the highest in the update, or 0.
 	restoreID   uint64
 	revocations []string
+	groupCount  int
 }
 
 // confirmation records that the registry log has held an update.
@@ -173,7 +174,7 @@ func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, e
 		return journalEntry{}, nil, fmt.Errorf("journal entry %s is damaged or from another mesh; take it from a backup, or move it away "+
 			"so that commands fetch it from the mesh if that still has it: %w", path, err)
 	}
-	entry.revocations = update.Revocations
+	entry.revocations, entry.groupCount = update.Revocations, update.GroupCount
 	for _, restore := range update.Restores {
 		entry.restoreID = max(entry.restoreID, restore.ID)
 	}

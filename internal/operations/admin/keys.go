@@ -36,6 +36,8 @@ func (o *Observer) discardRevokedReplies(replies []statusReply) {
 			keys = known
 		}
 		switch isRevoked := keys.IsRevoked(topology.KeyGeneration(status.response.GetKeyGeneration())); {
+		case keys.MinGeneration.IsRetired():
+			replies[index] = statusReply{node: status.node, err: errRetired}
 		case isRevoked && keys.AwaitsReplacement:
 			replies[index] = statusReply{node: status.node, err: fmt.Errorf(
 				"its key is %w; run `qcmesh topology replace %s`", identity.ErrRevoked, status.node)}

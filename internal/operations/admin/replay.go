@@ -37,6 +37,9 @@ func (a *Admin) replayJournal(ctx context.Context, state *registry.State, journa
 			return err
 		}
 	}
+	if err := a.drainRetiredGroups(ctx, state, journal); err != nil {
+		return fmt.Errorf("drain the retired groups: %w", err)
+	}
 	isLogged := map[registry.UpdateHash]bool{}
 	for _, update := range state.ListUpdates() {
 		isLogged[update.Hash] = isLogged[update.Hash] || update.IsValid

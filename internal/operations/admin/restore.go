@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -106,8 +107,11 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptions) ([]topology.GroupID, error) {
 	groups := a.listGroups()
 	for _, group := range options.Groups {
-		if int(group) >= len(groups) {
-			return nil, fmt.Errorf("group %d does not exist, expected 0 to %d", group, len(groups)-1)
+		if err := a.checkGroupExists(group); err != nil {
+			return nil, err
+		}
+		if a.isRetired(group) {
+			return nil, fmt.Errorf("group %d is retired, so it has nothing to restore", group)
 		}
 	}
 	selected := slices.Clone(options.Groups)
@@ -129,6 +133,8 @@ func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topolo
 	for _, status := range statuses {
 		switch group := a.layout.Group(status.node); {
 		case status.err == nil:
+		case errors.Is(status.err, errRetired):
+			return fmt.Errorf("the admin directory is out of date: it does not know that group %d is retired; %s", group, deployment.StaleAdminAdvice)
 		case slices.Contains(groups, group):
 			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s does not answer: %w", group, status.node, status.err)
 		case slices.Contains(groups, topology.RegistryGroup) && !slices.Contains(replaced, status.node):
@@ -180,7 +186,7 @@ func (a *Admin) beginRestores(ctx context.Context, statuses []statusReply, group
 	for _, group := range groups {
 		order := registry.RestoreOrder{Restore: registry.Restore{ID: id, Group: group}}
 		for _, owner := range a.listOwners(group) {
-			order.BootIDs = append(order.BootIDs, statuses[owner].response.BootId)
+			order.BootIDs = append(order.BootIDs, findStatus(statuses, owner).response.BootId)
 		}
 		request := &qcmeshv1.BeginRestoreRequest{SignedOrder: a.mesh.Authority.Sign(&order)}
 		for _, owner := range a.listOwners(group) {

@@ -98,9 +98,14 @@ func (o *Observer) fetchStatuses(ctx context.Context, nodes []topology.NodeID) [
 	return replies
 }
 
-// FetchStatus asks every node once.
+// findStatus returns the reply of node, which statuses must have.
+func findStatus(statuses []statusReply, node topology.NodeID) statusReply {
+	return statuses[slices.IndexFunc(statuses, func(status statusReply) bool { return status.node == node })]
+}
+
+// FetchStatus asks every node once. It omits the retired groups.
 func (o *Observer) FetchStatus(ctx context.Context) *Status {
-	replies := o.fetchStatuses(ctx, o.listNodes())
+	replies := slices.DeleteFunc(o.fetchStatuses(ctx, o.listNodes()), func(status statusReply) bool { return errors.Is(status.err, errRetired) })
 	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies)}
 	for owners := range slices.Chunk(replies, o.layout.Replicas) {
 		group := o.summarizeGroup(owners)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -19,6 +20,7 @@ const (
 	GroupAdded   GroupState = "added"
 	GroupActive  GroupState = "active"
 	GroupDrained GroupState = "drained"
+	GroupRetired GroupState = "retired"
 )
 
 // Node is a node and its address.
@@ -33,9 +35,12 @@ type Group struct {
 	State GroupState       `json:"state"`
 	// EpochCount counts the epochs with a stripe here, and OpenEpochCount those of
 	// them that are not entirely sealed.
-	EpochCount     int    `json:"epochCount"`
-	OpenEpochCount int    `json:"openEpochCount"`
-	Nodes          []Node `json:"nodes"`
+	EpochCount     int `json:"epochCount"`
+	OpenEpochCount int `json:"openEpochCount"`
+	// UnprunedEpochCount must be 0 before the group can be retired.
+	UnprunedEpochCount int `json:"unprunedEpochCount"`
+	// Nodes is empty for a retired group.
+	Nodes []Node `json:"nodes"`
 }
 
 // Topology describes a mesh's groups.
@@ -71,13 +76,17 @@ func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
 		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.mesh.AddressBook.Version,
 		Warnings: a.mesh.ListPlacementWarnings(),
 	}
-	for _, id := range a.listGroups() {
+	for id := range topology.GroupID(a.getGroupCount()) {
 		group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.listOwners(id))}
 		usage := state.GetGroupUsage(id)
 		group.EpochCount, group.OpenEpochCount = int(usage.EpochCount), int(usage.OpenEpochCount)
-		if int(id) >= state.GroupCount() {
+		group.UnprunedEpochCount = int(usage.UnprunedEpochCount)
+		switch {
+		case a.isRetired(id):
+			group.State, group.Nodes = GroupRetired, []Node{}
+		case int(id) >= state.GroupCount():
 			group.State = GroupAdded
-		} else if state.IsDrained(id) {
+		case state.IsDrained(id):
 			group.State = GroupDrained
 		}
 		result.Groups = append(result.Groups, group)
@@ -88,7 +97,7 @@ func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
 // fetchRegistryForGroups also checks that every registered group has addresses.
 func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
 	state, err := a.FetchRegistry(ctx)
-	if groupCount := len(a.listGroups()); err == nil && state.GroupCount() > groupCount {
+	if groupCount := a.getGroupCount(); err == nil && state.GroupCount() > groupCount {
 		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
 			groupCount, state.GroupCount(), deployment.StaleAdminAdvice)
 	}
@@ -113,7 +122,7 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []deployment.
 // publishes its address. It does not need the registry group.
 func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host deployment.Host) (*TopologyChange, error) {
 	return a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
-		if statuses[id].err == nil {
+		if findStatus(statuses, id).err == nil {
 			return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
 		}
 		return []topology.NodeID{id}, a.mesh.ReplaceNode(id, host)
@@ -199,13 +208,14 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := a.waitForNodes(ctx, a.listNodes()[state.GroupCount()*a.layout.Replicas:], checkReady); err != nil {
+	added := slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
+	nodes := a.listNodes()
+	if err := a.waitForNodes(ctx, nodes[len(nodes)-len(added)*a.layout.Replicas:], checkReady); err != nil {
 		return nil, fmt.Errorf("every added node must be ready: %w", err)
 	}
 	if err := a.mesh.FinishPendingAddition(); err != nil {
 		return nil, err
 	}
-	groups := a.listGroups()
-	_, err = a.Apply(ctx, &registry.Update{GroupCount: len(groups)})
-	return groups[state.GroupCount():], err
+	_, err = a.Apply(ctx, &registry.Update{GroupCount: a.getGroupCount()})
+	return added, err
 }

@@ -50,7 +50,7 @@ func (c *Collector) addRandomLinks(links []*Link, count int) []*Link {
 			return links
 		case index < len(nodeIDs):
 			links = appendLink(links, c.getGroup(layout.Group(nodeIDs[index]), layout).getVoteLink(c, layout.Slot(nodeIDs[index]), true))
-		default:
+		case !c.Directory.isEndpointRetired(seeds[index-len(nodeIDs)]):
 			links = appendLink(links, c.getEndpointLink(linkAddress{seeds[index-len(nodeIDs)], clientwire.VoteProtocol}))
 		}
 	}

@@ -33,10 +33,11 @@ type Directory struct {
 
 	mutex sync.RWMutex
 	// claimedReplicas is the highest group size that the claimants have reported.
-	claimedReplicas int
-	claimants       []topology.NodeID
-	nodes           map[topology.NodeID]knownNode
-	// nodeIDs lists the keys of nodes.
+	claimedReplicas  int
+	claimants        []topology.NodeID
+	nodes            map[topology.NodeID]knownNode
+	retiredEndpoints map[string]bool
+	// nodeIDs lists the keys of nodes, except those of retired groups.
 	nodeIDs    []topology.NodeID
 	placements map[string][]clientwire.Placement // by committee
 	// The pages read so far had this address book, and all epochs below nextEpochID.
@@ -56,6 +57,7 @@ func NewDirectory(seeds []string, replicas int) *Directory {
 	return &Directory{
 		seeds: slices.Compact(slices.Sorted(slices.Values(seeds))), configuredReplicas: replicas,
 		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
+		retiredEndpoints: make(map[string]bool),
 	}
 }
 
@@ -77,6 +79,10 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 	defer d.mutex.Unlock()
 	for _, node := range nodes {
 		known, isKnown := d.nodes[node.ID]
+		if max(node.MinKeyGeneration, known.MinKeyGeneration).IsRetired() {
+			d.retireNode(node)
+			continue
+		}
 		if !isKnown {
 			d.nodeIDs = append(d.nodeIDs, node.ID)
 		}

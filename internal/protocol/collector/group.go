@@ -65,7 +65,7 @@ func (c *Collector) findGroup(key certificate.Key, stripes topology.Stripes) *gr
 		return nil
 	}
 	id := stripes.Locate(key)
-	if c.groups[id] == nil && len(c.Directory.seeds) > 0 && c.Directory.getNode(layout.Owner(id, 0)).Endpoint == "" {
+	if len(c.Directory.seeds) > 0 && c.Directory.getNode(layout.Owner(id, 0)).Endpoint == "" { // unknown or retired
 		return nil
 	}
 	return c.getGroup(id, layout)

@@ -144,6 +144,7 @@ func (l *Log) driveBarriers() {
 		if !h.IsDue(entry.nextSend) {
 			continue
 		}
+		l.skipRetiredGroups(entry)
 		for slot := range h.Layout.Replicas {
 			if !entry.isSent && l.canRelay(slot) {
 				relayed[slot] = entry.addUnconfirmedGroups(relayed[slot], slot)
@@ -214,11 +215,16 @@ func (l *Log) countConfirmation(confirmation wire.Confirmation) {
 		tally := &entry.waiting[index].tally
 		tally.Add(layout.Slot(confirmation.Node), &confirmation.Reply.Vector)
 		if tally.GetValid().Count() >= layout.Majority() {
-			for _, barrier := range entry.waiting[index].barriers {
-				barrier.waitingGroupCount--
-				entry.countIfComplete(barrier)
-			}
-			entry.waiting = slices.Delete(entry.waiting, index, index+1)
+			entry.endWait(index)
 		}
 	}
+}
+
+// endWait stops waiting for the group at index in e.waiting.
+func (e *entryBarriers) endWait(index int) {
+	for _, barrier := range e.waiting[index].barriers {
+		barrier.waitingGroupCount--
+		e.countIfComplete(barrier)
+	}
+	e.waiting = slices.Delete(e.waiting, index, index+1)
 }

@@ -28,6 +28,7 @@ type gossipState struct {
 	pushedSize     uint64
 	nextHeartbeat  time.Time
 	heartbeatCount int
+	groupList      groupList
 	// pullDeadline limits the node to one pull at a time.
 	pullDeadline time.Time
 	// nextSource showed nextSize entries while a pull was outstanding.
@@ -42,14 +43,17 @@ type gossipState struct {
 // getNeighbors returns the group's other owners and one owner each of groups
 // g+1, 2g and 2g+1. The last two form a de Bruijn graph, whose diameter is
 // logarithmic in the group count; the first adds a ring around a failed group.
+// These numbers count only the groups that are not retired.
 func (l *Log) getNeighbors() []host.Peer {
 	h := l.host
 	neighbors := make([]host.Peer, 0, h.Layout.Replicas+2)
 	for slot := range h.Layout.Replicas {
 		neighbors = l.addPeer(neighbors, h.GetOwner(h.Group, slot))
 	}
-	for _, group := range []topology.GroupID{h.Group + 1, 2 * h.Group, 2*h.Group + 1} {
-		neighbors = l.addPeer(neighbors, h.GetOwner(group%topology.GroupID(h.GetGroupCount()), h.Slot))
+	groups := l.listGroups()
+	own, _ := slices.BinarySearch(groups, h.Group)
+	for _, index := range []int{own + 1, 2 * own, 2*own + 1} {
+		neighbors = l.addPeer(neighbors, h.GetOwner(groups[index%len(groups)], h.Slot))
 	}
 	return neighbors
 }
@@ -129,12 +133,13 @@ func (l *Log) listHeartbeatPeers() []host.Peer {
 // more often the nodes that it asks as a relay.
 func (l *Log) openBarrierConnections() {
 	h, count := l.host, l.gossip.heartbeatCount
-	if h.Group != topology.RegistryGroup || h.GetGroupCount() == 1 {
+	others := l.listGroups()[1:]
+	if h.Group != topology.RegistryGroup || len(others) == 0 {
 		return
 	}
-	selectGroup := func(index int) topology.GroupID { return topology.GroupID(1 + index%(h.GetGroupCount()-1)) }
+	selectGroup := func(index int) topology.GroupID { return others[index%len(others)] }
 	h.Broadcast(selectGroup(count), bitset.Only(h.Slot), l.buildGossip())
-	for offset := range min(relayVisitsPerHeartbeat, h.GetGroupCount()-1) {
+	for offset := range min(relayVisitsPerHeartbeat, len(others)) {
 		h.Send(h.GetOwner(selectGroup(count*relayVisitsPerHeartbeat+offset), h.Slot), l.buildGossip())
 	}
 }

@@ -123,7 +123,7 @@ func (p *process) detectRepeatedRecovery() {
 
 // checkCopiesSettled returns nil if no stray copy runs, and no owner has fenced a voter.
 func (m *mesh) checkCopiesSettled() error {
-	for _, n := range m.nodes {
+	for _, n := range m.listUnretiredNodes() {
 		voter := n.findVoter().verifier
 		for _, owner := range m.getOwners(n.group) {
 			if owner.findVoter().verifier.Vector[voter.Slot] > voter.Vector[voter.Slot] {

@@ -35,6 +35,9 @@ const (
 	restoredGroup
 	restoredRegistryGroup
 	restoredMesh
+	retiredGroup
+	shrunkToOneGroup
+	restoredAfterRetirement
 	abandonedBackup
 	obsoleteDisk
 	strayCopy
@@ -92,6 +95,9 @@ var situationNames = [situationCount]string{
 	restoredGroup:            "a group was restored from a backup",
 	restoredRegistryGroup:    "the registry group was restored from a backup",
 	restoredMesh:             "the whole mesh was rolled back and restored",
+	retiredGroup:             "a group was retired",
+	shrunkToOneGroup:         "a mesh shrank to one group",
+	restoredAfterRetirement:  "a mesh was restored from before a retirement",
 	abandonedBackup:          "a node started from a backup that a restore had abandoned",
 	obsoleteDisk:             "a disk with abandoned registry entries was set aside",
 	strayCopy:                "a stray copy of a node ran",

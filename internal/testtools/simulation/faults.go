@@ -131,7 +131,7 @@ func (g *faultGenerator) drawTarget() *process {
 }
 
 func (g *faultGenerator) injectFault(p *process) {
-	if p != nil && p.isRunning() && !p.disk.isStray() {
+	if p != nil && p.isRunning() && !p.disk.isStray() && !g.isRetired(p.node.group) {
 		drawElement(g.random, g.mix...)(g, p)
 		staleCount := g.countStale(p.node.group)
 		g.markIf(maximumStaleDisks, staleCount > 0 && staleCount == g.layout.Majority()-1)

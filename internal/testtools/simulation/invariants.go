@@ -111,6 +111,9 @@ func (k *checker) checkMarkDurability(history *keyHistory) {
 }
 
 func (k *checker) checkLogDurability(group topology.GroupID) {
+	if k.mesh.isRetired(group) {
+		return
+	}
 	for _, barrier := range k.storedBarriers {
 		if slices.Contains(barrier.Groups, group) && k.hasMajority(group, func(p *process) bool { return p.verifier.Registry.Size() < barrier.Size }) {
 			reportViolation("the barrier", "entry %d is stored, but a majority of group %d is active without it", barrier.Size-1, group)
@@ -137,7 +140,7 @@ func (k *checker) loadDurableRecord(d *disk, key certificate.Key) *record.Record
 // checkSettled returns nil if each node has one serving process and no
 // background work remains.
 func (k *checker) checkSettled() error {
-	for _, n := range k.mesh.nodes {
+	for _, n := range k.mesh.listUnretiredNodes() {
 		if len(n.disks) > 1 {
 			return fmt.Errorf("%s has two copies", n.id)
 		}
@@ -167,12 +170,12 @@ func (k *checker) checkSettled() error {
 }
 
 func (k *checker) checkLogsEqual() error {
-	for _, n := range k.mesh.nodes {
+	for _, n := range k.mesh.listUnretiredNodes() {
 		if size := n.findProcess(0).verifier.Registry.Size(); size != k.log.Size() {
 			return fmt.Errorf("%s has %d of %d registry log entries", n.id, size, k.log.Size())
 		}
 	}
-	for _, n := range k.mesh.nodes {
+	for _, n := range k.mesh.listUnretiredNodes() {
 		k.checkRegistry(n.findProcess(0))
 	}
 	return nil

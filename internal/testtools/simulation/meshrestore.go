@@ -80,12 +80,14 @@ func (m *mesh) checkCopiesRecovered() error {
 	return m.checkCopiesSettled()
 }
 
-// orderRestores lets the first groupCount groups recover, and returns their seals.
+// orderRestores lets the first groupCount groups recover unless they are retired, and returns their seals.
 func (m *mesh) orderRestores(groupCount int) *registry.Update {
 	update, id := new(registry.Update), m.restores.chooseID()
 	for group := range topology.GroupID(groupCount) {
-		update.Restores = append(update.Restores, registry.Restore{ID: id, Group: group})
-		m.orderRestore(update.Restores[group])
+		if restore := (registry.Restore{ID: id, Group: group}); !m.isRetired(group) {
+			update.Restores = append(update.Restores, restore)
+			m.orderRestore(restore)
+		}
 	}
 	return update
 }
@@ -135,7 +137,9 @@ func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []imag
 func (m *mesh) listCurrentDisks() []image {
 	images := make([]image, len(m.nodes))
 	for index, n := range m.nodes {
-		images[index] = n.current.image
+		if !m.isRetired(n.group) {
+			images[index] = n.current.image
+		}
 	}
 	return images
 }

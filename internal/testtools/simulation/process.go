@@ -215,7 +215,9 @@ func (p *process) beginExit(err error) {
 	p.isExiting = true
 	p.schedule(m.drawDuration(maxExitDelay), func() {
 		p.crash()
-		p.node.start()
+		if !m.isRetired(p.node.group) {
+			p.node.start()
+		}
 	})
 }
 

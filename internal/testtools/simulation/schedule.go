@@ -21,7 +21,7 @@ type Outcome struct {
 
 // RunSchedule runs the random schedule of seed: requests under faults, and then
 // a repaired mesh that must settle and decide every certificate. Some schedules
-// then restore a group or the mesh, and repeat both phases. If trace is not
+// then restore a group or the mesh, and repeat both phases; others retire groups. If trace is not
 // nil, it receives one line per event. Schedules may run concurrently.
 func RunSchedule(seed uint64, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(seed, seed))
@@ -68,7 +68,13 @@ func (m *mesh) runSchedule() {
 		m.runRandomRollback()
 		m.compareVerdicts(w.submissions)
 	}
-	if m.genesis.GroupCount < m.getGroupCount() || !m.drawBool(0.2) {
+	if m.genesis.GroupCount < m.getGroupCount() {
+		return
+	}
+	if !m.drawBool(0.2) {
+		if m.getGroupCount() > 1 && m.drawBool(0.2) {
+			w.runRetirement()
+		}
 		return
 	}
 	if m.getGroupCount() > 1 && m.drawBool(0.5) {

@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+func (m *mesh) isRetired(group topology.GroupID) bool {
+	return m.addressBook.IsRetired(m.layout, group)
+}
+
+// listUnretiredNodes returns the nodes that a settled mesh needs.
+func (m *mesh) listUnretiredNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return m.isRetired(n.group) })
+}
+
+// buildPrunesOfGroups seals and prunes every epoch that has a stripe on one of groups.
+func (m *mesh) buildPrunesOfGroups(groups []topology.GroupID) *registry.Update {
+	var ranges []registry.Range
+	for _, placement := range m.checker.log.GetPlacements(0) {
+		if slices.ContainsFunc(groups, func(group topology.GroupID) bool { return slices.Contains(placement.Stripes, group) }) {
+			ranges = append(ranges, registry.Range{Committee: placement.Committee, Epoch: placement.Epoch, ThroughRound: registry.AllRounds})
+		}
+	}
+	return &registry.Update{Seals: ranges, Prunes: ranges}
+}
+
+func (m *mesh) emptyGroups(groups ...topology.GroupID) {
+	m.applyUpdate(&registry.Update{Drains: groups})
+	m.applyUpdate(m.buildPrunesOfGroups(groups))
+}
+
+// retireGroups is `topology retire`. It returns the address book to publish.
+func (m *mesh) retireGroups(groups ...topology.GroupID) authority.Signed {
+	observed := map[topology.NodeID]topology.Progress{}
+	for _, n := range m.nodes {
+		if voter := n.findVoter(); voter != nil {
+			for _, o := range voter.verifier.Replica.ListObservations() {
+				observed[o.Node] = observed[o.Node].Join(topology.Progress{Incarnation: uint64(o.Progress.Incarnation), Position: uint64(o.Progress.Position)})
+			}
+		}
+	}
+	m.logf("groups %v are retired", groups)
+	m.addressBook.Version++
+	m.addressBook.Retire(m.layout, groups, observed)
+	return m.signAddressBook()
+}
+
+// runRetirement removes some groups of a settled mesh. Their machines go on running, are
+// off, or boot from old disks. The mesh then faces faults, a rollback or a restore without them.
+func (w *workload) runRetirement() {
+	m := w.mesh
+	groups := []topology.GroupID{1 + topology.GroupID(m.random.IntN(m.getGroupCount()-1))}
+	if other := 1 + topology.GroupID(m.random.IntN(m.getGroupCount()-1)); other != groups[0] {
+		groups = append(groups, other)
+	}
+	placed := m.acceptInNewEpoch(groups[0])
+	backup := m.backUpMesh()
+	m.emptyGroups(groups...)
+	m.waitUntilSettled()
+	signed := m.retireGroups(groups...)
+	// The operator copies the book to the machines that remain, as the command does on one host.
+	remaining := m.listUnretiredNodes()
+	for _, n := range remaining {
+		n.addressBook, n.current.addressBook = signed, signed
+	}
+	drawElement(m.random, remaining...).findVoter().installAddressBook(signed)
+	m.runFor(witnessDelay)
+
+	switch m.random.IntN(3) {
+	case 0:
+		m.runRestoreAfterRetirement(backup, groups)
+	case 1:
+		m.bootRetiredNodes(groups)
+		w.runFaults()
+	case 2:
+		m.applyUpdate(w.addCommittee().update)
+		m.schedule(m.drawDuration(witnessDelay), func() { m.bootRetiredNodes(groups) })
+		w.runFaults()
+	}
+	if result := m.decideAll(placed)[0].result; result.Reason != certificate.ReasonSealed || !result.HistoryIncomplete {
+		reportViolation("retirement", "a key of a retired group got %+v, expected a sealed key with an incomplete history", result)
+	}
+	m.mark(retiredGroup)
+	m.markIf(shrunkToOneGroup, len(remaining) == m.layout.Replicas)
+}
+
+// bootRetiredNodes starts the owners of groups from old disks, with their old address
+// books. A group whose witnesses are retired too keeps its anchors: a rollback of
+// both groups' whole machines is outside the fault model.
+func (m *mesh) bootRetiredNodes(groups []topology.GroupID) {
+	for _, group := range groups {
+		replace := (*node).replaceDisk
+		if m.isRetired(group + 1) {
+			replace = (*node).replaceData
+		}
+		for _, n := range m.getOwners(group) {
+			replace(n, n.drawBackup())
+			m.schedule(m.drawDuration(witnessDelay/10), n.start)
+		}
+	}
+}
+
+// runRestoreAfterRetirement is `restore --all` from a backup in which groups still have epochs.
+func (m *mesh) runRestoreAfterRetirement(backup meshBackup, groups []topology.GroupID) {
+	for _, n := range m.nodes {
+		if m.isRetired(n.group) {
+			n.crash()
+		}
+	}
+	m.rollBackMesh(backup, m.listUnretiredNodes()...)
+	restores := m.orderRestores(m.getGroupCount())
+	m.applyUpdate(&registry.Update{GroupCount: m.getGroupCount(), Drains: groups})
+	m.applyUpdate(m.buildPrunesOfGroups(groups))
+	m.applyUpdate(restores)
+	m.waitUntilSettled()
+	m.restores.isRolledBack = false
+	m.acceptInNewEpoch(topology.RegistryGroup)
+	m.mark(restoredAfterRetirement)
+}

@@ -1,0 +1,191 @@
+package operations
+
+import (
+	"crypto/tls"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+func pruneEpoch(mesh *meshtest.Mesh, committee *demo.Committee) {
+	ranges := []registry.Range{{Committee: committee.Name, Epoch: committee.Epoch, ThroughRound: registry.AllRounds}}
+	mesh.ApplyUpdate(&registry.Update{Seals: ranges, Prunes: ranges})
+}
+
+func registerNextEpoch(mesh *meshtest.Mesh, committee *demo.Committee) *demo.Committee {
+	next := *committee
+	next.Epoch++
+	mesh.ApplyUpdate(next.BuildUpdate())
+	return &next
+}
+
+func requirePrunedRefusal(t *testing.T, verifier *client.Client, signed *certificate.Certificate) {
+	t.Helper()
+	result, err := verifier.Verify(meshtest.NewContext(t), signed)
+	meshtest.RequireNoError(t, err)
+	if result.Reason != certificate.ReasonSealed || !result.HistoryIncomplete {
+		t.Fatalf("%s got %+v, expected a sealed key with an incomplete history", signed.Key, result)
+	}
+}
+
+func waitForGroupExit(t *testing.T, mesh *meshtest.Mesh, group topology.GroupID) {
+	t.Helper()
+	for _, id := range meshtest.ListOwners(group) {
+		select {
+		case <-mesh.GetProcess(id).Done():
+			waitForLog(t, mesh, id, "is retired")
+		case <-meshtest.NewContext(t).Done():
+			t.Fatalf("%s still runs, expected it to exit", id)
+		}
+	}
+}
+
+// openClientsInBothModes returns clients whose configuration lists every current node.
+func openClientsInBothModes(t *testing.T, mesh *meshtest.Mesh) (clients []*client.Client, config client.Config) {
+	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	meshtest.RequireNoError(t, err)
+	for _, config.Coordinated = range []bool{false, true} {
+		opened, err := client.New(config)
+		meshtest.RequireNoError(t, err)
+		t.Cleanup(func() { _ = opened.Close() })
+		clients = append(clients, opened)
+	}
+	return clients, config
+}
+
+func requirePrunedKeyOverJSON(t *testing.T, config *tls.Config, endpoint string, signed *certificate.Certificate) {
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone()}}
+	defer httpClient.CloseIdleConnections()
+	service := qcmeshv1connect.NewVerifierServiceClient(httpClient, "https://"+endpoint, connect.WithProtoJSON())
+	response, err := service.Verify(t.Context(), &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(signed)})
+	meshtest.RequireNoError(t, err)
+	if response.Reason != qcmeshv1.Reason_REASON_SEALED || !response.HistoryIncomplete {
+		t.Errorf("Verify at %s returned %v, expected a sealed key with an incomplete history", endpoint, response)
+	}
+	record, err := service.GetRecord(t.Context(), &qcmeshv1.GetRecordRequest{Committee: signed.Key.Committee, Epoch: signed.Key.Epoch, Round: signed.Key.Round})
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "historyIncomplete of the record", record.HistoryIncomplete, true)
+
+	mesh, err := service.GetTopology(t.Context(), new(qcmeshv1.GetTopologyRequest))
+	meshtest.RequireNoError(t, err)
+	for _, placement := range mesh.Placements {
+		for _, group := range placement.Groups {
+			if !slices.ContainsFunc(mesh.Nodes, func(node *qcmeshv1.Node) bool { return node.Group == group }) || slices.Contains(mesh.RetiredGroups, group) {
+				t.Errorf("placement %v names group %d, expected only groups that run", placement, group)
+			}
+		}
+	}
+}
+
+func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 15)
+	old := mesh.RegisterCommittee("eur")
+	signed := meshtest.SignFirst(old, mesh.FindRound(old, 1))
+	informedClients, config := openClientsInBothModes(t, mesh)
+	newClients, _ := openClientsInBothModes(t, mesh)
+	for _, verifier := range informedClients { // They cache the placement on group 1.
+		_, err := verifier.Verify(meshtest.NewContext(t), signed)
+		meshtest.RequireNoError(t, err)
+	}
+	mesh.RunCommand(exitError, "topology", "retire", "3").RequireText("group 3 does not exist")
+	mesh.RunCommand(exitError, "topology", "retire", "0").RequireText("group 0 cannot be retired")
+	mesh.RunCommand(exitError, "topology", "retire", "1").RequireText("group 1 is not drained")
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	mesh.RunCommand(exitError, "topology", "retire", "1").RequireText(`not entirely pruned, such as committee "eur" epoch 1`)
+	current := registerNextEpoch(mesh, old)
+	pruneEpoch(mesh, old)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1").RequireText("Retired groups [1]", "node-5", "node-9")
+	waitForGroupExit(t, mesh, 1)
+
+	for _, verifier := range slices.Concat(informedClients, newClients) {
+		requirePrunedRefusal(t, verifier, signed)
+		meshtest.RequireNoError(t, verifier.Connect(meshtest.NewContext(t)))
+	}
+	_, endpoints := mesh.OpenClient()
+	meshtest.RequireEqual(t, "endpoint count", len(endpoints), 10)
+	for _, endpoint := range []string{endpoints[0], endpoints[9]} {
+		requirePrunedKeyOverJSON(t, config.TLS, endpoint, signed)
+	}
+	// Both barriers concern members of the pruned epoch.
+	quarantineSharedMembers(t, mesh, current, mesh.FindRound(current, 2))
+	member := current.BuildUpdate().Committees[0].Members[0]
+	mesh.ApplyUpdate(&registry.Update{Lineage: []registry.Declaration{{ID: "image"}, {ID: member, Parents: []string{"image"}}}})
+
+	mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
+	observer := t.TempDir()
+	meshtest.RequireNoError(t, os.CopyFS(deployment.GetClientDirectory(observer), os.DirFS(deployment.GetClientDirectory(mesh.Directory))))
+	meshtest.RunCommand(t, exitSuccess, "status", "--directory", observer).RequireText("10 of 10 ready")
+	var described admin.Topology
+	mesh.RunCommand(exitSuccess, "topology", "--json").DecodeJSON(&described)
+	meshtest.RequireEqual(t, "group 1", described.Groups[1], admin.Group{ID: 1, State: admin.GroupRetired, EpochCount: 1, Nodes: []admin.Node{}})
+	mesh.RunCommand(exitError, "topology", "replace", "node-5").RequireText("retired")
+	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("retired")
+
+	// This is how `up` starts the mesh. Group 0's cold start needs its new witnesses only.
+	mesh.StopAll()
+	ids, err := deployment.ListNodes(mesh.Directory, "")
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "nodes to start", ids, meshtest.ListOwners(0, 2))
+	mesh.StartNodes(ids...)
+
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5").RequireText("node-15", "node-19")
+	mesh.StartNodes(meshtest.ListOwners(3)...)
+	mesh.RunCommand(exitSuccess, "topology", "activate").RequireText("Activated groups [3]")
+	added := mesh.RegisterCommittee("usd")
+	mesh.RunCommand(exitSuccess, "committee", "usd").RequireText("on groups [0 2 3]")
+	mesh.RequireReason(meshtest.SignFirst(added, mesh.FindRound(added, 3)), certificate.ReasonQuorumMet)
+}
+
+func TestRestoreFromBeforeTheDrainDoesNotNeedTheRetiredGroup(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	first := mesh.RegisterCommittee("eur")
+	signed := meshtest.SignFirst(first, mesh.FindRound(first, 1))
+	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0)...)
+	mesh.KillNodes(5)
+	oldMachine := copyMachine(t, mesh, 5)
+	second := registerNextEpoch(mesh, first)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	pruneEpoch(mesh, first)
+	pruneEpoch(mesh, second)
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+
+	// The mesh has one group, and without anchors only the address book shows the rollback.
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	removeAnchors(t, mesh, meshtest.ListOwners(0)...)
+	rollBack()
+	waitForRecoveryState(t, mesh, "qcmesh restore", meshtest.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore")
+	verifier, _ := mesh.OpenClient()
+	requirePrunedRefusal(t, verifier, signed)
+	mesh.RunCommand(exitSuccess, "topology").RequireText("Group 1: retired, 1 committee epochs, 0 of them open, 0 not pruned")
+
+	meshtest.RunCommand(t, exitSuperseded, "node", "--directory", oldMachine, "--id", "node-5").RequireText("group 1 is retired")
+	mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, second), 1), certificate.ReasonQuorumMet)
+	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
+}
+
+func TestRetireNeedsTheReportsOfTheGroupThatLosesItsWitnesses(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 15)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "2")
+	mesh.KillNodes(5, 6, 7, 10, 11, 12)
+	mesh.RunCommand(exitError, "topology", "retire", "2").RequireText("group 2 is the witness of group 1")
+}
