@@ -24,9 +24,8 @@ func (s *scenario) appendUntilSnapshot() {
 }
 
 func (s *scenario) expectStartFromSnapshot(n *node, isExpected bool) {
-	s.t.Helper()
 	if size := n.getProcess().snapshotSize; size > 0 != isExpected {
-		s.t.Fatalf("%s started from a snapshot of %d entries, expected a snapshot: %t", n.id, size, isExpected)
+		reportViolation("snapshots", "%s started from a snapshot of %d entries, expected a snapshot: %t", n.id, size, isExpected)
 	}
 }
 

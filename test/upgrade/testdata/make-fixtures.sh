@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes mesh.tar.gz and revoked-node.tar.gz beside this script.
+# Writes mesh.tar.gz, pruned-epoch.tar.gz and revoked-node.tar.gz beside this script.
 #
 #   make-fixtures.sh QCMESH [BASE_PORT]
 #
@@ -100,6 +100,20 @@ run_qcmesh identity renew --validity 170000h mesh/admin mesh/client mesh/nodes/*
 accept_rounds eur 30 49
 kill_nodes {0..9}
 write_archive mesh.tar.gz
+cp --archive mesh mesh-copy
+
+# gbp is pruned entirely. The new parent of gbp/2 then has a barrier that affects
+# nothing else, and the seal's marker names the barrier after that one.
+start_nodes {0..9}
+for line in '{"seal": {"committee": "gbp", "epoch": 1}}' '{"prune": {"committee": "gbp", "epoch": 1}}' \
+  '{"lineage": {"id": "gbp/2", "parents": ["gbp/image"]}}' '{"seal": {"committee": "usd", "epoch": 1, "throughRound": 0}}'; do
+  run_qcmesh registry apply - <<<"$line"
+done
+sleep 3 # The stores write the prune to their manifests in the background.
+kill_nodes {0..9}
+write_archive pruned-epoch.tar.gz
+rm --recursive mesh
+mv mesh-copy mesh
 
 start_nodes {0..9}
 run_qcmesh identity revoke node-8 --force --timeout 3s || [[ $? == 2 ]] # node-8 cannot confirm it.

@@ -2,25 +2,25 @@ package main
 
 func init() {
 	mutants = append(mutants,
-		mutant{"snapshot: used after a salvage", []edit{
+		mutant{"registry snapshot: used after a salvage", []edit{
 			{"protocol/registrylog/snapshot.go", "h.Store.GetOrigin() == storage.OriginSalvaged", "false"},
 		}},
-		mutant{"snapshot: used without its digest", []edit{
+		mutant{"registry snapshot: used without its digest", []edit{
 			{"protocol/registrylog/snapshot.go", "digest != header.Digest", "len(data) == 0"},
 		}},
-		mutant{"snapshot: used without its last entry", []edit{
+		mutant{"registry snapshot: used without its last entry", []edit{
 			{"protocol/registrylog/snapshot.go", "if !l.host.Load(getEntryKey(lastIndex), &entry) || state", "if l.host.Load(getEntryKey(lastIndex), &entry) && state"},
 		}},
-		mutant{"snapshot: without evidence", []edit{
+		mutant{"registry snapshot: without evidence", []edit{
 			{"model/registry/snapshot.go", "setMapEntry(&s.evidenceBySigner, logged.PublicKey, logged)", ""},
 		}},
-		mutant{"snapshot: without pending barriers", []edit{
+		mutant{"registry snapshot: without pending barriers", []edit{
 			{"model/registry/snapshot.go", "codePointers(c, &s.barriers, func(barrier *pendingBarrier) { s.codeBarrier(barrier, c) })", ""},
 		}},
-		mutant{"snapshot: without the signers' committees", []edit{
+		mutant{"registry snapshot: without the signers' committees", []edit{
 			{"model/registry/snapshot.go", "s.memberships.rebuild(&s.epochs)", ""},
 		}},
-		mutant{"snapshot: without compacted epochs", []edit{
+		mutant{"registry snapshot: without compacted epochs", []edit{
 			{"model/registry/snapshot_table.go", "committee.compacted.Code(c)", ""},
 		}},
 		mutant{"compaction: the epoch is forgotten", []edit{
