@@ -161,7 +161,7 @@ func (l *Loop) ServePeers(listener net.Listener) {
 func (n *network) serve(conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(n.ctx, handshakeTimeout)
 	defer cancel()
-	if err := n.loop.Handshakes.Handshake(ctx, conn); err != nil {
+	if err := n.loop.Handshakes.HandshakeWithPriority(ctx, conn); err != nil {
 		return err
 	}
 	state := conn.ConnectionState()

@@ -33,8 +33,18 @@ func NewHandshakeLimiter(beforeTurn func(context.Context) error) *HandshakeLimit
 
 // Handshake runs the handshake of a connection from Listen.
 func (l *HandshakeLimiter) Handshake(ctx context.Context, conn *tls.Conn) error {
+	return l.runHandshake(conn, &handshakeTurn{ctx: ctx, limiter: l})
+}
+
+// HandshakeWithPriority is Handshake ahead of all that have not started. After a restart
+// every client dials at once, and none can be served until the node has reached its peers.
+func (l *HandshakeLimiter) HandshakeWithPriority(ctx context.Context, conn *tls.Conn) error {
+	return l.runHandshake(conn, &handshakeTurn{ctx: ctx, limiter: l, hasEntered: true})
+}
+
+func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, turn *handshakeTurn) error {
 	s := conn.NetConn().(*socket)
-	s.turn = &handshakeTurn{ctx: ctx, limiter: l}
+	s.turn = turn
 	defer func() {
 		s.turn.release()
 		s.turn = nil
@@ -42,7 +52,7 @@ func (l *HandshakeLimiter) Handshake(ctx context.Context, conn *tls.Conn) error 
 			l.AfterHandshake(s)
 		}
 	}()
-	return conn.HandshakeContext(ctx)
+	return conn.HandshakeContext(turn.ctx)
 }
 
 // handshakeTurn is one handshake's claim on a limiter.
