@@ -58,6 +58,8 @@ func (s *originSet) isComparable(other *originSet) bool {
 type ancestry struct {
 	origins originSet
 	// leader is the node's parent in a union-find forest of the connected components.
+	// A node without children is a component by itself, so that one signer with parents
+	// in two families does not connect those families.
 	leader Node
 }
 
@@ -67,8 +69,14 @@ type inheritance struct{ origin, node Node }
 // updateAncestry accounts for an edge that is about to be added. If the edge's
 // child has children, it appends the work that remains for propagateOrigins.
 func (g *Graph) updateAncestry(inheritances []inheritance, edge Edge) []inheritance {
-	first, second := g.findComponent(edge.Child), g.findComponent(edge.Parent)
-	g.ancestries[max(first, second)].leader = min(first, second)
+	if g.nodes[edge.Parent].firstChild == 0 {
+		for grandparent := range g.Parents(edge.Parent) {
+			g.joinComponents(edge.Parent, grandparent)
+		}
+	}
+	if g.nodes[edge.Child].firstChild != 0 {
+		g.joinComponents(edge.Child, edge.Parent)
+	}
 
 	origins, inherited := &g.ancestries[edge.Child].origins, g.ancestries[edge.Parent].origins
 	switch child := &g.nodes[edge.Child]; {
@@ -110,8 +118,24 @@ func (g *Graph) propagateOrigins(inheritances []inheritance) {
 	}
 }
 
-// findComponent returns the lowest-numbered node that is connected to node by
-// edges in either direction. It halves the path to that node.
+func (g *Graph) joinComponents(a, b Node) {
+	a, b = g.findComponent(a), g.findComponent(b)
+	g.ancestries[max(a, b)].leader = min(a, b)
+}
+
+// listComponents returns the components of all ancestors of node.
+func (g *Graph) listComponents(node Node) []Node {
+	components := []Node{g.findComponent(node)}
+	if g.nodes[node].firstChild == 0 {
+		for parent := range g.Parents(node) {
+			components = append(components, g.findComponent(parent))
+		}
+	}
+	return components
+}
+
+// findComponent returns the lowest-numbered node of node's component, and halves
+// the path to it.
 func (g *Graph) findComponent(node Node) Node {
 	for g.ancestries[node].leader != node {
 		leader := &g.ancestries[node].leader

@@ -48,7 +48,7 @@ func (g *Graph) findOldestShared(members []Node) map[bitset.Set]Node {
 			oldest[descendants] = ancestor
 		}
 	}
-	var undecided bitset.Set
+	var undecided []bitset.Set // of pairs
 	for b := range members {
 		for a := range b {
 			first, second := &g.ancestries[members[a]].origins, &g.ancestries[members[b]].origins
@@ -56,16 +56,36 @@ func (g *Graph) findOldestShared(members []Node) map[bitset.Set]Node {
 			switch shared := first.findShared(second); {
 			case shared != noNode:
 				addShared(shared, pair)
-			case first.isComparable(second), second.isComparable(first):
-			case g.findComponent(members[a]) == g.findComponent(members[b]):
-				undecided |= pair
+			case !first.isComparable(second) && !second.isComparable(first):
+				undecided = append(undecided, pair)
 			}
 		}
 	}
-	if undecided != 0 {
-		g.visitSharedAncestors(members, undecided, math.MaxInt, addShared)
+	if connected := g.selectConnected(members, undecided); connected != 0 {
+		g.visitSharedAncestors(members, connected, math.MaxInt, addShared)
 	}
 	return oldest
+}
+
+// selectConnected returns the members of those pairs that have ancestors in one component.
+func (g *Graph) selectConnected(members []Node, pairs []bitset.Set) (connected bitset.Set) {
+	if len(pairs) == 0 {
+		return 0
+	}
+	byComponent := make(map[Node]bitset.Set)
+	for index, node := range members {
+		for _, component := range g.listComponents(node) {
+			byComponent[component] |= bitset.Only(index)
+		}
+	}
+	for _, descendants := range byComponent {
+		for _, pair := range pairs {
+			if pair&^descendants == 0 {
+				connected |= pair
+			}
+		}
+	}
+	return connected
 }
 
 // relateByTraversal relates the selected members through the ancestors that the

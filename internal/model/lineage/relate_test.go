@@ -15,8 +15,8 @@ type familyShape struct {
 	familyCount, depth, width int
 	// rootCount is the number of parentless nodes above each family.
 	rootCount int
-	// isBridged adds a node that descends from every family, which connects them.
-	isBridged bool
+	// bridgeLength is the length of a chain of nodes that descends from every family.
+	bridgeLength int
 }
 
 // build returns the graph, and the roots and the last level of each family.
@@ -35,11 +35,15 @@ func (s familyShape) build(random *rand.Rand) (graph *Graph, roots, leaves [][]N
 		}
 		leaves = append(leaves, above)
 	}
-	if s.isBridged {
-		bridge := graph.AddNode("bridge")
-		for _, level := range leaves {
-			graph.AddEdge(Edge{bridge, level[0]})
+	var parents []Node
+	for _, level := range leaves {
+		parents = append(parents, level[0])
+	}
+	for _, node := range addNodes(graph, s.bridgeLength) {
+		for _, parent := range parents {
+			graph.AddEdge(Edge{node, parent})
 		}
+		parents = []Node{node}
 	}
 	return graph, roots, leaves
 }
@@ -113,12 +117,13 @@ func TestRelationsMatchNaiveAncestorsAfterEachLateEdge(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
-			shape := familyShape{familyCount: 4, depth: 1 + random.IntN(30), width: 2 + random.IntN(100), rootCount: 1 + random.IntN(30)}
+			shape := familyShape{familyCount: 4, depth: 1 + random.IntN(30), width: 2 + random.IntN(100), rootCount: 1 + random.IntN(30), bridgeLength: 1 + random.IntN(2)}
 			graph, _, leaves := shape.build(random)
 			var members []Node
 			for _, level := range leaves {
 				members = append(members, level[:2]...)
 			}
+			members = append(members, Node(graph.NodeCount()-1))
 			drawNode := func() Node { return Node(random.IntN(graph.NodeCount())) }
 			for range 6 {
 				checkAgainstNaiveAncestors(t, graph, members)
@@ -142,7 +147,7 @@ func TestSmallGraphsNameTheAncestorsOfAFullTraversal(t *testing.T) {
 }
 
 func TestWideFamiliesNeedNoFullTraversal(t *testing.T) {
-	for _, shape := range []familyShape{{3, 30, 600, 1, true}, {3, 30, 600, 600, false}} {
+	for _, shape := range []familyShape{{3, 30, 600, 1, 2}, {3, 30, 600, 600, 1}} {
 		graph, roots, leaves := shape.build(rand.New(rand.NewPCG(1, 0)))
 		if graph.Relate([]Node{leaves[0][0], leaves[1][0], leaves[2][0]}); len(graph.ancestors) > 0 {
 			t.Errorf("%+v: separate families took a traversal of %d nodes, expected none", shape, len(graph.ancestors))
@@ -162,11 +167,11 @@ func TestWideFamiliesNeedNoFullTraversal(t *testing.T) {
 // BenchmarkWideFamilies measures 200,000 signers in 30 levels.
 func BenchmarkWideFamilies(b *testing.B) {
 	for _, shape := range []familyShape{
-		{11, 30, 606, 1, false}, {11, 30, 606, 1, true}, {11, 30, 606, 606, false}, {11, 30, 606, 606, true}, {1, 30, 6666, 6666, false},
+		{11, 30, 606, 1, 2}, {11, 30, 606, 606, 1}, {11, 30, 606, 606, 2}, {1, 30, 6666, 6666, 0},
 	} {
 		random := rand.New(rand.NewPCG(1, 0))
 		graph, roots, leaves := shape.build(random)
-		name := fmt.Sprintf("families=%d/roots=%d/bridged=%t/", shape.familyCount, shape.rootCount, shape.isBridged)
+		name := fmt.Sprintf("families=%d/roots=%d/bridge=%d/", shape.familyCount, shape.rootCount, shape.bridgeLength)
 		members := make([]Node, 11)
 		measure := func(relate func()) func(*testing.B) {
 			return func(b *testing.B) {
@@ -190,5 +195,23 @@ func BenchmarkWideFamilies(b *testing.B) {
 				clone.AddEdge(Edge{roots[0][0], clone.AddNode("vendor")})
 			}
 		})
+	}
+}
+
+func TestMembersWithManyRootsMatchNaiveAncestors(t *testing.T) {
+	const rootCount = 120
+	for seed := range uint64(300) {
+		random, graph := rand.New(rand.NewPCG(seed, 0)), new(Graph)
+		roots, members := addNodes(graph, rootCount), addNodes(graph, 6)
+		for index, member := range members {
+			for _, root := range roots[index*rootCount/len(members):][:10] {
+				graph.AddEdge(Edge{member, root})
+			}
+		}
+		for range 40 {
+			graph.AddEdge(Edge{Node(random.IntN(graph.NodeCount())), Node(random.IntN(graph.NodeCount()))})
+			graph.AddEdge(Edge{members[random.IntN(len(members))], addNodes(graph, 1)[0]})
+			checkAgainstNaiveAncestors(t, graph, members)
+		}
 	}
 }

@@ -137,6 +137,9 @@ func (b *batch) check(mesh string, verifier SignatureVerifier) {
 // dropInvalidProofs keeps the client's proofs that are authentic and accuse a
 // member whose signature in the certificate is valid.
 func (o *operation) dropInvalidProofs(mesh string) {
+	if len(o.Repair.Proofs) == 0 {
+		return
+	}
 	unproven := o.statements.Members
 	o.Repair.Proofs = slices.DeleteFunc(o.Repair.Proofs, func(proof certificate.Evidence) bool {
 		index := o.epoch.FindMember(&proof.PublicKey)
@@ -144,8 +147,15 @@ func (o *operation) dropInvalidProofs(mesh string) {
 			return true
 		}
 		unproven &^= bitset.Only(index)
-		return proof.VerifyForMesh(mesh) != nil
+		return false
 	})
+	proofs := o.Repair.Proofs
+	o.Repair.Proofs = proofs[:0]
+	for index, err := range certificate.VerifyEvidenceList(mesh, proofs) {
+		if err == nil {
+			o.Repair.Proofs = append(o.Repair.Proofs, proofs[index])
+		}
+	}
 }
 
 func (o *operation) needsCheck(signatureIndex int) bool {

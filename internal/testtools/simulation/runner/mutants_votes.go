@@ -21,10 +21,10 @@ func init() {
 			{"protocol/collector/link.go", "node != link.Node", "false"},
 		}},
 		mutant{"an owner that stores a client's unverified conflicts", []edit{
-			{"protocol/coordinator/check.go", "proof.VerifyForMesh(mesh) != nil", "false"},
+			{"protocol/coordinator/check.go", "if err == nil {", "if err == nil || index >= 0 {"},
 		}},
 		mutant{"an owner that stores a client's unverified proofs", []edit{
-			{"protocol/coordinator/check.go", "proof.VerifyForMesh(mesh) != nil", "false"},
+			{"protocol/coordinator/check.go", "if err == nil {", "if err == nil || index >= 0 {"},
 			{"protocol/coordinator/vote.go", "proof.Key != o.Certificate.Key", "true"},
 			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
 		}},
