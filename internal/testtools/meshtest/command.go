@@ -47,7 +47,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/qcmesh")
 	build.Dir = filepath.Dir(string(modulePath))
 	// The test cache tracks only what this process opens, not what the build reads.
-	for _, name := range []string{"certificate", "client", "cmd", "internal", "proto"} {
+	for _, name := range []string{"certificate", "client", "cmd", "internal", "proto", "receipt"} {
 		_ = filepath.WalkDir(filepath.Join(build.Dir, name), func(string, fs.DirEntry, error) error { return nil })
 	}
 	if output, err := build.CombinedOutput(); err != nil {
