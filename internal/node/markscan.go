@@ -10,15 +10,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
-	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -34,10 +31,9 @@ const (
 
 // markScan is what a search of the log needs; it runs off the event loop.
 type markScan struct {
-	store  host.Store
-	end    wire.Cursor
-	epochs map[uint32]*registry.Epoch // those of signer, by ID
-	signer certificate.PublicKey
+	store host.Store
+	end   wire.Cursor
+	markSelector
 }
 
 func formatMarkPageToken(next wire.Cursor) string {
@@ -58,8 +54,8 @@ func parseMarkPageToken(token string) (wire.Cursor, error) {
 }
 
 func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
-	var signer certificate.PublicKey
-	if err := apiconvert.CopyField(signer[:], request.PublicKey, "publicKey"); err != nil {
+	newSelector, err := parseMarkSelection(request)
+	if err != nil {
 		return nil, newArgumentError(err)
 	}
 	start, err := parseMarkPageToken(request.PageToken)
@@ -67,12 +63,14 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		return nil, err
 	}
 	scan, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*markScan, error)) {
-		if v.Replica.IsServing() {
-			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.Store, end, v.Registry.ListUnprunedEpochsOfSigner(signer), signer}, nil)
-		} else {
-			done(nil, fmt.Errorf("%w: %s is not active", host.ErrUnavailable, v.ID))
+		if !v.Replica.IsServing() || v.Registry.Size() < request.MinLogSize {
+			done(nil, fmt.Errorf("%w: %s is not active, or lacks registry log entries", host.ErrUnavailable, v.ID))
+			return
 		}
+		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
+			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
+			done(&markScan{v.Store, end, newSelector(v.Registry)}, nil)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -84,11 +82,12 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
-		page.Marks, page.NextPageToken = append(page.Marks, step.Marks...), step.NextPageToken
+		page.Marks, page.EpochMarks = append(page.Marks, step.Marks...), append(page.EpochMarks, step.EpochMarks...)
+		page.NextPageToken = step.NextPageToken
 		api.GetCaller(ctx).Pace(ctx, scanCostFactor*time.Since(stepStart))
 		next, err := parseMarkPageToken(step.NextPageToken)
 		// A step that makes no progress has reached scan.end, which only the next page renews.
-		if step.NextPageToken == "" || next == start || len(page.Marks) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
+		if step.NextPageToken == "" || next == start || len(page.Marks)+len(page.EpochMarks) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {
 			return page, err
 		}
 		start = next
@@ -108,7 +107,7 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 	}
 	var positions []storage.Position
 	for _, summary := range summaries {
-		if m.epochs[summary.Key.Space] != nil {
+		if m.selectsEpoch(summary.Key.Space) {
 			positions = append(positions, summary.Position)
 		}
 	}
@@ -117,13 +116,8 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
 		var stored record.Record
 		decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored))
-		epoch := m.epochs[key.Space]
 		for _, mark := range stored.Marks {
-			if mark.Members.Has(epoch.FindMember(&m.signer)) {
-				page.Marks = append(page.Marks, &qcmeshv1.KeyMark{
-					Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round, Mark: convertMark(mark, epoch.Members),
-				})
-			}
+			m.addMark(page, key, mark)
 		}
 	})
 	// A prune may have moved records beyond m.end before the reads above reached them.

@@ -28,7 +28,8 @@ func openMarkedStore(t *testing.T, boot wire.BootID) (*storage.Store, *markScan)
 		store.Put(storage.Key{Space: 1, Round: round}, 1, make([]byte, 1000))
 	}
 	store.Commit()
-	return store, &markScan{store: store, end: wire.Cursor{Boot: boot, Position: <-durable}, epochs: map[uint32]*registry.Epoch{0: {Members: make([]registry.Member, 1)}}}
+	return store, &markScan{store: store, end: wire.Cursor{Boot: boot, Position: <-durable},
+		markSelector: signerSelector{epochs: map[uint32]*registry.Epoch{0: {Members: make([]registry.Member, 1)}}}}
 }
 
 // readMarkPage adds the page's rounds to rounds, and returns its next page token.

@@ -83,6 +83,9 @@ func (e *Epoch) MayLackHistory(round uint64) bool {
 // GetLastSealedRound returns the highest sealed round, or false if there is none.
 func (e *Epoch) GetLastSealedRound() (uint64, bool) { return e.logged.sealed.last, e.IsSealed(0) }
 
+// GetLastPrunedRound returns the highest pruned round, or false if there is none.
+func (e *Epoch) GetLastPrunedRound() (uint64, bool) { return e.logged.pruned.last, e.IsPruned(0) }
+
 type epochKey struct {
 	name   string
 	number uint64

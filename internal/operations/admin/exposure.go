@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -56,7 +55,6 @@ type exposureScan struct {
 	signer certificate.PublicKey
 	epochs map[EpochName]*registry.Epoch
 
-	mutex        sync.Mutex
 	releases     map[releaseID]*Release
 	lastProgress time.Time
 }
@@ -95,7 +93,7 @@ func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, er
 		}
 	}
 	slices.Sort(groups)
-	exposure.IncompleteGroups = scan.scanGroups(ctx, slices.Compact(groups))
+	exposure.IncompleteGroups = a.scanGroups(ctx, slices.Compact(groups), &qcmeshv1.ScanMarksRequest{PublicKey: scan.signer[:]}, scan.addMarks)
 	// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
@@ -110,51 +108,8 @@ func (a *Admin) FetchExposure(ctx context.Context, signer string) (*Exposure, er
 	return exposure, ctx.Err()
 }
 
-// scanGroups returns the groups in which fewer than a majority of scans ended.
-func (s *exposureScan) scanGroups(ctx context.Context, groups []topology.GroupID) []topology.GroupID {
-	majority, scanCounts := s.admin.layout.Majority(), map[topology.GroupID]int{}
-	var scans sync.WaitGroup
-	for _, group := range groups {
-		groupContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		for _, owner := range s.admin.listOwners(group) {
-			scans.Go(func() {
-				if s.scanOwner(groupContext, owner) != nil {
-					return
-				}
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				if scanCounts[group]++; scanCounts[group] == majority {
-					cancel()
-				}
-			})
-		}
-	}
-	scans.Wait()
-	return slices.DeleteFunc(groups, func(group topology.GroupID) bool { return scanCounts[group] >= majority })
-}
-
-// scanOwner does not retry, because the group's other owners can complete the majority.
-func (s *exposureScan) scanOwner(ctx context.Context, owner topology.NodeID) error {
-	target, request := s.admin.getNodeClient(owner), &qcmeshv1.ScanMarksRequest{PublicKey: s.signer[:]}
-	for {
-		pageContext, cancel := s.admin.startTimeout(ctx)
-		page, err := target.ScanMarks(pageContext, request)
-		cancel()
-		if err != nil {
-			return err
-		}
-		s.addMarks(page.Marks)
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return nil
-		}
-	}
-}
-
-func (s *exposureScan) addMarks(marks []*qcmeshv1.KeyMark) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, keyMark := range marks {
+func (s *exposureScan) addMarks(page *qcmeshv1.ScanMarksResponse) {
+	for _, keyMark := range page.Marks {
 		mark := keyMark.Mark
 		id := releaseID{EpochName{keyMark.Committee, keyMark.Epoch}, keyMark.Round, base64.StdEncoding.EncodeToString(mark.GetHeadDigest())}
 		epoch := s.epochs[id.EpochName]

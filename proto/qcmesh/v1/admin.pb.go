@@ -670,9 +670,17 @@ func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
 }
 
 type ScanMarksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	PageToken     string                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects marks, unless there are epoch_ranges.
+	PublicKey []byte `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Select epoch_marks. They are in ascending order and do not overlap.
+	EpochRanges []*EpochRange `protobuf:"bytes,3,rep,name=epoch_ranges,json=epochRanges,proto3" json:"epoch_ranges,omitempty"`
+	// Omits earlier epoch_marks.
+	MinUnixTimeMs int64 `protobuf:"varint,4,opt,name=min_unix_time_ms,json=minUnixTimeMs,proto3" json:"min_unix_time_ms,omitempty"`
+	// The node fails with unavailable if its registry log is shorter. So a scan
+	// has every mark that the node will ever write in the epochs that this prefix seals.
+	MinLogSize    uint64 `protobuf:"varint,5,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +729,165 @@ func (x *ScanMarksRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ScanMarksRequest) GetEpochRanges() []*EpochRange {
+	if x != nil {
+		return x.EpochRanges
+	}
+	return nil
+}
+
+func (x *ScanMarksRequest) GetMinUnixTimeMs() int64 {
+	if x != nil {
+		return x.MinUnixTimeMs
+	}
+	return 0
+}
+
+func (x *ScanMarksRequest) GetMinLogSize() uint64 {
+	if x != nil {
+		return x.MinLogSize
+	}
+	return 0
+}
+
+// An epoch's ID is its index in the order of registration.
+type EpochRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstId       uint32                 `protobuf:"varint,1,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	LastId        uint32                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochRange) Reset() {
+	*x = EpochRange{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochRange) ProtoMessage() {}
+
+func (x *EpochRange) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
+func (*EpochRange) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *EpochRange) GetFirstId() uint32 {
+	if x != nil {
+		return x.FirstId
+	}
+	return 0
+}
+
+func (x *EpochRange) GetLastId() uint32 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+type EpochMark struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EpochId    uint32                 `protobuf:"varint,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	Round      uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	HeadDigest []byte                 `protobuf:"bytes,3,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
+	// Bit i stands for the committee's member at index i.
+	MemberBits    uint32 `protobuf:"varint,4,opt,name=member_bits,json=memberBits,proto3" json:"member_bits,omitempty"`
+	UnixTimeMs    int64  `protobuf:"varint,5,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	Client        string `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochMark) Reset() {
+	*x = EpochMark{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochMark) ProtoMessage() {}
+
+func (x *EpochMark) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochMark.ProtoReflect.Descriptor instead.
+func (*EpochMark) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *EpochMark) GetEpochId() uint32 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
+}
+
+func (x *EpochMark) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *EpochMark) GetHeadDigest() []byte {
+	if x != nil {
+		return x.HeadDigest
+	}
+	return nil
+}
+
+func (x *EpochMark) GetMemberBits() uint32 {
+	if x != nil {
+		return x.MemberBits
+	}
+	return 0
+}
+
+func (x *EpochMark) GetUnixTimeMs() int64 {
+	if x != nil {
+		return x.UnixTimeMs
+	}
+	return 0
+}
+
+func (x *EpochMark) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
 type KeyMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Committee     string                 `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
@@ -733,7 +900,7 @@ type KeyMark struct {
 
 func (x *KeyMark) Reset() {
 	*x = KeyMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +912,7 @@ func (x *KeyMark) String() string {
 func (*KeyMark) ProtoMessage() {}
 
 func (x *KeyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +925,7 @@ func (x *KeyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMark.ProtoReflect.Descriptor instead.
 func (*KeyMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyMark) GetCommittee() string {
@@ -793,13 +960,14 @@ type ScanMarksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Marks         []*KeyMark             `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	EpochMarks    []*EpochMark           `protobuf:"bytes,3,rep,name=epoch_marks,json=epochMarks,proto3" json:"epoch_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanMarksResponse) Reset() {
 	*x = ScanMarksResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +979,7 @@ func (x *ScanMarksResponse) String() string {
 func (*ScanMarksResponse) ProtoMessage() {}
 
 func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +992,7 @@ func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksResponse.ProtoReflect.Descriptor instead.
 func (*ScanMarksResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanMarksResponse) GetMarks() []*KeyMark {
@@ -839,6 +1007,13 @@ func (x *ScanMarksResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ScanMarksResponse) GetEpochMarks() []*EpochMark {
+	if x != nil {
+		return x.EpochMarks
+	}
+	return nil
 }
 
 var File_qcmesh_v1_admin_proto protoreflect.FileDescriptor
@@ -883,20 +1058,40 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x1aInstallAddressBookResponse\"8\n" +
 	"\x13BeginRestoreRequest\x12!\n" +
 	"\fsigned_order\x18\x01 \x01(\fR\vsignedOrder\"\x16\n" +
-	"\x14BeginRestoreResponse\"P\n" +
+	"\x14BeginRestoreResponse\"\xd5\x01\n" +
 	"\x10ScanMarksRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"x\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x128\n" +
+	"\fepoch_ranges\x18\x03 \x03(\v2\x15.qcmesh.v1.EpochRangeR\vepochRanges\x12'\n" +
+	"\x10min_unix_time_ms\x18\x04 \x01(\x03R\rminUnixTimeMs\x12 \n" +
+	"\fmin_log_size\x18\x05 \x01(\x04R\n" +
+	"minLogSize\"@\n" +
+	"\n" +
+	"EpochRange\x12\x19\n" +
+	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x17\n" +
+	"\alast_id\x18\x02 \x01(\rR\x06lastId\"\xb8\x01\n" +
+	"\tEpochMark\x12\x19\n" +
+	"\bepoch_id\x18\x01 \x01(\rR\aepochId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
+	"\vhead_digest\x18\x03 \x01(\fR\n" +
+	"headDigest\x12\x1f\n" +
+	"\vmember_bits\x18\x04 \x01(\rR\n" +
+	"memberBits\x12 \n" +
+	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
+	"unixTimeMs\x12\x16\n" +
+	"\x06client\x18\x06 \x01(\tR\x06client\"x\n" +
 	"\aKeyMark\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12#\n" +
-	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"e\n" +
+	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\x9c\x01\n" +
 	"\x11ScanMarksResponse\x12(\n" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken2\xd8\x05\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x125\n" +
+	"\vepoch_marks\x18\x03 \x03(\v2\x14.qcmesh.v1.EpochMarkR\n" +
+	"epochMarks2\xd8\x05\n" +
 	"\fAdminService\x12L\n" +
 	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
 	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
@@ -919,7 +1114,7 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ApplyUpdateRequest)(nil),           // 0: qcmesh.v1.ApplyUpdateRequest
 	(*ApplyUpdateResponse)(nil),          // 1: qcmesh.v1.ApplyUpdateResponse
@@ -936,39 +1131,43 @@ var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*BeginRestoreRequest)(nil),          // 12: qcmesh.v1.BeginRestoreRequest
 	(*BeginRestoreResponse)(nil),         // 13: qcmesh.v1.BeginRestoreResponse
 	(*ScanMarksRequest)(nil),             // 14: qcmesh.v1.ScanMarksRequest
-	(*KeyMark)(nil),                      // 15: qcmesh.v1.KeyMark
-	(*ScanMarksResponse)(nil),            // 16: qcmesh.v1.ScanMarksResponse
-	(*Evidence)(nil),                     // 17: qcmesh.v1.Evidence
-	(*Checkpoint)(nil),                   // 18: qcmesh.v1.Checkpoint
-	(*Mark)(nil),                         // 19: qcmesh.v1.Mark
+	(*EpochRange)(nil),                   // 15: qcmesh.v1.EpochRange
+	(*EpochMark)(nil),                    // 16: qcmesh.v1.EpochMark
+	(*KeyMark)(nil),                      // 17: qcmesh.v1.KeyMark
+	(*ScanMarksResponse)(nil),            // 18: qcmesh.v1.ScanMarksResponse
+	(*Evidence)(nil),                     // 19: qcmesh.v1.Evidence
+	(*Checkpoint)(nil),                   // 20: qcmesh.v1.Checkpoint
+	(*Mark)(nil),                         // 21: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
-	17, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	18, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	18, // 2: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	19, // 3: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
-	15, // 4: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
-	0,  // 5: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
-	2,  // 6: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
-	4,  // 7: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
-	6,  // 8: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
-	8,  // 9: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
-	10, // 10: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
-	12, // 11: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	14, // 12: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	1,  // 13: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 14: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	5,  // 15: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	7,  // 16: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	9,  // 17: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
-	11, // 18: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	13, // 19: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	16, // 20: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	13, // [13:21] is the sub-list for method output_type
-	5,  // [5:13] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	19, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	20, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	20, // 2: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	15, // 3: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
+	21, // 4: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	17, // 5: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
+	16, // 6: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
+	0,  // 7: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
+	2,  // 8: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
+	4,  // 9: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
+	6,  // 10: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
+	8,  // 11: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
+	10, // 12: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
+	12, // 13: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
+	14, // 14: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	1,  // 15: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 16: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	5,  // 17: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	7,  // 18: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	9,  // 19: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	11, // 20: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	13, // 21: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	18, // 22: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_admin_proto_init() }
@@ -983,7 +1182,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

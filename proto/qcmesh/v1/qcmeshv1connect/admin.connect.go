@@ -79,7 +79,8 @@ type AdminServiceClient interface {
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
-	// signer. Only an active node serves it. A key may appear more than once.
+	// signer, or that are in some epochs. Only an active node serves it. A key may
+	// appear more than once.
 	ScanMarks(context.Context, *v1.ScanMarksRequest) (*v1.ScanMarksResponse, error)
 }
 
@@ -250,7 +251,8 @@ type AdminServiceHandler interface {
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
-	// signer. Only an active node serves it. A key may appear more than once.
+	// signer, or that are in some epochs. Only an active node serves it. A key may
+	// appear more than once.
 	ScanMarks(context.Context, *v1.ScanMarksRequest) (*v1.ScanMarksResponse, error)
 }
 

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"sort"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// markSelector chooses the marks of a scan. It is used off the event loop.
+type markSelector interface {
+	selectsEpoch(id uint32) bool
+	// addMark adds a mark of a selected epoch to page, if the scan asks for it.
+	addMark(page *qcmeshv1.ScanMarksResponse, key storage.Key, mark record.Mark)
+}
+
+// parseMarkSelection returns a constructor that must run on the event loop.
+func parseMarkSelection(request *qcmeshv1.ScanMarksRequest) (func(*registry.State) markSelector, error) {
+	if len(request.EpochRanges) > 0 {
+		return func(state *registry.State) markSelector { return rangeSelector{request, state.EpochCount()} }, nil
+	}
+	var signer certificate.PublicKey
+	err := apiconvert.CopyField(signer[:], request.PublicKey, "publicKey")
+	return func(state *registry.State) markSelector {
+		return signerSelector{state.ListUnprunedEpochsOfSigner(signer), signer}
+	}, err
+}
+
+// signerSelector selects the marks that rely on one signer.
+type signerSelector struct {
+	epochs map[uint32]*registry.Epoch // those of signer, by ID
+	signer certificate.PublicKey
+}
+
+func (s signerSelector) selectsEpoch(id uint32) bool { return s.epochs[id] != nil }
+
+func (s signerSelector) addMark(page *qcmeshv1.ScanMarksResponse, key storage.Key, mark record.Mark) {
+	if epoch := s.epochs[key.Space]; mark.Members.Has(epoch.FindMember(&s.signer)) {
+		page.Marks = append(page.Marks, &qcmeshv1.KeyMark{
+			Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round, Mark: convertMark(mark, epoch.Members),
+		})
+	}
+}
+
+// rangeSelector selects by epoch ID and time. It leaves names and keys to the caller,
+// so its cost on the event loop does not depend on the number of epochs.
+type rangeSelector struct {
+	request    *qcmeshv1.ScanMarksRequest
+	epochCount uint32
+}
+
+func (s rangeSelector) selectsEpoch(id uint32) bool {
+	ranges := s.request.EpochRanges
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].LastId >= id })
+	return id < s.epochCount && index < len(ranges) && ranges[index].FirstId <= id
+}
+
+func (s rangeSelector) addMark(page *qcmeshv1.ScanMarksResponse, key storage.Key, mark record.Mark) {
+	if unixMilli := int64(mark.UnixMilli); unixMilli >= s.request.MinUnixTimeMs {
+		page.EpochMarks = append(page.EpochMarks, &qcmeshv1.EpochMark{
+			EpochId: key.Space, Round: key.Round, HeadDigest: mark.Digest[:], MemberBits: uint32(mark.Members), UnixTimeMs: unixMilli, Client: mark.Client,
+		})
+	}
+}
