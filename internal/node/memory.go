@@ -12,18 +12,20 @@ import (
 // garbage collector may not run for minutes, and the node would stay at its peak size.
 // See journal/registry-snapshots.md.
 const (
-	allocationSampleInterval = 2 * time.Second
-	// An interval is a burst if it allocates at least minBurstBytes, and quiet below maxQuietBytes.
+	allocationSampleInterval = time.Second
+	// An interval that allocates less than maxQuietBytes is quiet. The others form a
+	// burst once they have allocated minBurstBytes together.
+	maxQuietBytes = 512 << 10
 	minBurstBytes = 4 << 20
-	maxQuietBytes = 1 << 20
+	// A burst is over after quietIntervalCount, by when the store has evicted its caches.
+	quietIntervalCount = 6
 )
 
-// releaseMemoryAfterBursts returns unused memory to the operating system in the
-// first quiet interval after each burst of allocations, until ctx ends.
+// releaseMemoryAfterBursts returns unused memory to the operating system after each
+// burst of allocations, until ctx ends.
 func releaseMemoryAfterBursts(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var previousTotal uint64
-	hasBurstGarbage := false
+	var previousTotal, burstBytes, quietCount uint64
 	for ticks := time.Tick(allocationSampleInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -33,9 +35,12 @@ func releaseMemoryAfterBursts(ctx context.Context) {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64() - previousTotal
 		previousTotal += allocated
-		hasBurstGarbage = hasBurstGarbage || allocated >= minBurstBytes
-		if hasBurstGarbage && allocated < maxQuietBytes {
-			hasBurstGarbage = false
+		quietCount++
+		if allocated >= maxQuietBytes {
+			burstBytes, quietCount = burstBytes+allocated, 0
+		}
+		if burstBytes >= minBurstBytes && quietCount == quietIntervalCount {
+			burstBytes = 0
 			runtime.GC() // a sync.Pool keeps its buffers through one collection
 			debug.FreeOSMemory()
 		}

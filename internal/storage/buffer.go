@@ -65,15 +65,20 @@ func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, written
 // isFull reports whether pages are evicted before their retention time ends.
 func (b *logBuffer) isFull() bool { return len(b.pages) >= maxRetainedPageCount }
 
-// addPage evicts the expired pages, and reuses the memory of one if it can.
-func (b *logBuffer) addPage(start Position, capacity int, writtenEnd Position) {
-	var data []byte
-	now := time.Now()
+// evictPages evicts the expired pages, and returns the memory of one of them, or nil.
+func (b *logBuffer) evictPages(now time.Time, writtenEnd Position) (data []byte) {
 	for len(b.pages) > 1 && b.pages[0].getEnd() <= writtenEnd &&
 		(b.isFull() || cap(b.pages[0].data) > pageSize || now.Sub(b.pages[1].created) >= b.retention) {
 		data = b.pages[0].data[:0]
 		b.pages = slices.Delete(b.pages, 0, 1)
 	}
+	return data
+}
+
+// addPage reuses the memory of an expired page if it can.
+func (b *logBuffer) addPage(start Position, capacity int, writtenEnd Position) {
+	now := time.Now()
+	data := b.evictPages(now, writtenEnd)
 	if capacity = max(capacity, pageSize); cap(data) != capacity {
 		data = make([]byte, 0, capacity)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -20,6 +21,19 @@ func (s *Store) runPeriodically(interval time.Duration, work func() error) {
 		defer timer.Reset(interval)
 		return work()
 	})
+}
+
+// evictExpired frees the values and index entries of a burst, which later Puts would otherwise have to do.
+func (s *Store) evictExpired() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.buffer.evictPages(now, s.getWrittenEnd())
+	if next := *s.recent.window.Load(); s.recent.evictChunks(&next, now) > 0 {
+		next.chunks = slices.Clone(next.chunks) // the old array refers to the evicted chunks
+		s.recent.window.Store(&next)
+	}
+	return nil
 }
 
 // checkFiles fails unless the next Open would find the files that the store has open. Writes to a

@@ -121,3 +121,29 @@ func TestForeignManifestIsRefused(t *testing.T) {
 	requireNoError(t, fileSystem.Remove(manifestName))
 	verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged)
 }
+
+func TestIdleStoreEvictsTheCachesOfABurst(t *testing.T) {
+	const recordCount = 4 * chunkEntryCount
+	thresholds := defaultLimits
+	thresholds.valueRetention, thresholds.entryRetention, thresholds.monitorInterval = time.Hour, time.Hour, time.Millisecond
+	store := openStore(t, "store", newMemoryFS(1), &thresholds)
+	defer store.closeStore()
+	for round := range uint64(recordCount) {
+		store.Put(Key{Round: round}, 1, make([]byte, 500))
+	}
+	requireNoError(t, store.sealLog())
+	store.mutex.Lock()
+	store.buffer.retention, store.recent.retention = 0, 0
+	store.mutex.Unlock()
+	waitUntil(t, "the caches are empty", func() bool {
+		store.mutex.Lock()
+		defer store.mutex.Unlock()
+		return len(store.buffer.pages) == 1 && len(store.recent.window.Load().chunks) == 0
+	})
+	store.Put(Key{Round: recordCount}, 1, make([]byte, 500))
+	for round := range uint64(recordCount + 1) {
+		value, err := store.Get(Key{Round: round})
+		requireNoError(t, err)
+		requireEqual(t, "value length", len(value), 500)
+	}
+}

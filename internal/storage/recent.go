@@ -180,15 +180,22 @@ func (r *recentIndex) addEntry(added entry) {
 	}
 }
 
-// advanceWindow evicts expired chunks and adds an empty one.
-func (r *recentIndex) advanceWindow() {
-	next, now := *r.window.Load(), time.Now()
+// evictChunks removes the expired chunks from next, and returns their number.
+func (r *recentIndex) evictChunks(next *window, now time.Time) (evictedCount int) {
 	for next.first+chunkEntryCount <= r.flushed &&
 		(len(next.chunks) >= maxRetainedChunkCount || now.Sub(next.chunks[0].created) >= r.retention) {
 		next.start = next.chunks[0].entries[chunkEntryCount-1].getEnd()
 		next.first += chunkEntryCount
 		next.chunks = next.chunks[1:]
+		evictedCount++
 	}
+	return evictedCount
+}
+
+// advanceWindow evicts expired chunks and adds an empty one.
+func (r *recentIndex) advanceWindow() {
+	next, now := *r.window.Load(), time.Now()
+	r.evictChunks(&next, now)
 	next.chunks = slices.Concat(next.chunks, []chunk{{entries: new([chunkEntryCount]entry), predecessors: new([chunkEntryCount]uint32), created: now}})
 	r.resizeTables(&next)
 	r.window.Store(&next)

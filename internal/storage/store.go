@@ -110,6 +110,7 @@ func startStore(state *recovery, direct WritableFile, options Options) *Store {
 	}
 	if interval := options.limits.monitorInterval; interval > 0 {
 		s.workers.Go(func() { s.runPeriodically(interval, s.checkFiles) })
+		s.workers.Go(func() { s.runPeriodically(interval, s.evictExpired) })
 	}
 	return s
 }

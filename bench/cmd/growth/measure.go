@@ -18,7 +18,7 @@ import (
 
 const (
 	// settleDelay precedes each reading of RSS.
-	settleDelay                  = 8 * time.Second
+	settleDelay                  = 10 * time.Second
 	measuredNode topology.NodeID = 3
 	verdictCount                 = 21
 )

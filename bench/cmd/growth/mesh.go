@@ -25,6 +25,8 @@ const (
 	signerCount    = 20_000
 	memberCount    = 11
 	threshold      = 7
+	// exitIncomplete is the status of an exposure that includes pruned epochs.
+	exitIncomplete = 3
 )
 
 // mesh is one group of local nodes whose committees all rotate daily.
@@ -49,7 +51,7 @@ func (m *mesh) runCommand(ctx context.Context, arguments ...string) (commandUsag
 	command.Stderr = &stderr
 	start := time.Now()
 	output, err := command.Output()
-	if err != nil {
+	if err != nil && command.ProcessState.ExitCode() != exitIncomplete {
 		return commandUsage{}, fmt.Errorf("qcmesh %s: %w: %s", strings.Join(arguments, " "), err, &stderr)
 	}
 	state := command.ProcessState
