@@ -23,9 +23,6 @@ func init() {
 		mutant{"registry snapshot: without compacted epochs", []edit{
 			{"model/registry/snapshot_table.go", "committee.compacted.Code(c)", ""},
 		}},
-		mutant{"compaction: the epoch is forgotten", []edit{
-			{"model/registry/table.go", "committee.compacted.add(row.number, row.definition)", ""},
-		}},
 		mutant{"compaction: the epoch is not sealed", []edit{
 			{"model/registry/view.go", "current := compactedClosure", "current := closure{}"},
 		}},
@@ -36,4 +33,7 @@ func init() {
 			{"model/registry/state.go", "s.refreshStaleViews()", ""},
 		}},
 	)
+	progressMutants = append(progressMutants, mutant{"compaction: the epoch is forgotten", []edit{
+		{"model/registry/table.go", "committee.compacted.add(row.number, row.definition)", ""},
+	}})
 }
