@@ -15,7 +15,11 @@ import (
 // handleAudit reports which of a client's memories this owner shares. A client may
 // lie, so a difference changes nothing here.
 func (v *Voter) handleAudit(session Session, m *clientwire.AuditRequest) {
-	v.getAccount(session).ChargeAlways(v.host.Now, clientwire.MaxAuditedAcceptances*admission.CostDiskRead)
+	account := v.admitRead(session, m.ID)
+	if account == nil {
+		return
+	}
+	account.ChargeAlways(v.host.Now, clientwire.MaxAuditedAcceptances*admission.CostDiskRead)
 	if count := len(m.Acceptances); count > clientwire.MaxAuditedAcceptances {
 		rejection := fmt.Sprintf("the audit has %d acceptances, at most %d are allowed", count, clientwire.MaxAuditedAcceptances)
 		session.Send(&clientwire.Abstention{ID: m.ID, Rejection: rejection})

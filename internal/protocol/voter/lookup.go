@@ -20,24 +20,32 @@ const (
 // costPerPageEntry is the CPU time to list and encode one node or placement.
 const costPerPageEntry = time.Microsecond
 
-// maxPageDebt is the pause beyond which an identity gets no further page.
-const maxPageDebt = 10 * time.Millisecond
+// maxDebt is the pause beyond which an identity's lookups and audits are held.
+const maxDebt = 10 * time.Millisecond
+
+// admitRead returns the account of the session's own identity, or holds the request with id
+// and returns nil. One read can have thousands of requests, and a pause only delays the next.
+func (v *Voter) admitRead(session Session, id clientwire.RequestID) *admission.Account {
+	client, _ := session.Authorize("") // the caller has checked the error
+	account := v.coordinator.Policy.GetAccount(client)
+	if account.ChargeAlways(v.host.Now, admission.CostReply) > maxDebt {
+		session.Send(&clientwire.Abstention{ID: id, Reason: certificate.ReasonOverloaded})
+		return nil
+	}
+	return account
+}
 
 func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
-	account := v.getAccount(session)
+	account := v.admitRead(session, m.ID)
+	if account == nil {
+		return
+	}
 	if m.Key.Committee == "" {
-		// One read can hold thousands of lookups, and a pause only delays the next read.
-		if account.GetResumeTime().After(v.host.Now.Add(maxPageDebt)) {
-			account.ChargeAlways(v.host.Now, admission.CostReply)
-			session.Send(&clientwire.Abstention{ID: m.ID, Reason: certificate.ReasonOverloaded})
-			return
-		}
 		page := v.buildPage(m)
 		account.ChargeAlways(v.host.Now, admission.CostShed+time.Duration(len(page.Nodes)+len(page.Placements))*costPerPageEntry)
 		session.Send(page)
 		return
 	}
-	account.ChargeAlways(v.host.Now, admission.CostReply)
 	v.coordinator.FindEpoch(account, m.Key, coordinator.RequestTimeout, func(epoch *registry.Epoch, failure certificate.Reason) {
 		if epoch == nil {
 			session.Send(&clientwire.Abstention{ID: m.ID, Reason: failure})
@@ -49,12 +57,6 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 		reply.Nodes = ListNodes(v.log.GetAddressBook(), first, first+layout.Replicas)
 		session.Send(reply)
 	})
-}
-
-// getAccount returns the account of the session's own identity.
-func (v *Voter) getAccount(session Session) *admission.Account {
-	client, _ := session.Authorize("") // the name is valid also with an error
-	return v.coordinator.Policy.GetAccount(client)
 }
 
 func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
