@@ -20,7 +20,6 @@ import (
 const (
 	// controlTimeout bounds one call to one verifier, which may be paused.
 	controlTimeout = 3 * time.Second
-	// registrationTimeout applies to each year of the mesh's age.
 	registrationTimeout = 10 * time.Minute
 	pollInterval        = 200 * time.Millisecond
 	// connectConcurrency is the number of clients that open connections at once.
@@ -61,9 +60,8 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 }
 
 func (r *Run) registerPopulation(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, registrationTimeout*time.Duration(1+r.config.getAgedDayCount()/365))
-	defer cancel()
 	if !r.config.StartAt.IsZero() {
+		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, r.config.StartAt)
 		defer cancel()
 	}
@@ -73,6 +71,9 @@ func (r *Run) registerPopulation(ctx context.Context) error {
 			return fmt.Errorf("register the committees before the start: %w", err)
 		}
 	}
+	// Aging takes any time, and each of its steps has a timeout of its own.
+	ctx, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
 	if err := r.waitForPlacements(ctx, r.listInitialCommittees()); err != nil {
 		return err
 	}
