@@ -19,7 +19,7 @@ import (
 
 const (
 	// controlTimeout bounds one call to one verifier, which may be paused.
-	controlTimeout = 3 * time.Second
+	controlTimeout      = 3 * time.Second
 	registrationTimeout = 10 * time.Minute
 	pollInterval        = 200 * time.Millisecond
 	// connectConcurrency is the number of clients that open connections at once.

@@ -116,3 +116,16 @@ func TestRetiredGroupExitsOnOldDisksAndNobodyContactsIt(t *testing.T) {
 		s.waitForExit(booted)
 	})
 }
+
+func TestBarrierStillWaitsForGroupsThatRemain(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.emptyGroups(1)
+		s.publishRetirement(1)
+		s.applyUpdate(buildScenarioEpoch(2))
+		s.isolateNodes(s.getOwners(2)...)
+		result := s.drawProcess(0).proposeUpdate(buildParentUpdate("image", selectSigners(1, 2)))
+		if s.runFor(longWait); *result == nil {
+			reportViolation("the barrier", "a late parent is stored, although group 2 is unreachable")
+		}
+	})
+}
