@@ -25,3 +25,12 @@ bits, so the event loop builds nothing per epoch.
 
 A run always writes a new file. After a kill between the export and the prune, the next run exports the same epochs again. Appending
 to one file, or trusting an earlier file, would have needed a proof that the file is still whole.
+
+## Cost
+
+15 verifiers on one machine with a load average near 100 on 32 cores, 516,000 epochs of which 6,000 were not pruned, one run each:
+
+| Run | Time | Peak RSS of the command |
+|---|--:|--:|
+| `--dry-run`, nothing old enough | 0.5 s | 72 MiB |
+| 4,000 epochs pruned, 60,030 acceptances exported | 4.8 s | 140 MiB |
