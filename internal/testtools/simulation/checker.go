@@ -52,6 +52,16 @@ func (k *checker) locateKey(key certificate.Key) topology.GroupID {
 	return topology.GroupID(k.mesh.getGroupCount() - 1)
 }
 
+// locateRecord is locateKey, but keeps the group that a key had until its epoch was
+// compacted. That group's votes may still be in transit.
+func (k *checker) locateRecord(key certificate.Key) topology.GroupID {
+	history := k.getHistory(key)
+	if epoch := k.findEpoch(key); epoch != nil && epoch.ID != registry.CompactedEpochID {
+		history.group = epoch.Stripes.Locate(key)
+	}
+	return history.group
+}
+
 // mayLackHistory reports whether key's record may have been pruned or lost in a restore.
 func (k *checker) mayLackHistory(key certificate.Key) bool {
 	epoch := k.findEpoch(key)

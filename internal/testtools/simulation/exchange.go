@@ -89,7 +89,7 @@ func (s *service) countReachedOwners(c *call) int {
 	m.markIf(directVerdict, s.host == nil)
 	m.markIf(forwardedVerdict, s.host != nil)
 	m.markIf(votesAfterCoordinator, s.collector.IsCoordinated)
-	return m.countOwners(m.checker.locateKey(c.key), func(owner *node) bool { return slices.Contains(e.voters, owner) })
+	return m.countOwners(m.checker.locateRecord(c.key), func(owner *node) bool { return slices.Contains(e.voters, owner) })
 }
 
 // getProvenSigners implements decider.

@@ -48,6 +48,9 @@ func (k *checker) observeLog(p *process) {
 }
 
 func (k *checker) appendEntry(entry []byte) {
+	for _, history := range k.histories {
+		history.group = k.locateRecord(history.key) // entry may compact the epoch
+	}
 	before := k.log.GetPendingBarriers()
 	if err := k.log.Append(entry); err != nil {
 		reportViolation("log agreement", "%v", err)

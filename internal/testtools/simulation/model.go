@@ -6,6 +6,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // facts is a naive model of the registry, which shares no decision code with
@@ -71,6 +72,8 @@ func (f *facts) isSealed(key certificate.Key) bool {
 type keyHistory struct {
 	key   certificate.Key
 	calls []*call
+	// group belongs to checker.locateRecord.
+	group topology.GroupID
 	// firstDigests has the first digest of each signer in signed.
 	firstDigests         [signerCount]certificate.Digest
 	signed, equivocators signerSet

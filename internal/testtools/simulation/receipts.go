@@ -75,7 +75,7 @@ func (s *service) checkReceipt(c *call, result *certificate.Result) {
 		for otherIndex := range r.Votes {
 			err = errors.Join(err, attestation.CheckPair(r.Replicas, vote, &r.Votes[otherIndex]))
 		}
-		if err != nil || m.layout.Group(node) != m.checker.locateKey(c.key) {
+		if err != nil || m.layout.Group(node) != m.checker.locateRecord(c.key) {
 			reportViolation("receipts", "the receipt for %s has the vote %+v: %v", c.submission, vote, err)
 		}
 		slots |= 1 << m.layout.Slot(node)
