@@ -38,6 +38,14 @@ func (p *process) submitProofs(proofs ...certificate.Evidence) {
 	})
 }
 
+// expectNoLostProof requires that the mesh ends up with evidence against the expected signers.
+func (s *scenario) expectNoLostProof(expected signerSet) {
+	s.waitUntilSettled()
+	if actual := s.checker.stored.accused; actual != expected {
+		reportViolation("P5", "the signers %012b are quarantined, expected %012b", actual, expected)
+	}
+}
+
 func TestSubmittedProofAppliesAndIsSavedBeforeItsCheck(t *testing.T) {
 	runScenario(t, 1, 1, func(s *scenario) {
 		n, offloadDelay := s.nodes[0], s.maxOffloadDelay
@@ -53,7 +61,7 @@ func TestSubmittedProofAppliesAndIsSavedBeforeItsCheck(t *testing.T) {
 		}
 		s.maxOffloadDelay = offloadDelay
 		n.restartProcess()
-		s.expectQuarantined(selectSigners(1, 1))
+		s.expectNoLostProof(selectSigners(1, 1))
 	})
 }
 
@@ -77,6 +85,6 @@ func TestInvalidProofHidesNoValidOne(t *testing.T) {
 		submitted, gossiped := s.declareEquivocation(1), s.declareEquivocation(2)
 		s.nodes[0].getProcess().submitProofs(corruptProof(submitted), submitted)
 		s.sendToAllNodes(&wire.Proofs{Evidence: []certificate.Evidence{corruptProof(buildScenarioProof(3)), corruptProof(gossiped), gossiped}})
-		s.expectQuarantined(selectSigners(1, 2))
+		s.expectNoLostProof(selectSigners(1, 2))
 	})
 }
