@@ -71,10 +71,9 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 	loopConfig := eventloop.Config{
 		Node: config, FileSystem: fileSystem, Logger: logger,
 		Coordinator: coordinator.Config{
-			Signatures:       signature.NewVerifier(signatureCacheBytes),
-			Signer:           config.Credentials,
-			WorkerCount:      max(tuneRuntime(config.HostNodeCount)-1, 1), // One thread is the loop's.
-			IsOversubscribed: isOversubscribed(config.HostNodeCount),
+			Signatures:  signature.NewVerifier(signatureCacheBytes),
+			Signer:      config.Credentials,
+			WorkerCount: max(runtime.GOMAXPROCS(0)-1, 1), // One thread is the loop's.
 		},
 	}
 	for {

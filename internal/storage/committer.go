@@ -153,3 +153,6 @@ func (c *Committer) releaseDescriptors() (err error) {
 	}
 	return errors.Join(err, unix.Close(c.descriptor))
 }
+
+// IsInFlight reports whether the kernel has a commit from Submit that Collect has not taken.
+func (c *Committer) IsInFlight() bool { return c.isInFlight }

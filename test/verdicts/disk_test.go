@@ -152,7 +152,6 @@ func (m *testMesh) restartInProcess(node topology.NodeID, fileSystem storage.FS)
 	m.KillNodes(node)
 	config, err := deployment.LoadNodeConfig(m.Directory, node)
 	meshtest.RequireNoError(m.t, err)
-	config.HostNodeCount = 1 // keeps the other tests' GOMAXPROCS
 	var running errgroup.Group
 	running.Go(func() error {
 		return nodeprocess.RunWithFileSystem(m.t.Context(), config, slog.New(slog.DiscardHandler), fileSystem)

@@ -53,6 +53,8 @@ type Loop struct {
 	reopenAt  time.Time
 	unflushed []*transport.Conn
 	events    []event
+	// lastHTTPRequest is when Verify last passed a request.
+	lastHTTPRequest time.Time
 	// isStoreSetAside keeps a repeated reopen from moving the new store too.
 	isStoreSetAside bool
 }
@@ -127,6 +129,9 @@ func (l *Loop) open() error {
 func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, l.poller.Wake)()
 	for ctx.Err() == nil {
+		if l.canBlockThread() {
+			l.store.waitForFastCommit()
+		}
 		l.poller.Poll(l.verifier.GetNextTick())
 		l.handleEvents()
 		l.finishPass()
@@ -135,6 +140,12 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// canBlockThread reports whether the loop has no computation to run or collect, and
+// no HTTP handler is likely to need the thread.
+func (l *Loop) canBlockThread() bool {
+	return len(l.workers.pending) == 0 && l.workers.runningCount == 0 && l.verifier.Now.Sub(l.lastHTTPRequest) > loadInterval
 }
 
 // Close releases the store and the connections. Run must not be running.
@@ -158,6 +169,7 @@ func (l *Loop) handleEvents() {
 			v.Fail(err)
 		}
 	}
+	l.workers.updateLoad(v.Now)
 	if durableEnd > v.GetDurableEnd() {
 		v.HandleDurable(durableEnd)
 	}
@@ -169,6 +181,7 @@ func (l *Loop) handleEvents() {
 		if index+1 < len(l.events) {
 			prefetch.Value(l.events[index+1].request)
 		}
+		l.lastHTTPRequest = v.Now
 		v.Coordinator.Verify(e.request)
 	}
 }

@@ -66,7 +66,7 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 		for round := range uint64(requestCount) {
 			loop.verifier.Coordinator.Verify(&coordinator.Request{Certificate: *meshtest.SignFirst(committee, round), Responder: verdicts})
 		}
-		loop.workers.hasSeveralThreads, loop.workers.runningCount = true, 1 // so that no batch runs on the loop
+		loop.workers.hasSeveralThreads, loop.workers.isLoadHigh = true, true // so that no batch runs on the loop
 		loop.verifier.Fail(syscall.EIO)
 	})
 	for index := range requestCount {

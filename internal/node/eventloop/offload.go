@@ -7,8 +7,13 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
-// maxBusyDuration is how long the loop may work without a wait before it counts as behind.
-const maxBusyDuration = time.Millisecond
+// The loop is behind while it has worked for maxBusyDuration without a wait, or if
+// CPU work took more than maxInlineShare of the last loadInterval.
+const (
+	maxBusyDuration = 4 * time.Millisecond
+	loadInterval    = 50 * time.Millisecond
+	maxInlineShare  = 0.4
+)
 
 type offload struct{ work, done func() }
 
@@ -22,11 +27,29 @@ type workers struct {
 	// The loop owns these. runningCount is the CPU work on other goroutines.
 	pending      []offload
 	runningCount int
+	// workDuration is the time of the CPU work since intervalStart.
+	workDuration  time.Duration
+	intervalStart time.Time
+	isLoadHigh    bool
 }
 
 func newWorkers() workers {
 	threadCount := runtime.GOMAXPROCS(0)
 	return workers{copySlots: make(chan struct{}, max(threadCount/2, 2)), hasSeveralThreads: threadCount > 1}
+}
+
+func (w *workers) updateLoad(now time.Time) {
+	if elapsed := now.Sub(w.intervalStart); elapsed >= loadInterval {
+		w.isLoadHigh = float64(w.workDuration) > maxInlineShare*float64(elapsed)
+		w.workDuration, w.intervalStart = 0, now
+	}
+}
+
+// measureWork runs the work of item, and returns its duration.
+func (item offload) measureWork() time.Duration {
+	start := time.Now()
+	item.work()
+	return time.Since(start)
 }
 
 func (e environment) Offload(kind host.WorkKind, work, done func()) {
@@ -51,7 +74,7 @@ func (l *Loop) runOffload(item offload) {
 
 // isBehind reports whether another thread would save the loop more than waking it costs.
 func (l *Loop) isBehind() bool {
-	return l.workers.hasSeveralThreads && (l.workers.runningCount > 0 || l.poller.GetBusyDuration() > maxBusyDuration)
+	return l.workers.hasSeveralThreads && (l.workers.isLoadHigh || l.poller.GetBusyDuration() > maxBusyDuration)
 }
 
 // runCPUWork runs the pending computations on the loop, or starts workers for them if the loop is behind.
@@ -61,7 +84,7 @@ func (l *Loop) runCPUWork() (hasRun bool) {
 		if item := w.pending[index]; l.isBehind() {
 			l.startWorker(item)
 		} else {
-			item.work()
+			w.workDuration += item.measureWork()
 			item.done()
 			hasRun = true
 		}
@@ -73,10 +96,14 @@ func (l *Loop) runCPUWork() (hasRun bool) {
 
 func (l *Loop) startWorker(item offload) {
 	l.workers.runningCount++
-	go l.runOffload(offload{item.work, func() {
-		l.workers.runningCount--
-		item.done()
-	}})
+	go func() {
+		duration := item.measureWork()
+		l.post(func() {
+			l.workers.runningCount--
+			l.workers.workDuration += duration
+			item.done()
+		})
+	}()
 }
 
 // deferCPUWork leaves the pending computations to another pass, which first reads the connections.

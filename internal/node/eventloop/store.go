@@ -2,10 +2,14 @@ package eventloop
 
 import (
 	"errors"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
+
+// maxCommitWait is the longest commit for which the loop waits without reading its connections.
+const maxCommitWait = 2 * time.Millisecond
 
 // committingStore is a host.Store whose commits the loop submits and collects itself.
 type committingStore struct {
@@ -14,6 +18,10 @@ type committingStore struct {
 	poller    *transport.Poller
 	// isSignaled means that the committer's descriptor has reported an event.
 	isSignaled, isClosed bool
+	// submittedAt is the start of the commit in flight, and zero if there is none.
+	submittedAt time.Time
+	// meanLatency is a moving average over the recent commits.
+	meanLatency time.Duration
 }
 
 func (l *Loop) openStore(onFailure func(error)) (*committingStore, error) {
@@ -36,6 +44,21 @@ func (l *Loop) openStore(onFailure func(error)) (*committingStore, error) {
 func (s *committingStore) Commit() {
 	if !s.isClosed {
 		s.committer.Submit()
+		if s.submittedAt.IsZero() && s.committer.IsInFlight() {
+			s.submittedAt = time.Now()
+		}
+	}
+}
+
+// waitForFastCommit waits for the commit in flight if the disk has been fast. No request that
+// arrives meanwhile could be committed sooner, so all of them share one wake-up. The completion
+// also interrupts the submitting thread, which in Go's scheduler would wake another one.
+func (s *committingStore) waitForFastCommit() {
+	if s.isClosed || s.submittedAt.IsZero() || s.meanLatency > maxCommitWait*3/4 {
+		return
+	}
+	if remaining := maxCommitWait - time.Since(s.submittedAt); remaining > 0 {
+		s.poller.WaitForDescriptor(s.committer.GetDescriptor(), remaining)
 	}
 }
 
@@ -44,7 +67,11 @@ func (s *committingStore) collectCommit() storage.Position {
 	if !s.isSignaled || s.isClosed {
 		return 0
 	}
-	s.isSignaled = false
+	if !s.submittedAt.IsZero() {
+		const weight = 8
+		s.meanLatency += (min(time.Since(s.submittedAt), 2*maxCommitWait) - s.meanLatency) / weight
+	}
+	s.isSignaled, s.submittedAt = false, time.Time{}
 	end, _ := s.committer.Collect() // Options.OnFailure reports the error.
 	return end
 }

@@ -130,9 +130,7 @@ type NodeConfig struct {
 	BasePort int
 	// FingerprintKey is random, and the same on all nodes.
 	FingerprintKey [fingerprintKeyBytes]byte
-	// HostNodeCount is the number of nodes that share this node's host.
-	HostNodeCount int
-	DataDirectory string
+	DataDirectory  string
 	// AnchorPath is empty for the default; see GetAnchorPath.
 	AnchorPath  string
 	Credentials *identity.Credentials
@@ -180,12 +178,6 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*NodeConfig, e
 	}
 	if owner := settings.findOwner(nodes); owner != "" && owner != id.String() {
 		return nil, fmt.Errorf("%s is the configuration of %s, expected that of %s", filepath.Join(directory, configFile), owner, id)
-	}
-	ownHost := GetHost(nodes[id])
-	for _, address := range omitRetired(nodes) {
-		if host := GetHost(address); host.Name == ownHost.Name || host.isLoopback() && ownHost.isLoopback() {
-			config.HostNodeCount++
-		}
 	}
 	return config, nil
 }

@@ -91,7 +91,7 @@ func TestReplaceNodeKeepsOldDataAndWarnsAboutASiteMajority(t *testing.T) {
 		t.Errorf("warnings are %q, expected %q", actual, expected)
 	}
 	config, err := LoadNodeConfig(directory, 4)
-	if err != nil || config.Listen.API != ":7003" || config.HostNodeCount != 2 || config.AddressBook.Version != 2 {
+	if err != nil || config.Listen.API != ":7003" || config.AddressBook.Version != 2 {
 		t.Fatalf("config is %+v with error %v, expected the second node of host-0 in version 2", config, err)
 	}
 	if isPresent(config.DataDirectory) || !isPresent(GetNodeDirectory(directory, 4)+".replaced-2/data") {

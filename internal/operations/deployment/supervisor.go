@@ -13,13 +13,16 @@ import (
 
 // Supervisor runs nodes of one mesh directory as child processes. It never
 // restarts a node by itself: a superseded copy must stay down. It is safe for
-// concurrent use, except for concurrent starts of one node.
+// concurrent use, except for concurrent starts of one node, and starts during StartIfPortsFree.
 type Supervisor struct {
 	// Executable is the path of the qcmesh binary.
 	Executable string
 	Directory  string
 	// Environment holds KEY=value additions to the nodes' environment.
 	Environment []string
+
+	// share is set by StartIfPortsFree.
+	share hostShare
 
 	mutex     sync.Mutex
 	processes map[topology.NodeID]*Process
@@ -31,7 +34,7 @@ func (s *Supervisor) Start(ids ...topology.NodeID) error {
 		if previous := s.GetProcess(id); previous != nil && !previous.HasExited() {
 			return fmt.Errorf("%s is already running with PID %d", id, previous.PID())
 		}
-		process, err := StartProcess(s.Executable, s.Directory, id, s.Environment...)
+		process, err := StartProcess(s.Executable, s.Directory, id, append(s.share.drawEnvironment(), s.Environment...)...)
 		if err != nil {
 			return err
 		}
@@ -55,10 +58,14 @@ func (s *Supervisor) StartAll(hostName string) error {
 }
 
 // StartIfPortsFree starts no node if one of their ports is in use, because that
-// port's owner could otherwise answer the readiness check.
+// port's owner could otherwise answer the readiness check. The nodes divide this process's CPUs.
 func (s *Supervisor) StartIfPortsFree(ids []topology.NodeID) error {
 	if err := runForNodes(ids, s.checkPortsFree); err != nil {
 		return err
+	}
+	s.share = newHostShare(max(len(ids), s.share.nodeCount))
+	if s.share.isOversubscribed() {
+		enableBatchScheduling()
 	}
 	return s.Start(ids...)
 }

@@ -75,9 +75,6 @@ func (c *Coordinator) getMinBatchSize() int {
 	if c.host.IsDue(c.queue.earliestDeadline.Add(-resendInterval)) {
 		return 0
 	}
-	if c.IsOversubscribed && c.inFlightCount > 0 {
-		return maxBatchSize // a second small batch would only take CPU from the first
-	}
 	return min(c.inFlightCount/pipelineDepth, 4*maxBatchSize)
 }
 

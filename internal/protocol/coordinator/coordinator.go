@@ -91,8 +91,6 @@ type Config struct {
 	Signer attestation.Signer
 	// WorkerCount bounds the batches of signatures that are checked at once.
 	WorkerCount int
-	// IsOversubscribed means that many verifiers share each CPU of this host.
-	IsOversubscribed bool
 }
 
 // Coordinator is the state machine of the request path.

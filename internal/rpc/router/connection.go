@@ -41,7 +41,7 @@ type connection struct {
 type environment struct{ router *Router }
 
 func (e environment) Open(link *collector.Link) {
-	c := &connection{router: e.router, link: link, conn: transport.NewConn(clientProtocols[link.Protocol]), dialed: make(chan struct{})}
+	c := &connection{router: e.router, link: link, conn: e.router.connections.NewConn(clientProtocols[link.Protocol]), dialed: make(chan struct{})}
 	link.Connection = c
 	config := addNodeCheck(e.router.tls, c.handleConnect)
 	go c.conn.Dial(e.router.ctx, link.Endpoint, config, c)

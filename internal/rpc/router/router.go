@@ -34,6 +34,7 @@ type Router struct {
 	voteChecker collector.VoteChecker
 	ctx         context.Context // ends with Close
 	cancel      context.CancelFunc
+	connections transport.Group
 
 	mutex     sync.Mutex
 	collector *collector.Collector
@@ -46,7 +47,7 @@ type Router struct {
 
 // New returns a router without connections.
 func New(config Config) *Router {
-	r := &Router{tls: config.TLS, directory: config.Directory, voteChecker: config.VoteChecker}
+	r := &Router{tls: config.TLS, directory: config.Directory, voteChecker: config.VoteChecker, connections: transport.NewGroup()}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.collector = collector.New(collector.Config{
 		Directory: config.Directory, Environment: environment{r}, IsCoordinated: config.IsCoordinated,

@@ -63,8 +63,10 @@ type reader interface {
 // Conn is a framed connection. Its methods are safe for concurrent use, and
 // frames may be sent before Dial or Serve has established it.
 type Conn struct {
-	protocol         *Protocol
-	reader           reader
+	protocol *Protocol
+	reader   reader
+	// dials is nil if nothing limits the handshake of Dial.
+	dials            *HandshakeLimiter
 	limits           Limits
 	isFlushScheduled atomic.Bool
 
@@ -104,6 +106,11 @@ func (c *Conn) Dial(ctx context.Context, address string, config *tls.Config, han
 }
 
 func (c *Conn) handshake(ctx context.Context, address string, config *tls.Config) (*tls.Conn, error) {
+	if c.dials != nil {
+		if err := c.dials.waitForEntry(ctx); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	raw, err := (&net.Dialer{KeepAlive: keepAliveInterval}).DialContext(ctx, "tcp", address)
@@ -116,7 +123,12 @@ func (c *Conn) handshake(ctx context.Context, address string, config *tls.Config
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
 	established := tls.Client(&socket{Conn: raw}, config)
-	if err := established.HandshakeContext(ctx); err != nil {
+	if c.dials != nil {
+		err = c.dials.HandshakeWithPriority(ctx, established)
+	} else {
+		err = established.HandshakeContext(ctx)
+	}
+	if err != nil {
 		raw.Close()
 		return nil, err
 	}

@@ -1,5 +1,16 @@
 package transport
 
+import (
+	"context"
+	"runtime"
+)
+
+// groupDials keeps the redials after an outage from delaying the requests of the whole process.
+var groupDials = NewHandshakeLimiter(func(context.Context) error {
+	runtime.Gosched()
+	return nil
+})
+
 // Group makes connections that share a reader, so that frames which arrive together
 // wake one thread. The groups of a process share a few readers, which run only
 // while they have connections.
@@ -9,4 +20,6 @@ type Group struct{ reader reader }
 func NewGroup() Group { return Group{chooseReader()} }
 
 // NewConn returns a connection that is not established yet.
-func (g Group) NewConn(protocol *Protocol) *Conn { return &Conn{protocol: protocol, reader: g.reader} }
+func (g Group) NewConn(protocol *Protocol) *Conn {
+	return &Conn{protocol: protocol, reader: g.reader, dials: groupDials}
+}

@@ -42,6 +42,16 @@ func (l *HandshakeLimiter) HandshakeWithPriority(ctx context.Context, conn *tls.
 	return l.runHandshake(conn, &handshakeTurn{ctx: ctx, limiter: l, hasEntered: true})
 }
 
+// waitForEntry returns when a new handshake would get its first turn.
+func (l *HandshakeLimiter) waitForEntry(ctx context.Context) error {
+	turn := &handshakeTurn{ctx: ctx, limiter: l}
+	defer turn.release()
+	if err := turn.acquire(); err != nil {
+		return err
+	}
+	return l.beforeTurn(ctx)
+}
+
 func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, turn *handshakeTurn) error {
 	s := conn.NetConn().(*socket)
 	s.turn = turn

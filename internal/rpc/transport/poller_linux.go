@@ -6,49 +6,35 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxEventCount bounds the connections of one pass. epoll serves the others next.
-	maxEventCount = 128
-	// yieldInterval is how long a Poller that never waits keeps its thread.
-	yieldInterval = time.Millisecond
-)
+// maxEventCount bounds the connections of one pass. epoll serves the others next.
+const maxEventCount = 128
 
 // Poller reads connections from an epoll set, on the goroutine that calls Poll. Only
 // NewConn and Wake may be called on other goroutines.
 //
-// The goroutine waits for the set's descriptor in Go's network poller. Every other system
-// call is a raw one that cannot block, because an ordinary one would wake the
-// runtime's monitor thread. So an event wakes one thread. See journal/request-path.md.
+// The goroutine parks in Go's network poller. Its system calls are raw ones, because an ordinary
+// one would wake the runtime's monitor thread. So an event wakes one thread. See journal/request-path.md.
 type Poller struct {
 	// BeforeFrames, if set, runs after each read and before the handler gets its frames.
 	BeforeFrames func()
 
-	// The descriptors are an epoll set, and an eventfd and a timerfd in it.
-	epoll, wakeEvent, timer int
-	file                    *os.File
-	waiter                  syscall.RawConn
-	fetchOrWait             func(uintptr) (isDone bool)
+	waiter
+	// These are an eventfd and a timerfd in the set.
+	wakeEvent, timer int
 
-	events     [maxEventCount]unix.EpollEvent
-	eventCount int
-	sockets    map[int32]*polledSocket
-	watched    map[int32]func()
+	sockets map[int32]*polledSocket
+	watched map[int32]func()
 	// timerDeadline is zero while the timer is not armed.
-	timerDeadline time.Time
-	// hasWaited is set by a Poll that found no event at first.
-	hasWaited             bool
-	busySince, yieldedAt  time.Time
+	timerDeadline         time.Time
 	ciphertext, plaintext []byte
 
 	// isWoken saves the system call of a Wake that follows another.
@@ -62,11 +48,6 @@ type Poller struct {
 // NewPoller returns a poller without connections.
 func NewPoller() (*Poller, error) {
 	p := &Poller{sockets: make(map[int32]*polledSocket), watched: make(map[int32]func()), plaintext: make([]byte, maxRecordBytes)}
-	p.fetchOrWait = func(uintptr) bool {
-		p.fetchEvents()
-		p.hasWaited = p.hasWaited || p.eventCount == 0
-		return p.eventCount > 0
-	}
 	if err := p.openDescriptors(); err != nil {
 		p.closeDescriptors()
 		return nil, fmt.Errorf("create a poller: %w", err)
@@ -74,27 +55,20 @@ func NewPoller() (*Poller, error) {
 	return p, nil
 }
 
-func (p *Poller) openDescriptors() (err error) {
-	var epollErr, eventErr, timerErr error
-	p.epoll, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+func (p *Poller) openDescriptors() error {
+	var eventErr, timerErr error
 	p.wakeEvent, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	p.timer, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	// os.NewFile registers only a nonblocking descriptor with Go's network poller.
-	nonblockErr := unix.SetNonblock(p.epoll, true)
-	p.file = os.NewFile(uintptr(p.epoll), "epoll")
-	if err := errors.Join(epollErr, eventErr, timerErr); err != nil {
+	if err := errors.Join(p.open(), eventErr, timerErr); err != nil {
 		return err
 	}
-	p.waiter, err = p.file.SyscallConn()
-	// SetReadDeadline fails if the registration did, which NewFile ignores.
-	return errors.Join(err, nonblockErr, p.file.SetReadDeadline(time.Time{}),
-		p.WatchDescriptor(p.wakeEvent, func() { p.isWoken.Store(false) }),
+	return errors.Join(p.WatchDescriptor(p.wakeEvent, func() { p.isWoken.Store(false) }),
 		p.WatchDescriptor(p.timer, func() { p.timerDeadline = time.Time{} }))
 }
 
 func (p *Poller) closeDescriptors() {
-	// A descriptor that was not opened is -1, and its file is nil.
-	_, _, _ = p.file.Close(), unix.Close(p.wakeEvent), unix.Close(p.timer)
+	p.close()
+	_, _ = unix.Close(p.wakeEvent), unix.Close(p.timer)
 }
 
 // NewConn returns a connection that is not established yet. Poll calls its handler.
@@ -114,12 +88,7 @@ func (p *Poller) UnwatchDescriptor(descriptor int) {
 }
 
 func (p *Poller) control(operation, descriptor int, events uint32) error {
-	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
-	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(p.epoll), uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
-	if errno != 0 {
-		return os.NewSyscallError("epoll_ctl", errno)
-	}
-	return nil
+	return controlEpoll(p.set, operation, descriptor, events)
 }
 
 // Wake makes the current or the next Poll return.
@@ -137,17 +106,8 @@ func (p *Poller) Wake() {
 // Poll waits for an event, for Wake, or until deadline if that is not zero. It then makes one pass:
 // it reads once from each connection that has input. It may return early.
 func (p *Poller) Poll(deadline time.Time) {
-	p.yieldIfDue()
 	p.armTimer(deadline)
-	p.hasWaited = false
-	if err := p.waiter.Read(p.fetchOrWait); err != nil {
-		panic(fmt.Sprintf("wait for the epoll set: %v", err))
-	}
-	if p.hasWaited {
-		p.busySince = time.Now()
-		p.yieldedAt = p.busySince
-	}
-	for _, event := range p.events[:p.eventCount] {
+	for _, event := range p.waitForEvents() {
 		if socket := p.sockets[event.Fd]; socket != nil {
 			socket.handleEvents(event.Events)
 		} else if handle := p.watched[event.Fd]; handle != nil {
@@ -155,27 +115,6 @@ func (p *Poller) Poll(deadline time.Time) {
 		}
 	}
 	p.attachArrivals()
-}
-
-// GetBusyDuration returns the time since Poll last had to wait.
-func (p *Poller) GetBusyDuration() time.Duration { return time.Since(p.busySince) }
-
-// yieldIfDue lets the other goroutines run. Without it they could starve, because the
-// monitor thread, which preempts and also polls the network, sleeps until an ordinary system call.
-func (p *Poller) yieldIfDue() {
-	if time.Since(p.yieldedAt) >= yieldInterval {
-		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
-		runtime.Gosched()
-		p.yieldedAt = time.Now()
-	}
-}
-
-func (p *Poller) fetchEvents() {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEventCount, 0, 0, 0)
-	if errno != 0 { // A call without a timeout is never interrupted.
-		panic(os.NewSyscallError("epoll_pwait", errno))
-	}
-	p.eventCount = int(count)
 }
 
 // armTimer leaves a timer that is early as it is, which saves a system call per request.

@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// yieldInterval is how long a Poller runs without parking before it lets other goroutines run.
+const yieldInterval = time.Millisecond
+
+// waiter parks a Poller's goroutine in Go's network poller until its epoll set has an event.
+//
+// Go watches a second epoll set, the gate, which contains only the first. A busy Poller
+// disables that entry. Otherwise each of its packets would wake an idle thread for nothing.
+type waiter struct {
+	set, gate   int
+	file        *os.File
+	conn        syscall.RawConn
+	fetchOrPark func(uintptr) (isDone bool)
+
+	events     [maxEventCount]unix.EpollEvent
+	eventCount int
+
+	hasOneThread, isGateOpen, mustPark, hasParked bool
+	// unparkedAt ends the last time in Go's scheduler, and busySince the last wait for an event.
+	unparkedAt, busySince time.Time
+}
+
+func (w *waiter) open() (err error) {
+	var setErr, gateErr error
+	w.set, setErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	w.gate, gateErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	// os.NewFile registers only a nonblocking descriptor with Go's network poller.
+	nonblockErr := unix.SetNonblock(w.gate, true)
+	w.file = os.NewFile(uintptr(w.gate), "epoll")
+	if err := errors.Join(setErr, gateErr); err != nil {
+		return err
+	}
+	w.hasOneThread, w.fetchOrPark = runtime.GOMAXPROCS(0) == 1, w.prepareToPark
+	w.conn, err = w.file.SyscallConn()
+	// SetReadDeadline fails if the registration did, which NewFile ignores.
+	return errors.Join(err, nonblockErr, w.file.SetReadDeadline(time.Time{}), controlEpoll(w.gate, unix.EPOLL_CTL_ADD, w.set, 0))
+}
+
+// close also follows a failed open: a descriptor that was not opened is -1, and its file is nil.
+func (w *waiter) close() { _, _ = w.file.Close(), unix.Close(w.set) }
+
+// waitForEvents returns at least one event. The result is valid until the next call.
+func (w *waiter) waitForEvents() []unix.EpollEvent {
+	if time.Since(w.unparkedAt) >= yieldInterval {
+		w.yield()
+	}
+	w.hasParked = false
+	if err := w.conn.Read(w.fetchOrPark); err != nil {
+		panic(fmt.Sprintf("wait for the epoll set: %v", err))
+	}
+	if w.hasParked {
+		w.unparkedAt = time.Now()
+		w.busySince = w.unparkedAt
+	}
+	return w.events[:w.eventCount]
+}
+
+// yield keeps the other goroutines from starving. The monitor thread, which preempts and also
+// polls the network, sleeps until an ordinary system call.
+func (w *waiter) yield() {
+	if w.hasOneThread {
+		w.mustPark = true
+	} else if w.isGateOpen {
+		// From here on an idle thread waits in Go's network poller, and the monitor is awake.
+		w.setGate(false)
+		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+		runtime.Gosched()
+	}
+}
+
+func (w *waiter) prepareToPark(uintptr) (isDone bool) {
+	if !w.mustPark {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.set), uintptr(unsafe.Pointer(&w.events)), maxEventCount, 0, 0, 0)
+		if errno != 0 { // A call without a timeout is never interrupted.
+			panic(os.NewSyscallError("epoll_pwait", errno))
+		}
+		w.eventCount = int(count)
+		if w.eventCount > 0 {
+			return true
+		}
+	}
+	if w.mustPark || !w.isGateOpen {
+		w.setGate(true) // This also signals the events that the set has already.
+	}
+	w.mustPark, w.hasParked = false, true
+	return false
+}
+
+func (w *waiter) setGate(isOpen bool) {
+	var interest uint32
+	if isOpen {
+		interest = unix.EPOLLIN
+	}
+	w.isGateOpen = isOpen
+	_ = controlEpoll(w.gate, unix.EPOLL_CTL_MOD, w.set, interest) // It cannot fail for a member of the gate.
+}
+
+// WaitForDescriptor blocks the thread until descriptor is readable, and reads no connection meanwhile.
+// The timeout must be short, because the goroutine keeps its share of GOMAXPROCS and delays a garbage collection.
+func (w *waiter) WaitForDescriptor(descriptor int, timeout time.Duration) {
+	request, remaining := unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}, unix.NsecToTimespec(timeout.Nanoseconds())
+	for errno := unix.EINTR; errno == unix.EINTR; { // The kernel updates remaining.
+		_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&remaining)), 0, 0, 0)
+	}
+	w.busySince = time.Now()
+}
+
+// GetBusyDuration returns the time since the last wait.
+func (w *waiter) GetBusyDuration() time.Duration { return time.Since(w.busySince) }
+
+func controlEpoll(set, operation, descriptor int, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(set), uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
+	if errno != 0 {
+		return os.NewSyscallError("epoll_ctl", errno)
+	}
+	return nil
+}
