@@ -77,7 +77,7 @@ func requirePrunedKeyOverJSON(t *testing.T, config *tls.Config, endpoint string,
 	if response.Reason != qcmeshv1.Reason_REASON_SEALED || !response.HistoryIncomplete {
 		t.Errorf("Verify at %s returned %v, expected a sealed key with an incomplete history", endpoint, response)
 	}
-	record, err := service.GetRecord(t.Context(), &qcmeshv1.GetRecordRequest{Committee: signed.Key.Committee, Epoch: signed.Key.Epoch, Round: signed.Key.Round})
+	record, err := service.GetRecord(t.Context(), &qcmeshv1.GetRecordRequest{Committee: signed.Committee, Epoch: signed.Epoch, Round: signed.Round})
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "historyIncomplete of the record", record.HistoryIncomplete, true)
 
