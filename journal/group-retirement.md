@@ -32,8 +32,10 @@ A cold start must also forget the answers of witnesses that a newer book retires
 ## Clients
 
 A client can hold a placement that names a retired group. Its attempt fails, which already triggers a refresh of the addresses. The
-retired nodes then have no endpoint, so the next attempt looks the epoch up again. `GetTopology` omits retired nodes and writes group 0
-for them in old placements, so that a caller which maps groups to nodes finds every group.
+retired nodes then have no endpoint, so the next attempt looks the epoch up again.
+
+`GetTopology` at first omitted retired nodes. That was a mistake: the first release's Go client finds a group's owners by index in `nodes`,
+so it would have sent every later group's keys to the wrong owners. The nodes now stay listed, with group 0's endpoints.
 
 ## Simulator
 

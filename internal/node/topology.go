@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -33,10 +32,7 @@ type topologyPage struct {
 func (p *topologyPage) addPlacement(placement registry.Placement) bool {
 	message := &qcmeshv1.Placement{Committee: placement.Committee, Epoch: placement.Epoch, Groups: make([]uint32, len(placement.Stripes))}
 	for index, group := range placement.Stripes {
-		// Any verifier answers for a pruned epoch, so group 0 replaces a retired group.
-		if _, isRetired := slices.BinarySearch(p.response.RetiredGroups, uint32(group)); !isRetired {
-			message.Groups[index] = uint32(group)
-		}
+		message.Groups[index] = uint32(group)
 	}
 	p.response.Placements = append(p.response.Placements, message)
 	p.freeByteCount -= 1 + protowire.SizeBytes(proto.Size(message))
@@ -90,10 +86,12 @@ func (s *server) describeNodes() *qcmeshv1.GetTopologyResponse {
 	for index, address := range book.Nodes {
 		node := topology.NodeID(index)
 		if address.IsRetired() {
+			// Callers find owners by index, and may have placements that name the group.
+			// Any verifier answers for a pruned epoch, so group 0's addresses substitute.
+			address = book.Nodes[s.layout.Slot(node)]
 			if s.layout.Slot(node) == 0 {
 				response.RetiredGroups = append(response.RetiredGroups, uint32(s.layout.Group(node)))
 			}
-			continue
 		}
 		response.Nodes = append(response.Nodes, &qcmeshv1.Node{
 			Id: node.String(), Endpoint: address.API, Group: uint32(s.layout.Group(node)), Site: address.Site,

@@ -68,7 +68,7 @@ func openClientsInBothModes(t *testing.T, mesh *meshtest.Mesh) (clients []*clien
 	return clients, config
 }
 
-func requirePrunedKeyOverJSON(t *testing.T, config *tls.Config, endpoint string, signed *certificate.Certificate) {
+func requirePrunedKeyOverJSON(t *testing.T, config *tls.Config, endpoint string, runningEndpoints []string, signed *certificate.Certificate) {
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone()}}
 	defer httpClient.CloseIdleConnections()
 	service := qcmeshv1connect.NewVerifierServiceClient(httpClient, "https://"+endpoint, connect.WithProtoJSON())
@@ -83,11 +83,10 @@ func requirePrunedKeyOverJSON(t *testing.T, config *tls.Config, endpoint string,
 
 	mesh, err := service.GetTopology(t.Context(), new(qcmeshv1.GetTopologyRequest))
 	meshtest.RequireNoError(t, err)
-	for _, placement := range mesh.Placements {
-		for _, group := range placement.Groups {
-			if !slices.ContainsFunc(mesh.Nodes, func(node *qcmeshv1.Node) bool { return node.Group == group }) || slices.Contains(mesh.RetiredGroups, group) {
-				t.Errorf("placement %v names group %d, expected only groups that run", placement, group)
-			}
+	meshtest.RequireEqual(t, "retiredGroups", mesh.RetiredGroups, []uint32{1})
+	for index, node := range mesh.Nodes { // The first release's client finds owners by index.
+		if node.Group != uint32(index/deployment.DefaultReplicas) || !slices.Contains(runningEndpoints, node.Endpoint) {
+			t.Errorf("nodes[%d] is %v, expected the group of that index and an endpoint that runs", index, node)
 		}
 	}
 }
@@ -120,7 +119,7 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	_, endpoints := mesh.OpenClient()
 	meshtest.RequireEqual(t, "endpoint count", len(endpoints), 10)
 	for _, endpoint := range []string{endpoints[0], endpoints[9]} {
-		requirePrunedKeyOverJSON(t, config.TLS, endpoint, signed)
+		requirePrunedKeyOverJSON(t, config.TLS, endpoint, endpoints, signed)
 	}
 	// Both barriers concern members of the pruned epoch.
 	quarantineSharedMembers(t, mesh, current, mesh.FindRound(current, 2))

@@ -88,12 +88,11 @@ func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*
 	}
 	observer.layout, observer.addresses = topology.Layout{Replicas: int(response.Replicas)}, nil
 	for _, node := range response.Nodes {
-		observer.addresses = append(observer.addresses, topology.Address{API: node.Endpoint, Site: node.Site})
-	}
-	retired := slices.Repeat([]topology.Address{{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}}, observer.layout.Replicas)
-	for _, group := range response.RetiredGroups { // in ascending order
-		first := min(int(observer.layout.Owner(topology.GroupID(group), 0)), len(observer.addresses))
-		observer.addresses = slices.Insert(observer.addresses, first, retired...)
+		address := topology.Address{API: node.Endpoint, Site: node.Site}
+		if slices.Contains(response.RetiredGroups, node.Group) {
+			address = topology.Address{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}
+		}
+		observer.addresses = append(observer.addresses, address)
 	}
 	return observer, nil
 }

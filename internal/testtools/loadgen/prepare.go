@@ -122,7 +122,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 		}
 	}
 	r.stripes, r.epochCount = append(r.stripes, stripes...), response.EpochCount
-	r.History.Replicas, r.History.GroupCount = int(response.Replicas), len(response.Nodes)/int(response.Replicas)
+	r.History.Replicas, r.History.GroupCount = int(response.Replicas), len(response.Nodes)/int(response.Replicas)-len(response.RetiredGroups)
 	return nil
 }
 

@@ -1918,8 +1918,8 @@ type GetTopologyResponse struct {
 	// The number of epochs ever registered. There is another page if it exceeds
 	// next_placement_offset.
 	EpochCount uint32 `protobuf:"varint,7,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
-	// The groups that `qcmesh topology retire` has removed. Their nodes are not
-	// listed, and all certificates of those nodes are revoked.
+	// The groups that `qcmesh topology retire` has removed. Their nodes are listed
+	// with the endpoints and sites of group 0, which answers for their keys.
 	RetiredGroups []uint32 `protobuf:"varint,20,rep,packed,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
