@@ -99,6 +99,7 @@ func (v *Verifier) loadOwnStore(config Config) {
 	}
 	v.SaveFormat()
 	v.SaveIdentity()
+	v.Log.FinishLoading()
 }
 
 // StartBatch sets the time of the following events, which must all have arrived.

@@ -57,6 +57,15 @@ func New(h *host.Host, initialBook authority.Signed) *Log {
 	return l
 }
 
+// FinishLoading makes the writes that New has postponed. Call it once the store is known to
+// be this node's, and before its origin is cleared, which is the only other trace of a salvage.
+func (l *Log) FinishLoading() {
+	if l.snapshots.mustEraseHeader {
+		l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))
+	}
+	l.savePlacements()
+}
+
 // canVote reports whether this node counts in majorities.
 func (l *Log) canVote() bool { return l.host.Active && l.splitView == nil }
 
@@ -100,7 +109,6 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 
 // Flush acts on everything that changed in a batch of events.
 func (l *Log) Flush() {
-	l.savePlacements()
 	l.announceOnce()
 	if size := l.host.Registry.Size(); size != l.flushedSize {
 		l.flushedSize = size

@@ -142,10 +142,6 @@ func (l *Log) takeSnapshotIfDue(entryByteCount int) {
 // saveSnapshot writes the next chunk once the previous one is durable.
 func (l *Log) saveSnapshot() {
 	h, s := l.host, &l.snapshots
-	if s.mustEraseHeader {
-		s.mustEraseHeader = false
-		h.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))
-	}
 	if s.unsaved == nil || h.GetDurableEnd() < s.chunkEnd {
 		return
 	}

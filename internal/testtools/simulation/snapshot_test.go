@@ -117,9 +117,13 @@ func TestSalvageBeforeASnapshotPullsTheLostEntry(t *testing.T) {
 		n := s.nodes[0]
 		salvaged := n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceRegistryLog} })
 		salvaged.origin = storage.OriginSalvaged
+		backupCount := len(n.backups)
 		n.restartFrom(salvaged)
 		s.expectStartFromSnapshot(n, false)
 		s.waitUntilSettled()
+
+		// A crash after the first commit leaves a disk that is no longer marked as salvaged.
+		n.restartFrom(n.backups[backupCount])
 	})
 }
 

@@ -5,6 +5,9 @@ func init() {
 		mutant{"registry snapshot: used after a salvage", []edit{
 			{"protocol/registrylog/snapshot.go", "h.Store.GetOrigin() == storage.OriginSalvaged", "false"},
 		}},
+		mutant{"registry snapshot: used at the second start after a salvage", []edit{
+			{"protocol/registrylog/log.go", "l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))", ""},
+		}},
 		mutant{"registry snapshot: used without its digest", []edit{
 			{"protocol/registrylog/snapshot.go", "digest != header.Digest", "len(data) == 0"},
 		}},
