@@ -12,7 +12,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
-	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -25,8 +24,6 @@ const (
 	markStepLength   = 256
 	markPageDuration = time.Second
 	maxPageMarks     = 4096
-	// scanCostFactor makes a scan pay more than its time. It takes a tenth of the threads beside requests.
-	scanCostFactor = 5
 )
 
 // markScan is what a search of the log needs; it runs off the event loop.
@@ -75,16 +72,15 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 	if err != nil {
 		return nil, err
 	}
-	page := &qcmeshv1.ScanMarksResponse{}
+	page, job := new(qcmeshv1.ScanMarksResponse), s.loop.GetPacing().StartJob()
 	for deadline := time.Now().Add(markPageDuration); ; {
-		stepStart := time.Now()
 		step, err := scan.readPage(start, markStepLength)
 		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
 		page.Marks, page.EpochMarks = append(page.Marks, step.Marks...), append(page.EpochMarks, step.EpochMarks...)
 		page.NextPageToken = step.NextPageToken
-		api.GetCaller(ctx).Pace(ctx, scanCostFactor*time.Since(stepStart))
+		job.PauseIfDue()
 		next, err := parseMarkPageToken(step.NextPageToken)
 		// A step that makes no progress has reached scan.end, which only the next page renews.
 		if step.NextPageToken == "" || next == start || len(page.Marks)+len(page.EpochMarks) >= maxPageMarks || time.Now().After(deadline) || ctx.Err() != nil {

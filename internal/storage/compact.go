@@ -41,9 +41,10 @@ func (s *Store) replaceRuns(inputs []*run) error {
 	if len(inputs) == 0 {
 		return nil
 	}
-	pruned := s.manifest.Load().pruned
+	pruned, job := s.manifest.Load().pruned, s.options.Pacing.StartJob()
 	produce := func(writer *runWriter) error {
 		return mergeRuns(inputs, func(next *entry) error {
+			job.CountStep()
 			if len(writer.entries) == 0 && s.isClosing() {
 				return errClosed
 			}

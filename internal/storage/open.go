@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
 )
 
 // Options configures Open. The zero value gives the defaults.
@@ -21,6 +23,8 @@ type Options struct {
 	OnFailure func(error)
 	// FS replaces the operating system's file system.
 	FS FS
+	// Pacing, if set, slows index merges, pruning and scrubbing.
+	Pacing pacing.Policy
 
 	limits *limits // Set by tests only.
 }

@@ -115,7 +115,9 @@ func (s *Store) isPruneRequested() bool {
 func (s *Store) findSparseSegments() ([]segment, error) {
 	current := s.manifest.Load()
 	liveSizes := make([]Position, len(current.segments))
+	job := s.options.Pacing.StartJob()
 	err := mergeRuns(current.runs, func(live *entry) error {
+		job.CountStep()
 		if current.pruned.Contains(live.getKey()) {
 			return nil
 		}
@@ -141,7 +143,9 @@ func (s *Store) findSparseSegments() ([]segment, error) {
 func (s *Store) removeSegment(target segment) error {
 	var block blockBuffer
 	replacementEnd, batchStart := s.GetRelocationEnd(), target.base
+	job := s.options.Pacing.StartJob()
 	err := newSegmentReader(target, target.base).visitRecords(func(next record) error {
+		job.CountStep()
 		end, err := s.relocateRecord(next, &block)
 		replacementEnd = max(replacementEnd, end)
 		if err != nil || next.getEnd()-batchStart < relocationBatchSize {

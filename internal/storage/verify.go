@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
 )
 
 // verifyFiles checks every checksum of a store with at most maxVerifiedSize bytes of log. Damage
@@ -15,12 +17,12 @@ func (r *recovery) verifyFiles() error {
 		return nil
 	}
 	for _, listed := range r.manifest.segments {
-		if err := verifySegment(listed); err != nil {
+		if err := verifySegment(listed, new(pacing.Pacer)); err != nil {
 			return err
 		}
 	}
 	for _, listed := range r.manifest.runs {
-		if err := verifyRun(listed); err != nil {
+		if err := verifyRun(listed, new(pacing.Pacer)); err != nil {
 			return err
 		}
 	}
@@ -56,13 +58,13 @@ func (s *Store) scrubFile(current *manifest, fileIndex int, writtenEnd Position)
 		}
 		name, verify = listed.getName(), func(file File) error {
 			listed.file = file
-			return verifySegment(listed)
+			return verifySegment(listed, s.options.Pacing.StartJob())
 		}
 	case index < len(current.segments)+len(current.runs):
 		listed := *current.runs[index-len(current.segments)]
 		name, verify = listed.getName(), func(file File) error {
 			listed.file = file
-			return verifyRun(&listed)
+			return verifyRun(&listed, s.options.Pacing.StartJob())
 		}
 	}
 	file, err := s.directory.openUncached(name)
@@ -96,12 +98,16 @@ func (s *Store) verifyJournal(current *manifest, file File) error {
 	return err
 }
 
-func verifySegment(listed segment) error {
-	return newSegmentReader(listed, listed.base).visitRecords(func(record) error { return nil })
+func verifySegment(listed segment, job *pacing.Pacer) error {
+	return newSegmentReader(listed, listed.base).visitRecords(func(record) error {
+		job.CountStep()
+		return nil
+	})
 }
 
-func verifyRun(listed *run) error {
+func verifyRun(listed *run, job *pacing.Pacer) error {
 	for partition := range listed.getPartitionCount() {
+		job.PauseIfDue()
 		if err := listed.verifyPartition(listed.getLayout(partition)); err != nil {
 			return err
 		}

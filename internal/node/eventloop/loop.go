@@ -109,7 +109,7 @@ func (l *Loop) open() error {
 	started = protocol.New(protocol.Config{
 		Host: host.Config{
 			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: environment{l}, Machine: machine,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger,
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
 		},
 		Coordinator:    l.Coordinator,
 		AddressBook:    l.Node.SignedAddressBook,

@@ -25,7 +25,7 @@ type committingStore struct {
 }
 
 func (l *Loop) openStore(onFailure func(error)) (*committingStore, error) {
-	inner, err := storage.Open(l.Node.DataDirectory, storage.Options{FS: l.FileSystem, OnFailure: onFailure})
+	inner, err := storage.Open(l.Node.DataDirectory, storage.Options{FS: l.FileSystem, OnFailure: onFailure, Pacing: l.GetPacing()})
 	if err != nil {
 		return nil, err
 	}

@@ -96,3 +96,19 @@ func BenchmarkAdmitCertificate(b *testing.B) {
 		}
 	}
 }
+
+func TestBackgroundWorkGetsAQuarterOfTheThreadsBesideRequests(t *testing.T) {
+	p := NewPolicy(Config{})
+	if pause := p.ChargeBackground(start, time.Second); pause != 0 {
+		t.Fatalf("the pause on an idle verifier is %v, expected 0", pause)
+	}
+	p.GetAccount("client").RecordActivity(start)
+	now := start
+	for range 1000 {
+		now = now.Add(time.Millisecond)
+		now = now.Add(p.ChargeBackground(now, time.Millisecond))
+	}
+	if elapsed := now.Sub(start).Round(100 * time.Millisecond); elapsed != 4*time.Second {
+		t.Errorf("1 s of work took %v, expected 4 s", elapsed)
+	}
+}

@@ -17,6 +17,15 @@ const (
 	writeBurst = 1000
 )
 
+const (
+	// No identity's name has parentheses.
+	backgroundAccountName = "(background)"
+	// A longer slice has waited for the disk or for a CPU, which it need not pay for.
+	maxBackgroundSlice = 10 * time.Millisecond
+	// minBackgroundPause lets the requests that arrived during a slice run before the next.
+	minBackgroundPause = 200 * time.Microsecond
+)
+
 // Estimates of CPU time, rounded up. Signature checks have none, because identities
 // take turns at them.
 const (
@@ -53,12 +62,23 @@ func (a *Account) ChargeAlways(now time.Time, cost time.Duration) (delay time.Du
 	for ; cost > 0; cost -= cpuBurst { // a limiter rejects a reservation above its burst
 		delay = a.cpu.ReserveN(now, int(min(cost, cpuBurst))).DelayFrom(now)
 	}
-	if delay > 0 {
+	if delay > 0 && a.Name != backgroundAccountName {
 		resumeAt := now.Add(delay).UnixNano()
 		added := resumeAt - max(a.resumeAt.Swap(resumeAt), now.UnixNano())
 		a.policy.pausedNanoseconds.Add(max(added, 0))
 	}
 	return delay
+}
+
+// ChargeBackground records a slice of work that no request waits for, such as a scan or an
+// index merge, and returns the pause before the next. All such work shares one account,
+// which gets a quarter of the threads while any identity is active.
+func (p *Policy) ChargeBackground(now time.Time, workTime time.Duration) (pause time.Duration) {
+	account := p.GetAccount(backgroundAccountName)
+	if !account.isContended(now) {
+		return 0
+	}
+	return max(account.ChargeAlways(now, 2*min(workTime, maxBackgroundSlice)), minBackgroundPause)
 }
 
 // GetResumeTime returns the time before which the identity's connections must not be read.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -71,6 +72,8 @@ type Config struct {
 	Machine     Machine
 	Random      *rand.Rand
 	Logger      *slog.Logger
+	// Pacing slows offloaded work that no request waits for. It may be nil.
+	Pacing pacing.Policy
 }
 
 // Host is the shared state of one start of a verifier.

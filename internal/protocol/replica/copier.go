@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/base/reuse"
 	"github.com/wilhaven/qcmesh/internal/model/record"
@@ -237,10 +238,10 @@ func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
 		return
 	}
 	s.isComparing = true
-	reply, isActive := *m, h.Active
+	reply, isActive, policy := *m, h.Active, r.getCopyPacing()
 	reply.Summaries, s.spare = append(reuse.Trim(s.spare[:0], len(m.Summaries)), m.Summaries...), nil
 	h.Environment.Offload(host.WorkCopy, func() {
-		reply.Summaries = removeStored(h.Store, reply.Summaries, isActive)
+		reply.Summaries = removeStored(h.Store, policy.StartJob(), reply.Summaries, isActive)
 	}, func() {
 		if s.scan.id == reply.ID {
 			s.isComparing, s.isBlocked, s.spare = false, false, reply.Summaries
@@ -252,10 +253,11 @@ func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
 
 // removeStored filters summaries in place. If warmsCache is set, it also reads the
 // records that differ, so that their join will not wait for the disk.
-func removeStored(store host.Store, summaries []storage.Summary, warmsCache bool) []storage.Summary {
+func removeStored(store host.Store, job *pacing.Pacer, summaries []storage.Summary, warmsCache bool) []storage.Summary {
 	differing := summaries[:0]
 	for index, summary := range summaries {
 		store.Prefetch(summaries[min(index+prefetchDistance, len(summaries)-1)].Key)
+		job.CountStep()
 		// After an error, the join repeats the lookup and reports it.
 		if isStored, err := store.HasStored(summary.Key, summary.Fingerprint); err != nil || !isStored {
 			if differing = append(differing, summary); warmsCache {

@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/base/reuse"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
+
+// scanStepCount is the number of records that a scan reads without a pause.
+const scanStepCount = 256
 
 // resolveCursor returns the position up to which this log equals the log that a
 // peer read to obtain cursor.
@@ -32,11 +36,25 @@ func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
 	}
 	start := min(r.resolveCursor(m.From), m.To.Position)
 	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
-	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func() (err error) {
-		reply.Summaries, reply.Next, err = host.ScanRecords(r.host.Store, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit))
+	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) (err error) {
+		reply.Summaries, reply.Next, err = scanInSteps(r.host.Store, job, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit))
 		r.sentSummaries[slot] = reply.Summaries
 		return err
 	})
+}
+
+// scanInSteps is host.ScanRecords with pauses.
+func scanInSteps(store host.Store, job *pacing.Pacer, summaries []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
+	var step []storage.Summary
+	for remaining := limit; ; remaining -= scanStepCount {
+		var err error
+		step, from, err = host.ScanRecords(store, step, from, to, min(remaining, scanStepCount))
+		summaries = append(summaries, step...)
+		if err != nil || from >= to || remaining <= scanStepCount {
+			return summaries, from, err
+		}
+		job.PauseIfDue()
+	}
 }
 
 func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
@@ -44,23 +62,33 @@ func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
 		return
 	}
 	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Records: make([]wire.StoredRecord, 0, len(m.Positions))}
-	r.serveCopy(from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func() error {
+	r.serveCopy(from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
 		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
 			reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
+			job.CountStep()
 		})
 	})
 }
 
+// getCopyPacing returns nil during a recovery, when no request can be answered anyway.
+func (r *Replica) getCopyPacing() pacing.Policy {
+	if r.host.Active {
+		return r.host.Pacing
+	}
+	return nil
+}
+
 // serveCopy fills reply off the event loop and sends it. The limits on a peer's
 // open scans and fetches cap the share of the disk that copies take.
-func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wire.Message, header *wire.CopyHeader, read func() error) {
+func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wire.Message, header *wire.CopyHeader, read func(*pacing.Pacer) error) {
 	h := r.host
 	if *openCount >= limit {
 		return
 	}
 	*openCount++
 	var err error
-	h.Environment.Offload(host.WorkCopy, func() { err = read() }, func() {
+	policy := r.getCopyPacing()
+	h.Environment.Offload(host.WorkCopy, func() { err = read(policy.StartJob()) }, func() {
 		*openCount--
 		if err != nil {
 			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
