@@ -38,7 +38,7 @@ type pendingBarrier struct {
 // covers a log prefix, so it also stores the epoch's earlier seals and prunes.
 type pendingRanges struct {
 	epochID uint32
-	closedRounds
+	rounds  closedRounds
 }
 
 // GetPendingBarriers returns, in a new slice, the barriers without a marker in
@@ -113,7 +113,7 @@ func (s *State) storeFacts(barrier *pendingBarrier) {
 		// A later barrier may have completed first, and compacted the epoch.
 		if row := s.epochs.findRow(pending.epochID); row != nil {
 			next := row.closure.Value()
-			next.stored = next.stored.join(pending.closedRounds)
+			next.stored = next.stored.join(pending.rounds)
 			s.setClosure(row, next)
 		}
 	}

@@ -106,7 +106,7 @@ func (s *State) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
 	})
 	codec.Slice(c, &barrier.ranges, func(pending *pendingRanges, c *codec.Coder) {
 		codec.Uint(c, &pending.epochID)
-		pending.closedRounds.Code(c)
+		pending.rounds.Code(c)
 	})
 	codec.Slice(c, &barrier.restores, (*Restore).Code)
 }
