@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -135,12 +136,13 @@ func (m *mesh) measureRefill(ctx context.Context, record recordFigure) error {
 
 // measureLoad fails if the run's history has a violation.
 func (m *mesh) measureLoad(ctx context.Context, record recordFigure) error {
-	usage, err := m.runCommand(ctx, "load", "--json", "--rate", "2000", "--committees", "100", "--signers", "1100")
+	var output bytes.Buffer
+	_, err := m.runCommandWithOutput(ctx, &output, "load", "--json", "--rate", "2000", "--committees", "100", "--signers", "1100")
 	if err != nil {
 		return err
 	}
 	var report history.Report
-	if err := json.Unmarshal(usage.output, &report); err != nil {
+	if err := json.Unmarshal(output.Bytes(), &report); err != nil {
 		return err
 	}
 	record("p50 at 2,000/s, ms", report.P50Ms)

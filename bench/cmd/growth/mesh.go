@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -42,21 +43,24 @@ type commandUsage struct {
 	elapsed, cpuTime time.Duration
 	// peakMiB is at least this program's own peak, which a child inherits.
 	peakMiB float64
-	output  []byte
 }
 
 func (m *mesh) runCommand(ctx context.Context, arguments ...string) (commandUsage, error) {
+	return m.runCommandWithOutput(ctx, io.Discard, arguments...)
+}
+
+func (m *mesh) runCommandWithOutput(ctx context.Context, output io.Writer, arguments ...string) (commandUsage, error) {
 	var stderr bytes.Buffer
 	command := exec.CommandContext(ctx, m.Executable, append(arguments, "--directory", m.Directory)...)
-	command.Stderr = &stderr
+	command.Stdout, command.Stderr = output, &stderr
 	start := time.Now()
-	output, err := command.Output()
+	err := command.Run()
 	if err != nil && command.ProcessState.ExitCode() != exitIncomplete {
 		return commandUsage{}, fmt.Errorf("qcmesh %s: %w: %s", strings.Join(arguments, " "), err, &stderr)
 	}
 	state := command.ProcessState
 	peakMiB := float64(state.SysUsage().(*syscall.Rusage).Maxrss) / 1024
-	return commandUsage{time.Since(start), state.UserTime() + state.SystemTime(), peakMiB, output}, nil
+	return commandUsage{time.Since(start), state.UserTime() + state.SystemTime(), peakMiB}, nil
 }
 
 func formatSignerID(index int) string { return fmt.Sprintf("bank-%03d/signer-%d", index%400, index) }
