@@ -66,13 +66,17 @@ func (s Signer) Sign(document Document) Signed {
 	return signed
 }
 
+// IsAuthentic reports whether the authority has signed a document of the same kind as
+// document, in its current format. It decodes nothing.
+func (a Anchor) IsAuthentic(signed Signed, document Document) bool {
+	return len(signed) >= ed25519.SignatureSize &&
+		signature.Verify((*[32]byte)(&a.PublicKey), buildMessage(a.Mesh, document, signed[ed25519.SignatureSize:]), (*[64]byte)(signed))
+}
+
 // Open verifies signed and decodes it into document.
 func (a Anchor) Open(signed Signed, document Document) error {
-	if len(signed) >= ed25519.SignatureSize {
-		body := signed[ed25519.SignatureSize:]
-		if signature.Verify((*[32]byte)(&a.PublicKey), buildMessage(a.Mesh, document, body), (*[64]byte)(signed)) {
-			return codec.Decode(body, document)
-		}
+	if a.IsAuthentic(signed, document) {
+		return codec.Decode(signed[ed25519.SignatureSize:], document)
 	}
 	if migrating, ok := document.(Migrating); ok {
 		if err := a.Open(signed, migrating.AsPreviousFormat()); !errors.Is(err, ErrSignature) {

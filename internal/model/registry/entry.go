@@ -129,6 +129,10 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Slice(c, &u.Restores, (*Restore).Code)
 }
 
+// RoutineUpdateSuffix ends the encoding of an Update exactly if that has no revocations
+// and no restores, other than an ineffective one with ID 0. It is those two counts.
+const RoutineUpdateSuffix = "\x00\x00"
+
 // Declaration declares a lineage node, or adds parents or a key to one.
 type Declaration struct {
 	ID      string

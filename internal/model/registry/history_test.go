@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -221,5 +223,15 @@ func TestPrunedEpochsOfAnUnchangedCommitteeTakeNoSpace(t *testing.T) {
 	log.CompleteBarriers()
 	if added := len(log.AppendSnapshot(nil)) - emptyByteCount; added > 200 {
 		t.Fatalf("%d pruned epochs added %d bytes to the snapshot, expected at most 200", epochCount, added)
+	}
+}
+
+func TestRoutineUpdateSuffix(t *testing.T) {
+	for update, isRoutine := range map[*registry.Update]bool{
+		{}: true, buildPrune("eur", 0): true, {Drains: []topology.GroupID{0}}: true,
+		{Revocations: []string{"bank"}}: false, {Restores: []registry.Restore{{ID: 1 << 7}}}: false,
+	} {
+		hasSuffix := strings.HasSuffix(string(codec.Append(nil, update)), registry.RoutineUpdateSuffix)
+		checkEqual(t, fmt.Sprintf("suffix of %+v", update), hasSuffix, isRoutine)
 	}
 }

@@ -57,7 +57,7 @@ type Member struct {
 }
 
 // maxListedEpochs bounds the output of DescribeCommittees on a mesh with a long history.
-const maxListedEpochs = 10_000
+const maxListedEpochs = 5000
 
 // CommitteeList is ordered by name and epoch.
 type CommitteeList struct {

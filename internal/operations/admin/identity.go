@@ -22,11 +22,11 @@ func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*
 	if identity.FromName(name).Role == identity.RoleNode {
 		return nil, fmt.Errorf("identity name %q is reserved for a node; use `qcmesh topology add` or `qcmesh topology replace`", name)
 	}
-	journal, err := a.readJournal()
+	revoked, err := a.listJournalRevocations()
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(journal, func(entry journalEntry) bool { return slices.Contains(entry.revocations, name) }) {
+	if slices.Contains(revoked, name) {
 		return nil, fmt.Errorf("identity name %q is revoked permanently; choose another name", name)
 	}
 	mesh := *a.mesh

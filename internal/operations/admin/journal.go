@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -35,9 +37,6 @@ const (
 	lostSuffix      = ".lost"
 )
 
-// maxJournalReaders bounds the memory of the updates that are decoded at once.
-const maxJournalReaders = 8
-
 // updateHash is a registry.UpdateHash in hexadecimal.
 type updateHash string
 
@@ -55,9 +54,8 @@ type journalEntry struct {
 	path string
 	hash registry.UpdateHash
 	// restoreID is the highest in the update, or 0.
-	restoreID   uint64
-	revocations []string
-	groupCount  int
+	restoreID  uint64
+	groupCount int
 }
 
 // confirmation records that the registry log has held an update.
@@ -144,24 +142,37 @@ func (a *Admin) appendIfMissing(index *journalIndex, logSize uint64, partIndex i
 	return nil
 }
 
+func (a *Admin) listUpdatePaths() ([]string, error) {
+	files, err := a.listJournalFiles()
+	var paths []string
+	for _, file := range files {
+		// A name that starts with a dot is a temporary file, or an archiver's metadata.
+		if strings.HasSuffix(file.Name(), journalSuffix) && !strings.HasPrefix(file.Name(), ".") {
+			paths = append(paths, filepath.Join(a.getJournalDirectory(), file.Name()))
+		}
+	}
+	return paths, err
+}
+
 // readJournal fails on a damaged entry, which may have registered an epoch.
 func (a *Admin) readJournal() ([]journalEntry, error) {
-	files, err := a.listJournalFiles()
+	paths, err := a.listUpdatePaths()
 	if err != nil {
 		return nil, err
 	}
-	// A name that starts with a dot is a temporary file, or an archiver's metadata.
-	files = slices.DeleteFunc(files, func(file os.DirEntry) bool {
-		return !strings.HasSuffix(file.Name(), journalSuffix) || strings.HasPrefix(file.Name(), ".")
-	})
-	entries, entryErrors := make([]journalEntry, len(files)), make([]error, len(files))
-	workerCount := min(len(files), maxJournalReaders)
-	parallel.ProcessEach(workerCount, func(worker int) {
-		for index := worker; index < len(files); index += workerCount {
-			entries[index], _, entryErrors[index] = a.readJournalEntry(filepath.Join(a.getJournalDirectory(), files[index].Name()))
-		}
-	})
+	entries, entryErrors := make([]journalEntry, len(paths)), make([]error, len(paths))
+	parallel.ProcessEach(len(paths), func(index int) { entries[index], entryErrors[index] = a.checkJournalEntry(paths[index]) })
 	return entries, cmp.Or(entryErrors...)
+}
+
+// checkJournalEntry is readJournalEntry without decoding a routine update, which is most of the cost.
+func (a *Admin) checkJournalEntry(path string) (journalEntry, error) {
+	signed, err := os.ReadFile(path)
+	if err == nil && bytes.HasSuffix(signed, []byte(registry.RoutineUpdateSuffix)) && a.mesh.Genesis.Anchor.IsAuthentic(signed, new(registry.Update)) {
+		return journalEntry{path: path, hash: registry.HashUpdate(signed)}, nil
+	}
+	entry, _, err := a.readJournalEntry(path)
+	return entry, err
 }
 
 func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, error) {
@@ -174,9 +185,39 @@ func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, e
 		return journalEntry{}, nil, fmt.Errorf("journal entry %s is damaged or from another mesh; take it from a backup, or move it away "+
 			"so that commands fetch it from the mesh if that still has it: %w", path, err)
 	}
-	entry.revocations, entry.groupCount = update.Revocations, update.GroupCount
 	for _, restore := range update.Restores {
 		entry.restoreID = max(entry.restoreID, restore.ID)
 	}
 	return entry, update, nil
+}
+
+// listJournalRevocations returns the revoked names. Of a routine update it reads only the end.
+func (a *Admin) listJournalRevocations() ([]string, error) {
+	paths, err := a.listUpdatePaths()
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, path := range slices.DeleteFunc(paths, isRoutineUpdateFile) {
+		_, update, err := a.readJournalEntry(path)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, update.Revocations...)
+	}
+	return names, nil
+}
+
+// isRoutineUpdateFile is false after an error, which a read of the whole file then reports.
+func isRoutineUpdateFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if _, err := file.Seek(-int64(len(registry.RoutineUpdateSuffix)), io.SeekEnd); err != nil {
+		return false
+	}
+	suffix, err := io.ReadAll(file)
+	return err == nil && string(suffix) == registry.RoutineUpdateSuffix
 }
