@@ -3,6 +3,7 @@ package registry
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
@@ -14,8 +15,6 @@ type definition struct {
 	memberNodes                         [certificate.MaxMembers]lineage.Node
 }
 
-const scalarFieldCount = 3
-
 func newDefinition(committee *Committee, memberNodes []lineage.Node) definition {
 	d := definition{threshold: uint32(committee.Threshold), stripeCount: uint32(committee.getStripeCount())}
 	d.memberCount = uint32(copy(d.memberNodes[:], memberNodes))
@@ -24,34 +23,55 @@ func newDefinition(committee *Committee, memberNodes []lineage.Node) definition 
 
 func (d *definition) getMembers() []lineage.Node { return d.memberNodes[:d.memberCount] }
 
-// getField numbers the scalar fields first, and then the elements of memberNodes.
-func (d *definition) getField(index int) *uint32 {
-	if index < scalarFieldCount {
-		return [...]*uint32{&d.threshold, &d.stripeCount, &d.memberCount}[index]
-	}
-	return (*uint32)(&d.memberNodes[index-scalarFieldCount])
-}
-
-// appendDelta encodes how d differs from base, as varints: a bitmap of the fields
-// that differ, and then the signed difference of each. A new member takes about 5 bytes.
+// appendDelta encodes how d differs from base, as varints. Replacing a member takes
+// about 5 bytes, wherever the new one goes.
+//
+//	bitmap of base's members that are dropped, times 2, plus 1 if the next two fields follow
+//	threshold | stripe count
+//	bitmap of d's members that are inserted | their nodes
 func (d *definition) appendDelta(buffer []byte, base *definition) []byte {
-	var changed uint64
-	for index := range scalarFieldCount + int(max(d.memberCount, base.memberCount)) {
-		if *d.getField(index) != *base.getField(index) {
-			changed |= 1 << index
+	dropped, inserted := uint64(1)<<base.memberCount-1, uint64(0)
+	next := 0
+	for index, node := range d.getMembers() {
+		if offset := slices.Index(base.getMembers()[next:], node); offset >= 0 {
+			dropped &^= 1 << (next + offset)
+			next += offset + 1
+		} else {
+			inserted |= 1 << index
 		}
 	}
-	for buffer = binary.AppendUvarint(buffer, changed); changed != 0; changed &= changed - 1 {
-		index := bits.TrailingZeros64(changed)
-		buffer = binary.AppendVarint(buffer, int64(*d.getField(index))-int64(*base.getField(index)))
+	if d.threshold == base.threshold && d.stripeCount == base.stripeCount {
+		buffer = binary.AppendUvarint(buffer, dropped<<1)
+	} else {
+		for _, field := range [...]uint64{dropped<<1 | 1, uint64(d.threshold), uint64(d.stripeCount)} {
+			buffer = binary.AppendUvarint(buffer, field)
+		}
+	}
+	buffer = binary.AppendUvarint(buffer, inserted)
+	for index, node := range d.getMembers() {
+		if inserted&(1<<index) != 0 {
+			buffer = binary.AppendUvarint(buffer, uint64(node))
+		}
 	}
 	return buffer
 }
 
 // applyDelta consumes one result of appendDelta, whose base is d.
 func (d *definition) applyDelta(reader *varintReader) {
-	for changed := reader.readUnsigned(); changed != 0; changed &= changed - 1 {
-		*d.getField(bits.TrailingZeros64(changed)) += uint32(reader.readSigned())
+	header := reader.readUnsigned()
+	if header&1 != 0 {
+		d.threshold, d.stripeCount = uint32(reader.readUnsigned()), uint32(reader.readUnsigned())
+	}
+	base, kept := d.memberNodes, (uint64(1)<<d.memberCount-1)&^(header>>1)
+	d.memberCount = 0
+	for inserted := reader.readUnsigned(); inserted != 0 || kept != 0; inserted >>= 1 {
+		if inserted&1 != 0 {
+			d.memberNodes[d.memberCount] = lineage.Node(reader.readUnsigned())
+		} else {
+			d.memberNodes[d.memberCount] = base[bits.TrailingZeros64(kept)]
+			kept &= kept - 1
+		}
+		d.memberCount++
 	}
 }
 
@@ -62,9 +82,11 @@ func (d *definition) pack() packedDefinition {
 	return packedDefinition(d.appendDelta(make([]byte, 0, 128), new(definition)))
 }
 
+// unpack returns the zero definition for "".
 func (p packedDefinition) unpack() (d definition) {
-	reader := varintReader(p)
-	d.applyDelta(&reader)
+	if reader := varintReader(p); len(reader) > 0 {
+		d.applyDelta(&reader)
+	}
 	return d
 }
 

@@ -10,7 +10,7 @@ import (
 
 // snapshotFormatVersion must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const snapshotFormatVersion = 2
+const snapshotFormatVersion = 3
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.

@@ -15,7 +15,7 @@ const (
 	// A snapshot is due when the entries since the last one have 1/snapshotRatio of
 	// its size. Snapshots therefore cost a constant factor of the log, and a start
 	// replays little. All nodes take them at the same log sizes.
-	snapshotRatio = 2
+	snapshotRatio = 4
 	// A node writes one chunk per commit, so that no request waits for a whole snapshot.
 	snapshotChunkBytes = 256 << 10
 )
