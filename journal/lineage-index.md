@@ -43,9 +43,17 @@ so a node that loaded a snapshot names the same one. `qcmesh lineage` still trav
 | One family with 6,666 roots | 54 to 81 ms | 0.25 to 0.27 ms | 9 to 11 ms |
 | 11 families, 606 roots each, connected by a node that has a child | 30 to 36 ms | **37 to 38 ms** | 0.9 to 1.0 ms |
 
-STALL
+Five nodes with default settings, the first shape without its connection, 1,000 certificates a second over 2,000 committees and 500 for an unrelated one.
+The figures are the unrelated committee's p99:
+
+| | First use | All resolved | Late parent | Load average |
+|---|--:|--:|--:|--:|
+| Traversal | 82 s | 53 ms | The run timed out | 103 |
+| Index, 30 levels | 41 ms | 37 ms | 41 ms | 92 |
+| Index, 30 levels | 27 ms | 18 ms | 20 ms | 175 |
+| Index, 300 levels | 40 ms | 38 ms | 42 ms | 92 |
 
 ## What is not bounded
 
-The last row. Members that are connected, have eight or more origins each and share none of the lowest eight are still traversed, on the event loop.
+The last shape of the benchmark. Members that are connected, have eight or more origins each and share none of the lowest eight are still traversed, on the event loop.
 Deciding whether two sets are disjoint has no small exact summary, so the remedy would be a traversal in time slices, with requests that wait for it.

@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -37,6 +38,7 @@ func newProofNode(t *testing.T) *proofNode {
 		ID: 6, Genesis: registrytest.NewLog(t, 2).Genesis, Store: emptyStore{}, Environment: n,
 		Random: rand.New(rand.NewPCG(0, 0)), Logger: slog.New(slog.DiscardHandler),
 	}, time.Unix(1, 0))}
+	n.addressBook.book = new(topology.AddressBook)
 	n.loadProofs()
 	return n
 }
