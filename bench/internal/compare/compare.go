@@ -24,14 +24,16 @@ var latencyParts = map[string]struct {
 	rate    int
 	systems []string
 }{
-	"p99-20k": {measureP99Half, 20_000, []string{systemQcmesh, systemPeerPacked, systemPeerPlain, systemReference}},
-	"p99-40k": {measureP99Peak, 40_000, []string{systemQcmesh, systemPeerPacked, systemReference}},
+	"p99-20k": {measureP99Half, 20_000, []string{systemQcmesh, systemCoordinated, systemPeerPacked, systemPeerPlain, systemReference}},
+	"p99-40k": {measureP99Peak, 40_000, []string{systemQcmesh, systemCoordinated, systemPeerPacked, systemReference}},
 }
 
 // initialRates and initialStep start the searches of the first round. They affect
 // only the number of runs. The reference has no entry: its limit is the disk's
 // bandwidth.
-var initialRates = map[string]int{systemQcmesh: 100_000, systemPortable: 40_000, systemPeerPacked: 30_000, systemPeerPlain: 15_000}
+var initialRates = map[string]int{
+	systemQcmesh: 60_000, systemCoordinated: 100_000, systemPortable: 20_000, systemPeerPacked: 30_000, systemPeerPlain: 15_000,
+}
 
 const initialStep = 1.2
 
@@ -153,7 +155,7 @@ func (c *comparison) runTrial(ctx context.Context, t trial) (*harness.Result, er
 	if err != nil {
 		return nil, fmt.Errorf("at %d/s: %w", t.Rate, err)
 	}
-	fmt.Fprintf(c.Progress, "round %d  %-15s  offered %6d/s  achieved %6.0f/s  p50 %7.2f ms  p99 %7.2f ms  CPU %5.1f µs  send lag p99 %.2f ms  unresolved %d\n",
+	fmt.Fprintf(c.Progress, "round %d  %-18s  offered %6d/s  achieved %6.0f/s  p50 %7.2f ms  p99 %7.2f ms  CPU %5.1f µs  send lag p99 %.2f ms  unresolved %d\n",
 		t.Round, t.System, t.Rate, result.AchievedRate, result.P50Ms, result.P99Ms,
 		result.Usage.CPUMicrosecondsPerCertificate, result.SendLag.P99Ms, result.UnresolvedCount)
 	return result, json.NewEncoder(c.RunLog).Encode(struct {

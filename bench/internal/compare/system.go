@@ -18,15 +18,16 @@ import (
 
 // The systems that can be compared.
 const (
-	systemQcmesh     = "qcmesh"
-	systemPortable   = "qcmesh-portable" // without AVX-512
-	systemPeerPacked = "peer-packed"
-	systemPeerPlain  = "peer-plain"
-	systemReference  = "reference"
+	systemQcmesh      = "qcmesh" // with direct votes
+	systemCoordinated = "qcmesh-coordinated"
+	systemPortable    = "qcmesh-portable" // without AVX-512
+	systemPeerPacked  = "peer-packed"
+	systemPeerPlain   = "peer-plain"
+	systemReference   = "reference"
 )
 
 // Systems lists all systems, in the order in which they alternate.
-var Systems = []string{systemQcmesh, systemPeerPacked, systemPortable, systemPeerPlain, systemReference}
+var Systems = []string{systemQcmesh, systemPeerPacked, systemCoordinated, systemPortable, systemPeerPlain, systemReference}
 
 const (
 	nodeCount = 5
@@ -127,7 +128,7 @@ func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory stri
 	if err := waitUntilReady(ctx, directory); err != nil {
 		return nil, err
 	}
-	result, err := r.runLoad(ctx, t, "qcmesh", "load", "--json", "--directory", directory)
+	result, err := r.runLoad(ctx, t, "qcmesh", "load", "--json", "--directory", directory, "--coordinated="+strconv.FormatBool(t.System == systemCoordinated))
 	return result, errors.Join(context.Cause(ctx), err)
 }
 

@@ -66,6 +66,10 @@ var (
 		{series{systemQcmesh, measureRate}, peerVariants, 5},
 		{series{systemQcmesh, measureP99Half}, peerVariants, 0.2},
 		{series{systemQcmesh, measureP99Peak}, []string{systemReference}, 1.5},
+		{series{systemCoordinated, measureCPU}, peerVariants, 0.2},
+		{series{systemCoordinated, measureRate}, peerVariants, 5},
+		{series{systemCoordinated, measureP99Half}, peerVariants, 0.2},
+		{series{systemCoordinated, measureP99Peak}, []string{systemReference}, 1.5},
 		{series{systemPortable, measureCPU}, peerVariants, 0.5},
 	}
 )

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net/http"
 	"sync"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
@@ -27,8 +25,10 @@ type verifyFunc func(*certificate.Certificate) (*certificate.Result, error)
 // connectFunc returns a client of one protocol, which is closed when ctx ends.
 type connectFunc func(b *benchmark, ctx context.Context) (verifyFunc, error)
 
-func (b *benchmark) openClient(ctx context.Context) (*client.Client, error) {
-	opened, err := client.New(b.clientConfig)
+func (b *benchmark) openClient(ctx context.Context, isCoordinated bool) (*client.Client, error) {
+	config := b.clientConfig
+	config.Coordinated = isCoordinated
+	opened, err := client.New(config)
 	if err != nil {
 		return nil, err
 	}
@@ -36,31 +36,32 @@ func (b *benchmark) openClient(ctx context.Context) (*client.Client, error) {
 	return opened, opened.Connect(ctx)
 }
 
+// clientMethod is Verify or VerifyWithReceipt.
+type clientMethod func(*client.Client, context.Context, *certificate.Certificate) (*certificate.Result, error)
+
+func newClientConnector(isCoordinated bool, method clientMethod) connectFunc {
+	return func(b *benchmark, ctx context.Context) (verifyFunc, error) {
+		opened, err := b.openClient(ctx, isCoordinated)
+		return func(signed *certificate.Certificate) (*certificate.Result, error) { return method(opened, ctx, signed) }, err
+	}
+}
+
 func (b *benchmark) connectGoClient(ctx context.Context) (verifyFunc, error) {
-	opened, err := b.openClient(ctx)
-	return func(signed *certificate.Certificate) (*certificate.Result, error) { return opened.Verify(ctx, signed) }, err
+	return newClientConnector(false, (*client.Client).Verify)(b, ctx)
 }
 
 // newFrameConnector uses the Go client's protocol at one node, without hedges or retries.
 func newFrameConnector(node int) connectFunc {
 	return func(b *benchmark, ctx context.Context) (verifyFunc, error) {
-		opened, err := b.openClient(ctx)
+		opened, err := b.openClient(ctx, true)
 		return func(signed *certificate.Certificate) (*certificate.Result, error) {
 			return opened.VerifyAt(ctx, b.clientConfig.Endpoints[node], signed)
 		}, err
 	}
 }
 
-func (b *benchmark) dialGRPC(ctx context.Context) (*grpc.ClientConn, error) {
-	conn, err := grpc.NewClient(b.clientConfig.Endpoints[ownerNode], grpc.WithTransportCredentials(credentials.NewTLS(b.clientConfig.TLS)))
-	if err == nil {
-		context.AfterFunc(ctx, func() { conn.Close() })
-	}
-	return conn, err
-}
-
-func buildRequest(signed *certificate.Certificate) *qcmeshv1.VerifyRequest {
-	return &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(signed)}
+func buildRequest(signed *certificate.Certificate, includeReceipt bool) *qcmeshv1.VerifyRequest {
+	return &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(signed), IncludeReceipt: includeReceipt}
 }
 
 func convertResponse(response *qcmeshv1.VerifyResponse, err error) (*certificate.Result, error) {
@@ -70,16 +71,31 @@ func convertResponse(response *qcmeshv1.VerifyResponse, err error) (*certificate
 	return apiconvert.ResultFromProto(response)
 }
 
-func (b *benchmark) connectGRPCUnary(ctx context.Context) (verifyFunc, error) {
-	conn, err := b.dialGRPC(ctx)
-	return func(signed *certificate.Certificate) (*certificate.Result, error) {
-		response := new(qcmeshv1.VerifyResponse)
-		return convertResponse(response, conn.Invoke(ctx, qcmeshv1connect.VerifierServiceVerifyProcedure, buildRequest(signed), response))
-	}, err
+// stockClient is a client of gRPC or JSON that does not use the Go client's package.
+type stockClient func(ctx context.Context, server target) (verifyFunc, error)
+
+func (connectTo stockClient) connectVia(getTarget targetFunc) connectFunc {
+	return func(b *benchmark, ctx context.Context) (verifyFunc, error) {
+		server, err := getTarget(b, ctx)
+		if err != nil {
+			return nil, err
+		}
+		return connectTo(ctx, server)
+	}
 }
 
-func (b *benchmark) connectGRPCStream(ctx context.Context) (verifyFunc, error) {
-	conn, err := b.dialGRPC(ctx)
+func newUnaryClient(includeReceipt bool) stockClient {
+	return func(ctx context.Context, server target) (verifyFunc, error) {
+		conn, err := server.dialGRPC(ctx)
+		return func(signed *certificate.Certificate) (*certificate.Result, error) {
+			response := new(qcmeshv1.VerifyResponse)
+			return convertResponse(response, conn.Invoke(ctx, qcmeshv1connect.VerifierServiceVerifyProcedure, buildRequest(signed, includeReceipt), response))
+		}, err
+	}
+}
+
+func connectStreamClient(ctx context.Context, server target) (verifyFunc, error) {
+	conn, err := server.dialGRPC(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +109,22 @@ func (b *benchmark) connectGRPCStream(ctx context.Context) (verifyFunc, error) {
 		close(shared.failed)
 	}()
 	return shared.verifyCertificate, nil
+}
+
+// spreadOverConnections uses count clients in round-robin order.
+func spreadOverConnections(count int, connect connectFunc) connectFunc {
+	return func(b *benchmark, ctx context.Context) (_ verifyFunc, err error) {
+		connections := make([]verifyFunc, count)
+		for index := range connections {
+			if connections[index], err = connect(b, ctx); err != nil {
+				return nil, err
+			}
+		}
+		var requestCount atomic.Int64
+		return func(signed *certificate.Certificate) (*certificate.Result, error) {
+			return connections[int(requestCount.Add(1))%count](signed)
+		}, nil
+	}
 }
 
 // sharedStream multiplexes concurrent callers over one VerifyStream call.
@@ -137,26 +169,19 @@ func (s *sharedStream) dispatchResponses() error {
 	}
 }
 
-func newJSONConnector(httpVersion int) connectFunc {
-	return func(b *benchmark, ctx context.Context) (verifyFunc, error) {
-		transport := &http.Transport{TLSClientConfig: b.clientConfig.TLS.Clone(), Protocols: new(http.Protocols), MaxIdleConnsPerHost: highConcurrency}
-		if httpVersion == 1 {
-			transport.Protocols.SetHTTP1(true)
-		} else {
-			transport.Protocols.SetHTTP2(true)
-			transport.MaxConnsPerHost = 1
-		}
-		context.AfterFunc(ctx, transport.CloseIdleConnections)
-		service := qcmeshv1connect.NewVerifierServiceClient(&http.Client{Transport: transport}, "https://"+b.clientConfig.Endpoints[ownerNode], connect.WithProtoJSON())
+func newJSONClient(httpVersion int, includeReceipt bool) stockClient {
+	return func(ctx context.Context, server target) (verifyFunc, error) {
+		httpClient, baseURL := server.newHTTPClient(ctx, httpVersion)
+		service := qcmeshv1connect.NewVerifierServiceClient(httpClient, baseURL, connect.WithProtoJSON())
 		return func(signed *certificate.Certificate) (*certificate.Result, error) {
-			return convertResponse(service.Verify(ctx, buildRequest(signed)))
+			return convertResponse(service.Verify(ctx, buildRequest(signed, includeReceipt)))
 		}, nil
 	}
 }
 
 func (b *benchmark) connectCommand(ctx context.Context) (verifyFunc, error) {
 	return func(signed *certificate.Certificate) (*certificate.Result, error) {
-		input, err := protojson.Marshal(buildRequest(signed))
+		input, err := protojson.Marshal(buildRequest(signed, false))
 		if err != nil {
 			return nil, err
 		}

@@ -59,7 +59,7 @@ func repeatUntilStored(verify verifyFunc) verifyFunc {
 // prepareEvidenceReads checks the whole list once, and expects its first page from
 // every timed request.
 func (b *benchmark) prepareEvidenceReads(ctx context.Context, requestCount int) (load, error) {
-	conn, err := b.dialGRPC(ctx)
+	conn, err := b.getVerifier(ownerNode).dialGRPC(ctx)
 	if err != nil {
 		return load{}, err
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -71,6 +72,8 @@ type benchmark struct {
 	mesh         *deployment.TemporaryMesh
 	admin        *admin.Admin
 	clientConfig client.Config
+	// gateway is nil until a row needs it.
+	gateway *exec.Cmd
 	// committeeCount and roundCount make names and decision keys unique.
 	committeeCount, roundCount int
 	// proofCount is the number of signers that have equivocated.
@@ -109,6 +112,7 @@ func (b *benchmark) runParts(ctx context.Context) (err error) {
 		return err
 	}
 	defer b.admin.Close()
+	defer func() { stopProcess(b.gateway) }()
 	if _, err := b.admin.Apply(ctx, &registry.Update{Drains: []topology.GroupID{1}}); err != nil {
 		return err
 	}

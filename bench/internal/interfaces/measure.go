@@ -2,13 +2,11 @@ package interfaces
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
@@ -52,15 +50,18 @@ func (l load) runWorkers(concurrency int, duration time.Duration) ([]time.Durati
 
 type measurement struct {
 	history.Distribution
-	seconds, cpuSeconds float64
+	seconds float64
+	cpu     cpuTimes
 }
 
 func (m measurement) getRate() float64 { return float64(m.Count) / m.seconds }
 
-func (m measurement) getCPUMicroseconds() float64 { return m.cpuSeconds * 1e6 / float64(m.Count) }
+func (m measurement) getMicrosecondsPerRequest(total time.Duration) float64 {
+	return total.Seconds() * 1e6 / float64(m.Count)
+}
 
 func (b *benchmark) measureLoad(requests load, concurrency int, duration time.Duration) (measurement, error) {
-	cpuBefore, err := b.readCPUTime()
+	cpuBefore, err := b.readCPUTimes()
 	if err != nil {
 		return measurement{}, err
 	}
@@ -70,25 +71,13 @@ func (b *benchmark) measureLoad(requests load, concurrency int, duration time.Du
 		return measurement{}, err
 	}
 	elapsed := time.Since(start)
-	cpuAfter, err := b.readCPUTime()
-	return measurement{history.ComputeDistribution(latencies), elapsed.Seconds(), (cpuAfter - cpuBefore).Seconds()}, err
+	cpuAfter, err := b.readCPUTimes()
+	return measurement{history.ComputeDistribution(latencies), elapsed.Seconds(), cpuAfter.subtract(cpuBefore)}, err
 }
 
-// readCPUTime sums the CPU clocks of all verifiers. The 10 ms ticks of /proc are
-// too coarse for these short measurements.
-func (b *benchmark) readCPUTime() (total time.Duration, err error) {
-	for _, process := range b.mesh.ListProcesses() {
-		clockID := int32(^process.PID()<<3 | 2) // what clock_getcpuclockid(3) returns on Linux
-		var used unix.Timespec
-		if err := unix.ClockGettime(clockID, &used); err != nil {
-			return 0, fmt.Errorf("read the CPU clock of %s: %w", process.ID, err)
-		}
-		total += time.Duration(used.Nano())
-	}
-	return total, nil
+var concurrencyColumns = []string{
+	"1: p50 ms", "1: p99 ms", "1: CPU µs", "128: per second", "128: p99 ms", "128: CPU µs", "Busiest process", "Caller's CPU µs",
 }
-
-var concurrencyColumns = []string{"1: p50 ms", "1: p99 ms", "1: CPU µs", "128: per second", "128: p99 ms", "128: CPU µs"}
 
 // prepareFunc does the untimed work for requestCount requests.
 type prepareFunc func(ctx context.Context, requestCount int) (load, error)
@@ -110,6 +99,10 @@ func (b *benchmark) measureConcurrencies(ctx context.Context, name string, relat
 			return nil, err
 		}
 		many, err := measure(highConcurrency, b.RequestCount)
-		return []float64{one.P50Ms, one.P99Ms, one.getCPUMicroseconds(), many.getRate(), many.P99Ms, many.getCPUMicroseconds()}, err
+		return []float64{
+			one.P50Ms, one.P99Ms, one.getMicrosecondsPerRequest(one.cpu.getServerTotal()),
+			many.getRate(), many.P99Ms, many.getMicrosecondsPerRequest(many.cpu.getServerTotal()),
+			many.getMicrosecondsPerRequest(many.cpu.getBusiestServer()), many.getMicrosecondsPerRequest(many.cpu.caller),
+		}, err
 	})
 }

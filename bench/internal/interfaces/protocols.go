@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/client"
 )
 
 type protocol struct {
@@ -15,19 +16,41 @@ type protocol struct {
 }
 
 var (
+	atOwner      = newVerifierTarget(ownerNode)
+	atNonOwner   = newVerifierTarget(forwardingNode)
+	atGateway    = (*benchmark).startGateway
+	streamClient = stockClient(connectStreamClient)
+
 	frameProtocol     = protocol{"Go client, one verifier", newFrameConnector(ownerNode)}
-	forwardedProtocol = protocol{"Go client, forwarded", newFrameConnector(forwardingNode)}
-	streamProtocol    = protocol{"gRPC stream", (*benchmark).connectGRPCStream}
-	unaryProtocol     = protocol{"gRPC unary", (*benchmark).connectGRPCUnary}
-	jsonHTTP2Protocol = protocol{"JSON, HTTP/2", newJSONConnector(2)}
+	streamProtocol    = protocol{"gRPC stream", streamClient.connectVia(atOwner)}
+	unaryProtocol     = protocol{"gRPC unary", newUnaryClient(false).connectVia(atOwner)}
+	jsonHTTP2Protocol = protocol{"JSON, HTTP/2", newJSONClient(2, false).connectVia(atOwner)}
+
+	protocols = []protocol{
+		{"Go client, direct", (*benchmark).connectGoClient},
+		{"Go client, coordinated", newClientConnector(true, (*client.Client).Verify)},
+		frameProtocol,
+		streamProtocol,
+		unaryProtocol,
+		{"JSON, HTTP/1.1", newJSONClient(1, false).connectVia(atOwner)},
+		jsonHTTP2Protocol,
+		{"JSON, HTTP/2, 4 connections", spreadOverConnections(4, jsonHTTP2Protocol.connect)},
+		{"gRPC unary, 4 connections", spreadOverConnections(4, unaryProtocol.connect)},
+		{"Forwarded, gRPC unary", newUnaryClient(false).connectVia(atNonOwner)},
+		{"Gateway, gRPC stream", streamClient.connectVia(atGateway)},
+		{"Gateway, gRPC unary", newUnaryClient(false).connectVia(atGateway)},
+		{"Gateway, JSON, HTTP/1.1", newJSONClient(1, false).connectVia(atGateway)},
+		{"Gateway, JSON, HTTP/2", newJSONClient(2, false).connectVia(atGateway)},
+		{"Receipt, Go client", requireReceipts(newClientConnector(false, (*client.Client).VerifyWithReceipt))},
+		{"Receipt, gRPC unary", requireReceipts(newUnaryClient(true).connectVia(atOwner))},
+		{"Receipt, JSON, HTTP/1.1", requireReceipts(newJSONClient(1, true).connectVia(atOwner))},
+		{"Receipt, gateway, JSON, HTTP/1.1", requireReceipts(newJSONClient(1, true).connectVia(atGateway))},
+		{"`qcmesh verify`", (*benchmark).connectCommand},
+	}
 )
 
 // measureProtocols sends new certificates of each size through each protocol.
 func (b *benchmark) measureProtocols(ctx context.Context) error {
-	protocols := []protocol{
-		{"Go client", (*benchmark).connectGoClient}, frameProtocol, forwardedProtocol, streamProtocol, unaryProtocol,
-		{"JSON, HTTP/1.1", newJSONConnector(1)}, jsonHTTP2Protocol, {"`qcmesh verify`", (*benchmark).connectCommand},
-	}
 	b.printHeader("New certificate", concurrencyColumns...)
 	for _, size := range []shape{smallShape, largeShape, maximumShape} {
 		committees, err := b.registerWarmWorkload(ctx, size)
@@ -127,7 +150,7 @@ func (b *benchmark) measureGoodput(ctx context.Context, p protocol, supply *cert
 		return err
 	}}, concurrency, duration)
 	supply.unsent = supply.unsent[measured.Count:]
-	return goodput{rate, measured.getCPUMicroseconds(), float64(holdCount.Load()) / float64(measured.Count)}, err
+	return goodput{rate, measured.getMicrosecondsPerRequest(measured.cpu.getServerTotal()), float64(holdCount.Load()) / float64(measured.Count)}, err
 }
 
 func retryHolds(verify verifyFunc, holdCount *atomic.Int64) verifyFunc {

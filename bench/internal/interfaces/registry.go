@@ -69,7 +69,7 @@ func (b *benchmark) measureApply(ctx context.Context, population *registry.Updat
 		return nil, err
 	}
 	_, err = b.storeNewCertificates(ctx, added, 1)
-	return []float64{applied.seconds, applied.cpuSeconds / nodeCount, probes.P50Ms, probes.P99Ms, probes.MaxMs}, err
+	return []float64{applied.seconds, applied.cpu.getServerTotal().Seconds() / nodeCount, probes.P50Ms, probes.P99Ms, probes.MaxMs}, err
 }
 
 // sendProbes sends a new certificate every probeInterval, open-loop, until done is closed.

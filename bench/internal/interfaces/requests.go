@@ -144,7 +144,7 @@ func (b *benchmark) prepareRecordReads(ctx context.Context, committees workload,
 	if err != nil {
 		return load{}, err
 	}
-	conn, err := b.dialGRPC(ctx)
+	conn, err := b.getVerifier(ownerNode).dialGRPC(ctx)
 	if err != nil {
 		return load{}, err
 	}
