@@ -4,7 +4,6 @@
 package api
 
 import (
-	"bytes"
 	"math"
 	"net/http"
 	"time"
@@ -12,8 +11,6 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -85,19 +82,4 @@ var errorWriter = connect.NewErrorWriter()
 // WriteError rejects a request, in the request's own protocol.
 func WriteError(w http.ResponseWriter, r *http.Request, code connect.Code, err error) {
 	_ = errorWriter.Write(w, r, connect.NewError(code, err)) // fails only if the client has gone
-}
-
-// strictJSON is protobuf JSON under the content subtype that it holds. Unlike
-// Connect's default it rejects unknown fields, since a misspelled "round" would
-// otherwise mean round 0, and it writes zero values such as a weight of 0.
-type strictJSON string
-
-func (c strictJSON) Name() string { return string(c) }
-
-func (strictJSON) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
-}
-
-func (strictJSON) Unmarshal(data []byte, message any) error {
-	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), message.(proto.Message))
 }

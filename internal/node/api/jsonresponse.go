@@ -1,0 +1,95 @@
+package api
+
+import (
+	"encoding/base64"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// appendVerifyResponse appends what jsonOutput writes for response, without reflection.
+// TestVerifyResponseHasEveryField fails if the schema gains a field that is missing here.
+func appendVerifyResponse(output []byte, response *qcmeshv1.VerifyResponse) ([]byte, error) {
+	w := jsonWriter{output: output}
+	w.writeEnum(`{"verdict":`, int32(response.Verdict), qcmeshv1.Verdict_name)
+	w.writeEnum(`,"reason":`, int32(response.Reason), qcmeshv1.Reason_name)
+	w.writeString(`,"message":`, response.Message)
+	w.writeInteger(`,"weight":`, int64(response.Weight))
+	w.writeInteger(`,"threshold":`, int64(response.Threshold))
+	writeArray(&w, `,"signers":`, response.Signers, func(signer *qcmeshv1.Signer) {
+		w.writeBytes(`{"publicKey":`, signer.GetPublicKey())
+		w.writeString(`,"id":`, signer.GetId())
+		w.writeEnum(`,"status":`, int32(signer.GetStatus()), qcmeshv1.SignerStatus_name)
+		w.writeString(`,"sharedAncestor":`, signer.GetSharedAncestor())
+		w.writeRaw("}")
+	})
+	writeArray(&w, `,"possiblyAcceptedDigests":`, response.PossiblyAcceptedDigests, func(digest []byte) { w.writeBytes("", digest) })
+	w.writeRaw(`,"historyIncomplete":`, strconv.FormatBool(response.HistoryIncomplete))
+	w.writeInteger(`,"retryAfterMs":`, int64(response.RetryAfterMs))
+	if response.Receipt != nil {
+		w.writeMessage(`,"receipt":`, response.Receipt)
+	}
+	w.writeRaw("}")
+	return w.output, w.err
+}
+
+// jsonWriter appends values, each after a prefix of literal JSON.
+type jsonWriter struct {
+	output []byte
+	// err is the first error. Later writes do not clear it.
+	err error
+}
+
+func (w *jsonWriter) writeRaw(parts ...string) {
+	for _, part := range parts {
+		w.output = append(w.output, part...)
+	}
+}
+
+func (w *jsonWriter) writeInteger(prefix string, value int64) {
+	w.writeRaw(prefix)
+	w.output = strconv.AppendInt(w.output, value, 10)
+}
+
+func (w *jsonWriter) writeEnum(prefix string, value int32, names map[int32]string) {
+	if name, isKnown := names[value]; isKnown {
+		w.writeRaw(prefix, `"`, name, `"`)
+	} else {
+		w.writeInteger(prefix, int64(value))
+	}
+}
+
+func (w *jsonWriter) writeBytes(prefix string, value []byte) {
+	w.writeRaw(prefix, `"`)
+	w.output = append(base64.StdEncoding.AppendEncode(w.output, value), '"')
+}
+
+// writeString leaves escapes and the validation of UTF-8 to protojson.
+func (w *jsonWriter) writeString(prefix, value string) {
+	if isPlainText(value) {
+		w.writeRaw(prefix, `"`, value, `"`)
+	} else {
+		w.writeMessage(prefix, wrapperspb.String(value))
+	}
+}
+
+func (w *jsonWriter) writeMessage(prefix string, message proto.Message) {
+	if w.err == nil {
+		w.writeRaw(prefix)
+		w.output, w.err = jsonOutput.MarshalAppend(w.output, message)
+	}
+}
+
+func writeArray[T any](w *jsonWriter, prefix string, elements []T, writeElement func(T)) {
+	w.writeRaw(prefix, "[")
+	for index, element := range elements {
+		if index > 0 {
+			w.writeRaw(",")
+		}
+		writeElement(element)
+	}
+	w.writeRaw("]")
+}
