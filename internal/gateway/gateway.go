@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"runtime"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
+// heapBallastBytes is an allocation that is never written. It raises the garbage collector's
+// goal by a constant, since a gateway's own heap would be collected every few hundred calls.
+const heapBallastBytes = 32 << 20
+
 // service implements qcmesh.v1.VerifierService.
 type service struct {
 	api.Verifier
@@ -32,6 +37,7 @@ type service struct {
 // to be reachable when it starts. It closes listener. logger must not block.
 func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
 	defer listener.Close()
+	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	mesh, err := client.New(config)
 	if err != nil {
 		return err
@@ -59,7 +65,7 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 		api.Shutdown(server)
 	})
 	logger.Info("listening", "network", listener.Addr().Network(), "address", listener.Addr().String())
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(bufferingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -16,7 +16,7 @@ import (
 )
 
 // httpConnectionMemoryBytes is for the goroutines and the TLS and HTTP buffers of a connection.
-const httpConnectionMemoryBytes = 48 << 10
+const httpConnectionMemoryBytes = 80 << 10
 
 // httpConnection is an authenticated connection of the API port that carries HTTP.
 // net/http gets its plaintext, so that the policy sees each byte before it is parsed.
@@ -69,7 +69,7 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 		costPerByte = admission.CostCopiedByte // registry updates are large, and opaque to the API
 	}
 	admitted := &httpConnection{
-		MeteredConn: api.NewMeteredConn(conn, account, costPerByte), account: account,
+		MeteredConn: api.NewMeteredConn(api.CoalesceWrites(conn), account, costPerByte), account: account,
 		credential: credential{Identity: caller, leaf: leaf, replaceAt: transport.ChooseReplacementTime(time.Now(), leaf.NotAfter), err: err},
 	}
 	abort := func() {

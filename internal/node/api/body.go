@@ -14,6 +14,9 @@ const (
 	memoryPerBodyByte = 2
 	// bodyOverheadBytes is for a gRPC envelope, and for gzip's framing of incompressible data.
 	bodyOverheadBytes = 1 << 10
+	// initialBodyBytes takes a usual request in one read. Over HTTP/2, each read wakes the
+	// goroutine of the connection.
+	initialBodyBytes = 2 << 10
 )
 
 var errMemoryDenied = errors.New("the identity's share of memory is used")
@@ -33,7 +36,8 @@ type bufferedBody struct {
 func (c *Caller) readBody(source io.ReadCloser, maxBytes int) *bufferedBody {
 	body := &bufferedBody{caller: c}
 	limited := http.MaxBytesReader(nil, source, int64(maxBytes+bodyOverheadBytes))
-	content, err := io.ReadAll(readerFunc(func(buffer []byte) (int, error) {
+	content := bytes.NewBuffer(make([]byte, 0, initialBodyBytes))
+	_, err := content.ReadFrom(readerFunc(func(buffer []byte) (int, error) {
 		count, err := limited.Read(buffer)
 		if count > 0 && !c.Acquire(admission.Memory, memoryPerBodyByte*count) {
 			return 0, errMemoryDenied
@@ -41,7 +45,7 @@ func (c *Caller) readBody(source io.ReadCloser, maxBytes int) *bufferedBody {
 		body.memoryBytes += memoryPerBodyByte * count
 		return count, err
 	}))
-	body.content.Reset(content)
+	body.content.Reset(content.Bytes())
 	body.err, body.isDenied = err, errors.Is(err, errMemoryDenied)
 	return body
 }

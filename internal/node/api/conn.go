@@ -52,9 +52,11 @@ func (c *MeteredConn) Write(data []byte) (int, error) {
 }
 
 // CloseWrite lets net/http end a response cleanly while the client is still sending.
-func (c *MeteredConn) CloseWrite() error {
-	if conn, canClose := c.Conn.(interface{ CloseWrite() error }); canClose {
-		return conn.CloseWrite()
+func (c *MeteredConn) CloseWrite() error { return closeWrite(c.Conn) }
+
+func closeWrite(conn net.Conn) error {
+	if halfCloser, canClose := conn.(interface{ CloseWrite() error }); canClose {
+		return halfCloser.CloseWrite()
 	}
 	return nil
 }
