@@ -161,7 +161,7 @@ func requireDecoded(frame []byte, err error) {
 
 func (c *connection) pushRequest(handle func(*process)) {
 	c.push(&c.toServer, func() {
-		if c.server == nil {
+		if c.server == nil || !c.server.isRunning() { // a stopped forwarder is not told of a crash
 			c.reset()
 		} else {
 			handle(c.server)
