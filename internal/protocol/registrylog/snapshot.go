@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -76,6 +77,7 @@ type snapshotState struct {
 	unsaved           []byte
 	unsavedCheckpoint registry.Checkpoint
 	writtenByteCount  int
+	writtenHash       hash.Hash
 	// chunkEnd is the store position after the last chunk written.
 	chunkEnd storage.Position
 }
@@ -135,7 +137,7 @@ func (l *Log) takeSnapshotIfDue(entryByteCount int) {
 		return
 	}
 	s.unsaved = state.AppendSnapshot(make([]byte, 0, s.lastByteCount+s.entryByteCount))
-	s.unsavedCheckpoint, s.writtenByteCount = state.Checkpoint(), 0
+	s.unsavedCheckpoint, s.writtenByteCount, s.writtenHash = state.Checkpoint(), 0, sha256.New()
 	s.lastByteCount, s.entryByteCount = len(s.unsaved), 0
 }
 
@@ -147,10 +149,12 @@ func (l *Log) saveSnapshot() {
 	}
 	header := SnapshotHeader{Checkpoint: s.unsavedCheckpoint, ByteCount: len(s.unsaved), slot: 1 - s.saved.slot}
 	end := min(s.writtenByteCount+snapshotChunkBytes, len(s.unsaved))
-	h.PutUnreported(header.getChunkKey(s.writtenByteCount), 0, rawValue(s.unsaved[s.writtenByteCount:end]))
+	chunk := s.unsaved[s.writtenByteCount:end]
+	h.PutUnreported(header.getChunkKey(s.writtenByteCount), 0, rawValue(chunk))
+	s.writtenHash.Write(chunk)
 	s.writtenByteCount, s.chunkEnd = end, h.Store.GetEnd()
 	if end == len(s.unsaved) {
-		header.Digest = sha256.Sum256(s.unsaved)
+		s.writtenHash.Sum(header.Digest[:0])
 		h.PutUnreported(snapshotHeaderKey, 0, &header)
 		s.saved, s.unsaved = header, nil
 	}
