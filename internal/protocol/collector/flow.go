@@ -85,7 +85,9 @@ func (c *Collector) adjustWindow(f *flow, load clientwire.Load) {
 		return
 	}
 	f.failure, f.pauseCount = outcome{}, f.pauseCount/2
-	if load != clientwire.LoadNormal {
+	if load == clientwire.LoadShed {
+		f.window = max(min(f.window, float64(f.openCount))/2, 1)
+	} else if load != clientwire.LoadNormal {
 		f.window = max(min(f.window, float64(f.openCount+1))-windowDecrease, 1)
 	} else if f.window < initialWindow || float64(f.openCount) > f.window/2 {
 		f.window = min(f.window+windowIncrease, maxWindow)

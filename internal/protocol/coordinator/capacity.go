@@ -10,7 +10,7 @@ import (
 const (
 	// The mean times to a majority that the two limits maintain. They are long
 	// enough for full batches, and far below RequestTimeout.
-	softTargetLatency  = 300 * time.Millisecond
+	softTargetLatency  = 200 * time.Millisecond
 	hardTargetLatency  = 600 * time.Millisecond
 	adjustmentInterval = 200 * time.Millisecond
 	minLimit           = 64

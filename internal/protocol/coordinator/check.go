@@ -17,6 +17,8 @@ const (
 	minSplitBatchSize = 8
 	maxBatchSize      = 64
 	pipelineDepth     = 2
+	// maxPipelineDelayCount bounds the requests that wait although a worker is free.
+	maxPipelineDelayCount = 4 * maxBatchSize
 )
 
 const (
@@ -75,7 +77,7 @@ func (c *Coordinator) getMinBatchSize() int {
 	if c.host.IsDue(c.queue.earliestDeadline.Add(-resendInterval)) {
 		return 0
 	}
-	return min(c.inFlightCount/pipelineDepth, 4*maxBatchSize)
+	return min(c.inFlightCount/pipelineDepth, maxPipelineDelayCount)
 }
 
 // startChecks hands the queued requests to free workers.
@@ -87,7 +89,10 @@ func (c *Coordinator) startChecks() {
 		size := min(max(c.queue.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.queue.queuedCount)
 		b := popLast(&c.batches)
 		for checkCount := checksPerTurn * c.queue.countTurns(); checkCount > 0 && len(b.operations) < size; {
-			o := c.queue.dequeue()
+			o := c.dequeueInTime()
+			if o == nil {
+				continue // more than a batch remains
+			}
 			checkCount -= len(o.Certificate.Signatures) + checksPerProof*len(o.Repair.Proofs)
 			o.accused, o.isInFlight = o.epoch.Accused, true
 			c.inFlightCount++

@@ -42,6 +42,8 @@ type Request struct {
 	// gets only holds. Repair belongs to such a request.
 	Voter  Voter
 	Repair clientwire.Repair
+	// AttemptID is the same at all owners that are asked for one vote.
+	AttemptID uint64
 	// IncludeReceipt has the owner sign its vote. A receipt needs a majority of such
 	// votes, so a request for a verdict is redirected.
 	IncludeReceipt bool
@@ -209,7 +211,8 @@ func (c *Coordinator) admit(request *Request, sender *client, epoch *registry.Ep
 		return
 	}
 	key := storage.Key{Space: epoch.ID, Round: request.Certificate.Round}
-	permit, exceeded := c.queue.acquire(key, sender)
+	priority := request.computePriority(c.host.Now)
+	permit, exceeded := c.queue.acquire(key, sender, priority)
 	if exceeded != limitNone {
 		c.shedRequest(request, sender.account, exceeded)
 		return
@@ -218,20 +221,8 @@ func (c *Coordinator) admit(request *Request, sender *client, epoch *registry.Ep
 		c.idle = append(c.idle, new(operation))
 	}
 	o := popLast(&c.idle)
-	o.Request, o.epoch, o.permit, o.deadline = request, epoch, permit, arrival.Add(RequestTimeout)
+	o.Request, o.epoch, o.permit, o.priority, o.deadline = request, epoch, permit, priority, arrival.Add(RequestTimeout)
 	c.queue.enqueue(o)
-}
-
-// shedRequest holds a request that exceeded a limit. A hold for a sprayed key is
-// charged at its real cost only, so that it does not delay the client's other keys.
-func (c *Coordinator) shedRequest(request *Request, account *admission.Account, exceeded limit) {
-	request.IsOverClientLimit = exceeded == limitClient
-	if request.IsOverClientLimit {
-		account.ChargeAlways(c.host.Now, admission.CostShed)
-	} else {
-		account.Charge(c.host.Now, admission.CostReply)
-	}
-	request.Responder.Respond(c.buildHold(certificate.ReasonOverloaded))
 }
 
 func popLast[T any](values *[]T) T {
@@ -276,7 +267,7 @@ func (c *Coordinator) recycleOperation(o *operation) {
 // processors, disks and the network.
 func (c *Coordinator) sampleLatency(o *operation) {
 	if o.isInFlight && !o.permit.isRepeat {
-		c.queue.capacity.addSample(RequestTimeout-o.WaitTime-o.deadline.Sub(c.host.Now), c.queue.openCount)
+		c.queue.capacity.addSample(o.getAge(c.host.Now), c.queue.openCount)
 	}
 }
 

@@ -34,6 +34,7 @@ type operation struct {
 	index    int
 	epoch    *registry.Epoch
 	permit   permit
+	priority priority
 	deadline time.Time
 	next     *operation
 	// accused is epoch.Accused at the start of the signature check.

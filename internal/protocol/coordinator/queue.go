@@ -79,9 +79,14 @@ func (r *requestQueue) getClient(identity string) *client {
 	return sender
 }
 
-func (r *requestQueue) acquire(key storage.Key, sender *client) (p permit, exceeded limit) {
+func (r *requestQueue) acquire(key storage.Key, sender *client, rank priority) (p permit, exceeded limit) {
 	account := sender.account
-	if account.GetHeld(admission.Certificates) >= account.GetCertificateShare(r.capacity.hardLimit) {
+	// In the upper half of the hard limit, which takes several clients, low priorities meet it first.
+	hardLimit := r.capacity.hardLimit
+	if lowered := interpolate(hardLimit/2, hardLimit, rank); r.openCount > lowered {
+		hardLimit = lowered
+	}
+	if account.GetHeld(admission.Certificates) >= account.GetCertificateShare(hardLimit) {
 		return p, limitClient
 	}
 	keyCount := r.keys[key]

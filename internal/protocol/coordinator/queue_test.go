@@ -13,7 +13,7 @@ func newTestQueue() requestQueue { return newRequestQueue(admission.NewPolicy(ad
 
 // admitRequest returns the queued operation, or nil if the request is held.
 func admitRequest(a *requestQueue, round int, client string) *operation {
-	permit, exceeded := a.acquire(storage.Key{Round: uint64(round)}, a.getClient(client))
+	permit, exceeded := a.acquire(storage.Key{Round: uint64(round)}, a.getClient(client), 1)
 	if exceeded != limitNone {
 		return nil
 	}

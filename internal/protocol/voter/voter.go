@@ -91,6 +91,7 @@ func (v *Voter) handleVoteRequest(session Session, m *clientwire.VoteRequest) {
 	spareSignatures := b.Certificate.Signatures
 	*b = ballot{voter: v, session: session, id: m.ID}
 	b.Request = coordinator.Request{Certificate: m.Certificate, Repair: m.Repair, IncludeReceipt: m.IncludeReceipt, Client: client, Responder: b, Voter: b}
+	b.AttemptID = uint64(m.ID)
 	m.Certificate.Signatures, m.Repair.Proofs = spareSignatures, nil // the decoder must not overwrite the ballot's
 	v.coordinator.Verify(&b.Request)
 }

@@ -1,0 +1,61 @@
+package coordinator
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// holdRecorder notes the round of a request that is held.
+type holdRecorder struct {
+	Responder
+	Voter
+	round uint64
+	held  map[uint64]bool
+}
+
+func (r holdRecorder) Respond(*certificate.Result) { r.held[r.round] = true }
+
+const backlogLength = 2000
+
+// listHeldRounds returns what an owner holds of a backlog that has waited for age.
+func listHeldRounds(now time.Time, clientCount int, age time.Duration) map[uint64]bool {
+	c, held := New(&host.Host{Now: now}, nil, nil, Config{}), make(map[uint64]bool)
+	for round := range uint64(backlogLength) {
+		recorder := holdRecorder{round: round, held: held}
+		request := &Request{Certificate: certificate.Certificate{Key: certificate.Key{Round: round}}, Responder: recorder, Voter: recorder, AttemptID: 7}
+		rank := request.computePriority(now)
+		permit, _ := c.queue.acquire(storage.Key{Round: round}, c.queue.getClient(fmt.Sprint("client-", int(round)%clientCount)), rank)
+		c.queue.enqueue(&operation{Request: request, epoch: new(registry.Epoch), permit: permit, priority: rank, deadline: now.Add(RequestTimeout - age)})
+	}
+	for c.queue.queuedCount > 0 {
+		c.dequeueInTime()
+	}
+	return held
+}
+
+func TestOwnersWithUnequalBacklogsHoldNestedSets(t *testing.T) {
+	now, span := time.Unix(1_800_000_000, 0), maxQueueTime-minQueueTime
+	fewer := listHeldRounds(now, 100, minQueueTime+span/2)
+	more := listHeldRounds(now.Add(time.Hour), 100, minQueueTime+span*3/4)
+	if len(fewer) < backlogLength*2/5 || len(more) > backlogLength*4/5 {
+		t.Fatalf("the owners hold %d and %d of %d requests, expected about half and three quarters", len(fewer), len(more), backlogLength)
+	}
+	for round := range fewer {
+		if !more[round] {
+			t.Fatalf("round %d is held only by the owner with the shorter backlog", round)
+		}
+	}
+}
+
+func TestBacklogIsKeptIfItIsShortOrHasOneClient(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	if count := len(listHeldRounds(now, 100, minQueueTime-1)) + len(listHeldRounds(now, 1, time.Second)); count != 0 {
+		t.Errorf("%d requests are held, expected none", count)
+	}
+}
