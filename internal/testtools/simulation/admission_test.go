@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+func TestSealedKeysAreRefusedBeyondTheirWriteQuota(t *testing.T) {
+	runScenario(t, 1, 1, func(s *scenario) {
+		const keyCount, maxRecordCount = 2500, 1500
+		p := s.nodes[0].getProcess()
+		s.expectVerdict(p.submit(certificateX), certificate.VerdictAccept)
+		s.applyUpdate(&registry.Update{Seals: buildPruneUpdate(registry.AllRounds).Seals})
+		sealed := certificateY
+		for range keyCount / 100 {
+			var calls []*call
+			for range 100 {
+				sealed.key.Round++
+				calls = append(calls, p.submit(sealed))
+			}
+			for _, c := range calls {
+				s.requireReason(c, certificate.ReasonSealed)
+			}
+		}
+		records, _, err := host.ScanRecords(p.verifier.Store, []storage.Summary{}, 0, p.verifier.GetDurableEnd(), 2*keyCount)
+		if err != nil || len(records) > maxRecordCount {
+			s.t.Fatalf("%d sealed keys left %d records and error %v, expected at most %d records", keyCount, len(records), err, maxRecordCount)
+		}
+		// A known key still reports its acceptance, and still yields evidence.
+		if listed := s.requireReason(p.submit(certificateY), certificate.ReasonSealed).PossiblyAcceptedDigests; len(listed) != 1 {
+			s.t.Fatalf("the refusal of the accepted key lists %v, expected its digest", listed)
+		}
+		s.expectQuarantined(certificateX.valid & certificateY.valid)
+	})
+}
