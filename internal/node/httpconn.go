@@ -15,15 +15,21 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
-// httpConnectionMemoryBytes is for the goroutines and the TLS and HTTP buffers of a connection.
-const httpConnectionMemoryBytes = 80 << 10
+// getConnectionMemory returns the bytes for the goroutines and the TLS and HTTP buffers of conn.
+func getConnectionMemory(conn *tls.Conn) int {
+	if conn.ConnectionState().NegotiatedProtocol == "h2" {
+		return 80 << 10
+	}
+	return 32 << 10
+}
 
 // httpConnection is an authenticated connection of the API port that carries HTTP.
 // net/http gets its plaintext, so that the policy sees each byte before it is parsed.
 type httpConnection struct {
 	*api.MeteredConn
-	account    *admission.Account
-	credential credential
+	account     *admission.Account
+	memoryBytes int
+	credential  credential
 	// expiry closes the connection with its certificate. Only idle connections and streams last that long.
 	expiry *time.Timer
 }
@@ -69,19 +75,19 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 		costPerByte = admission.CostCopiedByte // registry updates are large, and opaque to the API
 	}
 	admitted := &httpConnection{
-		MeteredConn: api.NewMeteredConn(api.CoalesceWrites(conn), account, costPerByte), account: account,
+		MeteredConn: api.NewMeteredConn(api.CoalesceWrites(conn), account, costPerByte), account: account, memoryBytes: getConnectionMemory(conn),
 		credential: credential{Identity: caller, leaf: leaf, replaceAt: transport.ChooseReplacementTime(time.Now(), leaf.NotAfter), err: err},
 	}
 	abort := func() {
 		conn.NetConn().Close() // first, because writing the TLS alert may block
 		admitted.Close()
 	}
-	if !account.Acquire(admission.Memory, httpConnectionMemoryBytes) {
+	if !account.Acquire(admission.Memory, admitted.memoryBytes) {
 		abort()
 		return nil
 	}
 	if !s.connections.addConnection(&trackedConnection{conn: admitted, account: account, maxIdle: maxIdlePerIdentity, close: abort}) {
-		account.Release(admission.Memory, httpConnectionMemoryBytes)
+		account.Release(admission.Memory, admitted.memoryBytes)
 		return nil
 	}
 	admitted.expiry = time.AfterFunc(time.Until(leaf.NotAfter), func() { admitted.Close() })
@@ -99,7 +105,7 @@ func (s *server) trackHTTPConnection(conn net.Conn, state http.ConnState) {
 	case state == http.StateClosed:
 		s.connections.removeConnection(conn)
 		admitted.expiry.Stop()
-		admitted.account.Release(admission.Memory, httpConnectionMemoryBytes)
+		admitted.account.Release(admission.Memory, admitted.memoryBytes)
 		s.clientConnectionCount.Add(-1)
 	}
 }
