@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -125,38 +124,4 @@ func newEvidenceVerifyCommand(global *globalOptions) *cobra.Command {
 	}
 	command.Flags().StringVar(&meshName, "mesh", "", "also require this mesh name")
 	return command
-}
-
-func newExposureCommand(global *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "exposure --signer SIGNER",
-		Short: "List the possibly accepted releases that carry a signer",
-		Long: "List the possibly accepted releases that carry a signer, each with the weight that remains without\n" +
-			"it and without all signers with evidence. The exit status is 3 if the list is incomplete.",
-		Args: cobra.NoArgs,
-	}
-	signer := command.Flags().String("signer", "", signerFlagUsage)
-	requireFlags(command, "signer")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		exposure, err := mesh.FetchExposure(ctx, *signer)
-		if err != nil {
-			return err
-		}
-		return global.printAnswer(!exposure.Incomplete, exitHold, exposure, func(w io.Writer) { printExposure(w, exposure) })
-	})
-}
-
-func printExposure(w io.Writer, exposure *admin.Exposure) {
-	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tROUND\tHEAD DIGEST\tREMAINING WEIGHT\tTHRESHOLD\tTIME\tCLIENT")
-	for _, release := range exposure.Releases {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\n", release.Committee, release.Epoch, release.Round, release.HeadDigest,
-			release.RemainingWeight, release.Threshold, release.Time.Format(time.RFC3339), release.Client)
-	}
-	fmt.Fprintf(w, "%d possibly accepted releases carry %s.\n", len(exposure.Releases), exposure.Signer)
-	for _, group := range exposure.IncompleteGroups {
-		fmt.Fprintf(w, "The list is incomplete: no majority of group %d answered.\n", group)
-	}
-	for _, epoch := range exposure.IncompleteEpochs {
-		fmt.Fprintf(w, "The list is incomplete: committee %q epoch %d was pruned or restored.\n", epoch.Committee, epoch.Epoch)
-	}
 }

@@ -101,7 +101,7 @@ func TestFactsAboutCompactedEpochsOpenBarriersWithoutGroups(t *testing.T) {
 		[]registry.Barrier{buildBarrier(2, 6), buildBarrier(3, 6, usd), buildBarrier(4, 7), buildBarrier(5, 8)})
 	log.CompleteBarriers()
 	checkEqual(t, "Quarantined", compacted.Quarantined, bitset.Only(0)|bitset.Only(2))
-	checkEqual(t, "committees of c", log.ListCommitteesOfSigner(registrytest.DerivePublicKey("c")), []string{"eur", "usd"})
+	checkEqual(t, "committees of c", log.ListCommitteesOfSigners(registrytest.DerivePublicKey("c")), []string{"eur", "usd"})
 	checkEqual(t, "usage", log.GetGroupUsage(eur.Stripes[0]), registry.GroupUsage{EpochCount: 1})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
@@ -47,10 +48,16 @@ func (s *State) ListEpochNumbers(name string) []uint64 {
 	return numbers
 }
 
-// ListCommitteesOfSigner returns the names of the committees in which publicKey
+// ListCommitteesOfSigners returns the names of the committees in which any of publicKeys
 // has been a member in any epoch. It reads all compacted epochs, so it is for tools.
-func (s *State) ListCommitteesOfSigner(publicKey certificate.PublicKey) []string {
-	selection, isSelected := s.selectSigner(publicKey), make([]bool, len(s.epochs.committees))
+func (s *State) ListCommitteesOfSigners(publicKeys ...certificate.PublicKey) []string {
+	var nodes []lineage.Node
+	for _, publicKey := range publicKeys {
+		if node, found := s.graph.FindSigner(publicKey); found {
+			nodes = append(nodes, node)
+		}
+	}
+	selection, isSelected := s.selectSigners(nodes), make([]bool, len(s.epochs.committees))
 	selection.visitRows(func(row *epochRow) { isSelected[row.committee] = true })
 	var names []string
 	for index := range s.epochs.committees {

@@ -96,15 +96,20 @@ func (p *markPartition) readJoined() (map[markID]*qcmeshv1.EpochMark, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		id := markID{mark.EpochId, mark.Round, string(mark.HeadDigest)}
-		if known := joined[id]; known != nil {
-			mark.MemberBits |= known.MemberBits
-			if known.UnixTimeMs <= mark.UnixTimeMs {
-				mark.UnixTimeMs, mark.Client = known.UnixTimeMs, known.Client
-			}
-		}
-		joined[id] = mark
+		joinMark(joined, mark)
 	}
+}
+
+// joinMark stores mark in joined, with the earliest time and client, and all members.
+func joinMark(joined map[markID]*qcmeshv1.EpochMark, mark *qcmeshv1.EpochMark) {
+	id := markID{mark.EpochId, mark.Round, string(mark.HeadDigest)}
+	if known := joined[id]; known != nil {
+		mark.MemberBits |= known.MemberBits
+		if known.UnixTimeMs <= mark.UnixTimeMs {
+			mark.UnixTimeMs, mark.Client = known.UnixTimeMs, known.Client
+		}
+	}
+	joined[id] = mark
 }
 
 func (s *markSet) close() {

@@ -117,9 +117,14 @@ func buildEpochScan(state *registry.State, epochs []SupersededEpoch) (*qcmeshv1.
 	for _, epoch := range epochs {
 		isSelected[epoch.id] = true
 	}
+	return buildRangeScan(state, func(id uint32) bool { return isSelected[id] })
+}
+
+// buildRangeScan is buildEpochScan for the epochs whose IDs satisfy isSelected.
+func buildRangeScan(state *registry.State, isSelected func(id uint32) bool) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
 	request, hasStripe := &qcmeshv1.ScanMarksRequest{MinLogSize: state.Size()}, make([]bool, state.GroupCount())
 	for id, placement := range state.GetPlacements(0) {
-		if !isSelected[id] {
+		if !isSelected(id) {
 			continue
 		}
 		for _, group := range placement.Stripes {
