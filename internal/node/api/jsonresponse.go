@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"strconv"
 
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -26,14 +25,51 @@ func appendVerifyResponse(output []byte, response *qcmeshv1.VerifyResponse) ([]b
 		w.writeString(`,"sharedAncestor":`, signer.GetSharedAncestor())
 		w.writeRaw("}")
 	})
-	writeArray(&w, `,"possiblyAcceptedDigests":`, response.PossiblyAcceptedDigests, func(digest []byte) { w.writeBytes("", digest) })
+	w.writeBytesArray(`,"possiblyAcceptedDigests":`, response.PossiblyAcceptedDigests)
 	w.writeRaw(`,"historyIncomplete":`, strconv.FormatBool(response.HistoryIncomplete))
 	w.writeInteger(`,"retryAfterMs":`, int64(response.RetryAfterMs))
 	if response.Receipt != nil {
-		w.writeMessage(`,"receipt":`, response.Receipt)
+		w.writeReceipt(response.Receipt)
 	}
 	w.writeRaw("}")
 	return w.output, w.err
+}
+
+func (w *jsonWriter) writeReceipt(receipt *qcmeshv1.Receipt) {
+	w.writeInteger(`,"receipt":{"version":`, int64(receipt.Version))
+	w.writeString(`,"mesh":`, receipt.Mesh)
+	w.writeBytes(`,"genesisHash":`, receipt.GenesisHash)
+	w.writeInteger(`,"replicas":`, int64(receipt.Replicas))
+	w.writeString(`,"committee":`, receipt.Committee)
+	w.writeUint64(`,"epoch":`, receipt.Epoch)
+	w.writeUint64(`,"round":`, receipt.Round)
+	w.writeBytes(`,"headDigest":`, receipt.HeadDigest)
+	w.writeInteger(`,"threshold":`, int64(receipt.Threshold))
+	w.writeBytesArray(`,"signers":`, receipt.Signers)
+	w.writeString(`,"client":`, receipt.Client)
+	writeArray(w, `,"votes":`, receipt.Votes, w.writeVote)
+	w.writeRaw("}")
+}
+
+func (w *jsonWriter) writeVote(vote *qcmeshv1.ReceiptVote) {
+	w.writeInteger(`{"node":`, int64(vote.Node))
+	w.writeUint64(`,"keyGeneration":`, vote.KeyGeneration)
+	w.writeRaw(`,"unixTimeUs":"`, strconv.FormatInt(vote.UnixTimeUs, 10), `"`)
+	w.writeUint64(`,"registrySize":`, vote.RegistrySize)
+	w.writeBytes(`,"registryHead":`, vote.RegistryHead)
+	writeArray(w, `,"owners":`, vote.Owners, func(owner *qcmeshv1.OwnerState) {
+		w.writeUint64(`{"incarnation":`, owner.Incarnation)
+		w.writeUint64(`,"minKeyGeneration":`, owner.MinKeyGeneration)
+		w.writeRaw("}")
+	})
+	w.writeInteger(`,"leafIndex":`, int64(vote.LeafIndex))
+	w.writeInteger(`,"leafCount":`, int64(vote.LeafCount))
+	w.writeBytesArray(`,"path":`, vote.Path)
+	w.writeBytes(`,"signature":`, vote.Signature)
+	w.writeBytes(`,"signingKey":`, vote.SigningKey)
+	w.writeBytes(`,"keySignature":`, vote.KeySignature)
+	w.writeBytes(`,"nodeCertificate":`, vote.NodeCertificate)
+	w.writeRaw("}")
 }
 
 // jsonWriter appends values, each after a prefix of literal JSON.
@@ -54,6 +90,12 @@ func (w *jsonWriter) writeInteger(prefix string, value int64) {
 	w.output = strconv.AppendInt(w.output, value, 10)
 }
 
+// writeUint64 writes a string, as the protobuf mapping requires.
+func (w *jsonWriter) writeUint64(prefix string, value uint64) {
+	w.writeRaw(prefix, `"`)
+	w.output = append(strconv.AppendUint(w.output, value, 10), '"')
+}
+
 func (w *jsonWriter) writeEnum(prefix string, value int32, names map[int32]string) {
 	if name, isKnown := names[value]; isKnown {
 		w.writeRaw(prefix, `"`, name, `"`)
@@ -71,16 +113,14 @@ func (w *jsonWriter) writeBytes(prefix string, value []byte) {
 func (w *jsonWriter) writeString(prefix, value string) {
 	if isPlainText(value) {
 		w.writeRaw(prefix, `"`, value, `"`)
-	} else {
-		w.writeMessage(prefix, wrapperspb.String(value))
+	} else if w.err == nil {
+		w.writeRaw(prefix)
+		w.output, w.err = jsonOutput.MarshalAppend(w.output, wrapperspb.String(value))
 	}
 }
 
-func (w *jsonWriter) writeMessage(prefix string, message proto.Message) {
-	if w.err == nil {
-		w.writeRaw(prefix)
-		w.output, w.err = jsonOutput.MarshalAppend(w.output, message)
-	}
+func (w *jsonWriter) writeBytesArray(prefix string, values [][]byte) {
+	writeArray(w, prefix, values, func(value []byte) { w.writeBytes("", value) })
 }
 
 func writeArray[T any](w *jsonWriter, prefix string, elements []T, writeElement func(T)) {
