@@ -82,6 +82,7 @@ func newRootCommand() *cobra.Command {
 		newEvidenceCommand(global),
 		newTopologyCommand(global),
 		newIdentityCommand(global),
+		newAuthorityCommand(global),
 		newRestoreCommand(global),
 	)
 	return root

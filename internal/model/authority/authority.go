@@ -1,7 +1,7 @@
 // Package authority signs and opens the documents that only the mesh's
 // authority may issue: registry updates, address books and restore orders.
 //
-// A signed document is
+// In generation 0, before the mesh has a recovery key, a signed document is
 //
 //	64-byte Ed25519 signature | body
 //
@@ -10,9 +10,17 @@
 //	signing domain | "\n" | mesh name | "\n" | SHA-256(body)
 //
 // The domain names the document's type and format version.
+//
+// In later generations the document starts with an envelope that authorizes its key,
+//
+//	"qcmesh/signed/v2" | 1-byte link count | 128-byte links (chain.go)
+//
+// and the signed message ends with SHA-256(envelope). Whoever opens one document of
+// a generation therefore learns of that generation.
 package authority
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -52,41 +60,67 @@ type Anchor struct {
 type Signer struct {
 	Mesh       string
 	PrivateKey ed25519.PrivateKey
+	// Chain authorizes PrivateKey. It is empty in generation 0.
+	Chain Chain
 }
 
-// Anchor returns the public half of the signer.
+// Anchor returns the public half of a signer that has the mesh's first key.
 func (s Signer) Anchor() Anchor {
-	return Anchor{Mesh: s.Mesh, PublicKey: certificate.PublicKey(s.PrivateKey.Public().(ed25519.PublicKey))}
+	return Anchor{Mesh: s.Mesh, PublicKey: GetPublicKey(s.PrivateKey)}
 }
 
 // Sign encodes and signs document. Equal documents give equal bytes.
 func (s Signer) Sign(document Document) Signed {
-	signed := codec.Append(make([]byte, ed25519.SignatureSize), document)
-	copy(signed, ed25519.Sign(s.PrivateKey, buildMessage(s.Mesh, document, signed[ed25519.SignatureSize:])))
+	envelope := encodeEnvelope(s.Chain)
+	signed := codec.Append(append(envelope, make([]byte, ed25519.SignatureSize)...), document)
+	body := signed[len(envelope)+ed25519.SignatureSize:]
+	copy(signed[len(envelope):], ed25519.Sign(s.PrivateKey, buildMessage(document.SigningDomain(), s.Mesh, envelope, body)))
 	return signed
 }
 
-// IsAuthentic reports whether the authority has signed a document of the same kind as
-// document, in its current format. It decodes nothing.
-func (a Anchor) IsAuthentic(signed Signed, document Document) bool {
-	return len(signed) >= ed25519.SignatureSize &&
-		signature.Verify((*[32]byte)(&a.PublicKey), buildMessage(a.Mesh, document, signed[ed25519.SignatureSize:]), (*[64]byte)(signed))
+// Open verifies signed, of any generation, and decodes it into document. It suits
+// trusted files. A document that is to change the mesh needs OpenCurrent.
+func (a Anchor) Open(signed Signed, document Document) error {
+	_, err := a.OpenCurrent(nil, signed, document)
+	return err
 }
 
-// Open verifies signed and decodes it into document.
-func (a Anchor) Open(signed Signed, document Document) error {
-	if a.IsAuthentic(signed, document) {
-		return codec.Decode(signed[ed25519.SignatureSize:], document)
+// OpenCurrent is Open for a document whose chain, which it returns, must extend known.
+func (a Anchor) OpenCurrent(known Chain, signed Signed, document Document) (Chain, error) {
+	chain, body, isSigned := a.verifyDocument(known, signed, document.SigningDomain())
+	if isSigned {
+		return chain, cmp.Or(codec.Decode(body, document), chain.CheckExtends(known))
 	}
 	if migrating, ok := document.(Migrating); ok {
-		if err := a.Open(signed, migrating.AsPreviousFormat()); !errors.Is(err, ErrSignature) {
-			return err
+		if chain, err := a.OpenCurrent(known, signed, migrating.AsPreviousFormat()); !errors.Is(err, ErrSignature) {
+			return chain, err
 		}
 	}
-	return fmt.Errorf("%s for mesh %q: %w", document.SigningDomain(), a.Mesh, ErrSignature)
+	return nil, fmt.Errorf("%s for mesh %q: %w", document.SigningDomain(), a.Mesh, ErrSignature)
 }
 
-func buildMessage(mesh string, document Document, body []byte) []byte {
+// IsAuthentic reports whether the authority, in any generation, has signed a document of
+// the same kind as document, in its current format. It decodes nothing.
+func (a Anchor) IsAuthentic(signed Signed, document Document) bool {
+	_, _, isSigned := a.verifyDocument(nil, signed, document.SigningDomain())
+	return isSigned
+}
+
+func (a Anchor) verifyDocument(known Chain, signed Signed, domain string) (chain Chain, body []byte, isSigned bool) {
+	chain, remainder := splitEnvelope(signed)
+	if len(remainder) < ed25519.SignatureSize || !a.isChainAuthentic(chain, known) {
+		return nil, nil, false
+	}
+	key, envelope, body := a.GetAuthorityKey(chain), signed[:len(signed)-len(remainder)], remainder[ed25519.SignatureSize:]
+	return chain, body, signature.Verify((*[32]byte)(&key), buildMessage(domain, a.Mesh, envelope, body), (*[64]byte)(remainder))
+}
+
+func buildMessage(domain, mesh string, envelope, body []byte) []byte {
 	hash := sha256.Sum256(body)
-	return append([]byte(document.SigningDomain()+"\n"+mesh+"\n"), hash[:]...)
+	message := append([]byte(domain+"\n"+mesh+"\n"), hash[:]...)
+	if len(envelope) == 0 {
+		return message
+	}
+	hash = sha256.Sum256(envelope)
+	return append(message, hash[:]...)
 }

@@ -10,7 +10,7 @@ import (
 
 // snapshotFormatVersion must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const snapshotFormatVersion = 3
+const snapshotFormatVersion = 4
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
@@ -48,6 +48,7 @@ func (p *snapshot) Code(c *codec.Coder) {
 		c.Array(update.Hash[:])
 		c.Bool(&update.IsValid)
 	})
+	s.authorityChain.Code(c)
 	s.graph.Code(c)
 	codec.Slice(c, &s.groups, (*group).Code)
 	s.epochs.Code(c)

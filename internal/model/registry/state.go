@@ -2,6 +2,7 @@ package registry
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -45,6 +46,8 @@ type State struct {
 	genesisHead [32]byte
 	entries     []entrySummary
 	updates     []LoggedUpdate
+	// authorityChain is the longest that an update has carried.
+	authorityChain authority.Chain
 
 	graph  lineage.Graph
 	groups []group
@@ -97,7 +100,11 @@ func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certif
 	// Markers come first, so that none can complete a barrier of its own entry.
 	s.applyMarkers(entry.Markers)
 	for _, signed := range entry.Updates {
-		isValid := s.applyUpdate(signed) == nil
+		err := s.applyUpdate(signed)
+		if errors.Is(err, authority.ErrSuperseded) || errors.Is(err, authority.ErrConflict) {
+			continue // Commands copy listed updates to the journal, and a restore would sign this one anew.
+		}
+		isValid := err == nil
 		s.updates = append(s.updates, LoggedUpdate{LogSize: s.Size(), Hash: HashUpdate(signed), IsValid: isValid})
 	}
 	for index := range entry.Evidence {
@@ -114,15 +121,20 @@ func (s *State) AppendWithVerifiedProofs(encoded []byte, isVerified func(*certif
 
 func (s *State) applyUpdate(signed authority.Signed) error {
 	var update Update
-	if err := s.genesis.Anchor.Open(signed, &update); err != nil {
+	chain, err := s.genesis.Anchor.OpenCurrent(s.authorityChain, signed, &update)
+	if err != nil {
 		return err
 	}
+	s.authorityChain = chain
 	change, err := s.prepareChange(&update)
 	if err == nil && change.status == UpdateNew {
 		s.applyChange(change)
 	}
 	return err
 }
+
+// GetAuthorityChain returns the chain that the next update must extend.
+func (s *State) GetAuthorityChain() authority.Chain { return s.authorityChain }
 
 // Size returns the number of entries.
 func (s *State) Size() uint64 { return uint64(len(s.entries)) }

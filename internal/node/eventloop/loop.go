@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
@@ -57,6 +58,8 @@ type Loop struct {
 	lastHTTPRequest time.Time
 	// isStoreSetAside keeps a repeated reopen from moving the new store too.
 	isStoreSetAside bool
+	// initialAddressBook is the book from which the next verifier starts.
+	initialAddressBook authority.Signed
 }
 
 // New opens the node's store and loads its verifier. ctx ends the loop and its
@@ -66,7 +69,7 @@ func New(ctx context.Context, config Config) (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{Config: config, poller: poller, workers: newWorkers()}
+	l := &Loop{Config: config, poller: poller, workers: newWorkers(), initialAddressBook: config.Node.SignedAddressBook}
 	l.Handshakes, poller.BeforeFrames = transport.NewHandshakeLimiter(l.waitForPass), l.startBatch
 	l.inbox.initialize(poller.Wake)
 	l.network.initialize(ctx, l)
@@ -112,7 +115,7 @@ func (l *Loop) open() error {
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
 		},
 		Coordinator:    l.Coordinator,
-		AddressBook:    l.Node.SignedAddressBook,
+		AddressBook:    l.initialAddressBook,
 		FingerprintKey: l.Node.FingerprintKey,
 		KeyGeneration:  l.Node.Credentials.Identity().KeyGeneration,
 	}, time.Now())

@@ -39,6 +39,7 @@ func (l *Loop) publish() {
 	for node := range topology.NodeID(len(book.Nodes)) {
 		p.nodeKeys.RevokeBelow(node.String(), l.verifier.Log.GetKeys(node).MinGeneration)
 	}
+	l.saveAuthorityGeneration()
 	p.addressBook.Store(book)
 	l.network.closeMovedLinks(book)
 }

@@ -46,8 +46,10 @@ type Admin struct {
 }
 
 // Open loads the admin directory of meshDirectory. It contacts no node.
-func Open(meshDirectory string) (*Admin, error) {
-	mesh, err := deployment.LoadMesh(meshDirectory)
+func Open(meshDirectory string) (*Admin, error) { return openWith(deployment.LoadMesh, meshDirectory) }
+
+func openWith(loadMesh func(string) (*deployment.Mesh, error), meshDirectory string) (*Admin, error) {
+	mesh, err := loadMesh(meshDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -154,6 +154,15 @@ func (a *Admin) listUpdatePaths() ([]string, error) {
 	return paths, err
 }
 
+// appendIfCurrent is appendIfMissing for an update that no registry state vouches for. One of an
+// earlier generation may be from a stolen key, and a restore would sign it with the current one.
+func (a *Admin) appendIfCurrent(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) (isIgnored bool, err error) {
+	if authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) != nil {
+		return index.updateNames[hashUpdate(signed)] == "", nil
+	}
+	return false, a.appendIfMissing(index, logSize, partIndex, signed)
+}
+
 // readJournal fails on a damaged entry, which may have registered an epoch.
 func (a *Admin) readJournal() ([]journalEntry, error) {
 	paths, err := a.listUpdatePaths()

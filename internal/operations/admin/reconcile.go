@@ -146,7 +146,7 @@ func (a *Admin) copyLoggedUpdates(ctx context.Context, id topology.NodeID, index
 				return err
 			}
 			for indexInEntry, signed := range entry.Updates {
-				if err := a.appendIfMissing(index, entryIndex, indexInEntry, signed); err != nil {
+				if _, err := a.appendIfCurrent(index, entryIndex, indexInEntry, signed); err != nil {
 					return err
 				}
 			}
@@ -173,8 +173,13 @@ func (a *Admin) collectReceivedUpdates(ctx context.Context, logSize uint64) erro
 				return fmt.Errorf("list the received updates: %w", err)
 			}
 			for _, signed := range page.SignedUpdates {
-				if err := a.appendIfMissing(index, logSize, 0, signed); err != nil {
+				isIgnored, err := a.appendIfCurrent(index, logSize, 0, signed)
+				if err != nil {
 					return err
+				}
+				if isIgnored {
+					a.ReportProgress("warning: ignoring update %s at %s, which is not in the journal and has a superseded key's signature; "+
+						"if it was yours, do not register its committee epochs again", hashUpdate(signed), owner)
 				}
 			}
 			if page.NextPageToken == "" {

@@ -97,6 +97,9 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 	if err != nil {
 		return nil, err
 	}
+	if err := a.mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
+		return nil, fmt.Errorf("the admin directory is out of date; use its newest copy, or finish an interrupted `qcmesh authority enroll`: %w", err)
+	}
 	parts, warnings, err := registryfile.Plan(state, update)
 	if err != nil {
 		return nil, err

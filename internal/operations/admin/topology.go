@@ -188,13 +188,17 @@ func (a *Admin) publishChange(ctx context.Context) (warnings []string) {
 // publishAddressBook returns the number of nodes that have stored the address
 // book. They gossip it to the others.
 func (a *Admin) publishAddressBook(ctx context.Context) (nodeCount int) {
-	request := &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: a.mesh.Authority.Sign(&a.mesh.AddressBook)}
-	for _, result := range callEach(ctx, &a.Observer, a.listNodes(), nodeClient.InstallAddressBook, request) {
+	for _, result := range a.installAddressBook(ctx) {
 		if result.err == nil {
 			nodeCount++
 		}
 	}
 	return nodeCount
+}
+
+func (a *Admin) installAddressBook(ctx context.Context) []reply[qcmeshv1.InstallAddressBookResponse] {
+	request := &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: a.mesh.Authority.Sign(&a.mesh.AddressBook)}
+	return callEach(ctx, &a.Observer, a.listNodes(), nodeClient.InstallAddressBook, request)
 }
 
 // ActivateGroups waits until the added groups are ready, then lets new committee

@@ -12,6 +12,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
@@ -77,6 +78,11 @@ func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (t
 // writes the result to every local directory. A file lock stops two commands
 // from signing different books with one version.
 func (m *Mesh) changeAddressBook(change func() error) error {
+	return m.changeAddressBookAs(m.Authority, change)
+}
+
+// changeAddressBookAs is changeAddressBook that first makes signer the authority.
+func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error) error {
 	adminDirectory := GetAdminDirectory(m.Directory)
 	lock := flock.New(filepath.Join(adminDirectory, addressBookFile+".lock"))
 	if err := lock.Lock(); err != nil {
@@ -84,13 +90,18 @@ func (m *Mesh) changeAddressBook(change func() error) error {
 	}
 	defer lock.Close()
 	var previous topology.AddressBook
-	if _, err := readAddressBook(adminDirectory, m.Genesis.Anchor, &previous); err != nil {
+	signed, err := readAddressBook(adminDirectory, m.Genesis.Anchor, &previous)
+	if err != nil {
 		return err
+	}
+	if err := signer.Chain.CheckExtends(authority.GetChain(signed)); err != nil {
+		return fmt.Errorf("another command has changed the authority; run this one again: %w", err)
 	}
 	if err := m.beginAddressBookChange(&previous); err != nil {
 		return err
 	}
-	m.AddressBook = topology.AddressBook{Version: previous.Version + 1, Nodes: slices.Clone(previous.Nodes)}
+	m.Authority = signer
+	m.AddressBook = topology.AddressBook{Version: max(previous.Version+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}
 	if err := change(); err != nil {
 		m.AddressBook = previous
 		return err

@@ -166,6 +166,9 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*NodeConfig, e
 	if config.SignedAddressBook, err = readAddressBook(directory, config.Genesis.Anchor, &config.AddressBook); err != nil {
 		return nil, err
 	}
+	if err := config.loadReceivedAddressBook(); err != nil {
+		return nil, err
+	}
 	if config.Credentials, err = identity.LoadCredentials(directory); err != nil {
 		return nil, err
 	}

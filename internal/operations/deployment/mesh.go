@@ -1,7 +1,6 @@
 package deployment
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -31,28 +30,34 @@ type Mesh struct {
 
 // LoadMesh reads the admin directory of meshDirectory.
 func LoadMesh(meshDirectory string) (*Mesh, error) {
+	mesh, err := LoadMeshWithoutAuthorityKey(meshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := mesh.loadAuthorityKey(); err != nil {
+		return nil, err
+	}
+	return mesh, nil
+}
+
+// LoadMeshWithoutAuthorityKey is LoadMesh for a caller that signs nothing with the current key.
+func LoadMeshWithoutAuthorityKey(meshDirectory string) (*Mesh, error) {
 	directory := GetAdminDirectory(meshDirectory)
 	mesh := &Mesh{Directory: meshDirectory}
 	if err := readSettings(directory, &mesh.settings); err != nil {
 		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
 	}
 	mesh.Genesis = mesh.settings.getGenesis()
-	privateKey, err := identity.ReadPrivateKey[ed25519.PrivateKey](filepath.Join(directory, authorityKeyFile))
-	if err != nil {
-		return nil, fmt.Errorf("%w; restore it from a backup of this admin directory", err)
-	}
-	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, PrivateKey: privateKey}
-	if mesh.Authority.Anchor() != mesh.Genesis.Anchor {
-		return nil, fmt.Errorf("%s does not match the authorityPublicKey in %s, so one of them is from another mesh; restore it from a backup of this admin directory",
-			filepath.Join(directory, authorityKeyFile), configFile)
-	}
+	var err error
 	if mesh.CA, err = identity.LoadCA(directory); err != nil {
 		return nil, fmt.Errorf("load the CA, which only a backup of this admin directory can replace: %w", err)
 	}
 	mesh.CA = mesh.CA.WithReplicas(mesh.Genesis.Replicas)
-	if _, err := readAddressBook(directory, mesh.Authority.Anchor(), &mesh.AddressBook); err != nil {
-		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory", err, addressBookFile)
+	signed, err := readAddressBook(directory, mesh.Genesis.Anchor, &mesh.AddressBook)
+	if err != nil {
+		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory or, if %s is from another mesh, take that from a backup", err, addressBookFile, configFile)
 	}
+	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, Chain: authority.GetChain(signed)}
 	return mesh, nil
 }
 

@@ -2,6 +2,7 @@ package registrylog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,6 +19,7 @@ var addressBookKey = storage.Key{Space: host.SpaceAddressBook}
 type addressBook struct {
 	book    *topology.AddressBook
 	message wire.AddressBook
+	chain   authority.Chain
 }
 
 func (l *Log) loadAddressBook(initial authority.Signed) {
@@ -25,15 +27,19 @@ func (l *Log) loadAddressBook(initial authority.Signed) {
 	_, err := l.adoptAddressBook(initial)
 	if stored := new(wire.AddressBook); err == nil && l.host.Load(addressBookKey, stored) {
 		_, err = l.adoptAddressBook(stored.Signed)
+		if errors.Is(err, authority.ErrSuperseded) || errors.Is(err, authority.ErrConflict) {
+			err = nil // The disk is older than the configuration, whose chain prevails.
+		}
 	}
 	if err != nil {
 		l.host.Fail(fmt.Errorf("load address book: %w", err))
 	}
+	l.stopIfChainsConflict()
 }
 
 func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error) {
-	book := new(topology.AddressBook)
-	if err := l.host.Genesis.Anchor.Open(signed, book); err != nil {
+	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.addressBook.chain, signed)
+	if err != nil {
 		return false, err
 	}
 	if l.addressBook.message.Signed != nil && book.Version <= l.addressBook.book.Version {
@@ -45,7 +51,7 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 		// machine must not fence its replacement when it boots again.
 		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, book.Nodes[id].Peer, host.ErrSuperseded))
 	}
-	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}}
+	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}, authority.GetChain(signed)}
 	return true, nil
 }
 
@@ -54,6 +60,9 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 func (l *Log) InstallAddressBook(signed authority.Signed) error {
 	if bytes.Equal(signed, l.addressBook.message.Signed) {
 		return nil
+	}
+	if _, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), signed); err != nil {
+		return err
 	}
 	isNewer, err := l.adoptAddressBook(signed)
 	if err == nil && !isNewer {

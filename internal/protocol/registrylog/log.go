@@ -11,6 +11,8 @@
 package registrylog
 
 import (
+	"errors"
+
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -85,7 +87,8 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 	case *wire.Proofs:
 		l.handleProofs(from, m)
 	case *wire.AddressBook:
-		if err := l.InstallAddressBook(m.Signed); err != nil {
+		err := l.InstallAddressBook(m.Signed)
+		if err != nil && !errors.Is(err, authority.ErrSuperseded) { // A peer may just be behind.
 			l.host.Logger.Warn("rejected an address book", "peer", from.Node, "error", err)
 		}
 	case *wire.Proposal:
@@ -112,6 +115,7 @@ func (l *Log) Flush() {
 	l.announceOnce()
 	if size := l.host.Registry.Size(); size != l.flushedSize {
 		l.flushedSize = size
+		l.stopIfChainsConflict()
 		l.pushEntries()
 		l.reconcileProofs()
 		l.reconcileBarriers()

@@ -15,8 +15,8 @@ const (
 	storeTimeout = 10 * time.Second
 	// MaxWaiters bounds the open syncs, updates and imports together.
 	MaxWaiters = 1024
-	// maxSignedUpdateBytes allows for the signature around an update.
-	maxSignedUpdateBytes = registry.MaxUpdateBytes + 1024
+	// maxSignedUpdateBytes allows for the envelope and the signature around an update.
+	maxSignedUpdateBytes = registry.MaxUpdateBytes + authority.MaxOverheadBytes
 )
 
 // waiter is a caller that waits for a condition on the log.
@@ -90,7 +90,8 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		done(fmt.Errorf("signedUpdate has %d bytes, at most %d are allowed", len(signed), maxSignedUpdateBytes))
 		return
 	}
-	if err := l.host.Genesis.Anchor.Open(signed, update); err != nil {
+	chain, err := l.host.Genesis.Anchor.OpenCurrent(l.GetAuthorityChain(), signed, update)
+	if err != nil {
 		done(err)
 		return
 	}
@@ -100,7 +101,15 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 	}
 	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
 	w.poll = func() (bool, error) {
+		// A rotation may arrive while the update waits.
+		if err := chain.CheckExtends(l.GetAuthorityChain()); err != nil {
+			w.newUpdate = nil
+			return false, err
+		}
 		status, err := l.host.Registry.CheckUpdate(update)
+		if err == nil && len(chain) > len(l.host.Registry.GetAuthorityChain()) {
+			status = registry.UpdateNew
+		}
 		if w.newUpdate = nil; status == registry.UpdateNew {
 			w.newUpdate = signed
 		}

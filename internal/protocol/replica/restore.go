@@ -14,7 +14,7 @@ import (
 // be replayed after a later loss.
 func (r *Replica) BeginRestore(signed authority.Signed) error {
 	var order registry.RestoreOrder
-	if err := r.host.Genesis.Anchor.Open(signed, &order); err != nil {
+	if _, err := r.host.Genesis.Anchor.OpenCurrent(r.log.GetAuthorityChain(), signed, &order); err != nil {
 		return err
 	}
 	if order.Group != r.host.Group || !slices.Contains(order.BootIDs, uint64(r.boot)) {

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+)
+
+func newAuthorityCommand(global *globalOptions) *cobra.Command {
+	return newParentCommand("authority", "Enroll a recovery key, and replace the authority key with it", newEnrollCommand(global), newRotateCommand(global))
+}
+
+func (g *globalOptions) printAuthority(result *admin.Authority) error {
+	printWarnings(result.Warnings)
+	return g.printResult(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Generation:\t%d\nAuthority key:\t%s\nRecovery key:\t%s\nBack up the admin directory, and keep the recovery key offline.\n",
+			result.Generation, result.AuthorityKey, result.RecoveryKey)
+	})
+}
+
+func newEnrollCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "enroll --recovery-key FILE", Short: "Name the offline key that can replace a lost or stolen authority key", Args: cobra.NoArgs}
+	path := command.Flags().String("recovery-key", "", "Ed25519 private key `file` outside the mesh directory, created if absent")
+	requireFlags(command, "recovery-key")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		result, err := mesh.EnrollRecoveryKey(ctx, *path)
+		if err != nil {
+			return err
+		}
+		return global.printAuthority(result)
+	})
+}
+
+func newRotateCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "rotate --recovery-key FILE", Short: "Replace the authority key; the old one is not needed, and can then change nothing", Args: cobra.NoArgs}
+	var options admin.RotationOptions
+	command.Flags().StringVar(&options.RecoveryKeyPath, "recovery-key", "", "`file` of the enrolled recovery key")
+	command.Flags().StringVar(&options.NextRecoveryKeyPath, "next-recovery-key", "", "also replace the recovery key with this `file`, created if absent")
+	command.Flags().BoolVar(&options.DiscardNewerAddressBook, "discard-address-book", false, "override a newer address book that a stolen key signed")
+	requireFlags(command, "recovery-key")
+	return global.bindAdminWith(admin.OpenWithoutAuthorityKey, command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		result, err := mesh.RotateAuthority(ctx, options)
+		if err != nil {
+			return err
+		}
+		return global.printAuthority(result)
+	})
+}

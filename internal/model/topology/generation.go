@@ -1,0 +1,28 @@
+package topology
+
+import (
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+)
+
+// versionsPerGeneration gives each authority generation its own range of address book
+// versions. A superseded key therefore cannot sign a book that outranks its successor's,
+// and nodes, clients and commands need to compare only versions.
+const versionsPerGeneration = 1_000_000
+
+// GetFirstVersion returns the lowest address book version of an authority generation.
+func GetFirstVersion(generation int) uint64 { return uint64(generation) * versionsPerGeneration }
+
+// OpenAddressBook verifies and decodes signed, whose chain must extend known.
+func OpenAddressBook(anchor authority.Anchor, known authority.Chain, signed authority.Signed) (*AddressBook, error) {
+	book := new(AddressBook)
+	chain, err := anchor.OpenCurrent(known, signed, book)
+	if err != nil {
+		return nil, err
+	}
+	if first, end := GetFirstVersion(len(chain)), GetFirstVersion(len(chain)+1); book.Version < first || book.Version >= end {
+		return nil, fmt.Errorf("the address book has version %d, expected %d to %d in authority generation %d", book.Version, first, end-1, len(chain))
+	}
+	return book, nil
+}
