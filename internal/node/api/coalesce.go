@@ -84,7 +84,7 @@ func (c *coalescingConn) sendPending() {
 		coalescingBuffers.Put(buffer)
 	}
 	if err != nil {
-		c.Conn.Close()
+		c.Close()
 	}
 }
 
