@@ -162,6 +162,7 @@ func (v *Verifier) Flush() {
 		v.Log.Tick()
 		v.Replica.Tick()
 		v.Coordinator.Tick()
+		v.Voter.Tick()
 	}
 	for isPending := true; isPending; {
 		v.DeliverLoopback(v.HandleMessages)

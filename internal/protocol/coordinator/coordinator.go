@@ -12,6 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/base/reuse"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -118,10 +119,11 @@ type Coordinator struct {
 	flushedSize   uint64
 
 	// These are reused, so that a request allocates nothing.
-	idle, answered []*operation
-	merge          wire.Merge
-	coder          codec.Coder
-	result         certificate.Result
+	idle     reuse.FreeList[operation]
+	answered []*operation
+	merge    wire.Merge
+	coder    codec.Coder
+	result   certificate.Result
 }
 
 // New returns a coordinator for the keys of owner's group.
@@ -217,17 +219,14 @@ func (c *Coordinator) admit(request *Request, sender *client, epoch *registry.Ep
 		c.shedRequest(request, sender.account, exceeded)
 		return
 	}
-	if len(c.idle) == 0 {
-		c.idle = append(c.idle, new(operation))
-	}
-	o := popLast(&c.idle)
+	o := c.idle.Take()
 	o.Request, o.epoch, o.permit, o.priority, o.deadline = request, epoch, permit, priority, arrival.Add(RequestTimeout)
 	c.queue.enqueue(o)
 }
 
 func popLast[T any](values *[]T) T {
 	last := (*values)[len(*values)-1]
-	*values = (*values)[:len(*values)-1]
+	*values = slices.Delete(*values, len(*values)-1, len(*values))
 	return last
 }
 
@@ -260,7 +259,8 @@ func (c *Coordinator) releaseOperation(o *operation) {
 func (c *Coordinator) recycleOperation(o *operation) {
 	signatures, signers := o.statements.Signatures, o.vote.Signers
 	*o = operation{}
-	o.statements.Signatures, o.vote.Signers, c.idle = signatures, signers, append(c.idle, o)
+	o.statements.Signatures, o.vote.Signers = signatures, signers
+	c.idle.Add(o)
 }
 
 // sampleLatency tells admission how long an operation took that waited only for
@@ -316,6 +316,7 @@ func (c *Coordinator) Tick() {
 	c.queue.adjustLimits(c.host.Now)
 	c.revisitMerges()
 	c.revisitReads()
+	c.idle.TrimIfDue(c.host.Now)
 }
 
 func (c *Coordinator) revisitMerges() {

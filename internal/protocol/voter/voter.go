@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/reuse"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
@@ -33,7 +34,7 @@ type Voter struct {
 
 	// These are reused, so that a request allocates nothing.
 	decoder     clientwire.Decoder
-	idleBallots []*ballot
+	idleBallots reuse.FreeList[ballot]
 }
 
 // New returns the voter of one start of a verifier.
@@ -87,7 +88,7 @@ func (v *Voter) handleVoteRequest(session Session, m *clientwire.VoteRequest) {
 		session.Send(&clientwire.Abstention{ID: m.ID, Rejection: err.Error()})
 		return
 	}
-	b := v.takeBallot()
+	b := v.idleBallots.Take()
 	spareSignatures := b.Certificate.Signatures
 	*b = ballot{voter: v, session: session, id: m.ID}
 	b.Request = coordinator.Request{Certificate: m.Certificate, Repair: m.Repair, IncludeReceipt: m.IncludeReceipt, Client: client, Responder: b, Voter: b}
@@ -111,20 +112,13 @@ type ballot struct {
 	id      clientwire.RequestID
 }
 
-func (v *Voter) takeBallot() *ballot {
-	last := len(v.idleBallots) - 1
-	if last < 0 {
-		return new(ballot)
-	}
-	b := v.idleBallots[last]
-	v.idleBallots = v.idleBallots[:last]
-	return b
-}
+// Tick does periodic work.
+func (v *Voter) Tick() { v.idleBallots.TrimIfDue(v.host.Now) }
 
 func (b *ballot) finish(reply clientwire.Message) {
 	b.session.Send(reply)
 	b.session, b.Repair.Proofs = nil, nil
-	b.voter.idleBallots = append(b.voter.idleBallots, b)
+	b.voter.idleBallots.Add(b)
 }
 
 func (b *ballot) SendProofs(proofs []certificate.Evidence) {
