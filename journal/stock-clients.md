@@ -20,8 +20,8 @@ these would double the rate. It rose by 12%. Two experiments, of one run each, e
 | One connection, to a verifier | 8,300 |
 | Four connections, to a verifier | 15,500 |
 
-That client flushes each request's headers and body separately, under a lock of the connection. No server can double 7,900 on one
-of its connections. `bench/rejected/http2-client-ceiling.patch` has the first two rows.
+That client flushes each request's headers and body separately, under a lock of the connection. Even without any work at the server, one
+of its connections stayed well below twice 7,900. `bench/rejected/http2-client-ceiling.patch` has the first two rows.
 
 ## Changes
 
