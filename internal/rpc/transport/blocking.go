@@ -29,8 +29,8 @@ type blockingCarrier struct {
 
 func (b *blockingCarrier) readConn(c *Conn) error {
 	const bufferBytes = 4 << 10
-	ciphertext, plaintext := make([]byte, bufferBytes), make([]byte, bufferBytes)
-	if err := c.startFraming(b, plaintext); err != nil {
+	ciphertext, buffers := make([]byte, bufferBytes), &readBuffers{plaintext: make([]byte, bufferBytes)}
+	if err := c.startFraming(b, buffers); err != nil {
 		return err
 	}
 	for {
@@ -45,7 +45,7 @@ func (b *blockingCarrier) readConn(c *Conn) error {
 				return net.ErrClosed
 			}
 		}
-		if err := c.receive(ciphertext[:count], plaintext); err != nil {
+		if err := c.receive(ciphertext[:count], buffers); err != nil {
 			return err
 		}
 	}

@@ -158,7 +158,7 @@ func (c *Conn) Serve(ctx context.Context, established *tls.Conn, handler Handler
 
 // startFraming moves the connection to next. It sends the frames that were queued
 // so far, and receives those that arrived with the handshake.
-func (c *Conn) startFraming(next carrier, plaintext []byte) error {
+func (c *Conn) startFraming(next carrier, buffers *readBuffers) error {
 	if err := c.socket.startFraming(next); err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (c *Conn) startFraming(next carrier, plaintext []byte) error {
 	c.carrier = next
 	c.mutex.Unlock()
 	c.Flush()
-	return c.receive(nil, plaintext)
+	return c.receive(nil, buffers)
 }
 
 // finish is the reader's last call. cause matters only if the connection has not failed yet.

@@ -50,7 +50,7 @@ func (p *Poller) attachConn(c *Conn) {
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds())))
 	if err == nil {
 		p.runBeforeFrames()
-		err = c.startFraming(s, p.plaintext)
+		err = c.startFraming(s, &p.buffers)
 	}
 	if err != nil {
 		s.finish(err)
@@ -105,7 +105,7 @@ func (s *polledSocket) readOnce() error {
 		return io.EOF
 	}
 	s.poller.runBeforeFrames()
-	return s.conn.receive(buffer[:count], s.poller.plaintext)
+	return s.conn.receive(buffer[:count], &s.poller.buffers)
 }
 
 // transferBytes calls recvfrom or sendto on a nonblocking socket.

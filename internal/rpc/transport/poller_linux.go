@@ -28,14 +28,15 @@ type Poller struct {
 	BeforeFrames func()
 
 	waiter
-	// These are an eventfd and a timerfd in the set.
-	wakeEvent, timer int
+	// timer is a timerfd in the set.
+	timer int
 
 	sockets map[int32]*polledSocket
 	watched map[int32]func()
 	// timerDeadline is zero while the timer is not armed.
-	timerDeadline         time.Time
-	ciphertext, plaintext []byte
+	timerDeadline time.Time
+	ciphertext    []byte
+	buffers       readBuffers
 
 	// isWoken saves the system call of a Wake that follows another.
 	isWoken atomic.Bool
@@ -47,7 +48,8 @@ type Poller struct {
 
 // NewPoller returns a poller without connections.
 func NewPoller() (*Poller, error) {
-	p := &Poller{sockets: make(map[int32]*polledSocket), watched: make(map[int32]func()), plaintext: make([]byte, maxRecordBytes)}
+	p := &Poller{sockets: make(map[int32]*polledSocket), watched: make(map[int32]func())}
+	p.buffers.plaintext = make([]byte, maxRecordBytes)
 	if err := p.openDescriptors(); err != nil {
 		p.closeDescriptors()
 		return nil, fmt.Errorf("create a poller: %w", err)
@@ -56,10 +58,9 @@ func NewPoller() (*Poller, error) {
 }
 
 func (p *Poller) openDescriptors() error {
-	var eventErr, timerErr error
-	p.wakeEvent, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	var timerErr error
 	p.timer, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	if err := errors.Join(p.open(), eventErr, timerErr); err != nil {
+	if err := errors.Join(p.open(), timerErr); err != nil {
 		return err
 	}
 	return errors.Join(p.WatchDescriptor(p.wakeEvent, func() { p.isWoken.Store(false) }),
@@ -68,7 +69,7 @@ func (p *Poller) openDescriptors() error {
 
 func (p *Poller) closeDescriptors() {
 	p.close()
-	_, _ = unix.Close(p.wakeEvent), unix.Close(p.timer)
+	_ = unix.Close(p.timer)
 }
 
 // NewConn returns a connection that is not established yet. Poll calls its handler.
@@ -98,8 +99,8 @@ func (p *Poller) Wake() {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if increment := uint64(1); !p.isClosed {
-		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeEvent), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
+	if !p.isClosed {
+		p.signalWakeEvent()
 	}
 }
 

@@ -9,17 +9,18 @@ import (
 // maxRecordBytes is the largest plaintext of one TLS record.
 const maxRecordBytes = 16 << 10
 
-// receive decrypts ciphertext and passes its frames to the handler. plaintext is
-// scratch space. Only the connection's reader calls it.
-func (c *Conn) receive(ciphertext, plaintext []byte) error {
+// receive decrypts ciphertext and passes its frames to the handler. Only the connection's reader calls it.
+func (c *Conn) receive(ciphertext []byte, buffers *readBuffers) error {
 	defer c.handler.HandleIdle()
 	c.socket.input = ciphertext
-	for {
+	buffers.lendTo(c.tls)
+	for plaintext := buffers.plaintext; ; {
 		count, readErr := c.tls.Read(plaintext)
 		if err := c.splitter.splitFrames(plaintext[:count], c.protocol.MaxFrameBytes, c.handler); err != nil {
 			return err
 		}
 		if errors.Is(readErr, errNoInput) {
+			buffers.reclaimFrom(c.tls)
 			return nil
 		}
 		if readErr != nil {

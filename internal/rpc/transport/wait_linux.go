@@ -20,7 +20,9 @@ const yieldInterval = time.Millisecond
 // Go watches a second epoll set, the gate, which contains only the first. A busy Poller
 // disables that entry. Otherwise each of its packets would wake an idle thread for nothing.
 type waiter struct {
-	set, gate   int
+	set, gate int
+	// wakeEvent is an eventfd in the set.
+	wakeEvent   int
 	file        *os.File
 	conn        syscall.RawConn
 	fetchOrPark func(uintptr) (isDone bool)
@@ -34,13 +36,14 @@ type waiter struct {
 }
 
 func (w *waiter) open() (err error) {
-	var setErr, gateErr error
+	var setErr, gateErr, eventErr error
+	w.wakeEvent, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	w.set, setErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	w.gate, gateErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	// os.NewFile registers only a nonblocking descriptor with Go's network poller.
 	nonblockErr := unix.SetNonblock(w.gate, true)
 	w.file = os.NewFile(uintptr(w.gate), "epoll")
-	if err := errors.Join(setErr, gateErr); err != nil {
+	if err := errors.Join(setErr, gateErr, eventErr); err != nil {
 		return err
 	}
 	w.hasOneThread, w.fetchOrPark = runtime.GOMAXPROCS(0) == 1, w.prepareToPark
@@ -50,7 +53,7 @@ func (w *waiter) open() (err error) {
 }
 
 // close also follows a failed open: a descriptor that was not opened is -1, and its file is nil.
-func (w *waiter) close() { _, _ = w.file.Close(), unix.Close(w.set) }
+func (w *waiter) close() { _, _, _ = w.file.Close(), unix.Close(w.set), unix.Close(w.wakeEvent) }
 
 // waitForEvents returns at least one event. The result is valid until the next call.
 func (w *waiter) waitForEvents() []unix.EpollEvent {
@@ -81,22 +84,37 @@ func (w *waiter) yield() {
 	}
 }
 
+// prepareToPark relies only on events that arrive while the gate is open. The kernel
+// does not always signal those that the set had before.
 func (w *waiter) prepareToPark(uintptr) (isDone bool) {
-	if !w.mustPark {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.set), uintptr(unsafe.Pointer(&w.events)), maxEventCount, 0, 0, 0)
-		if errno != 0 { // A call without a timeout is never interrupted.
-			panic(os.NewSyscallError("epoll_pwait", errno))
-		}
-		w.eventCount = int(count)
-		if w.eventCount > 0 {
+	if !w.mustPark && w.fetchEvents() {
+		return true
+	}
+	if !w.isGateOpen {
+		w.setGate(true)
+		if w.fetchEvents() {
 			return true
 		}
 	}
-	if w.mustPark || !w.isGateOpen {
-		w.setGate(true) // This also signals the events that the set has already.
+	if w.mustPark {
+		w.signalWakeEvent()
 	}
 	w.mustPark, w.hasParked = false, true
 	return false
+}
+
+func (w *waiter) fetchEvents() (hasEvents bool) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.set), uintptr(unsafe.Pointer(&w.events)), maxEventCount, 0, 0, 0)
+	if errno != 0 { // A call without a timeout is never interrupted.
+		panic(os.NewSyscallError("epoll_pwait", errno))
+	}
+	w.eventCount = int(count)
+	return count > 0
+}
+
+func (w *waiter) signalWakeEvent() {
+	increment := uint64(1) // The write fails only if the counter would overflow.
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(w.wakeEvent), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 }
 
 func (w *waiter) setGate(isOpen bool) {
