@@ -57,8 +57,12 @@ type faultKind struct {
 
 var (
 	// isolation is a two-way partition that always separates the clients from its targets too.
-	isolation = newPartition("partition", 1, selectBothDirections)
-	slowDisk  = newMarkerFault("slow disk", slowDiskMarker)
+	isolation   = newPartition("partition", 1, selectBothDirections)
+	slowDisk    = newMarkerFault("slow disk", slowDiskMarker)
+	stalledDisk = newMarkerFault("stalled disk", stalledDiskMarker)
+	// powerLoss follows slow disks, which leave the owners at different positions. No write
+	// completes while it lasts, so every owner loses whatever the group acknowledges then.
+	powerLoss = faultKind{name: "power loss", scope: scopeGroup, duration: stallDuration, inject: stalledDisk.inject, heal: cutPower}
 	oldDisk   = newDiskLoss("old disk", func(_ *injector, n *node, data string) error { return replaceDirectory(data, n.backupDirectory) })
 )
 
@@ -82,7 +86,7 @@ var faultKinds = []faultKind{
 	strayCopy,
 	memorySnapshot,
 	{name: "majority swap", scope: scopeMinority, inject: isolation.inject, heal: isolation.heal}, // see injector.swapMajority
-	{name: "power loss", scope: scopeGroup, inject: slowDisk.inject, heal: cutPower},
+	{name: "slow disks of a group", scope: scopeGroup, inject: slowDisk.inject, heal: slowDisk.heal, next: &powerLoss},
 	{name: "whole-mesh restart", scope: scopeMesh, inject: applyToEach(killAndBackUp), heal: applyToEach(restartNode)},
 	replacedNode,
 	revokedNode,
@@ -177,13 +181,13 @@ func newMarkerFault(name, marker string) faultKind {
 	}
 }
 
-// cutPower ends a slow disk by killing all targets at once, which loses the
+// cutPower ends a stalled disk by killing all targets at once, which loses the
 // writes that they had not finished, and restarts them.
 func cutPower(i *injector, fault *Fault) error {
 	for _, n := range fault.targets {
 		n.getMachine().process.Signal(syscall.SIGKILL)
 	}
-	return errors.Join(applyToEach(killAndBackUp)(i, fault), slowDisk.heal(i, fault), applyToEach(restartNode)(i, fault))
+	return errors.Join(applyToEach(killAndBackUp)(i, fault), stalledDisk.heal(i, fault), applyToEach(restartNode)(i, fault))
 }
 
 func newDiskLoss(name string, damageDisk func(i *injector, n *node, dataDirectory string) error) faultKind {

@@ -60,7 +60,7 @@ func bootReplacedMachine(i *injector, n *node) error {
 // command fails, because the group may need that owner to confirm anything.
 func startNodeRevocation(i *injector, fault *Fault) error {
 	n := fault.targets[0]
-	n.getMachine().process.rules.mayExit = true
+	n.getMachine().process.rules.allowedExitStatus = exitSuperseded
 	fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
 		i.addressBookMutex.Lock()
 		defer i.addressBookMutex.Unlock()

@@ -26,7 +26,7 @@ func startClone(i *injector, n *node, rules processRules) error {
 	if err := replaceDirectory(clone.getNodeDirectory(), original.getNodeDirectory()); err != nil {
 		return err
 	}
-	original.process.rules.mayExit = true
+	original.process.rules.allowedExitStatus = exitSuperseded
 	i.moveAddress(n, clone)
 	return i.startMachine(clone, rules)
 }
@@ -38,7 +38,7 @@ func startDuplicate(i *injector, n *node) error {
 	original.pauseProcess()
 	defer original.resumeProcess()
 	n.predecessor.Store(original)
-	return startClone(i, n, processRules{mayExit: true})
+	return startClone(i, n, processRules{allowedExitStatus: exitSuperseded})
 }
 
 // retirePredecessor ends the older copy if other faults kept it from learning that
@@ -55,7 +55,7 @@ func retirePredecessor(i *injector, n *node) error {
 // getStrayRules returns the rules for a process that the node's address does not lead to.
 // A node without peers has nobody to ask.
 func (i *injector) getStrayRules() processRules {
-	return processRules{mayExit: true, mustNotRecover: i.layout.Replicas > 1}
+	return processRules{allowedExitStatus: exitSuperseded, mustNotRecover: i.layout.Replicas > 1}
 }
 
 // startStrayCopy starts the node's backup, or its current disk, on a machine that its

@@ -23,7 +23,7 @@ var (
 	}
 )
 
-var wrongDiskRules = processRules{mayExit: true, mustNotRecover: true}
+var wrongDiskRules = processRules{allowedExitStatus: exitWrongDisk, mustNotRecover: true}
 
 func swapDisks(i *injector, fault *Fault, rules processRules) error {
 	first, second := fault.targets[0].getMachine(), fault.targets[1].getMachine()

@@ -21,7 +21,9 @@ const (
 	// longFaultDuration exceeds a verifier's request timeout, so that holds occur,
 	// and gives a duplicate time to supersede the older copy.
 	longFaultDuration = 2500 * time.Millisecond
-	tickInterval      = 10 * time.Millisecond
+	// stallDuration is how long the disks accept no write before a power loss.
+	stallDuration = 400 * time.Millisecond
+	tickInterval  = 10 * time.Millisecond
 )
 
 // Fault is an entry of the fault log. Times count from the start of the run.
@@ -67,6 +69,10 @@ type injector struct {
 // injectFaults runs until end, and heals everything.
 func (i *injector) injectFaults(ctx context.Context, end time.Time) error {
 	meanGap := i.chooseDuration(minMeanFaultGap, maxMeanFaultGap)
+	// Only a group that decides can lose an acknowledgement, and every group does at this point.
+	if err := i.startFault(&powerLoss, i.chooseTargets(scopeGroup), powerLoss.duration); err != nil {
+		return err
+	}
 	for nextFault := time.Duration(0); time.Now().Before(end); {
 		if err := loadgen.SleepUntil(ctx, time.Now().Add(tickInterval)); err != nil {
 			return err
@@ -241,10 +247,11 @@ func (i *injector) inspectProcess(m *machine) error {
 	if !p.HasExited() {
 		return nil
 	}
-	if !p.rules.mayExit || p.Wait().ExitCode() <= 0 {
+	mayExit := p.rules.allowedExitStatus != 0
+	if !mayExit || p.Wait().ExitCode() != p.rules.allowedExitStatus {
 		i.report.addViolation(RuleCrash, p.DescribeExit())
 	}
-	if !p.rules.mayExit {
+	if !mayExit {
 		return i.startMachine(m, p.rules)
 	}
 	i.report.Situations[situationExit]++

@@ -34,12 +34,18 @@ type machine struct {
 	isPaused bool
 }
 
+// The documented exit statuses of a node.
+const (
+	exitWrongDisk  = 2
+	exitSuperseded = 78
+)
+
 // processRules say what a fault allows or forbids for one process. The zero value
 // is for a process that must keep running.
 type processRules struct {
-	// mayExit allows an exit with an error message, but no panic.
-	mayExit        bool
-	mustNotRecover bool
+	// allowedExitStatus is 0 if the process may not exit.
+	allowedExitStatus int
+	mustNotRecover    bool
 }
 
 // process is one start of a node.

@@ -26,6 +26,7 @@ const NodeCommand = "chaos-node"
 const (
 	settingsFile      = "settings.json"
 	slowDiskMarker    = "slow-disk"
+	stalledDiskMarker = "stalled-disk"
 	fullDiskMarker    = "full-disk"
 	failingSyncMarker = "failing-sync"
 )
@@ -120,6 +121,9 @@ type faultyFile struct {
 func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	if f.fileSystem.hasMarker(slowDiskMarker) {
 		time.Sleep(rand.N(maxDiskDelay))
+	}
+	for f.fileSystem.hasMarker(stalledDiskMarker) {
+		time.Sleep(tickInterval)
 	}
 	if f.fileSystem.hasMarker(fullDiskMarker) {
 		count, _ := f.File.WriteAt(data[:len(data)/2], offset)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
@@ -156,18 +158,22 @@ func (s *stage) auditCertificates(ctx context.Context) error {
 	return nil
 }
 
-// auditEvidence requires stored evidence from every contested key that is not
-// sealed. A sealed key need not record the second statement.
+// auditEvidence requires stored evidence from every contested key, unless a seal came
+// before the decision of one of its digests. A sealed key need not record statements.
 func (s *stage) auditEvidence(ctx context.Context, endpoint string) error {
 	if err := s.RecordListing(ctx, endpoint); err != nil {
 		return err
 	}
 	recorded := s.History
 	stored := recorded.Listings[len(recorded.Listings)-1].IndexStored()
+	unsealedDigests := s.findUnsealedDigests()
 	for index := range recorded.Operations {
 		o := &recorded.Operations[index]
-		if o.Kind != history.KindConflict ||
-			slices.ContainsFunc(s.seals, func(seal *history.Seal) bool { return seal.Covers(o) }) {
+		if o.Kind != history.KindConflict {
+			continue
+		}
+		isSealed := slices.ContainsFunc(s.seals, func(seal *history.Seal) bool { return seal.Covers(o) })
+		if isSealed && bits.OnesCount32(uint32(unsealedDigests[recorded.GetKey(o.Committee, o.Round)])) < 2 {
 			continue
 		}
 		for _, member := range recorded.Committees[o.Committee].Members {
@@ -177,4 +183,15 @@ func (s *stage) auditEvidence(ctx context.Context, endpoint string) error {
 		}
 	}
 	return nil
+}
+
+// findUnsealedDigests returns, for each contested key, the digests that were decided before any seal of it.
+func (s *stage) findUnsealedDigests() map[certificate.Key]history.DigestSet {
+	digests := make(map[certificate.Key]history.DigestSet)
+	for index := range s.History.Operations {
+		if o := &s.History.Operations[index]; o.Kind == history.KindConflict && o.IsDecided() && o.Reason != certificate.ReasonSealed {
+			digests[s.History.GetKey(o.Committee, o.Round)] |= o.Digest.AsSet()
+		}
+	}
+	return digests
 }
