@@ -5,11 +5,19 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wilhaven/qcmesh/internal/storage/uring"
+	"github.com/wilhaven/qcmesh/internal/storage/aio"
+)
+
+// A submission that took more than maxSubmitDuration has waited for the disk. The writer goroutine
+// then commits for submitBackoffFactor times as long, so such waits take at most 1% of the loop's time.
+const (
+	maxSubmitDuration   = 5 * time.Millisecond
+	submitBackoffFactor = 100
 )
 
 // writerOwner says who may use the logWriter.
@@ -22,9 +30,9 @@ const (
 )
 
 // Committer lets an event loop commit without a hand-off to the writer goroutine. The loop calls
-// Submit instead of Store.Commit, and Collect whenever the descriptor is readable. Neither waits for the disk.
+// Submit instead of Store.Commit, and Collect whenever the descriptor is readable.
 //
-// The loop's thread submits a small commit to io_uring itself. The writer goroutine does all other
+// The loop's thread submits a small commit to the kernel itself. The writer goroutine does all other
 // commits, and signals the same descriptor. Options.OnDurable reports only those, so leave it nil.
 //
 // One goroutine at a time may call the methods, and none during or after Store.Close, which
@@ -32,9 +40,11 @@ const (
 type Committer struct {
 	store      *Store
 	descriptor int // An eventfd.
-	// ring and direct are nil if io_uring is unavailable or Options.FS wraps the journal.
-	ring   *uring.Ring
+	// writes and direct are nil if asynchronous I/O is unavailable or Options.FS wraps the journal.
+	writes *aio.Context
 	direct *directFile
+	// backoffEnd is when Submit may use writes again.
+	backoffEnd time.Time
 
 	isRequested bool // A Submit found a commit in progress.
 	isInFlight  bool
@@ -49,7 +59,8 @@ func (s *Store) NewCommitter() (*Committer, error) {
 	}
 	c := &Committer{store: s, descriptor: descriptor}
 	if direct, isDirect := s.writer.direct.(*directFile); isDirect {
-		if c.ring, err = uring.NewWithEventDescriptor(descriptor); err == nil {
+		c.writes, err = aio.New(descriptor)
+		if err == nil {
 			c.direct = direct
 		}
 	}
@@ -60,7 +71,7 @@ func (s *Store) NewCommitter() (*Committer, error) {
 }
 
 // GetDescriptor returns a descriptor for epoll, level- or edge-triggered. It becomes readable when
-// the result of Collect may have changed. A completion can also end epoll_wait with EINTR.
+// the result of Collect may have changed.
 func (c *Committer) GetDescriptor() int { return c.descriptor }
 
 // Submit starts to make all Puts so far durable. If a commit is in progress, the Collect that
@@ -72,7 +83,7 @@ func (c *Committer) Submit() {
 		s.mutex.Unlock()
 		return
 	}
-	if c.ring == nil || s.failure != nil || s.origin != s.manifest.Load().origin || !w.fitsJournal() {
+	if c.writes == nil || time.Now().Before(c.backoffEnd) || s.failure != nil || s.origin != s.manifest.Load().origin || !w.fitsJournal() {
 		s.mutex.Unlock()
 		s.writerSignal.notify()
 		return
@@ -80,12 +91,23 @@ func (c *Committer) Submit() {
 	s.writerOwner, c.inFlight, c.isInFlight = ownerCommitter, w.cutCommit(), true
 	s.mutex.Unlock()
 	w.encodeFrame(c.inFlight)
-	_, err := c.direct.WriteAt(w.frame, w.frameOffset)
-	if err == nil {
-		err = c.ring.SubmitWrite(c.direct.file, c.direct.takePending(), w.frameOffset)
-	}
-	if err != nil {
+	if _, err := c.direct.WriteAt(w.frame, w.frameOffset); err != nil {
 		c.finishCommit(0, err)
+		return
+	}
+	start := time.Now()
+	err := c.writes.SubmitWrite(c.direct.file, c.direct.takePending(), w.frameOffset)
+	c.recordSubmitDuration(time.Since(start))
+	if errors.Is(err, unix.EAGAIN) {
+		c.finishCommit(0, nil) // The kernel lacked memory, so the writer goroutine repeats the frame.
+	} else if err != nil {
+		c.finishCommit(0, err)
+	}
+}
+
+func (c *Committer) recordSubmitDuration(duration time.Duration) {
+	if duration > maxSubmitDuration {
+		c.backoffEnd = time.Now().Add(submitBackoffFactor * duration)
 	}
 }
 
@@ -96,8 +118,8 @@ func (c *Committer) Collect() (durable Position, err error) {
 	// An ordinary system call would wake the runtime's monitor thread. EAGAIN means that it was unreadable already.
 	var counter uint64
 	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(c.descriptor), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
-	if c.isInFlight && c.ring.IsComplete() {
-		c.finishCommit(c.ring.TakeResult())
+	if c.isInFlight && c.writes.PollCompletion() {
+		c.finishCommit(c.writes.TakeResult())
 	}
 	if c.isRequested {
 		c.Submit()
@@ -143,13 +165,13 @@ func (c *Committer) signalDescriptor() {
 // finishInFlight waits for the commit in flight, if there is one.
 func (c *Committer) finishInFlight() {
 	if c.isInFlight {
-		c.finishCommit(c.ring.WaitForResult())
+		c.finishCommit(c.writes.TakeResult())
 	}
 }
 
 func (c *Committer) releaseDescriptors() (err error) {
-	if c.ring != nil {
-		err = c.ring.Close()
+	if c.writes != nil {
+		err = c.writes.Close()
 	}
 	return errors.Join(err, unix.Close(c.descriptor))
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,7 +38,7 @@ func openWithCommitter(t *testing.T, fileSystem FS) (string, *testStore, *Commit
 // Small and large commits overlap with one another, with rotations and with the relocations of prunes.
 func TestCommitterMakesEveryPutDurable(t *testing.T) {
 	t.Parallel()
-	for name, fileSystem := range map[string]FS{"io_uring": OSFS{}, "writer goroutine": newMemoryFS(1)} {
+	for name, fileSystem := range map[string]FS{"asynchronous I/O": OSFS{}, "writer goroutine": newMemoryFS(1)} {
 		t.Run(name, func(t *testing.T) {
 			directory, store, committer := openWithCommitter(t, fileSystem)
 			load := newWorkload(1, 200)
@@ -67,17 +68,18 @@ func TestCommitterMakesEveryPutDurable(t *testing.T) {
 func TestCommitterWritesFramesWithoutTheWriterGoroutine(t *testing.T) {
 	directory, store, committer := openWithCommitter(t, nil)
 	defer store.closeStore()
-	if committer.ring == nil {
-		t.Skipf("io_uring is unavailable: %v", store.GetUringError())
+	if committer.writes == nil {
+		t.Skip("asynchronous I/O is unavailable")
 	}
 	load := newWorkload(1, 200)
 	for round := range uint64(4) {
 		end := load.putValue(store, Key{Round: round}, 700)
 		committer.Submit()
+		committer.backoffEnd = time.Time{} // A busy machine can delay a submission.
 		if round == 3 {
 			requireEqual(t, "OnDurable calls", len(store.reported), 0)
 			// As after a write that the kernel canceled.
-			_, _ = committer.ring.WaitForResult()
+			_, _ = committer.writes.TakeResult()
 			_, err := store.writer.journal.file.WriteAt(padding, store.writer.frameOffset)
 			requireNoError(t, errors.Join(err, store.writer.journal.file.Sync()))
 			committer.finishCommit(0, nil)
@@ -92,11 +94,21 @@ func TestCommitterWritesFramesWithoutTheWriterGoroutine(t *testing.T) {
 	load.verifyPrefix(recovered)
 }
 
+func TestCommitterLeavesCommitsToTheWriterGoroutineAfterASlowSubmission(t *testing.T) {
+	_, store, committer := openWithCommitter(t, nil)
+	defer store.closeStore()
+	committer.recordSubmitDuration(time.Minute)
+	end := store.Put(Key{}, 1, []byte("value"))
+	committer.Submit()
+	requireEqual(t, "the kernel has a write of the Committer", committer.IsInFlight(), false)
+	requireNoError(t, collectThrough(t, committer, end))
+}
+
 func TestCommitterReportsAFailedWrite(t *testing.T) {
 	directory, store, committer := openWithCommitter(t, nil)
 	defer store.Close()
-	if committer.ring == nil {
-		t.Skipf("io_uring is unavailable: %v", store.GetUringError())
+	if committer.writes == nil {
+		t.Skip("asynchronous I/O is unavailable")
 	}
 	readOnly, err := os.Open(filepath.Join(directory, store.writer.journal.getName()))
 	requireNoError(t, err)

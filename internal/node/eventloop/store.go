@@ -51,8 +51,7 @@ func (s *committingStore) Commit() {
 }
 
 // waitForFastCommit waits for the commit in flight if the disk has been fast. No request that
-// arrives meanwhile could be committed sooner, so all of them share one wake-up. The completion
-// also interrupts the submitting thread, which in Go's scheduler would wake another one.
+// arrives meanwhile could be committed sooner, so all of them share one wake-up.
 func (s *committingStore) waitForFastCommit() {
 	if s.isClosed || s.submittedAt.IsZero() || s.meanLatency > maxCommitWait*3/4 {
 		return

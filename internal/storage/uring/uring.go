@@ -17,11 +17,10 @@ import (
 
 // These constants and structures are those of linux/io_uring.h.
 const (
-	operationWrite          = 23         // IORING_OP_WRITE
-	registerEventDescriptor = 4          // IORING_REGISTER_EVENTFD
-	flagAsync               = 1 << 4     // IOSQE_ASYNC
-	offsetQueues            = 0          // IORING_OFF_SQ_RING
-	offsetEntries           = 0x10000000 // IORING_OFF_SQES
+	operationWrite = 23         // IORING_OP_WRITE
+	flagAsync      = 1 << 4     // IOSQE_ASYNC
+	offsetQueues   = 0          // IORING_OFF_SQ_RING
+	offsetEntries  = 0x10000000 // IORING_OFF_SQES
 	// requiredFeatures is IORING_FEAT_SINGLE_MMAP and IORING_FEAT_NATIVE_WORKERS.
 	requiredFeatures = 1<<0 | 1<<9
 )
@@ -55,10 +54,9 @@ const completionSize, completionResultOffset = 16, 8
 type Ring struct {
 	parameters
 	descriptor int
-	// file and poller are nil in a ring with an event descriptor.
-	file   *os.File
-	poller syscall.RawConn
-	pinner runtime.Pinner
+	file       *os.File
+	poller     syscall.RawConn
+	pinner     runtime.Pinner
 	// threadID identifies the thread that submitted the write in flight, and is 0 if there is none.
 	threadID int
 	// The kernel shares these mappings. The submission queue's index array is
@@ -68,21 +66,7 @@ type Ring struct {
 
 // New returns a ring whose caller waits in Go's network poller. It fails where io_uring is
 // disabled, as in many containers.
-func New() (*Ring, error) { return newRing((*Ring).registerWithPoller) }
-
-// NewWithEventDescriptor is New for a caller that waits for an eventfd, which each completion signals.
-func NewWithEventDescriptor(eventDescriptor int) (*Ring, error) {
-	return newRing(func(r *Ring) error {
-		argument := int32(eventDescriptor)
-		_, _, errno := unix.Syscall6(unix.SYS_IO_URING_REGISTER, uintptr(r.descriptor), registerEventDescriptor, uintptr(unsafe.Pointer(&argument)), 1, 0, 0)
-		if errno != 0 {
-			return os.NewSyscallError("io_uring_register", errno)
-		}
-		return nil
-	})
-}
-
-func newRing(register func(*Ring) error) (*Ring, error) {
+func New() (*Ring, error) {
 	r := new(Ring)
 	descriptor, _, errno := unix.Syscall(unix.SYS_IO_URING_SETUP, 1, uintptr(unsafe.Pointer(&r.parameters)), 0)
 	if errno != 0 {
@@ -94,7 +78,7 @@ func newRing(register func(*Ring) error) (*Ring, error) {
 		err = r.submitEntries(0) // a seccomp filter may deny only this system call
 	}
 	if err == nil {
-		err = register(r)
+		err = r.registerWithPoller()
 	}
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
@@ -182,15 +166,8 @@ func (r *Ring) IsComplete() bool {
 
 // WaitForResult is TakeResult once IsComplete holds.
 func (r *Ring) WaitForResult() (int, error) {
-	if r.poller != nil {
-		if err := r.poller.Read(func(uintptr) bool { return r.IsComplete() }); err != nil {
-			return 0, err
-		}
-	}
-	for !r.IsComplete() {
-		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(r.descriptor), Events: unix.POLLIN}}, -1); err != nil && !errors.Is(err, unix.EINTR) {
-			return 0, os.NewSyscallError("poll", err)
-		}
+	if err := r.poller.Read(func(uintptr) bool { return r.IsComplete() }); err != nil {
+		return 0, err
 	}
 	return r.TakeResult()
 }
