@@ -207,6 +207,8 @@ func (p *process) beginExit(err error) {
 	case errors.Is(err, host.ErrObsoleteDisk):
 		m.checkObsoleteDisk(p)
 	case errors.Is(err, host.ErrResumed) && (p.resumeCount > 0 || p.hadDuplicate):
+	case errors.Is(err, host.ErrResumed):
+		reportViolation("snapshot detection", "%s raised a false alarm: %v", p, err)
 	case errors.Is(err, errInjected):
 		m.mark(failedDisk)
 	default:
