@@ -21,6 +21,7 @@ type checker struct {
 	// unstored has the proposed updates that are not in stored.
 	unstored       []*registry.Update
 	storedBarriers []registry.Barrier
+	compactions    []compaction
 	histories      []*keyHistory
 	equivocators   signerSet
 }
@@ -37,7 +38,7 @@ func (k *checker) getHistory(key certificate.Key) *keyHistory {
 
 func (k *checker) getPromises(key certificate.Key) promises {
 	history := k.getHistory(key)
-	return promises{k.stored, history.accepted, history.refused}
+	return promises{k.stored, k.getWeighedFacts(key), history.accepted, history.refused}
 }
 
 func (k *checker) findEpoch(key certificate.Key) *registry.Epoch {
@@ -139,13 +140,13 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 // checkWeight bounds the weight by the facts that the verifier had to know and
 // those that it could know. In a settled mesh the bounds are equal.
 func (k *checker) checkWeight(c *call, counted signerSet) {
-	if quarantined := counted & c.start.stored.accused; quarantined != 0 {
+	if quarantined := counted & c.start.weighed.accused; quarantined != 0 {
 		reportViolation("P3", "%s counted the quarantined signer %d for %s", c.decider, quarantined.First(), c.submission)
 	}
 	if proven := counted & c.decider.getProvenSigners(); proven != 0 {
 		reportViolation("pending evidence", "%s counted signer %d for %s, although it had a proof", c.decider, proven.First(), c.submission)
 	}
-	lowest, highest := k.logged.computeWeight(c.valid&^k.equivocators), c.start.stored.computeWeight(counted)
+	lowest, highest := k.logged.computeWeight(c.valid&^k.equivocators), c.start.weighed.computeWeight(counted)
 	if weight := c.result.Weight; weight != counted.Count() || weight < lowest || weight > highest {
 		reportViolation("P4", "%s gave weight %d with %d counted signers to %s, expected %d to %d",
 			c.decider, weight, counted.Count(), c.submission, lowest, highest)

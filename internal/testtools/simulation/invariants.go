@@ -64,6 +64,7 @@ func (k *checker) appendEntry(entry []byte) {
 }
 
 func (k *checker) updateFacts() {
+	storedBefore := k.stored
 	k.unstored = slices.DeleteFunc(k.unstored, func(update *registry.Update) bool {
 		status, err := k.log.CheckUpdate(update)
 		if err == nil && status != registry.UpdateNew {
@@ -71,6 +72,7 @@ func (k *checker) updateFacts() {
 		}
 		if status == registry.UpdateStored {
 			k.stored.addUpdate(update)
+			k.observePrunes(update.Prunes, storedBefore)
 		}
 		return status == registry.UpdateStored
 	})

@@ -96,7 +96,9 @@ func (h *keyHistory) addCall(c *call) {
 // promises is what a request for one key must observe, because it was stored or
 // answered before the request began.
 type promises struct {
-	stored   facts
+	stored facts
+	// weighed is the part of stored that the answer's weight must reflect.
+	weighed  facts
 	accepted *call
 	refused  []*call
 }
