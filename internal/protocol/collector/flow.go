@@ -14,9 +14,6 @@ const (
 	maxWindow     = 8192
 	// A window is stable when a fifth of the verdicts report congestion.
 	windowDecrease, windowIncrease = 0.5, 0.125
-	// maxPausingWindow is the window up to which a hold for overload pauses the flow. Among
-	// thousands of clients, the holds that would halve it further take all of the owners' CPU.
-	maxPausingWindow = 4
 	// flowRetention is how long a verifier keeps the idle flow of one of its clients.
 	flowRetention = time.Minute
 )
@@ -83,8 +80,7 @@ func (c *Collector) enterFlow(call *Call, f *flow) {
 
 // adjustWindow applies the load that an attempt reported. The attempt still counts as open.
 func (c *Collector) adjustWindow(f *flow, load clientwire.Load) {
-	if load == clientwire.LoadShed && min(f.window, float64(f.openCount)) <= maxPausingWindow {
-		f.window = 1
+	if load == clientwire.LoadShed && f.window == 1 && f.openCount == 1 {
 		c.pauseFlow(f, newHold(certificate.ReasonOverloaded))
 		return
 	}
