@@ -1,0 +1,80 @@
+# One thread from the packet to the reply
+
+## Problem
+
+At a group's share of the peak, 333 certificates a second, nothing is batched. A request passed a reader goroutine, the loop, a signature worker,
+the log writer and a flusher, and each hand-off could wake a thread. With direct votes a certificate caused 69 context switches over its five owners.
+Each of 2,000 idle connections also kept a goroutine, a stack and three buffers.
+
+## Design
+
+The loop polls its own epoll set, decrypts, checks, submits the commit and replies. Three properties of Go's runtime shaped the rest:
+
+- Any ordinary system call wakes the monitor thread, which then sleeps in steps of 20 µs. The loop makes only raw calls, and uses a timerfd instead of a Go timer.
+- A goroutine that Go's network poller returns directly wakes no other thread. So the loop parks there, on a descriptor that contains its set.
+- A thread that waits in that poller is woken by every packet of a busy loop. So the set sits behind a second one, whose entry a busy loop disables.
+
+## Ways to wait and to commit
+
+CPU µs per certificate over five nodes at 333/s, on a quiet 32-vCPU virtual machine: three rounds of 3 s, 16 clients, 2,000 signers, eight threads per node.
+The variants are in `bench/rejected/wait-and-commit.patch`. Each row differs from the third in what it names.
+
+| | CPU µs | p99 ms |
+|---|---|---|
+| Reference | 742, 678, 775 | 1.1 to 1.3 |
+| bbf142f, which checks signatures once and not five times | 2,433, 2,435, 2,313 | 2.4 |
+| One loop, parked in Go's poller; io_uring (8d5b4cd) | 2,389, 2,276, 2,480 | 2.3 to 2.5 |
+| Always a blocking raw `epoll_pwait` | 2,326, 2,276, 2,550 | 2.1 to 2.2 |
+| That call only while a commit is in flight | 2,086, 2,212, 2,163 | 2.3 to 2.4 |
+| The same, with io_uring issuing the write inline | 1,994, 1,899, 2,054 | 2.2 to 2.4 |
+| A blocking wait for the commit alone (kept for fast disks) | 2,023, 2,054, 2,106 | 2.2 to 2.4 |
+| Native asynchronous I/O (kept) | 1,978, 1,957, 2,024 | 2.2 to 2.3 |
+| A synchronous write on the loop | 2,185, 2,179, 2,182 | 2.2 to 2.3 |
+| One thread | 2,042, 1,982, 2,119 | 2.1 to 2.4 |
+| One thread and a synchronous write | 2,049, 2,063, 2,133 | 2.2 to 2.4 |
+
+A goroutine per connection was compared only on a busy machine, side by side: 2,404 and 3,301 µs with 40 and 47 context switches per certificate,
+against 1,545 and 1,932 µs with 18 and 21 for the third row. Native asynchronous I/O had 13 and 14 switches there.
+
+A system call trace explained the cost of io_uring. Its completion interrupts the submitting thread, which waits in Go's poller. That thread returns
+empty-handed, starts to spin, finds the loop, and wakes a replacement spinner: 1,082 such wake-ups in 4 s, or 0.8 per request.
+direct-commit.md had rejected native asynchronous I/O because a submission can block. It still can, so after one of over 5 ms the writer goroutine commits for 100 times as long.
+
+On 15 machines with five nodes and four vCPUs each, 8d5b4cd cost 1,767 and 1,735 µs, and 1,596 with native asynchronous I/O. The reference cost 741 to 758, and bbf142f about 1,540.
+
+**The goal of 1.3 to 1.6 times the reference was missed, and the premise was half wrong.** One thread with a synchronous write has the reference's wake-ups, and still costs
+2.8 times as much. In a profile at 333/s with 20,000 signers, half of the time was user code that runs on cold caches. Signatures took about 105 µs per owner, a third of it
+for keys without a table, where the reference spins for 25 µs by the clock. Five signature checks alone are thus about 70% of the reference's total.
+
+## 20,000/s on 15 nodes
+
+| | Direct votes, CPU µs | Coordinated, CPU µs | Coordinated, p50 and p99 ms |
+|---|---|---|---|
+| bbf142f | | 745, 785, 809 | 3.0 to 4.3; 6.6 to 17.5 |
+| 8d5b4cd, which offloaded after 1 ms of work | 785, 820, 810 | 518, 549, 534 | 2.8 to 2.9; 5.7 to 6.2 |
+| With the wait for the commit alone | 755, 755, 760 | 456, 446, 452 | 3.5 to 3.7; 6.6 to 7.1 |
+| One thread | 663, 725, 668 | | |
+| One thread, and that wait | 565, 579, 569 | | |
+
+A request that arrives during a commit cannot be committed sooner, so the wait costs a vote only the overlap of its signature check. It costs a coordinator 0.8 ms at the median.
+The last two rows showed that the loop offloaded too early. It now does so when signatures take over 40% of its time, or after 4 ms without a wait.
+
+## Idle connections
+
+| Change | Live heap per connection |
+|---|--:|
+| No goroutine or frame buffer; parsed certificates dropped | 8.5 KB in a node, growing with the largest record |
+| The reader lends one record buffer to all its connections | 4.9 KB in the package's test, also after a 40 KB frame |
+
+crypto/tls cannot release its buffers, so the second change replaces two private fields while they are empty. A record layer of our own would
+need about 2 KB, and was not built: it would be new cryptographic code.
+
+## A lost wake-up
+
+The first gate assumed that enabling its entry signals the events that the set has already. Linux does so only if the entry is not on its ready list, and nothing
+ever takes it off. A loop that had been busy could park with input pending. The whole system's tests passed, because the next packet or tick woke it. A test
+without a timer hung. The loop now polls again after it opens the gate.
+
+## Not measured alone
+
+The gate, the offload thresholds, one poller per client, the turns of handshakes, and the removal of the rule that an oversubscribed host starts no second small batch.
