@@ -37,7 +37,7 @@ type load struct {
 
 func startLoad(t *testing.T, mesh *meshtest.Mesh) *load {
 	l := &load{t: t}
-	l.group, l.ctx = errgroup.WithContext(meshtest.NewContext(t))
+	l.group, l.ctx = errgroup.WithContext(context.Background()) // The test's context ends before the cleanup.
 	for index := range l.acceptedCounts {
 		committee := mesh.RegisterCommittee(fmt.Sprint("load-", index))
 		config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
