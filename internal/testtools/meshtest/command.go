@@ -25,14 +25,25 @@ const Timeout = 90 * time.Second
 
 var buildDirectory string
 
-// Main runs the tests and then deletes the binary.
+// Main runs the tests and then deletes the binary. It fails if a child process reported a data race.
 func Main(m *testing.M) {
-	var err error
-	if buildDirectory, err = os.MkdirTemp("", "qcmesh-build-"); err != nil {
-		panic(err)
+	if err := runTests(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runTests(m *testing.M) (err error) {
+	buildDirectory, err = os.MkdirTemp("", "qcmesh-build-")
+	if err != nil {
+		return err
 	}
 	defer os.RemoveAll(buildDirectory)
+	if err := redirectRaceReports(buildDirectory); err != nil {
+		return err
+	}
 	m.Run()
+	return checkRaceReports(buildDirectory)
 }
 
 var buildExecutable = sync.OnceValues(func() (string, error) {
@@ -44,7 +55,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
 	path := filepath.Join(buildDirectory, "qcmesh")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/qcmesh")
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", IsRaceBuild()), "-o", path, "./cmd/qcmesh")
 	build.Dir = filepath.Dir(string(modulePath))
 	// The test cache tracks only what this process opens, not what the build reads.
 	for _, name := range []string{"certificate", "client", "cmd", "internal", "proto", "receipt"} {
