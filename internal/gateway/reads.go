@@ -1,9 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/rpc/hedge"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
@@ -100,43 +101,17 @@ func rotateTo(endpoints []string, first string) []string {
 // callAny tries each verifier at most once, and returns the first response or the
 // first rejection of the request itself.
 func callAny[Request, Response any](ctx context.Context, r *reader, call func(verifierClient, context.Context, *Request) (*Response, error), request *Request) (*Response, error) {
-	type reply struct {
-		endpoint string
-		response *Response
-		err      error
-	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	untried, openCount := r.getEndpoints(), 0
-	replies := make(chan reply, len(untried))
-	failure := errors.New("no verifier answered in time")
-	for ctx.Err() == nil && len(untried)+openCount > 0 {
-		if len(untried) > 0 {
-			go func(endpoint string) {
-				response, err := call(r.mesh.Service(endpoint), ctx, request)
-				replies <- reply{endpoint, response, err}
-			}(untried[0])
-			untried, openCount = untried[1:], openCount+1
-		}
-		select {
-		case received := <-replies:
-			openCount--
-			if received.err == nil {
-				r.preferEndpoint(received.endpoint)
-				return received.response, nil
-			}
-			if rejection := findRejection(received.err); rejection != nil {
-				return nil, rejection
-			}
-			// A verifier's own explanation says more than another's connection error.
-			if connect.IsWireError(received.err) || !connect.IsWireError(failure) {
-				failure = fmt.Errorf("%s: %w", received.endpoint, received.err)
-			}
-		case <-time.After(hedgeDelay):
-		case <-ctx.Done():
-		}
+	policy := hedge.Policy{Delay: hedgeDelay, IsPermanent: func(err error) bool { return findRejection(err) != nil }}
+	response, endpoint, err := hedge.CallAny(ctx, policy, r.getEndpoints(), func(ctx context.Context, endpoint string) (*Response, error) {
+		return call(r.mesh.Service(endpoint), ctx, request)
+	})
+	if err != nil {
+		return nil, cmp.Or(findRejection(err), connect.NewError(connect.CodeUnavailable, err))
 	}
-	return nil, connect.NewError(connect.CodeUnavailable, failure)
+	r.preferEndpoint(endpoint)
+	return response, nil
 }
 
 // findRejection returns err for the gateway's caller if every verifier would return it.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/hedge"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -37,43 +38,16 @@ type reply[Response any] struct {
 func callAny[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) (*Response, error) {
 	ctx, cancel := o.startTimeout(ctx)
 	defer cancel()
-	idle, replies := make(chan topology.NodeID, len(nodes)), make(chan reply[Response], len(nodes))
-	for _, node := range nodes {
-		idle <- node
+	policy := hedge.Policy{Delay: hedgeDelay, RetryInterval: retryInterval, IsPermanent: isPermanent, ReportProgress: func(failure error) {
+		o.ReportProgress("Retrying: %v", failure)
+	}}
+	response, _, err := hedge.CallAny(ctx, policy, nodes, func(ctx context.Context, node topology.NodeID) (*Response, error) {
+		return call(o.getNodeClient(node), ctx, request)
+	})
+	if err != nil && !isPermanent(err) && ctx.Err() != nil {
+		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
 	}
-	failure := errors.New("no node has answered")
-	hedge, progress := time.Tick(hedgeDelay), time.Tick(progressInterval)
-	for next := idle; ; {
-		select {
-		case node := <-next:
-			next = nil
-			target := o.getNodeClient(node)
-			go func() {
-				response, err := call(target, ctx, request)
-				replies <- reply[Response]{node, response, err}
-			}()
-		case <-hedge:
-			next = idle
-		case result := <-replies:
-			if result.err == nil {
-				return result.response, nil
-			}
-			err := fmt.Errorf("%s: %w", result.node, result.err)
-			if isPermanent(err) {
-				return nil, err
-			}
-			// A node's own explanation says more than another's connection error.
-			if connect.IsWireError(err) || !connect.IsWireError(failure) {
-				failure = err
-			}
-			next = idle
-			time.AfterFunc(retryInterval, func() { idle <- result.node })
-		case <-progress:
-			o.ReportProgress("Retrying: %v", failure)
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), failure)
-		}
-	}
+	return response, err
 }
 
 // isPermanent reports whether a node has rejected the request itself.
