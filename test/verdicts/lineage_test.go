@@ -2,17 +2,18 @@ package verdicts
 
 import (
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/refweight"
 )
 
 func TestTwelveRelayChainsFromOneRootWeighOne(t *testing.T) {
@@ -64,18 +65,18 @@ func TestLateParentLowersTheWeightAtEveryVerifierOnceApplied(t *testing.T) {
 
 // addRandomParents connects the declarations of update, and as many new ones, by
 // random edges. It returns each declaration's ancestors as a bit mask of indexes.
-func addRandomParents(update *registry.Update, random *rand.Rand) (ancestors []uint32) {
+func addRandomParents(update *registry.Update, random *rand.Rand) (ancestors []bitset.Set) {
 	for index := range update.Lineage {
 		update.Lineage = append(update.Lineage, registry.Declaration{ID: fmt.Sprintf("%s/image-%d", update.Committees[0].Name, index)})
 	}
 	for index := range update.Lineage {
-		ancestors = append(ancestors, 1<<index)
+		ancestors = append(ancestors, bitset.Only(index))
 	}
 	for range 5 + random.IntN(25) {
 		child, parent := random.IntN(len(ancestors)), random.IntN(len(ancestors))
 		update.Lineage[child].Parents = append(update.Lineage[child].Parents, update.Lineage[parent].ID)
 		for index := range ancestors {
-			if ancestors[index]>>child&1 == 1 {
+			if ancestors[index].Has(child) {
 				ancestors[index] |= ancestors[parent]
 			}
 		}
@@ -83,19 +84,16 @@ func addRandomParents(update *registry.Update, random *rand.Rand) (ancestors []u
 	return ancestors
 }
 
-func computeWeightByBruteForce(ancestors []uint32) (weight int) {
-	for subset := range uint32(1) << len(ancestors) {
-		var union, overlap uint32
-		for index, mask := range ancestors {
-			if subset>>index&1 == 1 {
-				union, overlap = union|mask, overlap|union&mask
+func computeWeightByBruteForce(ancestors []bitset.Set) int {
+	related := make([]bitset.Set, len(ancestors))
+	for member := range ancestors {
+		for other := range ancestors {
+			if ancestors[member]&ancestors[other] != 0 {
+				related[member] |= bitset.Only(other)
 			}
 		}
-		if overlap == 0 {
-			weight = max(weight, bits.OnesCount32(subset))
-		}
 	}
-	return weight
+	return refweight.Compute(related, bitset.Only(len(ancestors))-1)
 }
 
 func TestWeightEqualsBruteForceOnRandomLineage(t *testing.T) {

@@ -1,9 +1,12 @@
-// Package bitset represents subsets of a committee, or of a group, as bitmasks.
+// Package bitset represents subsets of a committee, or of a group, as bitmasks,
+// and larger sets as bitmaps.
 package bitset
 
 import (
+	"fmt"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Set is a set of member indexes, 0 to 31. Combine sets with |, & and &^.
@@ -37,3 +40,6 @@ func (s Set) All() iter.Seq[int] {
 		}
 	}
 }
+
+// String lists the indexes.
+func (s Set) String() string { return fmt.Sprint(slices.Collect(s.All())) }

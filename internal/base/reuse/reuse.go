@@ -1,4 +1,4 @@
-// Package reuse keeps a reused buffer from staying at the size of its largest burst.
+// Package reuse resizes reused buffers. It keeps one from staying at the size of its largest burst.
 package reuse
 
 import (
@@ -26,3 +26,8 @@ func Trim[T any](buffer []T, usedCount int) []T {
 
 // Reset returns an empty buffer for the next use.
 func Reset[T any](buffer []T) []T { return Trim(buffer[:0], len(buffer)) }
+
+// ExtendWithZeros returns a slice of at least length elements.
+func ExtendWithZeros[T any](values []T, length int) []T {
+	return append(values, make([]T, max(length-len(values), 0))...)
+}

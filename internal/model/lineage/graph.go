@@ -15,6 +15,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/reuse"
 )
 
 // Node is the index of a node, counted from 0 in the order of AddNode calls.
@@ -238,15 +239,11 @@ func (g *Graph) appendAncestors(ancestors, descendants []Node) []Node {
 }
 
 func (g *Graph) extendFlags() {
-	g.visited, g.isFrontier = extendWithZeros(g.visited, len(g.nodes)), extendWithZeros(g.isFrontier, len(g.nodes))
+	g.visited, g.isFrontier = reuse.ExtendWithZeros(g.visited, len(g.nodes)), reuse.ExtendWithZeros(g.isFrontier, len(g.nodes))
 }
 
 func setFlags(flags []bool, nodes []Node, value bool) {
 	for _, node := range nodes {
 		flags[node] = value
 	}
-}
-
-func extendWithZeros[T any](values []T, length int) []T {
-	return append(values, make([]T, length-len(values))...)
 }

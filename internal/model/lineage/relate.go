@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/reuse"
 )
 
 // maxNamingEdgeCount bounds the search for a lowest common ancestor, which only
@@ -106,7 +107,7 @@ func (g *Graph) relateByTraversal(members []Node, selected bitset.Set, maxEdgeCo
 // node is queued again only when its set grows, at most once per member.
 func (g *Graph) visitSharedAncestors(members []Node, selected bitset.Set, maxEdgeCount int, visit func(Node, bitset.Set)) {
 	var starts []Node
-	g.reachedBy = extendWithZeros(g.reachedBy, len(g.nodes))
+	g.reachedBy = reuse.ExtendWithZeros(g.reachedBy, len(g.nodes))
 	for index := range selected.All() {
 		starts = append(starts, members[index])
 		g.reachedBy[members[index]] |= bitset.Only(index)

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/reuse"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 )
 
@@ -33,7 +35,7 @@ func (m *membershipIndex) addMembers(committee committeeIndex, added, previous p
 	}
 	addedDefinition, previousDefinition := added.unpack(), previous.unpack()
 	for _, node := range addedDefinition.getMembers() {
-		m.firstLinks = extendWithZeros(m.firstLinks, int(node)+1)
+		m.firstLinks = reuse.ExtendWithZeros(m.firstLinks, int(node)+1)
 		link := m.firstLinks[node]
 		if link != 0 && m.memberships[link-1].committee == committee || slices.Contains(previousDefinition.getMembers(), node) {
 			continue
@@ -76,14 +78,9 @@ func (m *membershipIndex) appendCommittees(committees []committeeIndex, signer l
 // nodeSet is a bitmap of lineage nodes.
 type nodeSet []byte
 
-func (s *nodeSet) add(node lineage.Node) {
-	*s = extendWithZeros(*s, int(node/8)+1)
-	(*s)[node/8] |= 1 << (node % 8)
-}
+func (s *nodeSet) add(node lineage.Node) { *s = bitset.Add(*s, int(node)) }
 
-func (s nodeSet) contains(node lineage.Node) bool {
-	return int(node/8) < len(s) && s[node/8]&(1<<(node%8)) != 0
-}
+func (s nodeSet) contains(node lineage.Node) bool { return bitset.Contains(s, int(node)) }
 
 // signerSelection finds the epochs that have a member in a set of lineage nodes.
 type signerSelection struct {

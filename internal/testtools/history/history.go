@@ -13,13 +13,10 @@
 package history
 
 import (
-	"fmt"
-	"iter"
-	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
@@ -128,23 +125,7 @@ const AnyVerifier Verifier = 0
 func SelectVerifier(node topology.NodeID) Verifier { return Verifier(node) + 1 }
 
 // Members is a set of indexes into Committee.Members.
-type Members uint32
-
-// Count returns the size of the set.
-func (m Members) Count() int { return bits.OnesCount32(uint32(m)) }
-
-// All yields the indexes in ascending order.
-func (m Members) All() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for rest := uint32(m); rest != 0; rest &= rest - 1 {
-			if !yield(bits.TrailingZeros32(rest)) {
-				return
-			}
-		}
-	}
-}
-
-func (m Members) String() string { return fmt.Sprint(slices.Collect(m.All())) }
+type Members = bitset.Set
 
 // DigestID numbers the different head digests of one decision key.
 type DigestID uint32

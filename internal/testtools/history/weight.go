@@ -1,6 +1,6 @@
 package history
 
-import "math/bits"
+import "github.com/wilhaven/qcmesh/internal/testtools/refweight"
 
 // relations holds, for each member of a committee, the members with which it
 // shares an ancestor, itself included.
@@ -30,17 +30,4 @@ func findRelations(lineage []Declaration, committee Committee) relations {
 	return related
 }
 
-// computeWeight returns the size of the largest subset of members in which no
-// two are related. It tries each related member both in and out of the subset.
-func (r relations) computeWeight(members Members) int {
-	if members == 0 {
-		return 0
-	}
-	first := bits.TrailingZeros32(uint32(members))
-	others := members &^ (1 << first)
-	withFirst := 1 + r.computeWeight(others&^r[first])
-	if others&r[first] == 0 {
-		return withFirst
-	}
-	return max(withFirst, r.computeWeight(others))
-}
+func (r relations) computeWeight(members Members) int { return refweight.Compute(r, members) }
