@@ -110,7 +110,6 @@ type Coordinator struct {
 	// merging has the operations whose signatures are checked.
 	merging     []*operation
 	byRequestID map[wire.RequestID]*operation
-	progress    mergeProgress
 	// unsyncedVotes is ordered by position.
 	unsyncedVotes []unsyncedVote
 	signing       signingQueue

@@ -108,11 +108,10 @@ func (c *Coordinator) startAttempt(o *operation) {
 	}
 	o.attempt = attempt{id: c.host.NewRequestID(), version: o.epoch.Version, unlogged: c.log.GetUnlogged(o.epoch)}
 	c.byRequestID[o.attempt.id] = o
-	c.progress.lastSentID = o.attempt.id
-	c.sendAttempt(o, 0)
+	c.sendAttempt(o)
 }
 
-func (c *Coordinator) sendAttempt(o *operation, skipped quorum.Slots) {
+func (c *Coordinator) sendAttempt(o *operation) {
 	h, a := c.host, &o.attempt
 	a.nextSend = h.Now.Add(resendInterval)
 	c.merge = wire.Merge{
@@ -124,7 +123,7 @@ func (c *Coordinator) sendAttempt(o *operation, skipped quorum.Slots) {
 		Conflicts:  o.conflicts.Sets,
 		Client:     o.Client,
 	}
-	h.Broadcast(h.Group, a.tally.GetValid()|skipped, &c.merge)
+	h.Broadcast(h.Group, a.tally.GetValid(), &c.merge)
 }
 
 func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
@@ -132,7 +131,6 @@ func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
 		return
 	}
 	slot := c.host.Layout.Slot(from.Node)
-	c.progress.recordReply(slot, m.ID+wire.RequestID(m.RepeatCount), c.host.Now)
 	answered := c.answered[:0]
 	for offset := range wire.RequestID(m.RepeatCount) + 1 {
 		if o := c.byRequestID[m.ID+offset]; o != nil {
@@ -189,7 +187,7 @@ func (c *Coordinator) revisitMerge(o *operation) {
 	case c.host.IsDue(o.deadline):
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 	case o.Voter == nil && !o.isLoading && c.host.IsDue(o.attempt.nextSend):
-		c.sendAttempt(o, c.progress.getBehind(o.attempt.id, c.host.Now))
+		c.sendAttempt(o)
 	}
 }
 
