@@ -70,7 +70,7 @@ func New(ctx context.Context, config Config) (*Loop, error) {
 		return nil, err
 	}
 	l := &Loop{Config: config, poller: poller, workers: newWorkers(), initialAddressBook: config.Node.SignedAddressBook}
-	l.Handshakes, poller.BeforeFrames = transport.NewHandshakeLimiter(l.waitForPass), l.startBatch
+	l.Handshakes, poller.BeforeFrames = transport.NewHandshakeLimiter(l.waitForPass), l.startRead
 	l.inbox.initialize(poller.Wake)
 	l.network.initialize(ctx, l)
 	if err := l.open(); err != nil {
@@ -133,7 +133,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, l.poller.Wake)()
 	for ctx.Err() == nil {
 		if l.canBlockThread() {
-			l.store.waitForFastCommit()
+			l.store.waitForFastCommit(l.workers.readInterval)
 		}
 		l.poller.Poll(l.verifier.GetNextTick())
 		l.handleEvents()
@@ -160,6 +160,11 @@ func (l *Loop) Close() {
 
 // startBatch must run after an event has arrived, and before the verifier handles it.
 func (l *Loop) startBatch() { l.verifier.StartBatch(time.Now()) }
+
+func (l *Loop) startRead() {
+	l.workers.readCount++
+	l.startBatch()
+}
 
 // handleEvents handles what did not come from a connection.
 func (l *Loop) handleEvents() {

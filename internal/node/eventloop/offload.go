@@ -31,6 +31,9 @@ type workers struct {
 	workDuration  time.Duration
 	intervalStart time.Time
 	isLoadHigh    bool
+	// readCount is the socket reads since intervalStart, and readInterval their mean distance before it.
+	readCount    int
+	readInterval time.Duration
 }
 
 func newWorkers() workers {
@@ -41,7 +44,8 @@ func newWorkers() workers {
 func (w *workers) updateLoad(now time.Time) {
 	if elapsed := now.Sub(w.intervalStart); elapsed >= loadInterval {
 		w.isLoadHigh = float64(w.workDuration) > maxInlineShare*float64(elapsed)
-		w.workDuration, w.intervalStart = 0, now
+		w.readInterval = elapsed / time.Duration(max(w.readCount, 1))
+		w.workDuration, w.readCount, w.intervalStart = 0, 0, now
 	}
 }
 

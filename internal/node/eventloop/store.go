@@ -50,10 +50,10 @@ func (s *committingStore) Commit() {
 	}
 }
 
-// waitForFastCommit waits for the commit in flight if the disk has been fast. No request that
-// arrives meanwhile could be committed sooner, so all of them share one wake-up.
-func (s *committingStore) waitForFastCommit() {
-	if s.isClosed || s.submittedAt.IsZero() || s.meanLatency > maxCommitWait*3/4 {
+// waitForFastCommit waits for the commit in flight if the disk has been fast, and a packet is expected
+// meanwhile. No request could be committed sooner, so all that arrive share one wake-up.
+func (s *committingStore) waitForFastCommit(readInterval time.Duration) {
+	if s.isClosed || s.submittedAt.IsZero() || s.meanLatency > maxCommitWait*3/4 || s.meanLatency < readInterval {
 		return
 	}
 	if remaining := maxCommitWait - time.Since(s.submittedAt); remaining > 0 {

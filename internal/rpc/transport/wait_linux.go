@@ -57,9 +57,6 @@ func (w *waiter) close() { _, _, _ = w.file.Close(), unix.Close(w.set), unix.Clo
 
 // waitForEvents returns at least one event. The result is valid until the next call.
 func (w *waiter) waitForEvents() []unix.EpollEvent {
-	if time.Since(w.unparkedAt) >= yieldInterval {
-		w.yield()
-	}
 	w.hasParked = false
 	if err := w.conn.Read(w.fetchOrPark); err != nil {
 		panic(fmt.Sprintf("wait for the epoll set: %v", err))
@@ -67,6 +64,8 @@ func (w *waiter) waitForEvents() []unix.EpollEvent {
 	if w.hasParked {
 		w.unparkedAt = time.Now()
 		w.busySince = w.unparkedAt
+	} else if time.Since(w.unparkedAt) >= yieldInterval {
+		w.yield()
 	}
 	return w.events[:w.eventCount]
 }
