@@ -4,9 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -14,29 +12,21 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 func newKeygenCommand(global *globalOptions) *cobra.Command {
 	var (
 		outputPath  string
-		declaration registry.Declaration
+		declaration keyDeclaration
 	)
 	command := &cobra.Command{
 		Use:   "keygen",
 		Short: "Write a new Ed25519 signing key, and print its public key or registry line",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			isDeclared := declaration.ID != "" || len(declaration.Parents) > 0
-			if err := certificate.ValidateName("--id", declaration.ID); isDeclared && err != nil {
+			if err := declaration.validate(); err != nil {
 				return err
-			}
-			for _, parent := range declaration.Parents {
-				if err := certificate.ValidateName("--parent", parent); err != nil {
-					return err
-				}
 			}
 			publicKey, privateKey, err := ed25519.GenerateKey(nil)
 			if err != nil {
@@ -53,17 +43,11 @@ func newKeygenCommand(global *globalOptions) *cobra.Command {
 			}
 			printProgress("Wrote the private key to %s.", outputPath)
 			declaration.PublicKey = certificate.PublicKey(publicKey)
-			if isDeclared {
-				return registryfile.Write(os.Stdout, &registry.Update{Lineage: []registry.Declaration{declaration}})
-			}
-			return global.printResult(map[string]any{"publicKey": publicKey, "path": outputPath}, func(w io.Writer) {
-				fmt.Fprintln(w, declaration.PublicKey)
-			})
+			return declaration.print(global, outputPath)
 		},
 	}
 	command.Flags().StringVar(&outputPath, "output", "signer.pem", "`file` for the private key, in PKCS #8 PEM; never overwritten")
-	command.Flags().StringVar(&declaration.ID, "id", "", "print a registry line that declares the key under this lineage ID")
-	command.Flags().StringSliceVar(&declaration.Parents, "parent", nil, "lineage `IDs` of the parents in that line")
+	declaration.addFlags(command)
 	return command
 }
 

@@ -49,5 +49,5 @@ func newRegistryCommand(global *globalOptions) *cobra.Command {
 				len(update.Lineage), len(update.Committees), len(update.Seals), len(update.Prunes))
 		})
 	})
-	return newParentCommand("registry", "Register lineage, committees, seals and prunes", apply, newPruneCommand(global))
+	return newParentCommand("registry", "Register lineage, committees, seals and prunes", apply, newLineCommand(global), newPruneCommand(global))
 }

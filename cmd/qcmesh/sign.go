@@ -23,21 +23,36 @@ type signOptions struct {
 	digest                                   []byte
 	mesh, message                            string
 	payloadPath, certificatePath, outputPath string
+	external                                 externalSigning
 }
 
 func newSignCommand(global *globalOptions) *cobra.Command {
 	var options signOptions
 	command := &cobra.Command{
-		Use:   "sign KEY_FILE...",
+		Use:   "sign [KEY_FILE...]",
 		Short: "Create a certificate, or add signatures to one",
 		Example: "  qcmesh sign --committee eur-retail --epoch 1 --round 7 --payload release.xml --output release.json a.pem b.pem\n" +
-			"  qcmesh sign --certificate release.json --output release.json c.pem",
-		Args: cobra.MinimumNArgs(1),
+			"  qcmesh sign --certificate release.json --output release.json c.pem\n" +
+			"  qcmesh sign --certificate release.json --print-bytes > statement.bin\n" +
+			"  qcmesh sign --certificate release.json --output release.json --public-key d.der --signature d.sig",
 		RunE: func(command *cobra.Command, keyPaths []string) (err error) {
+			if err := options.external.validate(keyPaths); err != nil {
+				return err
+			}
 			if !command.Flags().Changed("mesh") {
 				if options.mesh, err = deployment.ReadMeshName(global.directory); err != nil {
 					return err
 				}
+			}
+			if err := certificate.ValidateName("--mesh", options.mesh); err != nil {
+				return err
+			}
+			if options.external.printsBytes {
+				unsigned, err := options.buildCertificate(command)
+				if err != nil {
+					return err
+				}
+				return global.printSignedBytes(unsigned, options.mesh)
 			}
 			sign := func() error { return options.writeCertificate(command, keyPaths) }
 			if options.outputPath != "" && filepath.Clean(options.outputPath) == filepath.Clean(options.certificatePath) {
@@ -54,6 +69,7 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 	flags.StringVar(&options.payloadPath, "payload", "", "sign the SHA-256 digest of this `file`")
 	flags.StringVar(&options.certificatePath, "certificate", "", "add signatures to the certificate in this `file`")
 	flags.StringVar(&options.outputPath, "output", "", "`file` for the certificate; replaces only a certificate (default standard output)")
+	options.external.addFlags(command)
 	command.MarkFlagsRequiredTogether(keyFlagNames...)
 	for _, alternatives := range [][]string{{"committee", "certificate"}, {"digest", "message", "payload", "certificate"}} {
 		command.MarkFlagsOneRequired(alternatives...)
@@ -65,6 +81,9 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 func (o *signOptions) writeCertificate(command *cobra.Command, keyPaths []string) error {
 	signed, err := o.buildCertificate(command)
 	if err != nil {
+		return err
+	}
+	if err := o.external.attachSignatures(signed, o.mesh); err != nil {
 		return err
 	}
 	if err := addSignatures(signed, o.mesh, keyPaths); err != nil {
@@ -101,17 +120,17 @@ func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Cer
 
 // addSignatures replaces any earlier signature by the same key.
 func addSignatures(signed *certificate.Certificate, mesh string, keyPaths []string) error {
-	if err := certificate.ValidateName("--mesh", mesh); err != nil {
-		return err
-	}
 	for _, path := range keyPaths {
 		key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
 		if err != nil {
 			return err
 		}
-		publicKey := certificate.PublicKey(key.Public().(ed25519.PublicKey))
-		signed.Signatures = slices.DeleteFunc(signed.Signatures, func(earlier certificate.Signature) bool { return earlier.PublicKey == publicKey })
+		removeSignature(signed, certificate.PublicKey(key.Public().(ed25519.PublicKey)))
 		signed.Sign(mesh, key)
 	}
 	return signed.Validate()
+}
+
+func removeSignature(signed *certificate.Certificate, publicKey certificate.PublicKey) {
+	signed.Signatures = slices.DeleteFunc(signed.Signatures, func(earlier certificate.Signature) bool { return earlier.PublicKey == publicKey })
 }

@@ -1,0 +1,64 @@
+package release
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+const exitError = 2
+
+func readRepositoryFile(t *testing.T, relativePath string) string {
+	t.Helper()
+	content, err := os.ReadFile(getRepositoryPath(t, relativePath))
+	meshtest.RequireNoError(t, err)
+	return string(content)
+}
+
+// findProgram skips the test if program is not installed.
+func findProgram(t *testing.T, program string) string {
+	t.Helper()
+	path, err := exec.LookPath(program)
+	if err != nil {
+		t.Skip(err)
+	}
+	return path
+}
+
+// startServer runs program until the test ends, and prints its output if the test fails.
+func startServer(t *testing.T, directory string, files []*os.File, program string, arguments ...string) {
+	t.Helper()
+	var output strings.Builder
+	command := exec.CommandContext(t.Context(), findProgram(t, program), arguments...)
+	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = directory, &output, &output, files
+	meshtest.RequireNoError(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Wait()
+		if t.Failed() {
+			t.Logf("output of %s:\n%s", program, &output)
+		}
+	})
+}
+
+func listenOnLoopback(t *testing.T) *net.TCPListener {
+	t.Helper()
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	meshtest.RequireNoError(t, err)
+	return listener
+}
+
+// buildPipeline returns the shell pipeline in a page of docs/ that writes outputName, for mesh.
+func buildPipeline(t *testing.T, mesh *meshtest.Mesh, page, outputName string) string {
+	t.Helper()
+	before, _, found := strings.Cut(readShellBlocks(t, page), "> "+outputName)
+	start := strings.LastIndex(before, "qcmesh topology")
+	if !found || start < 0 {
+		t.Fatalf("%s has no qcmesh topology pipeline that writes %s", page, outputName)
+	}
+	return fmt.Sprintf("qcmesh --directory %q%s > %s", mesh.Directory, strings.TrimPrefix(before[start:], "qcmesh"), outputName)
+}
