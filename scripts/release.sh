@@ -19,8 +19,7 @@ for architecture in amd64 arm64; do
   echo "Building $output_directory/$name.tar.gz" >&2
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture \
     go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$staging_directory/$name/qcmesh" ./cmd/qcmesh
-  git ls-files -z README.md CHANGELOG.md deploy docs examples 'proto/*.proto' |
-    xargs -0 cp --parents --target-directory "$staging_directory/$name"
+  scripts/copy-release-files.sh "$staging_directory/$name"
   tar --create --directory "$staging_directory" --sort=name --mtime="@$commit_time" \
     --owner=0 --group=0 --numeric-owner --mode=u=rwX,go=rX "$name" | gzip --no-name >"$output_directory/$name.tar.gz"
   rm -r "${staging_directory:?}/$name"
