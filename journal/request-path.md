@@ -27,7 +27,7 @@ The variants are in `bench/rejected/wait-and-commit.patch`. Each row differs fro
 | Always a blocking raw `epoll_pwait` | 2,326, 2,276, 2,550 | 2.1 to 2.2 |
 | That call only while a commit is in flight | 2,086, 2,212, 2,163 | 2.3 to 2.4 |
 | The same, with io_uring issuing the write inline | 1,994, 1,899, 2,054 | 2.2 to 2.4 |
-| A blocking wait for the commit alone (kept for fast disks) | 2,023, 2,054, 2,106 | 2.2 to 2.4 |
+| A blocking wait for the commit alone (kept for fast disks under load) | 2,023, 2,054, 2,106 | 2.2 to 2.4 |
 | Native asynchronous I/O (kept) | 1,978, 1,957, 2,024 | 2.2 to 2.3 |
 | A synchronous write on the loop | 2,185, 2,179, 2,182 | 2.2 to 2.3 |
 | One thread | 2,042, 1,982, 2,119 | 2.1 to 2.4 |
@@ -59,6 +59,17 @@ for keys without a table, where the reference spins for 25 µs by the clock. Fiv
 A request that arrives during a commit cannot be committed sooner, so the wait costs a vote only the overlap of its signature check. It costs a coordinator 0.8 ms at the median.
 The last two rows showed that the loop offloaded too early. It now does so when signatures take over 40% of its time, or after 4 ms without a wait.
 
+At first the loop made that wait at every load, and then yielded because it had not parked for 1 ms. With native asynchronous I/O this only woke the monitor
+and a spinning thread. It now waits so only if a packet is expected during the commit. Side by side at 333/s on the busy machine, in two rounds:
+
+| | CPU µs | Context switches per certificate |
+|---|---|---|
+| The wait at every load, eight threads | 2,494, 2,535 | 25.5, 26.6 |
+| Only under load, eight threads | 1,890, 2,019 | 13.4, 14.5 |
+| Only under load, one thread | 1,816, 1,907 | 12.5, 12.8 |
+
+The floor is 10: two for each of five owners. The rest is anti-entropy, ticks, and the segment write that empties the journal.
+
 ## Idle connections
 
 | Change | Live heap per connection |
@@ -66,6 +77,7 @@ The last two rows showed that the loop offloaded too early. It now does so when 
 | No goroutine or frame buffer; parsed certificates dropped | 8.5 KB in a node, growing with the largest record |
 | The reader lends one record buffer to all its connections | 4.9 KB in the package's test, also after a 40 KB frame |
 
+About 2,700 connections raised a node's anonymous memory by 30 MiB before the second change, and by 18 MiB after it.
 crypto/tls cannot release its buffers, so the second change replaces two private fields while they are empty. A record layer of our own would
 need about 2 KB, and was not built: it would be new cryptographic code.
 
