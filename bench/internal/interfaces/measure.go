@@ -99,10 +99,13 @@ func (b *benchmark) measureConcurrencies(ctx context.Context, name string, relat
 			return nil, err
 		}
 		many, err := measure(highConcurrency, b.RequestCount)
+		if err != nil {
+			return nil, err
+		}
 		return []float64{
 			one.P50Ms, one.P99Ms, one.getMicrosecondsPerRequest(one.cpu.getServerTotal()),
 			many.getRate(), many.P99Ms, many.getMicrosecondsPerRequest(many.cpu.getServerTotal()),
 			many.getMicrosecondsPerRequest(many.cpu.getBusiestServer()), many.getMicrosecondsPerRequest(many.cpu.caller),
-		}, err
+		}, nil
 	})
 }
