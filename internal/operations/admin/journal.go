@@ -37,6 +37,9 @@ const (
 	lostSuffix      = ".lost"
 )
 
+// maxJournalReaders keeps the files that were read from outrunning the garbage collector.
+const maxJournalReaders = 4
+
 // updateHash is a registry.UpdateHash in hexadecimal.
 type updateHash string
 
@@ -170,7 +173,12 @@ func (a *Admin) readJournal() ([]journalEntry, error) {
 		return nil, err
 	}
 	entries, entryErrors := make([]journalEntry, len(paths)), make([]error, len(paths))
-	parallel.ProcessEach(len(paths), func(index int) { entries[index], entryErrors[index] = a.checkJournalEntry(paths[index]) })
+	readerCount := min(len(paths), maxJournalReaders)
+	parallel.ProcessEach(readerCount, func(reader int) {
+		for index := reader; index < len(paths); index += readerCount {
+			entries[index], entryErrors[index] = a.checkJournalEntry(paths[index])
+		}
+	})
 	return entries, cmp.Or(entryErrors...)
 }
 
