@@ -14,9 +14,11 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"path/filepath"
 	"time"
@@ -31,7 +33,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
-	"github.com/wilhaven/qcmesh/receipt"
 )
 
 // DefaultTimeout bounds a call whose context has no deadline.
@@ -56,10 +57,15 @@ type Config struct {
 	Coordinated bool `json:"coordinated"`
 	// TLS must present a client certificate and trust the mesh's CA.
 	TLS *tls.Config `json:"-"`
+
+	// roots follows the ca.pem that LoadConfig read into loadedCAs.
+	roots     *router.Roots
+	loadedCAs *x509.CertPool
 }
 
 // LoadConfig reads config.json, ca.pem, cert.pem and key.pem from a directory
-// that `qcmesh init` or `qcmesh identity issue` wrote.
+// that `qcmesh init` or `qcmesh identity issue` wrote. The client adopts later versions
+// of the PEM files, so it needs no restart for a renewal or for a rotation of the CA.
 func LoadConfig(directory string) (Config, error) {
 	var config Config
 	path := filepath.Join(directory, "config.json")
@@ -79,6 +85,7 @@ func LoadConfig(directory string) (Config, error) {
 		return config, err
 	}
 	config.TLS = credentials.ClientConfig()
+	config.loadedCAs, config.roots = config.TLS.RootCAs, router.NewRoots(config.TLS.RootCAs, credentials.LoadRoots)
 	return config, nil
 }
 
@@ -101,9 +108,12 @@ func New(config Config) (*Client, error) {
 	if config.Replicas < 0 || config.Replicas > topology.MaxReplicas {
 		return nil, fmt.Errorf("replicas is %d, expected 0 to %d", config.Replicas, topology.MaxReplicas)
 	}
+	if config.roots == nil || config.TLS.RootCAs != config.loadedCAs {
+		config.roots = router.NewRoots(config.TLS.RootCAs, nil)
+	}
 	directory := collector.NewDirectory(config.Endpoints, config.Replicas)
 	return newClient(router.Config{
-		TLS: config.TLS, Directory: directory, IsCoordinated: config.Coordinated, VoteChecker: receipt.NewChecker(config.TLS.RootCAs),
+		TLS: config.TLS, Directory: directory, IsCoordinated: config.Coordinated, Roots: config.roots,
 	}), nil
 }
 
@@ -116,12 +126,17 @@ func (c *Client) WithIdentity(config *tls.Config) *Client {
 }
 
 func newClient(routing router.Config) *Client {
+	config := router.RejectRevokedNodes(routing.TLS, routing.Directory)
+	config.NextProtos = []string{"h2", "http/1.1"}
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: 10 * time.Second}, Config: routing.Roots.UpdateConfig(config)}
+		return dialer.DialContext(ctx, network, address)
+	}
 	return &Client{routing: routing, router: router.New(routing), http: &http.Client{Transport: &http.Transport{
-		TLSClientConfig:     router.RejectRevokedNodes(routing.TLS, routing.Directory),
-		ForceAttemptHTTP2:   true,
-		TLSHandshakeTimeout: 10 * time.Second,
-		IdleConnTimeout:     time.Minute,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
+		DialTLSContext:    dial,
+		ForceAttemptHTTP2: true,
+		IdleConnTimeout:   time.Minute,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
 	}}}
 }
 

@@ -13,19 +13,20 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
 // newCA returns a CA whose node certificates state no group size, and its ca.pem.
-func newCA(t *testing.T) (*identity.CA, string) {
+func newCA(t *testing.T) (*ca.CA, string) {
 	t.Helper()
-	ca, err := identity.NewCA()
+	issuer, err := ca.New()
 	meshtest.RequireNoError(t, err)
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, ca.Save(directory))
-	return ca, filepath.Join(directory, "ca.pem")
+	meshtest.RequireNoError(t, issuer.Save(directory))
+	return issuer, filepath.Join(directory, "ca.pem")
 }
 
 func readFile(t testing.TB, path string) []byte {
@@ -39,11 +40,11 @@ func readFile(t testing.TB, path string) []byte {
 type draft struct {
 	certificate.Receipt
 	// issuers and subjects have the CA and the identity of each vote's certificate.
-	issuers  []*identity.CA
+	issuers  []*ca.CA
 	subjects []identity.Identity
 }
 
-func newDraft(ca *identity.CA, replicas int, nodes ...topology.NodeID) *draft {
+func newDraft(issuer *ca.CA, replicas int, nodes ...topology.NodeID) *draft {
 	d := new(draft)
 	d.Acceptance = certificate.Acceptance{
 		Mesh: "local", GenesisHash: sha256.Sum256([]byte("genesis")), Replicas: replicas, Client: "client",
@@ -58,7 +59,7 @@ func newDraft(ca *identity.CA, replicas int, nodes ...topology.NodeID) *draft {
 		for slot := range replicas {
 			vote.Owners = append(vote.Owners, certificate.OwnerState{Incarnation: 1<<32 + uint64(slot)})
 		}
-		d.Votes, d.issuers, d.subjects = append(d.Votes, vote), append(d.issuers, ca), append(d.subjects, identity.FromName(node.String()))
+		d.Votes, d.issuers, d.subjects = append(d.Votes, vote), append(d.issuers, issuer), append(d.subjects, identity.FromName(node.String()))
 	}
 	return d
 }

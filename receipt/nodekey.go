@@ -32,6 +32,8 @@ type nodeKey struct {
 	generation topology.KeyGeneration
 	// replicas is 0 if the certificate does not state the group size.
 	replicas int
+	// meshURI is empty if the CA serves only one mesh.
+	meshURI string
 	// The certificate and its CA's are both valid from notBefore to notAfter.
 	notBefore, notAfter time.Time
 	// lastVerified spares the other votes of a batch their signature check.
@@ -82,6 +84,9 @@ func verifyDelegation(d *certificate.Delegation, signedAt time.Time, authorities
 	if err != nil {
 		return nil, fmt.Errorf("the certificate's issuer %.100q is not a trusted CA, so the receipt may be from another mesh: %w", leaf.Issuer.CommonName, err)
 	}
+	if err := identity.CheckChains(chains, ""); err != nil {
+		return nil, err
+	}
 	for _, issuer := range chains[0][1:] {
 		if issuer.NotBefore.After(key.notBefore) {
 			key.notBefore = issuer.NotBefore
@@ -107,7 +112,7 @@ func (k *nodeKey) readSubject(leaf *x509.Certificate) error {
 		return err
 	}
 	var nodeErr, replicasErr error
-	k.generation = subject.KeyGeneration
+	k.generation, k.meshURI = subject.KeyGeneration, identity.GetMeshURI(leaf)
 	k.node, nodeErr = topology.ParseNodeID(subject.Name)
 	k.replicas, replicasErr = identity.GetReplicas(leaf)
 	return errors.Join(nodeErr, replicasErr)

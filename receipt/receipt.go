@@ -53,11 +53,11 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 
 // LoadChecker is NewChecker for a PEM file with one or more CA certificates.
 func LoadChecker(caPath string) (*Checker, error) {
-	authorities, err := identity.ReadAuthorityPool(caPath)
+	trust, err := identity.ReadTrust(caPath)
 	if err != nil {
 		return nil, err
 	}
-	return NewChecker(authorities), nil
+	return NewChecker(trust.Pool), nil
 }
 
 // Check returns nil if every vote of r is authentic, and the votes are from a majority
@@ -131,6 +131,8 @@ func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certifica
 		return nil, fmt.Errorf("the certificate is that of %s", key.node)
 	case key.generation != topology.KeyGeneration(vote.KeyGeneration):
 		return nil, fmt.Errorf("keyGeneration is %d, but the certificate states %d", vote.KeyGeneration, key.generation)
+	case key.meshURI != "" && key.meshURI != identity.FormatMeshURI(acceptance.GenesisHash):
+		return nil, fmt.Errorf("genesisHash is %x, but the certificate is for %s", acceptance.GenesisHash[:], key.meshURI)
 	case key.replicas != 0 && key.replicas != acceptance.Replicas:
 		return nil, fmt.Errorf("replicas is %d, but the certificate states %d", acceptance.Replicas, key.replicas)
 	}

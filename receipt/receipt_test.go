@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/receipt"
@@ -18,9 +19,9 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 	rotatedCA, secondPath := newCA(t)
 	foreignCA, _ := newCA(t)
 	caPath := meshtest.WriteFile(t, "ca.pem", string(readFile(t, firstPath))+string(readFile(t, secondPath)))
-	ca := legacyCA.WithReplicas(5)
+	issuer := legacyCA.WithReplicas(5)
 	changeMajority := func(change func(*draft)) *draft {
-		d := newDraft(ca, 5, 5, 7, 9)
+		d := newDraft(issuer, 5, 5, 7, 9)
 		change(d)
 		return d
 	}
@@ -30,32 +31,32 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 		draft         *draft
 		expectedError string
 	}{
-		{"majority", newDraft(ca, 5, 5, 7, 9), ""},
-		{"all owners", newDraft(ca, 5, 0, 1, 2, 3, 4), ""},
+		{"majority", newDraft(issuer, 5, 5, 7, 9), ""},
+		{"all owners", newDraft(issuer, 5, 0, 1, 2, 3, 4), ""},
 		{"certified group of one", newDraft(legacyCA.WithReplicas(1), 1, 3), ""},
 		{"certificates of the first release", newDraft(legacyCA, 5, 0, 1, 2), ""},
 		{"two CAs", changeMajority(func(d *draft) { d.issuers[1] = rotatedCA }), ""},
 		{"certificate has expired since", changeMajority(func(d *draft) {
-			d.issuers[0], d.Votes[0].Time = ca.WithValidity(-time.Hour), d.Votes[0].Time.Add(-2*time.Hour)
+			d.issuers[0], d.Votes[0].Time = issuer.WithValidity(-time.Hour), d.Votes[0].Time.Add(-2*time.Hour)
 		}), ""},
 		{"replacement", changeMajority(func(d *draft) { replaceKey(d, 1); d.Votes[0].Owners[2].MinKeyGeneration = 4 }), ""},
 		{"longer registry log", changeMajority(func(d *draft) { d.Votes[0].RegistrySize, d.Votes[0].RegistryHead[0] = 8, 0 }), ""},
 		{"an absent owner is fenced", changeMajority(func(d *draft) { d.Votes[0].Owners[1].Incarnation++ }), ""},
 
-		{"no votes", newDraft(ca, 5), "no votes"},
-		{"minority", newDraft(ca, 5, 0, 1), "has 2 votes, expected at least 3"},
+		{"no votes", newDraft(issuer, 5), "no votes"},
+		{"minority", newDraft(issuer, 5, 0, 1), "has 2 votes, expected at least 3"},
 		{"half of an even group", newDraft(legacyCA.WithReplicas(6), 6, 0, 1, 2), "has 3 votes, expected at least 4"},
-		{"one node claims a group of one", newDraft(ca, 1, 0), "replicas is 1, but the certificate states 5"},
+		{"one node claims a group of one", newDraft(issuer, 1, 0), "replicas is 1, but the certificate states 5"},
 		{"one old certificate claims a group of one", newDraft(legacyCA, 1, 0), "1 votes cannot prove that it is 1"},
 		{"two old certificates claim a group of three", newDraft(legacyCA, 3, 0, 1), "2 votes cannot prove that it is 3"},
 		{"three of seven claim a group of five", newDraft(legacyCA.WithReplicas(7), 5, 0, 1, 2), "the certificate states 7"},
-		{"two groups", newDraft(ca, 5, 3, 4, 5), "is in group 1"},
-		{"two keys of one node", func() *draft { d := newDraft(ca, 5, 0, 1, 1); replaceKey(d, 2); return d }(), "node-1 has two votes"},
+		{"two groups", newDraft(issuer, 5, 3, 4, 5), "is in group 1"},
+		{"two keys of one node", func() *draft { d := newDraft(issuer, 5, 0, 1, 1); replaceKey(d, 2); return d }(), "node-1 has two votes"},
 		{"one node signs for another", changeMajority(func(d *draft) { d.subjects[1] = d.subjects[0] }), "the certificate is that of node-5"},
 		{"client signs", changeMajority(func(d *draft) { d.subjects[1] = identity.FromName("client") }), "vote of node-7"},
 		{"administrator signs", changeMajority(func(d *draft) { d.subjects[1] = identity.FromName("administrator") }), "vote of node-7"},
 		{"another mesh", changeMajority(func(d *draft) { d.issuers[2] = foreignCA }), "may be from another mesh"},
-		{"certificate had expired", changeMajority(func(d *draft) { d.issuers[0] = ca.WithValidity(-time.Hour) }), "the certificate is valid from"},
+		{"certificate had expired", changeMajority(func(d *draft) { d.issuers[0] = issuer.WithValidity(-time.Hour) }), "the certificate is valid from"},
 		{"zero time", changeMajority(func(d *draft) { d.Votes[0].Time = time.Time{} }), "the certificate is valid from"},
 		{"fenced vote", changeMajority(func(d *draft) { d.Votes[0].Owners[2].Incarnation++ }), "node-5 had fenced the vote of node-7"},
 		{"revoked key", changeMajority(func(d *draft) { d.Votes[0].Owners[2].MinKeyGeneration = 4 }), "the key of node-7 was revoked"},
@@ -84,32 +85,30 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 }
 
 func TestAuditorCanStateTheGroupSizeAndTheMesh(t *testing.T) {
-	ca, caPath := newCA(t)
-	small, checker := newDraft(ca, 3, 0, 1).signVotes(t), loadChecker(t, caPath)
+	issuer, caPath := newCA(t)
+	small, checker := newDraft(issuer, 3, 0, 1).signVotes(t), loadChecker(t, caPath)
 	meshtest.RequireEqual(t, "error is ErrUnknownReplicas", errors.Is(checker.Check(small), receipt.ErrUnknownReplicas), true)
 	checker.Replicas, checker.Mesh = 3, "local"
 	meshtest.RequireNoError(t, checker.Check(small))
 	checker.Replicas = 7
-	requireError(t, checker.Check(newDraft(ca, 5, 0, 1, 2).signVotes(t)), "replicas is 5, expected 7")
+	requireError(t, checker.Check(newDraft(issuer, 5, 0, 1, 2).signVotes(t)), "replicas is 5, expected 7")
 	checker.Mesh = "production"
 	requireError(t, checker.Check(small), `mesh is "local", expected "production"`)
 }
 
 func TestCachedCertificateStillExpires(t *testing.T) {
-	ca, caPath := newCA(t)
-	signed, checker := newDraft(ca, 5, 0, 1, 2).signVotes(t), loadChecker(t, caPath)
+	issuer, caPath := newCA(t)
+	signed, checker := newDraft(issuer, 5, 0, 1, 2).signVotes(t), loadChecker(t, caPath)
 	meshtest.RequireNoError(t, checker.Check(signed))
-	signed.Votes[0].Time = signed.Votes[0].Time.Add(2 * identity.DefaultValidity)
+	signed.Votes[0].Time = signed.Votes[0].Time.Add(2 * ca.DefaultValidity)
 	requireError(t, checker.Check(signed), "the certificate is valid from")
 }
 
 func TestWrongFilesGiveErrorsThatNameTheCause(t *testing.T) {
-	ca, _ := newCA(t)
-	credentials, err := ca.NewCredentials(identity.FromName("node-0"))
-	meshtest.RequireNoError(t, err)
+	issuer, _ := newCA(t)
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, credentials.Save(directory))
-	_, err = receipt.LoadChecker(filepath.Join(directory, "cert.pem"))
+	meshtest.RequireNoError(t, issuer.Issue(directory, identity.FromName("node-0")))
+	_, err := receipt.LoadChecker(filepath.Join(directory, "cert.pem"))
 	requireError(t, err, `"node-0" is not a CA's`)
 	for content, expectedError := range map[string]string{
 		"":                              "file is empty",

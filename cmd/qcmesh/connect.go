@@ -25,9 +25,21 @@ func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*admin.Adm
 }
 
 func (g *globalOptions) bindAdminWith(open func(meshDirectory string) (*admin.Admin, error), command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
+	return bindOpened(command, run, func(context.Context, admin.Options) (*admin.Admin, error) { return open(g.directory) })
+}
+
+// bindReader is bindAdmin for a command that signs nothing, and so also works
+// with only the client directory of an auditor or an administrator.
+func (g *globalOptions) bindReader(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
+	return bindOpened(command, run, func(ctx context.Context, options admin.Options) (*admin.Admin, error) {
+		return admin.OpenReader(ctx, g.directory, options)
+	})
+}
+
+func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(context.Context, admin.Options) (*admin.Admin, error)) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		mesh, err := open(g.directory)
+		mesh, err := open(command.Context(), *options)
 		if err != nil {
 			return err
 		}

@@ -31,7 +31,7 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 	flags.BoolVar(&query.AllAccused, "all", false, "select every signer with evidence against it")
 	flags.BoolVar(&query.QuorumLostOnly, "quorum-lost", false, "list only the releases whose remaining weight is below the threshold")
 	isCSV := flags.Bool("csv", false, "print the releases as CSV")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
 		if len(query.Signers) == 0 && !query.AllAccused {
 			return errors.New("no signer is selected, expected --signer SIGNERS or --all")
 		}

@@ -9,15 +9,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 )
 
 func newIdentityCommand(global *globalOptions) *cobra.Command {
-	return newParentCommand("identity", "Issue, renew and revoke TLS identities", newIssueCommand(global), newRenewCommand(global), newRevokeCommand(global))
+	return newParentCommand("identity", "Issue, renew and revoke TLS identities", newIssueCommand(global), newRenewCommand(global), newRevokeCommand(global),
+		newRequestCommand(global), newInstallCommand(global))
 }
 
 func addValidityFlag(command *cobra.Command) *time.Duration {
-	validity := identity.DefaultValidity
+	validity := ca.DefaultValidity
 	command.Flags().Var((*positiveDuration)(&validity), "validity", "lifetime of the certificate")
 	return &validity
 }
@@ -33,7 +34,7 @@ func newIssueCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue NAME --output DIRECTORY",
 		Short: "Write a client directory for a new identity",
-		Long:  "Write a client directory for a new identity. The name administrator/NAME gets the administrator role.",
+		Long:  "Write a client directory for a new identity. The name administrator/NAME gets the administrator role,\nand auditor/NAME the read-only auditor role.",
 		Args:  cobra.ExactArgs(1),
 	}
 	outputDirectory := command.Flags().String("output", "", "`directory` for ca.pem, cert.pem, key.pem and config.json")
@@ -44,7 +45,13 @@ func newIssueCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return global.printResult(issued, func(w io.Writer) { printIdentities(w, *issued) })
+		return global.printResult(issued, func(w io.Writer) {
+			if issued.RequestPath != "" {
+				fmt.Fprintf(w, "Have the CA sign %s, then run `qcmesh identity install`.\n", issued.RequestPath)
+				return
+			}
+			printIdentities(w, *issued)
+		})
 	})
 }
 
@@ -55,8 +62,11 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 		Long: "Replace cert.pem in each DIRECTORY, by default the mesh directory's admin, client and node\n" +
 			"directories. The key stays. A running process uses the new file from its next handshake.",
 	}
-	validity := addValidityFlag(command)
+	validity, extraHosts := addValidityFlag(command), addExtraHostFlag(command)
 	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
+		if err := mesh.AddExtraHosts(*extraHosts); err != nil {
+			return err
+		}
 		renewed, err := mesh.RenewIdentities(directories, *validity)
 		if err != nil {
 			return err

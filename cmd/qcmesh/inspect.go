@@ -48,7 +48,7 @@ func printRecord(w io.Writer, record *qcmeshv1.GetRecordResponse) {
 
 func newCommitteeCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "committee [NAME]", Short: "Show attainable weights against thresholds; with NAME, also the members", Args: cobra.MaximumNArgs(1)}
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		state, err := mesh.FetchRegistry(ctx)
 		if err != nil {
 			return err
@@ -95,7 +95,7 @@ func newLineageCommand(global *globalOptions) *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	asGraphviz := command.Flags().Bool("graphviz", false, "print a drawing in the DOT language")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		state, err := mesh.FetchRegistry(ctx)
 		if err != nil {
 			return err

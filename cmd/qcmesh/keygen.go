@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
@@ -32,7 +33,7 @@ func newKeygenCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := identity.WritePrivateKey(outputPath, privateKey); errors.Is(err, fs.ErrExist) {
+			if err := ca.WritePrivateKey(outputPath, privateKey); errors.Is(err, fs.ErrExist) {
 				return describeExistingKey(outputPath, err)
 			} else if err != nil {
 				return err

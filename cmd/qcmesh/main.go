@@ -83,6 +83,7 @@ func newRootCommand() *cobra.Command {
 		newTopologyCommand(global),
 		newIdentityCommand(global),
 		newAuthorityCommand(global),
+		newCACommand(global),
 		newRestoreCommand(global),
 	)
 	return root

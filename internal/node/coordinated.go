@@ -51,7 +51,7 @@ func (f *verifySession) checkRequest() error {
 	if f.request.Client != "" {
 		return fmt.Errorf("identity %q cannot forward for %.40q", f.caller.Name, f.request.Client)
 	}
-	if err := f.server.loop.CheckCaller(f.caller); err != nil {
+	if err := f.server.checkSubmitter(f.caller); err != nil {
 		return err
 	}
 	return f.request.Certificate.Validate()

@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,7 +32,7 @@ func (s *server) limitRequests(next http.Handler) http.Handler {
 	})
 }
 
-// authorize passes on the requests of valid identities with one of roles.
+// authorize passes on the requests of valid identities with one of roles, and the reads of auditors.
 func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := getCredential(r.Context())
@@ -42,8 +40,8 @@ func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handl
 			w.Header().Set("Connection", "close") // over HTTP/2, net/http sends GOAWAY instead
 		}
 		err := s.checkCredential(caller)
-		if err == nil && !slices.Contains(roles, caller.Role) {
-			err = fmt.Errorf("identity %q has role %v, expected one of %v", caller.Name, caller.Role, roles)
+		if err == nil {
+			err = checkRole(caller.Identity, r, roles)
 		}
 		if err != nil {
 			api.WriteError(w, r, connect.CodePermissionDenied, err)

@@ -23,15 +23,17 @@ type monitor struct {
 	// The values at the previous check.
 	condition           identity.Condition
 	notAfter            time.Time
+	trust               *identity.Trust
 	noMajorityHoldCount uint64
 	isHolding           bool
 }
 
 // runMonitor checks the node once per monitorInterval until ctx ends.
 func (s *server) runMonitor(ctx context.Context) {
-	m := &monitor{server: s, logger: s.logger, notAfter: s.config.Credentials.NotAfter()}
+	m := &monitor{server: s, logger: s.logger, notAfter: s.config.Credentials.NotAfter(), trust: s.config.Credentials.GetTrust()}
 	for ticks := time.Tick(monitorInterval); ; {
 		m.logCertificateChanges()
+		m.enforceTrustChanges()
 		m.logHoldChanges()
 		select {
 		case <-ticks:

@@ -9,11 +9,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -87,9 +85,9 @@ func (s *server) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 			})
 		}
 	}
-	caller := api.GetCaller(ctx).Name
+	caller := getCredential(ctx).Identity
 	for _, mark := range view.Marks {
-		if mark.Client != caller && !mayAudit(caller) {
+		if mark.Client != caller.Name && !mayAudit(caller) {
 			mark.UnixMilli, mark.Client = 0, ""
 		}
 		response.PossiblyAcceptedDigests = append(response.PossiblyAcceptedDigests, mark.Digest[:])
@@ -97,9 +95,6 @@ func (s *server) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 	}
 	return response, nil
 }
-
-// mayAudit reports whether the named identity may see which other client asked, and when.
-func mayAudit(name string) bool { return identity.FromName(name).Role == identity.RoleAdministrator }
 
 func convertMark(mark record.Mark, members []registry.Member) *qcmeshv1.Mark {
 	message := &qcmeshv1.Mark{HeadDigest: mark.Digest[:], UnixTimeMs: int64(mark.UnixMilli), Client: mark.Client}

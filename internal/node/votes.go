@@ -36,7 +36,7 @@ func (s voteSession) decodeRequest(payload []byte) (message clientwire.Message, 
 }
 
 func (s voteSession) Authorize(onBehalfOf string) (string, error) {
-	if err := s.server.loop.CheckCaller(s.caller); err != nil || onBehalfOf == "" {
+	if err := s.server.checkSubmitter(s.caller); err != nil || onBehalfOf == "" {
 		return s.caller.Name, err
 	}
 	if s.caller.Role != identity.RoleNode {

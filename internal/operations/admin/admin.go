@@ -13,6 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -43,6 +44,8 @@ type Admin struct {
 	Observer
 	mesh     *deployment.Mesh
 	identity identity.Identity
+	// isReader is set if there is no admin directory, and so no key and no journal.
+	isReader bool
 }
 
 // Open loads the admin directory of meshDirectory. It contacts no node.
@@ -57,12 +60,19 @@ func openWith(loadMesh func(string) (*deployment.Mesh, error), meshDirectory str
 	if err != nil {
 		return nil, fmt.Errorf("%w; run `qcmesh identity issue administrator/NAME --output DIR`, and copy its cert.pem and key.pem to the admin directory", err)
 	}
-	return &Admin{mesh: mesh, identity: credentials.Identity(), Observer: Observer{
+	admin := newAdmin(mesh)
+	admin.useCredentials(credentials)
+	return admin, nil
+}
+
+// newAdmin returns an administrator without credentials.
+func newAdmin(mesh *deployment.Mesh) *Admin {
+	return &Admin{mesh: mesh, Observer: Observer{
 		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
 		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
 		addresses: mesh.AddressBook.Nodes,
-		http:      newHTTPClient(rejectRevokedServers(credentials.ClientConfig(), mesh.AddressBook.Nodes)),
-	}}, nil
+		http:      newHTTPClient(nil),
+	}}
 }
 
 // OpenObserver uses the admin directory if meshDirectory has one. Otherwise it
@@ -110,7 +120,7 @@ func (o *Observer) Close() error {
 }
 
 // CA returns the mesh's certificate authority.
-func (a *Admin) CA() *identity.CA { return a.mesh.CA }
+func (a *Admin) CA() *ca.CA { return a.mesh.CA }
 
 // Mesh returns the mesh's name.
 func (a *Admin) Mesh() string { return a.mesh.Authority.Mesh }

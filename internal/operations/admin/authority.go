@@ -33,7 +33,7 @@ type RotationOptions struct {
 
 // OpenWithoutAuthorityKey is Open for RotateAuthority.
 func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
-	return openWith(deployment.LoadMeshWithoutAuthorityKey, meshDirectory)
+	return openWith(deployment.LoadMeshWithoutKeys, meshDirectory)
 }
 
 // EnrollRecoveryKey makes the key at path, which it creates if needed, the only one that

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -14,7 +15,9 @@ import (
 type IssuedIdentity struct {
 	Name      string    `json:"name"`
 	Directory string    `json:"directory"`
-	NotAfter  time.Time `json:"notAfter"`
+	NotAfter  time.Time `json:"notAfter,omitzero"`
+	// RequestPath replaces NotAfter if an external CA has yet to sign the certificate.
+	RequestPath string `json:"requestPath,omitempty"`
 }
 
 // IssueIdentity writes a client directory for name. It contacts no node.
@@ -33,6 +36,9 @@ func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*
 	mesh.CA = mesh.CA.WithValidity(validity)
 	if err := mesh.IssueClient(directory, name); err != nil {
 		return nil, err
+	}
+	if mesh.CA.IsExternal() {
+		return &IssuedIdentity{Name: name, Directory: directory, RequestPath: filepath.Join(directory, identity.RequestFile)}, nil
 	}
 	credentials, err := identity.LoadCredentials(directory)
 	if err != nil {
@@ -73,7 +79,7 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool)
 			return nil, err
 		}
 		return a.revokeNode(ctx, id)
-	case role == identity.RoleClient && !a.mesh.HasIssuedClient(name):
+	case role != identity.RoleAdministrator && !a.mesh.HasIssuedClient(name):
 		warnings = append(warnings, fmt.Sprintf("this admin directory never issued the identity %q; check the spelling", name))
 	}
 	if _, err := a.Apply(ctx, &registry.Update{Revocations: []string{name}}); err != nil {

@@ -2,12 +2,12 @@ package admin
 
 import "github.com/wilhaven/qcmesh/internal/operations/deployment"
 
-// OpenOffline is Open for IssueIdentity and RenewIdentities only. It does not read
-// the administrator's own identity, so that they can replace a lost one.
+// OpenOffline is Open for operations on certificates and CAs only. It reads neither the authority's
+// key nor the administrator's own identity, so that it can replace a lost identity.
 func OpenOffline(meshDirectory string) (*Admin, error) {
-	mesh, err := deployment.LoadMesh(meshDirectory)
+	mesh, err := deployment.LoadMeshWithoutKeys(meshDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return &Admin{mesh: mesh, Observer: Observer{http: newHTTPClient(nil)}}, nil
+	return newAdmin(mesh), nil
 }

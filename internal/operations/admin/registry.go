@@ -23,6 +23,9 @@ func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
+	if a.isReader {
+		return state, nil
+	}
 	if journalErr == nil {
 		journalErr = a.reconcileJournal(ctx, index, state)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
@@ -66,7 +67,7 @@ func (c *Committee) loadOrSaveKeys(directory string) error {
 	}
 	for index, key := range c.Keys {
 		path := filepath.Join(directory, formatSignerName(index)+".pem")
-		err := identity.WritePrivateKey(path, key)
+		err := ca.WritePrivateKey(path, key)
 		if errors.Is(err, fs.ErrExist) {
 			c.Keys[index], err = identity.ReadPrivateKey[ed25519.PrivateKey](path)
 		}

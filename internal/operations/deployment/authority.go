@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
@@ -73,7 +74,7 @@ func loadOrCreateKey(path string) (ed25519.PrivateKey, error) {
 	if _, key, err = ed25519.GenerateKey(nil); err != nil {
 		return nil, err
 	}
-	if err := identity.WritePrivateKey(path, key); err != nil {
+	if err := ca.WritePrivateKey(path, key); err != nil {
 		return nil, err
 	}
 	return key, atomicfile.SyncDirectory(filepath.Dir(path))

@@ -117,6 +117,8 @@ type clientSettings struct {
 	// Endpoints lists the API addresses in node order.
 	Endpoints []string `json:"endpoints"`
 	Replicas  int      `json:"replicas"`
+	// Genesis is present for an auditor or an administrator.
+	Genesis *genesisSettings `json:"genesis,omitempty"`
 }
 
 // NodeConfig is everything that one verifier needs to run.
@@ -172,6 +174,7 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*NodeConfig, e
 	if config.Credentials, err = identity.LoadCredentials(directory); err != nil {
 		return nil, err
 	}
+	config.Credentials.RequireMesh(formatMeshURI(config.Genesis))
 	if name := config.Credentials.Identity().Name; name != id.String() {
 		return nil, fmt.Errorf("%s holds the identity %q, expected %q", directory, name, id)
 	}

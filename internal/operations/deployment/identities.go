@@ -15,7 +15,7 @@ import (
 
 // IssueClient writes a client directory for a new identity.
 func (m *Mesh) IssueClient(directory, name string) error {
-	if err := identity.FromName(name).Validate(); err != nil {
+	if err := cmp.Or(identity.FromName(name).Validate(), m.CA.CheckIssuable()); err != nil {
 		return err
 	}
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
@@ -28,11 +28,11 @@ func (m *Mesh) IssueClient(directory, name string) error {
 		if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
 			return err
 		}
-		if err := m.writeEndpoints(directory); err != nil {
+		if err := m.writeClientSettings(directory, identity.FromName(name).Role); err != nil {
 			return err
 		}
 		// The key is the last file, so an interrupted call can be repeated.
-		if err := m.issueIdentity(directory, identity.FromName(name)); err != nil {
+		if err := m.CA.Issue(directory, identity.FromName(name)); err != nil {
 			return err
 		}
 		return atomicfile.SyncDirectory(directory)
@@ -54,14 +54,6 @@ func (m *Mesh) HasIssuedClient(name string) bool { return isPresent(m.getIssuedM
 
 func (m *Mesh) getIssuedMarker(name string) string {
 	return filepath.Join(GetAdminDirectory(m.Directory), "issued", url.PathEscape(name))
-}
-
-func (m *Mesh) issueIdentity(directory string, subject identity.Identity, hosts ...string) error {
-	credentials, err := m.CA.NewCredentials(subject, hosts...)
-	if err != nil {
-		return err
-	}
-	return credentials.Save(directory)
 }
 
 // ListIdentityDirectories returns the admin, client and node directories that

@@ -13,6 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
@@ -155,14 +156,14 @@ func generateMesh(options Options) (*Mesh, error) {
 	if err := settings.validate(); err != nil {
 		return nil, err
 	}
-	ca, err := identity.NewCA()
+	issuer, err := ca.New()
 	if err != nil {
 		return nil, err
 	}
 	return &Mesh{
 		Genesis:     settings.getGenesis(),
 		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
-		CA:          ca.WithReplicas(replicas),
+		CA:          issuer.WithReplicas(replicas),
 		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
 		settings:    settings,
 	}, nil
@@ -170,12 +171,12 @@ func generateMesh(options Options) (*Mesh, error) {
 
 func (m *Mesh) writeInitialFiles() error {
 	adminDirectory := GetAdminDirectory(m.Directory)
-	if err := m.issueIdentity(adminDirectory, identity.FromName(identity.RoleAdministrator.String())); err != nil {
+	if err := m.CA.Issue(adminDirectory, identity.FromName(identity.RoleAdministrator.String())); err != nil {
 		return err
 	}
 	return errors.Join(
 		m.CA.Save(adminDirectory),
-		identity.WritePrivateKey(filepath.Join(adminDirectory, authorityKeyFile), m.Authority.PrivateKey),
+		ca.WritePrivateKey(filepath.Join(adminDirectory, authorityKeyFile), m.Authority.PrivateKey),
 		writeSettings(adminDirectory, m.settings),
 		m.writeAddressBook(adminDirectory),
 		m.IssueClient(GetClientDirectory(m.Directory), identity.RoleClient.String()),

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -23,36 +25,34 @@ type Mesh struct {
 	Directory   string
 	Genesis     registry.Genesis
 	Authority   authority.Signer
-	CA          *identity.CA
+	CA          *ca.CA
 	AddressBook topology.AddressBook
 	settings    meshSettings
 }
 
 // LoadMesh reads the admin directory of meshDirectory.
 func LoadMesh(meshDirectory string) (*Mesh, error) {
-	mesh, err := LoadMeshWithoutAuthorityKey(meshDirectory)
+	mesh, err := LoadMeshWithoutKeys(meshDirectory)
 	if err != nil {
 		return nil, err
 	}
-	if err := mesh.loadAuthorityKey(); err != nil {
+	if err := cmp.Or(mesh.loadAuthorityKey(), mesh.CA.CheckIssuable()); err != nil {
 		return nil, err
 	}
 	return mesh, nil
 }
 
-// LoadMeshWithoutAuthorityKey is LoadMesh for a caller that signs nothing with the current key.
-func LoadMeshWithoutAuthorityKey(meshDirectory string) (*Mesh, error) {
+// LoadMeshWithoutKeys is LoadMesh that also succeeds if the authority's or the CA's key is lost.
+func LoadMeshWithoutKeys(meshDirectory string) (*Mesh, error) {
 	directory := GetAdminDirectory(meshDirectory)
 	mesh := &Mesh{Directory: meshDirectory}
 	if err := readSettings(directory, &mesh.settings); err != nil {
 		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
 	}
 	mesh.Genesis = mesh.settings.getGenesis()
-	var err error
-	if mesh.CA, err = identity.LoadCA(directory); err != nil {
-		return nil, fmt.Errorf("load the CA, which only a backup of this admin directory can replace: %w", err)
+	if err := mesh.LoadCA(); err != nil {
+		return nil, err
 	}
-	mesh.CA = mesh.CA.WithReplicas(mesh.Genesis.Replicas)
 	signed, err := readAddressBook(directory, mesh.Genesis.Anchor, &mesh.AddressBook)
 	if err != nil {
 		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory or, if %s is from another mesh, take that from a backup", err, addressBookFile, configFile)
@@ -78,7 +78,14 @@ func HasAdminDirectory(meshDirectory string) bool {
 }
 
 func (m *Mesh) writeEndpoints(clientDirectory string) error {
+	return m.writeClientSettings(clientDirectory, identity.RoleClient)
+}
+
+func (m *Mesh) writeClientSettings(clientDirectory string, role identity.Role) error {
 	settings := clientSettings{Replicas: m.Genesis.Replicas}
+	if role != identity.RoleClient {
+		settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.GroupCount}
+	}
 	for _, address := range omitRetired(m.AddressBook.Nodes) {
 		settings.Endpoints = append(settings.Endpoints, address.API)
 	}
@@ -114,7 +121,7 @@ func (m *Mesh) writeNode(id topology.NodeID) error {
 		hosts = append(hosts, "localhost")
 	}
 	subject := identity.Identity{Role: identity.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
-	if err := m.issueIdentity(directory, subject, hosts...); err != nil {
+	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
 		return err
 	}
 	settings := nodeSettings{meshSettings: m.settings, Node: id.String(), Listen: getListenAddress(address)}

@@ -1,43 +1,53 @@
 package identity
 
 import (
+	"cmp"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// Credentials are one identity's key and certificate, and the CA that it
+// Credentials are one identity's key and certificate, and the CAs that it
 // trusts. They are safe for concurrent use.
 type Credentials struct {
 	identity  Identity
-	ca        *x509.Certificate
-	roots     *x509.CertPool
 	directory string // empty if the credentials exist only in memory
 
 	delegatedKey atomic.Pointer[delegatedKey]
 
-	// keyPair is replaced under mutex, and may be read without it.
+	// trust and keyPair are replaced under mutex, and may be read without it.
+	trust   atomic.Pointer[Trust]
 	keyPair atomic.Pointer[tls.Certificate]
 	mutex   sync.Mutex
 	// requiredHosts are the addresses at which others dial this identity.
 	requiredHosts []string
-	lastReload    reload
+	// requiredMeshURI is empty if only the identity's own certificate can name the mesh.
+	requiredMeshURI string
+	lastReload      reload
 }
 
-func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate) (*Credentials, error) {
+// NewCredentials returns credentials that exist only in memory.
+func NewCredentials(trust *Trust, leaf *x509.Certificate, key crypto.PrivateKey) (*Credentials, error) {
+	return newCredentials(trust, &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf})
+}
+
+func newCredentials(trust *Trust, keyPair *tls.Certificate) (*Credentials, error) {
 	subject, err := FromCertificate(keyPair.Leaf)
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(ca)
-	credentials := &Credentials{identity: subject, ca: ca, roots: roots}
+	credentials := &Credentials{identity: subject}
+	credentials.trust.Store(trust)
 	credentials.keyPair.Store(keyPair)
 	return credentials, nil
 }
@@ -45,11 +55,11 @@ func newCredentials(ca *x509.Certificate, keyPair *tls.Certificate) (*Credential
 // LoadCredentials reads ca.pem, cert.pem and key.pem. The credentials adopt later
 // versions of those files if they are usable; see Check.
 func LoadCredentials(directory string) (*Credentials, error) {
-	ca, keyPair, err := readFiles(directory)
+	trust, keyPair, err := readFiles(directory)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := newCredentials(ca, keyPair)
+	credentials, err := newCredentials(trust, keyPair)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory, err)
 	}
@@ -59,48 +69,50 @@ func LoadCredentials(directory string) (*Credentials, error) {
 
 // readFiles checks that the three files belong together. It ignores their validity
 // periods, so that an administrator whose certificate has expired can still renew it.
-func readFiles(directory string) (*x509.Certificate, *tls.Certificate, error) {
-	ca, err := readAuthority(directory)
+func readFiles(directory string) (*Trust, *tls.Certificate, error) {
+	trust, err := ReadTrust(filepath.Join(directory, CAFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	leaf, err := readLeaf(directory)
+	path := filepath.Join(directory, CertificateFile)
+	leaf, err := ReadLeaf(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, statErr := os.Stat(filepath.Join(directory, RequestFile)); statErr == nil {
+			err = fmt.Errorf("%w; have the CA sign %s, and run `qcmesh identity install`", err, RequestFile)
+		}
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	key, err := ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, keyFile))
+	key, err := ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, KeyFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	path, name := filepath.Join(directory, certificateFile), leaf.Subject.CommonName
-	if leaf.CheckSignatureFrom(ca) != nil {
-		return nil, nil, fmt.Errorf("%s: the certificate of %q was not issued by the CA in %s", path, name, caFile)
+	if err := trust.CheckMember(leaf, ""); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if !key.PublicKey.Equal(leaf.PublicKey) {
-		return nil, nil, fmt.Errorf("%s: the certificate of %q does not match the private key in %s", path, name, keyFile)
+		return nil, nil, fmt.Errorf("%s: the certificate of %q does not match the private key in %s", path, leaf.Subject.CommonName, KeyFile)
 	}
-	return ca, &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}, nil
+	keyPair := &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}
+	// The other end may be a program that trusts only the company's root.
+	for _, intermediate := range slices.DeleteFunc(trust.ListIssuers(leaf), isSelfIssued) {
+		keyPair.Certificate = append(keyPair.Certificate, intermediate.Raw)
+	}
+	return trust, keyPair, nil
 }
 
-// Save creates directory if needed and writes the files that LoadCredentials
-// reads. It never replaces a key, and writes the key last, so that an interrupted
-// call can be repeated.
-func (c *Credentials) Save(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	keyPair := c.getKeyPair()
-	if err := checkKeyAbsent(directory); err != nil {
-		return err
-	}
-	if err := writeCertificate(filepath.Join(directory, caFile), c.ca); err != nil {
-		return err
-	}
-	if err := writeCertificate(filepath.Join(directory, certificateFile), keyPair.Leaf); err != nil {
-		return err
-	}
-	return WritePrivateKey(filepath.Join(directory, keyFile), keyPair.PrivateKey)
+// GetTrust returns the CAs that were last adopted. It reads no file.
+func (c *Credentials) GetTrust() *Trust { return c.trust.Load() }
+
+// LoadRoots returns the newest usable CAs. The pool is the same until ca.pem changes.
+func (c *Credentials) LoadRoots() *x509.CertPool {
+	c.getKeyPair()
+	return c.GetTrust().Pool
 }
+
+// GetLeaf returns the newest usable certificate.
+func (c *Credentials) GetLeaf() *x509.Certificate { return c.getKeyPair().Leaf }
 
 // Identity returns the certificate's subject.
 func (c *Credentials) Identity() Identity { return c.identity }
@@ -108,27 +120,46 @@ func (c *Credentials) Identity() Identity { return c.identity }
 // NotAfter returns the expiry time of the current certificate.
 func (c *Credentials) NotAfter() time.Time { return c.getKeyPair().Leaf.NotAfter }
 
-// ServerConfig returns a new configuration that requires a client certificate
-// from the mesh's CA. The caller checks its role and revocation.
+// ServerConfig returns a new configuration that requires a client certificate from one of
+// the mesh's current CAs. The caller checks its role and revocation, and must not clone it.
 func (c *Credentials) ServerConfig() *tls.Config {
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		ClientAuth: tls.RequireAndVerifyClientCert,
-		ClientCAs:  c.roots,
+		ClientCAs:  c.GetTrust().Pool,
 		// Connections last until a restart, which would also lose the ticket keys.
 		SessionTicketsDisabled: true,
-		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.getKeyPair(), nil },
+		VerifyPeerCertificate:  c.verifyMesh,
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.keyPair.Load(), nil },
 	}
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		roots := c.LoadRoots()
+		if roots == config.ClientCAs {
+			return nil, nil
+		}
+		current := config.Clone()
+		current.ClientCAs = roots
+		return current, nil
+	}
+	return config
+}
+
+func (c *Credentials) verifyMesh(_ [][]byte, chains [][]*x509.Certificate) error {
+	c.mutex.Lock()
+	meshURI := cmp.Or(c.requiredMeshURI, GetMeshURI(c.keyPair.Load().Leaf))
+	c.mutex.Unlock()
+	return CheckChains(chains, meshURI)
 }
 
 // ClientConfig returns a new configuration that accepts only a node's
-// certificate, valid for the dialed host.
+// certificate, valid for the dialed host. Its RootCAs do not follow ca.pem; LoadRoots does.
 func (c *Credentials) ClientConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		RootCAs:              c.roots,
-		VerifyConnection:     verifyNodeRole,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getKeyPair(), nil },
+		MinVersion:            tls.VersionTLS13,
+		RootCAs:               c.GetTrust().Pool,
+		VerifyPeerCertificate: c.verifyMesh,
+		VerifyConnection:      verifyNodeRole,
+		GetClientCertificate:  func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getKeyPair(), nil },
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package identity issues and loads the X.509 certificates with which clients,
-// nodes and administrators authenticate over TLS 1.3.
+// Package identity loads the X.509 certificates with which clients,
+// nodes, administrators and auditors authenticate over TLS 1.3.
 //
 // A certificate's subject holds the name as its common name and the role as its
 // organizational unit. That of a replacement node has the key generation as its
@@ -26,9 +26,10 @@ const (
 	RoleClient Role = iota + 1
 	RoleNode
 	RoleAdministrator
+	RoleAuditor
 )
 
-var roleNames = []string{"client", "node", "administrator"}
+var roleNames = []string{"client", "node", "administrator", "auditor"}
 
 func (r Role) String() string {
 	if r == 0 || int(r) > len(roleNames) {
@@ -56,13 +57,16 @@ type Identity struct {
 
 // FromName returns the only identity that may have name. A revocation lists
 // names, so the roles have disjoint ones: node-N for nodes, administrator and
-// administrator/NAME for administrators, and all others for clients.
+// administrator/NAME for administrators, auditor/NAME for auditors, and all others for clients.
 func FromName(name string) Identity {
 	if _, err := topology.ParseNodeID(name); err == nil {
 		return Identity{Role: RoleNode, Name: name}
 	}
 	if prefix, _, _ := strings.Cut(name, "/"); prefix == RoleAdministrator.String() {
 		return Identity{Role: RoleAdministrator, Name: name}
+	}
+	if strings.HasPrefix(name, RoleAuditor.String()+"/") {
+		return Identity{Role: RoleAuditor, Name: name}
 	}
 	return Identity{Role: RoleClient, Name: name}
 }
@@ -72,14 +76,16 @@ func (i Identity) Validate() error {
 	if err := certificate.ValidateName("identity name", i.Name); err != nil {
 		return err
 	}
-	if expected := FromName(i.Name).Role; i.Role != expected {
+	// The first release had no auditors, and issued such names to clients, which stay clients.
+	expected := FromName(i.Name).Role
+	if i.Role != expected && (i.Role != RoleClient || expected != RoleAuditor) {
 		return fmt.Errorf("identity name %q has role %s, expected %s", i.Name, i.Role, expected)
 	}
 	return nil
 }
 
-// buildSubject is the inverse of FromCertificate.
-func (i Identity) buildSubject() pkix.Name {
+// BuildSubject is the inverse of FromCertificate.
+func (i Identity) BuildSubject() pkix.Name {
 	name := pkix.Name{CommonName: i.Name, OrganizationalUnit: []string{i.Role.String()}}
 	if i.KeyGeneration != 0 {
 		name.SerialNumber = strconv.FormatUint(uint64(i.KeyGeneration), 10)

@@ -5,37 +5,28 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 )
 
+// The files of an identity's directory. RequestFile exists only with an external CA.
 const (
-	caFile          = "ca.pem"
-	caKeyFile       = "ca-key.pem"
-	certificateFile = "cert.pem"
-	keyFile         = "key.pem"
+	CAFile          = "ca.pem"
+	CertificateFile = "cert.pem"
+	KeyFile         = "key.pem"
+	RequestFile     = "request.pem"
+)
 
+const (
 	certificateBlockType = "CERTIFICATE"
 	keyBlockType         = "PRIVATE KEY"
 )
 
-// WritePrivateKey writes key as PKCS #8 PEM, readable only by the current user.
-// It fails if path exists. The caller must sync the directory.
-func WritePrivateKey(path string, key crypto.PrivateKey) error {
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Create(path, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: der}), 0o600)
-}
-
 // ReadPrivateKey reads a PEM file that holds one unencrypted key of type K, as PKCS #8 or SEC 1.
 func ReadPrivateKey[K crypto.Signer](path string) (K, error) {
-	parsed, err := readPEM(path, keyBlockType, parsePrivateKey)
+	parsed, err := ReadPEM(path, keyBlockType, parsePrivateKey)
 	key, ok := parsed.(K)
 	if err == nil && !ok {
 		err = fmt.Errorf("%s: key has type %T, expected %T", path, parsed, key)
@@ -50,14 +41,8 @@ func parsePrivateKey(der []byte) (any, error) {
 	return x509.ParsePKCS8PrivateKey(der)
 }
 
-// readAuthority returns the certificate in ca.pem.
-func readAuthority(directory string) (*x509.Certificate, error) {
-	return readPEM(filepath.Join(directory, caFile), certificateBlockType, x509.ParseCertificate)
-}
-
-// readLeaf returns the identity's certificate in cert.pem, which may also hold the CA's.
-func readLeaf(directory string) (*x509.Certificate, error) {
-	path := filepath.Join(directory, certificateFile)
+// ReadLeaf returns the identity's certificate in a file that may also hold those of CAs.
+func ReadLeaf(path string) (*x509.Certificate, error) {
 	certificates, err := readAllPEM(path, certificateBlockType, x509.ParseCertificate)
 	if err != nil {
 		return nil, err
@@ -69,12 +54,8 @@ func readLeaf(directory string) (*x509.Certificate, error) {
 	return leaves[0], nil
 }
 
-func writeCertificate(path string, certificate *x509.Certificate) error {
-	return atomicfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw}), 0o644)
-}
-
-// readPEM parses the only block of blockType in path.
-func readPEM[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {
+// ReadPEM parses the only block of blockType in path.
+func ReadPEM[T any](path, blockType string, parse func([]byte) (T, error)) (value T, err error) {
 	values, err := readAllPEM(path, blockType, parse)
 	if err != nil {
 		return value, err

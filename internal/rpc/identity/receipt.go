@@ -5,8 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
-	"net/url"
 	"strconv"
 	"strings"
 
@@ -20,19 +18,8 @@ import (
 // mesh's group size. The check of a receipt cannot take that from the nodes.
 const replicasPrefix = "urn:qcmesh:replicas:"
 
-// WithReplicas returns a copy of ca that states the group size in each node's certificate.
-func (ca *CA) WithReplicas(replicas int) *CA {
-	copied := *ca
-	copied.replicas = replicas
-	return &copied
-}
-
-func (ca *CA) stateReplicas(template *x509.Certificate) {
-	if ca.replicas != 0 && FromName(template.Subject.CommonName).Role == RoleNode {
-		scheme, opaque, _ := strings.Cut(replicasPrefix+strconv.Itoa(ca.replicas), ":")
-		template.URIs = []*url.URL{{Scheme: scheme, Opaque: opaque}}
-	}
-}
+// FormatReplicasURI returns the URI that GetReplicas reads.
+func FormatReplicasURI(replicas int) string { return replicasPrefix + strconv.Itoa(replicas) }
 
 // GetReplicas returns the group size that leaf states, or 0 if it states none.
 func GetReplicas(leaf *x509.Certificate) (int, error) {
@@ -74,20 +61,4 @@ func (c *Credentials) SignMessage(message []byte) (certificate.SignatureBytes, c
 		c.delegatedKey.Store(key)
 	}
 	return certificate.SignatureBytes(ed25519.Sign(key.privateKey, message)), key.delegation, nil
-}
-
-// ReadAuthorityPool reads a PEM file with the certificates of one or more CAs.
-func ReadAuthorityPool(path string) (*x509.CertPool, error) {
-	certificates, err := readAllPEM(path, certificateBlockType, x509.ParseCertificate)
-	if err != nil {
-		return nil, err
-	}
-	pool := x509.NewCertPool()
-	for _, authority := range certificates {
-		if !authority.IsCA {
-			return nil, fmt.Errorf("%s: the certificate of %q is not a CA's; expected a copy of the mesh's %s", path, authority.Subject.CommonName, caFile)
-		}
-		pool.AddCert(authority)
-	}
-	return pool, nil
 }

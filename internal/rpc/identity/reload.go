@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -37,12 +38,19 @@ func (c *Credentials) RequireHosts(hosts ...string) {
 	c.requiredHosts, c.lastReload = hosts, reload{}
 }
 
+// RequireMesh declares the URI that certificates from an external CA must have.
+func (c *Credentials) RequireMesh(meshURI string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.requiredMeshURI, c.lastReload = meshURI, reload{}
+}
+
 // Check adopts the files on disk if they are usable, and reports the credentials' condition.
 func (c *Credentials) Check() Condition {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reloadIfDue()
-	return Condition{InUse: c.checkLeaf(c.keyPair.Load().Leaf), Files: c.lastReload.err}
+	return Condition{InUse: c.checkLeaf(c.GetTrust(), c.keyPair.Load().Leaf), Files: c.lastReload.err}
 }
 
 // getKeyPair returns the newest usable key pair.
@@ -58,7 +66,7 @@ func (c *Credentials) reloadIfDue() {
 		return
 	}
 	// If the file is missing, adoptFiles reports that.
-	file, _ := os.Stat(filepath.Join(c.directory, certificateFile))
+	file, _ := os.Stat(filepath.Join(c.directory, CertificateFile))
 	if time.Since(c.lastReload.time) >= reloadInterval || !isSameVersion(file, c.lastReload.file) {
 		c.lastReload = reload{time: time.Now(), file: file, err: c.adoptFiles()}
 	}
@@ -70,23 +78,32 @@ func isSameVersion(a, b fs.FileInfo) bool {
 
 // adoptFiles leaves the previous key pair in use if it returns an error.
 func (c *Credentials) adoptFiles() error {
-	ca, keyPair, err := readFiles(c.directory)
+	trust, keyPair, err := readFiles(c.directory)
 	if err != nil {
 		return err
 	}
-	if !ca.Equal(c.ca) {
-		return fmt.Errorf("%s: the CA is %q, expected %q", filepath.Join(c.directory, caFile), ca.Subject.CommonName, c.ca.Subject.CommonName)
+	// A node reads its files each second, so it sees every step of a rotation. A client may not.
+	previous := c.GetTrust()
+	if c.identity.Role == RoleNode && !slices.ContainsFunc(trust.Certificates, previous.Contains) {
+		return fmt.Errorf("%s: the CA is %q, expected %q among its certificates", filepath.Join(c.directory, CAFile),
+			trust.Certificates[0].Subject.CommonName, previous.Certificates[0].Subject.CommonName)
 	}
-	if err := c.checkLeaf(keyPair.Leaf); err != nil {
-		return fmt.Errorf("%s: %w", filepath.Join(c.directory, certificateFile), err)
+	if err := c.checkLeaf(trust, keyPair.Leaf); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(c.directory, CertificateFile), err)
+	}
+	if !slices.EqualFunc(trust.Certificates, previous.Certificates, (*x509.Certificate).Equal) {
+		c.trust.Store(trust)
 	}
 	c.keyPair.Store(keyPair)
 	return nil
 }
 
 // checkLeaf makes the checks that the other end of a handshake would make now.
-// The caller has verified that the CA signed leaf.
-func (c *Credentials) checkLeaf(leaf *x509.Certificate) error {
+// The caller has verified that a CA of trust signed leaf.
+func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
+	if actual := GetMeshURI(leaf); actual != "" && c.requiredMeshURI != "" && actual != c.requiredMeshURI {
+		return fmt.Errorf("the certificate is for %s, expected %s", actual, c.requiredMeshURI)
+	}
 	subject, err := FromCertificate(leaf)
 	if err != nil {
 		return err
@@ -95,7 +112,7 @@ func (c *Credentials) checkLeaf(leaf *x509.Certificate) error {
 		return fmt.Errorf("the certificate is for %q, expected %q", subject.Name, c.identity.Name)
 	}
 	now := time.Now()
-	for _, certificate := range []*x509.Certificate{leaf, c.ca} {
+	for _, certificate := range append([]*x509.Certificate{leaf}, trust.listIssuersByName(leaf)...) {
 		// The messages omit the current time, so that an unchanged fault has an unchanged text.
 		if name := certificate.Subject.CommonName; now.Before(certificate.NotBefore) {
 			return fmt.Errorf("by this machine's clock, the certificate of %q is not valid until %s", name, formatTime(certificate.NotBefore))

@@ -44,7 +44,8 @@ func (e environment) Open(link *collector.Link) {
 	c := &connection{router: e.router, link: link, conn: e.router.connections.NewConn(clientProtocols[link.Protocol]), dialed: make(chan struct{})}
 	link.Connection = c
 	config := addNodeCheck(e.router.tls, c.handleConnect)
-	go c.conn.Dial(e.router.ctx, link.Endpoint, config, c)
+	endpoint := link.Endpoint
+	go func() { c.conn.Dial(e.router.ctx, endpoint, e.router.roots.UpdateConfig(config), c) }()
 }
 
 func (e environment) Send(link *collector.Link, frame []byte) {
@@ -68,7 +69,7 @@ func (c *connection) HandleFrame(payload []byte) error {
 	check := r.collector.TakeSignatureCheck()
 	r.endEvent()
 	for check != nil {
-		check.Run(r.voteChecker)
+		check.Run(r.roots)
 		r.beginEvent().HandleSignatureCheck(check)
 		check = r.collector.TakeSignatureCheck()
 		r.endEvent()

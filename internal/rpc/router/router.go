@@ -23,15 +23,15 @@ type Config struct {
 	Directory *collector.Directory
 	// IsCoordinated sends each call to one owner, which asks the others.
 	IsCoordinated bool
-	// VoteChecker verifies the signatures of calls with IncludeReceipt.
-	VoteChecker collector.VoteChecker
+	// Roots verifies the verifiers, and the signatures of calls with IncludeReceipt.
+	Roots *Roots
 }
 
 // Router holds the calls and connections of one identity. It is safe for concurrent use.
 type Router struct {
 	tls         *tls.Config
 	directory   *collector.Directory
-	voteChecker collector.VoteChecker
+	roots       *Roots
 	ctx         context.Context // ends with Close
 	cancel      context.CancelFunc
 	connections transport.Group
@@ -47,7 +47,7 @@ type Router struct {
 
 // New returns a router without connections.
 func New(config Config) *Router {
-	r := &Router{tls: config.TLS, directory: config.Directory, voteChecker: config.VoteChecker, connections: transport.NewGroup()}
+	r := &Router{tls: config.TLS, directory: config.Directory, roots: config.Roots, connections: transport.NewGroup()}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.collector = collector.New(collector.Config{
 		Directory: config.Directory, Environment: environment{r}, IsCoordinated: config.IsCoordinated,

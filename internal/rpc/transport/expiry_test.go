@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport/transporttest"
 )
@@ -14,7 +14,7 @@ import (
 func TestReplacementTimeIsShortlyBeforeTheExpiry(t *testing.T) {
 	now := time.Now()
 	for remaining, maxMargin := range map[time.Duration]time.Duration{
-		identity.DefaultValidity: 30 * time.Second, 8 * time.Second: 4 * time.Second, 0: 0, -time.Second: 0,
+		ca.DefaultValidity: 30 * time.Second, 8 * time.Second: 4 * time.Second, 0: 0, -time.Second: 0,
 	} {
 		notAfter := now.Add(remaining)
 		for range 100 {

@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
@@ -126,7 +127,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 	return nil
 }
 
-func (r *Run) connectClients(ctx context.Context, authority *identity.CA) error {
+func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	for index := range max(1, r.config.computeShare(r.config.ClientCount)) {
 		name := fmt.Sprintf("load-%s-%d-%d", r.History.RunID, r.config.ShardIndex, index)
 		credentials, err := authority.NewCredentials(identity.Identity{Role: identity.RoleClient, Name: name})

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
@@ -38,12 +39,12 @@ type Network struct {
 
 // NewNetwork returns a network whose servers stop when the test ends.
 func NewNetwork(t *testing.T, protocol *transport.Protocol) *Network {
-	ca, err := identity.NewCA()
+	issuer, err := ca.New()
 	if err != nil {
 		t.Fatal(err)
 	}
 	issue := func(role identity.Role, name string, hosts ...string) *identity.Credentials {
-		credentials, err := ca.NewCredentials(identity.Identity{Role: role, Name: name}, hosts...)
+		credentials, err := issuer.NewCredentials(identity.Identity{Role: role, Name: name}, hosts...)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,4 +1,4 @@
-package identity
+package ca
 
 import (
 	"crypto/ecdsa"
@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 func requireNoError(t *testing.T, err error) {
@@ -29,12 +31,12 @@ func requireErrorText(t *testing.T, err error, expected string) {
 // saveNode returns the directory of a new node-0 of ca.
 func saveNode(t *testing.T, ca *CA) string {
 	directory := t.TempDir()
-	requireNoError(t, issueCredentials(ca, "node-0").Save(directory))
+	requireNoError(t, ca.Issue(directory, identity.FromName("node-0"), testHost))
 	return directory
 }
 
 func TestUnusableCertificateIsReportedAndNotAdopted(t *testing.T) {
-	ca, otherCA := requireValue(NewCA()), requireValue(NewCA())
+	ca, otherCA := requireValue(New()), requireValue(New())
 	for expected, modify := range map[string]func(template *x509.Certificate, issuer **CA){
 		"is not valid until":             func(c *x509.Certificate, _ **CA) { c.NotBefore = time.Now().Add(time.Hour) },
 		"expired at":                     func(c *x509.Certificate, _ **CA) { c.NotAfter = time.Now().Add(-time.Hour) },
@@ -45,37 +47,37 @@ func TestUnusableCertificateIsReportedAndNotAdopted(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			directory := saveNode(t, ca)
-			credentials := requireValue(LoadCredentials(directory))
+			credentials := requireValue(identity.LoadCredentials(directory))
 			credentials.RequireHosts(testHost)
-			original, path := credentials.getKeyPair().Leaf, filepath.Join(directory, certificateFile)
+			original, path := credentials.GetLeaf(), filepath.Join(directory, identity.CertificateFile)
 			template, issuer := *original, ca
 			modify(&template, &issuer)
 			der := requireValue(x509.CreateCertificate(rand.Reader, &template, issuer.certificate, template.PublicKey, issuer.key))
-			requireNoError(t, writeCertificate(path, &x509.Certificate{Raw: der}))
+			requireNoError(t, WriteCertificates(path, &x509.Certificate{Raw: der}))
 
 			condition := credentials.Check()
 			requireErrorText(t, condition.Files, expected)
-			if condition.InUse != nil || !credentials.getKeyPair().Leaf.Equal(original) {
+			if condition.InUse != nil || !credentials.GetLeaf().Equal(original) {
 				t.Fatalf("the unusable certificate was adopted: %+v", condition)
 			}
-			requireNoError(t, writeCertificate(path, original))
+			requireNoError(t, WriteCertificates(path, original))
 			requireNoError(t, credentials.Check().Files)
 		})
 	}
 }
 
 func TestExpiredCertificateInUseIsReported(t *testing.T) {
-	directory := saveNode(t, requireValue(NewCA()).WithValidity(-time.Minute))
-	requireErrorText(t, requireValue(LoadCredentials(directory)).Check().InUse, "expired at")
+	directory := saveNode(t, requireValue(New()).WithValidity(-time.Minute))
+	requireErrorText(t, requireValue(identity.LoadCredentials(directory)).Check().InUse, "expired at")
 }
 
 func TestRenewalNeverNarrowsTheValidityPeriod(t *testing.T) {
-	ca := requireValue(NewCA())
+	ca := requireValue(New())
 	// To a machine whose clock is a year behind, the certificate lasts two more years.
 	directory := saveNode(t, ca.WithValidity(2*DefaultValidity))
 	// To a machine whose clock is a year ahead, the CA is a year old.
 	ca.certificate.NotBefore = ca.certificate.NotBefore.Add(-DefaultValidity)
-	original := requireValue(readLeaf(directory))
+	original := requireValue(identity.ReadLeaf(filepath.Join(directory, identity.CertificateFile)))
 	renewed := requireValue(ca.Renew(directory))
 	if !renewed.NotBefore.Equal(ca.certificate.NotBefore) || !renewed.NotAfter.Equal(original.NotAfter) {
 		t.Errorf("validity is %v to %v, expected %v to %v", renewed.NotBefore, renewed.NotAfter, ca.certificate.NotBefore, original.NotAfter)
@@ -86,8 +88,8 @@ func TestRenewalNeverNarrowsTheValidityPeriod(t *testing.T) {
 }
 
 func TestEveryPEMFileIsReadAlike(t *testing.T) {
-	ca := requireValue(NewCA())
-	source, other := saveNode(t, ca), saveNode(t, requireValue(NewCA()))
+	ca := requireValue(New())
+	source, other := saveNode(t, ca), saveNode(t, requireValue(New()))
 	readText := func(directory, name string) string {
 		return string(requireValue(os.ReadFile(filepath.Join(directory, name))))
 	}
@@ -95,11 +97,11 @@ func TestEveryPEMFileIsReadAlike(t *testing.T) {
 		directory := t.TempDir()
 		requireNoError(t, os.CopyFS(directory, os.DirFS(source)))
 		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
-		_, err := LoadCredentials(directory)
+		_, err := identity.LoadCredentials(directory)
 		return err
 	}
 	const unrelated = "-----BEGIN EC PARAMETERS-----\nAAAA\n-----END EC PARAMETERS-----"
-	for _, name := range []string{caFile, certificateFile, keyFile} {
+	for _, name := range []string{identity.CAFile, identity.CertificateFile, identity.KeyFile} {
 		clean := readText(source, name)
 		for _, content := range []string{
 			"\uFEFF" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll("\n"+clean, "\n", "\n  "),
@@ -107,13 +109,17 @@ func TestEveryPEMFileIsReadAlike(t *testing.T) {
 		} {
 			requireNoError(t, loadWith(name, content))
 		}
-		requireErrorText(t, loadWith(name, clean+readText(other, name)), "found 2")
+		if err := loadWith(name, clean+readText(other, name)); name == identity.CAFile {
+			requireNoError(t, err) // as during a rotation
+		} else {
+			requireErrorText(t, err, "found 2")
+		}
 		requireErrorText(t, loadWith(name, clean[:100]+"\n"+clean), "block 1 is truncated")
 		requireErrorText(t, loadWith(name, unrelated), `found ["EC PARAMETERS"]`)
 	}
-	bundle := readText(source, caFile) + readText(source, certificateFile) + readText(source, keyFile)
-	requireNoError(t, loadWith(certificateFile, bundle))
-	requireNoError(t, loadWith(keyFile, bundle))
-	sec1 := requireValue(x509.MarshalECPrivateKey(requireValue(ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(source, keyFile)))))
-	requireNoError(t, loadWith(keyFile, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}))))
+	bundle := readText(source, identity.CAFile) + readText(source, identity.CertificateFile) + readText(source, identity.KeyFile)
+	requireNoError(t, loadWith(identity.CertificateFile, bundle))
+	requireNoError(t, loadWith(identity.KeyFile, bundle))
+	sec1 := requireValue(x509.MarshalECPrivateKey(requireValue(identity.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(source, identity.KeyFile)))))
+	requireNoError(t, loadWith(identity.KeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}))))
 }

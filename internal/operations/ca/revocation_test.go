@@ -1,4 +1,4 @@
-package identity
+package ca
 
 import (
 	"errors"
@@ -6,32 +6,34 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 func TestCheckServerRejectsKeysBelowTheHighestMinimum(t *testing.T) {
-	ca := requireValue(NewCA())
-	var revocations NodeRevocations
+	ca := requireValue(New())
+	var revocations identity.NodeRevocations
 	if !revocations.RevokeBelow("node-3", 5) || revocations.RevokeBelow("node-3", 2) || revocations.RevokeBelow("node-3", 5) {
 		t.Fatal("RevokeBelow must report only a higher minimum as new")
 	}
 	for generation, isRevoked := range map[topology.KeyGeneration]bool{0: true, 4: true, 5: false, 6: false} {
 		directory := t.TempDir()
-		if err := requireValue(ca.NewCredentials(Identity{Role: RoleNode, Name: "node-3", KeyGeneration: generation})).Save(directory); err != nil {
+		if err := ca.Issue(directory, identity.Identity{Role: identity.RoleNode, Name: "node-3", KeyGeneration: generation}); err != nil {
 			t.Fatal(err)
 		}
 		// Renewal must neither revoke a current key nor restore a revoked one.
 		node, err := revocations.CheckServer(requireValue(ca.Renew(directory)))
-		if errors.Is(err, ErrRevoked) != isRevoked || !isRevoked && (err != nil || node != 3) {
+		if errors.Is(err, identity.ErrRevoked) != isRevoked || !isRevoked && (err != nil || node != 3) {
 			t.Errorf("generation %d: got %s and error %v, expected revocation to be %t", generation, node, err, isRevoked)
 		}
 	}
 }
 
 func TestCheckServerRejectsClientsAndExpiredNodes(t *testing.T) {
-	ca := requireValue(NewCA())
+	ca := requireValue(New())
 	for name, issuer := range map[string]*CA{"bank-7": ca, "node-3": ca.WithValidity(-time.Second)} {
-		leaf := requireValue(issuer.NewCredentials(FromName(name))).getKeyPair().Leaf
-		if _, err := new(NodeRevocations).CheckServer(leaf); err == nil {
+		leaf := requireValue(issuer.NewCredentials(identity.FromName(name))).GetLeaf()
+		if _, err := new(identity.NodeRevocations).CheckServer(leaf); err == nil {
 			t.Errorf("CheckServer accepted the certificate of %q", name)
 		}
 	}

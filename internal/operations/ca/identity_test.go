@@ -1,4 +1,4 @@
-package identity
+package ca
 
 import (
 	"crypto/tls"
@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 const testHost = "127.0.0.1"
@@ -19,8 +21,8 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-func issueCredentials(ca *CA, name string) *Credentials {
-	return requireValue(ca.NewCredentials(FromName(name), testHost))
+func issueCredentials(ca *CA, name string) *identity.Credentials {
+	return requireValue(ca.NewCredentials(identity.FromName(name), testHost))
 }
 
 // runHandshake returns the server's view of a handshake over listener.
@@ -42,25 +44,26 @@ func runHandshake(listener net.Listener, server, client *tls.Config) (tls.Connec
 func TestHandshake(t *testing.T) {
 	listener := requireValue(net.Listen("tcp", testHost+":0"))
 	defer listener.Close()
-	ca, otherCA := requireValue(NewCA()), requireValue(NewCA())
+	ca, otherCA := requireValue(New()), requireValue(New())
 	node, client := issueCredentials(ca, "node-0"), issueCredentials(ca, "bank-7")
 
-	for name, role := range map[string]Role{"bank-7": RoleClient, "node-01": RoleClient, "node-1": RoleNode, "administrator/2": RoleAdministrator} {
+	for name, role := range map[string]identity.Role{"bank-7": identity.RoleClient, "node-01": identity.RoleClient, "node-1": identity.RoleNode, "administrator/2": identity.RoleAdministrator,
+		"auditor/risk": identity.RoleAuditor, "auditor": identity.RoleClient} {
 		state := requireValue(runHandshake(listener, node.ServerConfig(), issueCredentials(ca, name).ClientConfig()))
-		if actual := requireValue(FromCertificate(state.PeerCertificates[0])); actual != (Identity{Role: role, Name: name}) {
+		if actual := requireValue(identity.FromCertificate(state.PeerCertificates[0])); actual != (identity.Identity{Role: role, Name: name}) {
 			t.Errorf("identity is %v, expected %s %s", actual, role, name)
 		}
 	}
 
 	anonymous, foreign := client.ClientConfig(), issueCredentials(otherCA, "bank-7").ClientConfig()
-	anonymous.GetClientCertificate, foreign.RootCAs = nil, client.roots
+	anonymous.GetClientCertificate, foreign.RootCAs = nil, client.GetTrust().Pool
 	for name, configs := range map[string][2]*tls.Config{
 		"client without a certificate": {node.ServerConfig(), anonymous},
 		"client of another mesh":       {node.ServerConfig(), foreign},
 		"expired client":               {node.ServerConfig(), issueCredentials(ca.WithValidity(-time.Minute), "bank-7").ClientConfig()},
 		"server of another mesh":       {issueCredentials(otherCA, "node-0").ServerConfig(), client.ClientConfig()},
 		"server with the client role":  {client.ServerConfig(), client.ClientConfig()},
-		"server for another host":      {requireValue(ca.NewCredentials(FromName("node-0"), "other")).ServerConfig(), client.ClientConfig()},
+		"server for another host":      {requireValue(ca.NewCredentials(identity.FromName("node-0"), "other")).ServerConfig(), client.ClientConfig()},
 	} {
 		if _, err := runHandshake(listener, configs[0], configs[1]); err == nil {
 			t.Errorf("%s: handshake succeeded", name)
@@ -69,8 +72,8 @@ func TestHandshake(t *testing.T) {
 }
 
 func TestRolesHaveDisjointNames(t *testing.T) {
-	ca := requireValue(NewCA())
-	for _, subject := range []Identity{{Role: RoleClient, Name: "node-3"}, {Role: RoleClient, Name: "administrator"}, {Role: RoleNode, Name: "bank-7"}, {Role: RoleAdministrator, Name: "bank-7"}, {Role: RoleClient, Name: "a\nb"}, {Role: 0, Name: "a"}} {
+	ca := requireValue(New())
+	for _, subject := range []identity.Identity{{Role: identity.RoleClient, Name: "node-3"}, {Role: identity.RoleClient, Name: "administrator"}, {Role: identity.RoleNode, Name: "bank-7"}, {Role: identity.RoleAdministrator, Name: "bank-7"}, {Role: identity.RoleClient, Name: "a\nb"}, {Role: 0, Name: "a"}} {
 		if _, err := ca.NewCredentials(subject); err == nil {
 			t.Errorf("issued %v, expected an error", subject)
 		}
@@ -78,20 +81,20 @@ func TestRolesHaveDisjointNames(t *testing.T) {
 }
 
 func TestCredentialsReloadOnlyUsableFiles(t *testing.T) {
-	ca, directory := requireValue(NewCA()), t.TempDir()
-	if err := issueCredentials(ca.WithValidity(-time.Minute), "node-0").Save(directory); err != nil {
+	ca, directory := requireValue(New()), t.TempDir()
+	if err := ca.WithValidity(-time.Minute).Issue(directory, identity.FromName("node-0"), testHost); err != nil {
 		t.Fatal(err)
 	}
-	credentials := requireValue(LoadCredentials(directory))
+	credentials := requireValue(identity.LoadCredentials(directory))
 	expired := credentials.NotAfter()
-	if _, err := requireValue(NewCA()).Renew(directory); err == nil {
+	if _, err := requireValue(New()).Renew(directory); err == nil {
 		t.Error("another CA renewed the certificate")
 	}
 	expected := requireValue(ca.Renew(directory)).NotAfter
 	if actual := credentials.NotAfter(); !actual.Equal(expected) || !actual.After(expired) {
 		t.Errorf("NotAfter is %v after a renewal, expected %v", actual, expected)
 	}
-	if err := os.Truncate(filepath.Join(directory, certificateFile), 100); err != nil {
+	if err := os.Truncate(filepath.Join(directory, identity.CertificateFile), 100); err != nil {
 		t.Fatal(err)
 	}
 	if actual := credentials.NotAfter(); !actual.Equal(expected) {

@@ -1,4 +1,4 @@
-package identity
+package ca
 
 import (
 	"crypto"
@@ -10,6 +10,8 @@ import (
 	"net"
 	"syscall"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 // replaceKey returns template's certificate for key, signed by issuer or, if
@@ -36,7 +38,7 @@ func getCPUMicroseconds(b *testing.B) float64 {
 func BenchmarkHandshake(b *testing.B) {
 	listener := requireValue(net.Listen("tcp", testHost+":0"))
 	defer listener.Close()
-	ca := requireValue(NewCA())
+	ca := requireValue(New())
 	for keyType, generate := range map[string]func() crypto.Signer{
 		"P-256":    func() crypto.Signer { return requireValue(generateKey()) },
 		"RSA-2048": func() crypto.Signer { return requireValue(rsa.GenerateKey(rand.Reader, 2048)) },
@@ -46,8 +48,9 @@ func BenchmarkHandshake(b *testing.B) {
 		},
 	} {
 		root := replaceKey(*ca.certificate, generate(), nil)
-		issue := func(name string) *Credentials {
-			return requireValue(newCredentials(root.Leaf, replaceKey(*issueCredentials(ca, name).getKeyPair().Leaf, generate(), root)))
+		issue := func(name string) *identity.Credentials {
+			keyPair := replaceKey(*issueCredentials(ca, name).GetLeaf(), generate(), root)
+			return requireValue(identity.NewCredentials(identity.NewTrust(root.Leaf), keyPair.Leaf, keyPair.PrivateKey))
 		}
 		for _, exchange := range []tls.CurveID{tls.X25519MLKEM768, tls.X25519} {
 			b.Run(keyType+"/"+exchange.String(), func(b *testing.B) {

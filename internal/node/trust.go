@@ -1,0 +1,52 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+)
+
+// handshakeGracePeriod outlasts every handshake that began before a CA was retired.
+const handshakeGracePeriod = time.Minute
+
+// enforceTrustChanges closes the connections of a CA that ca.pem no longer has, and
+// does so again for handshakes that were in progress.
+func (m *monitor) enforceTrustChanges() {
+	previous, trust := m.trust, m.server.config.Credentials.GetTrust()
+	m.trust = trust
+	if previous != trust {
+		m.logger.Info("loaded a changed ca.pem", "certificateCount", len(trust.Certificates))
+		if slices.ContainsFunc(previous.Certificates, func(certificate *x509.Certificate) bool { return !trust.Contains(certificate) }) {
+			m.server.closeUntrustedConnections()
+			time.AfterFunc(handshakeGracePeriod, m.server.closeUntrustedConnections)
+		}
+	}
+}
+
+func (s *server) closeUntrustedConnections() {
+	trust := s.config.Credentials.GetTrust()
+	s.loop.CloseUntrustedLinks(trust)
+	closeConnections(s.connections.listUntrusted(trust))
+}
+
+// listUntrusted returns the authenticated connections whose certificate no CA of trust has issued.
+func (t *connectionTable) listUntrusted(trust *identity.Trust) []*trackedConnection {
+	t.mutex.Lock()
+	all := make([]*trackedConnection, 0, len(t.byConn))
+	for _, tracked := range t.byConn {
+		all = append(all, tracked)
+	}
+	t.mutex.Unlock()
+	return slices.DeleteFunc(all, func(tracked *trackedConnection) bool {
+		switch conn := tracked.conn.(type) {
+		case *httpConnection:
+			return trust.CheckMember(conn.credential.leaf, "") == nil
+		case *tls.Conn:
+			return trust.CheckMember(conn.ConnectionState().PeerCertificates[0], "") == nil
+		}
+		return true
+	})
+}

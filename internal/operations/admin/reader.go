@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+)
+
+// OpenReader is Open for operations that sign nothing. Without an admin directory it uses the
+// client directory, which must be an auditor's or an administrator's, and keeps no journal.
+func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
+	if deployment.HasAdminDirectory(meshDirectory) {
+		return Open(meshDirectory)
+	}
+	mesh, err := deployment.LoadReaderMesh(meshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	observer, err := OpenObserver(ctx, meshDirectory, options)
+	if err != nil {
+		return nil, err
+	}
+	mesh.AddressBook.Nodes = observer.addresses
+	return &Admin{Observer: *observer, mesh: mesh, isReader: true}, nil
+}
+
+// useCredentials makes later calls with credentials.
+func (a *Admin) useCredentials(credentials *identity.Credentials) {
+	a.identity, a.http = credentials.Identity(), newHTTPClient(rejectRevokedServers(credentials.ClientConfig(), a.addresses))
+}

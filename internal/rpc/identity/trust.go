@@ -1,0 +1,132 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// OwnCAPrefix starts the common name of a CA that qcmesh created. Such a CA serves one mesh.
+	OwnCAPrefix = "qcmesh CA "
+	// meshURIPrefix starts the URI by which any other CA, which may also serve unrelated
+	// systems, states that a certificate is for one mesh.
+	meshURIPrefix = "urn:qcmesh:mesh:"
+)
+
+// Trust is the immutable content of a ca.pem: the CAs that may issue identities, newest first.
+type Trust struct {
+	Certificates []*x509.Certificate
+	Pool         *x509.CertPool
+}
+
+// NewTrust returns the trust in certificates, without duplicates.
+func NewTrust(certificates ...*x509.Certificate) *Trust {
+	trust := &Trust{Pool: x509.NewCertPool()}
+	for _, certificate := range certificates {
+		if !trust.Contains(certificate) {
+			trust.Certificates = append(trust.Certificates, certificate)
+			trust.Pool.AddCert(certificate)
+		}
+	}
+	return trust
+}
+
+// ReadTrust reads a PEM file with the certificates of one or more CAs.
+func ReadTrust(path string) (*Trust, error) {
+	certificates, err := readAllPEM(path, certificateBlockType, x509.ParseCertificate)
+	if err != nil {
+		return nil, err
+	}
+	for _, certificate := range certificates {
+		if !certificate.IsCA {
+			return nil, fmt.Errorf("%s: the certificate of %q is not a CA's; expected a copy of the mesh's %s", path, certificate.Subject.CommonName, CAFile)
+		}
+	}
+	return NewTrust(certificates...), nil
+}
+
+// Contains reports whether certificate is one of the CAs.
+func (t *Trust) Contains(certificate *x509.Certificate) bool {
+	return slices.ContainsFunc(t.Certificates, certificate.Equal)
+}
+
+// ListIssuers returns the CA that signed certificate, and then that CA's own issuers.
+func (t *Trust) ListIssuers(certificate *x509.Certificate) (issuers []*x509.Certificate) {
+	for {
+		index := slices.IndexFunc(t.Certificates, func(candidate *x509.Certificate) bool {
+			return bytes.Equal(certificate.RawIssuer, candidate.RawSubject) && !candidate.Equal(certificate) &&
+				!slices.Contains(issuers, candidate) && certificate.CheckSignatureFrom(candidate) == nil
+		})
+		if index < 0 {
+			return issuers
+		}
+		certificate = t.Certificates[index]
+		issuers = append(issuers, certificate)
+	}
+}
+
+// listIssuersByName returns the first CA with the name and key ID of leaf's issuer, if there is one. It checks no signature.
+func (t *Trust) listIssuersByName(leaf *x509.Certificate) []*x509.Certificate {
+	for _, candidate := range t.Certificates {
+		if bytes.Equal(leaf.RawIssuer, candidate.RawSubject) && bytes.Equal(leaf.AuthorityKeyId, candidate.SubjectKeyId) {
+			return []*x509.Certificate{candidate}
+		}
+	}
+	return nil
+}
+
+// CheckMember is CheckChains for a certificate whose signature is unverified. It ignores the time.
+func (t *Trust) CheckMember(leaf *x509.Certificate, meshURI string) error {
+	issuers := t.ListIssuers(leaf)
+	if len(issuers) == 0 {
+		return fmt.Errorf("the certificate of %q was not issued by the CA in %s", leaf.Subject.CommonName, CAFile)
+	}
+	return CheckChains([][]*x509.Certificate{{leaf, issuers[0]}}, meshURI)
+}
+
+// CheckChains returns nil if the verified chains of one certificate show that it is for the
+// mesh with meshURI or, if that is empty, for some mesh. A trusted CA must have signed it directly,
+// because a company's root also has intermediates for other purposes.
+func CheckChains(chains [][]*x509.Certificate, meshURI string) error {
+	index := slices.IndexFunc(chains, func(chain []*x509.Certificate) bool { return len(chain) == 2 })
+	if index < 0 {
+		return errors.New("the certificate's direct issuer is not in " + CAFile)
+	}
+	leaf, issuer := chains[index][0], chains[index][1]
+	switch actual := GetMeshURI(leaf); {
+	case IsOwnCA(issuer):
+	case actual == "":
+		return fmt.Errorf("the certificate of %q lacks the subject alternative name %s..., so it is not for a mesh", leaf.Subject.CommonName, meshURIPrefix)
+	case meshURI != "" && actual != meshURI:
+		return fmt.Errorf("the certificate of %q is for %s, expected %s", leaf.Subject.CommonName, actual, meshURI)
+	}
+	return nil
+}
+
+// IsOwnCA reports whether qcmesh created the trusted CA with that certificate.
+func IsOwnCA(certificate *x509.Certificate) bool {
+	return strings.HasPrefix(certificate.Subject.CommonName, OwnCAPrefix) && isSelfIssued(certificate)
+}
+
+func isSelfIssued(certificate *x509.Certificate) bool {
+	return bytes.Equal(certificate.RawIssuer, certificate.RawSubject)
+}
+
+// FormatMeshURI returns the URI of the mesh with that genesis hash.
+func FormatMeshURI(genesisHash [32]byte) string {
+	return fmt.Sprintf("%s%x", meshURIPrefix, genesisHash)
+}
+
+// GetMeshURI returns the mesh URI in leaf, or "".
+func GetMeshURI(leaf *x509.Certificate) string {
+	for _, uri := range leaf.URIs {
+		if text := uri.String(); strings.HasPrefix(text, meshURIPrefix) {
+			return text
+		}
+	}
+	return ""
+}

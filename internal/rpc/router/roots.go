@@ -1,0 +1,57 @@
+package router
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"sync/atomic"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/receipt"
+)
+
+// Roots follows the trusted CAs through a rotation. It is safe for concurrent use.
+type Roots struct {
+	initial  *x509.CertPool
+	loadPool func() *x509.CertPool
+	current  atomic.Pointer[rootSet]
+}
+
+type rootSet struct {
+	pool    *x509.CertPool
+	checker *receipt.Checker
+}
+
+// NewRoots starts from initial. loadPool, unless it is nil, returns its successor, and may read files.
+func NewRoots(initial *x509.CertPool, loadPool func() *x509.CertPool) *Roots {
+	roots := &Roots{initial: initial, loadPool: loadPool}
+	roots.current.Store(&rootSet{initial, receipt.NewChecker(initial)})
+	return roots
+}
+
+func (r *Roots) reload() *rootSet {
+	if r.loadPool != nil {
+		if pool := r.loadPool(); pool != r.current.Load().pool {
+			r.current.Store(&rootSet{pool, receipt.NewChecker(pool)})
+		}
+	}
+	return r.current.Load()
+}
+
+// UpdateConfig returns a copy of config for one handshake. Unless config
+// has its own CAs, the copy has the current ones.
+func (r *Roots) UpdateConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	if config.RootCAs.Equal(r.initial) {
+		config.RootCAs = r.reload().pool
+	}
+	return config
+}
+
+// CheckVote implements collector.VoteChecker. A node adopts the certificate of a new CA
+// without closing its connections, so a failure may be the first sign of that CA.
+func (r *Roots) CheckVote(acceptance *certificate.Acceptance, vote *certificate.ReceiptVote) error {
+	if r.current.Load().checker.CheckVote(acceptance, vote) == nil {
+		return nil
+	}
+	return r.reload().checker.CheckVote(acceptance, vote)
+}
