@@ -21,7 +21,7 @@ build_variant() (
     git apply "$patch_file"
     go generate ./...
   fi
-  go test -c -o benchmark ./internal/signature/comb
+  go test -c -o benchmark ./internal/signature/batch
 )
 
 build_variant current

@@ -27,7 +27,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
-	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/signature/batch"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
@@ -71,7 +71,7 @@ func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logge
 	loopConfig := eventloop.Config{
 		Node: config, FileSystem: fileSystem, Logger: logger,
 		Coordinator: coordinator.Config{
-			Signatures:  signature.NewVerifier(signatureCacheBytes),
+			Signatures:  batch.NewVerifier(signatureCacheBytes),
 			Signer:      config.Credentials,
 			WorkerCount: max(runtime.GOMAXPROCS(0)-1, 1), // One thread is the loop's.
 		},

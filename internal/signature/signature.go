@@ -3,6 +3,9 @@
 // ZIP-215 defines one answer for every input, so all verifiers agree whichever implementation they run: a signature
 // (R, s) by the key A is valid when A and R decode to curve points (canonically encoded or not), s is below the group
 // order L, and 8(sB - hA - R) is the identity, where h = SHA-512(R || A || message) mod L.
+//
+// Clients link this package, so it imports nothing from this module. The node's faster verifier is in batch, which
+// runs the assembly in simd, which generator writes.
 package signature
 
 import (

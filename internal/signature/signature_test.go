@@ -9,6 +9,7 @@ import (
 	"filippo.io/edwards25519"
 
 	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/signature/batch"
 )
 
 const (
@@ -48,7 +49,7 @@ func TestVerifyAndVerifyBatchFollowZIP215(t *testing.T) {
 		checks, expected = append(checks, check), append(expected, valid)
 	}
 	for _, cacheBytes := range []int{0, 1 << 20} {
-		verifier := signature.NewVerifier(cacheBytes)
+		verifier := batch.NewVerifier(cacheBytes)
 		verifier.VerifyBatch(nil)
 		verifier.VerifyBatch(checks)
 		for i, check := range checks {

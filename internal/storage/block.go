@@ -29,10 +29,6 @@ func hashKey(key Key, seed uint64) uint64 {
 	return mixBits(mixBits(seed^uint64(key.Space)) + key.Round)
 }
 
-func (k Key) isLess(other Key) bool {
-	return k.Space < other.Space || k.Space == other.Space && k.Round < other.Round
-}
-
 func appendKey(buffer []byte, key Key) []byte {
 	return littleEndian.AppendUint64(littleEndian.AppendUint32(buffer, key.Space), key.Round)
 }

@@ -111,7 +111,7 @@ func (c *runCursor) loadLeaf() (err error) {
 
 func (c *runCursor) isBefore(other *runCursor) bool {
 	key, otherKey := c.current.getKey(), other.current.getKey()
-	return key.isLess(otherKey) || key == otherKey && c.age < other.age
+	return key.IsLess(otherKey) || key == otherKey && c.age < other.age
 }
 
 // advanceFirst advances cursors[0] and restores the order of cursors. With rising rounds, one run

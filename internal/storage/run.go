@@ -179,7 +179,7 @@ func (r *run) coversKey(key Key) bool {
 
 // findFloor returns the index of the last of count ascending keys that is at most key, or else 0.
 func findFloor(count int, key Key, getKey func(int) Key) int {
-	return sort.Search(count-1, func(i int) bool { return key.isLess(getKey(i + 1)) })
+	return sort.Search(count-1, func(i int) bool { return key.IsLess(getKey(i + 1)) })
 }
 
 // findEntry reads nothing for a key outside the run's ranges, usually one block for another

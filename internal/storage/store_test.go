@@ -132,7 +132,7 @@ func TestScanBetweenAnyTwoBoundaries(t *testing.T) {
 		key, length := load.generateKey(), load.random.IntN(700)
 		end := load.putValue(store, key, length)
 		position := end - headerSize - Position(length)
-		all, boundaries = append(all, Summary{key, uint64(len(load.puts)), position}), append(boundaries, position, end)
+		all, boundaries = append(all, Summary{Key: key, Fingerprint: uint64(len(load.puts)), Position: position}), append(boundaries, position, end)
 		if load.random.IntN(2) == 0 {
 			requireNoError(t, store.commitAndWait())
 		}

@@ -1,6 +1,10 @@
 package storage
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/wilhaven/qcmesh/internal/storage/locator"
+)
 
 // ErrCorrupt reports stored bytes that fail verification. The next Open salvages the store.
 var ErrCorrupt = errors.New("storage: corrupt data")
@@ -8,21 +12,12 @@ var ErrCorrupt = errors.New("storage: corrupt data")
 // ErrNotCached reports that GetCached would have to wait for the disk.
 var ErrNotCached = errors.New("storage: data is not cached")
 
-// Key identifies a value. Keys are ordered by Space, then Round.
-type Key struct {
-	Space uint32
-	Round uint64
-}
-
-// Position is a logical offset in the log. It rises with every Put; 0 is the start.
-type Position uint64
-
-// Summary describes a record without its value.
-type Summary struct {
-	Key         Key
-	Fingerprint uint64
-	Position    Position // Start of the record.
-}
+// The types that identify stored values; see package locator.
+type (
+	Key      = locator.Key
+	Position = locator.Position
+	Summary  = locator.Summary
+)
 
 // Origin states whether the store may lack records that it once reported durable.
 type Origin uint8

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/node/anchor"
-	"github.com/wilhaven/qcmesh/internal/node/vmgeneration"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -15,7 +14,7 @@ const anchorCheckInterval = time.Second
 
 // machine implements host.Machine for one start of the verifier.
 type machine struct {
-	vmgeneration.Counter
+	anchor.GenerationCounter
 	anchor *anchor.File
 
 	anchorPath      string
@@ -29,11 +28,11 @@ func openMachine(anchorPath string, owner host.Identity, logger *slog.Logger) (*
 	if err != nil {
 		return nil, err
 	}
-	counter, err := vmgeneration.Open(vmgeneration.DevicePath)
-	if err != nil && !errors.Is(err, vmgeneration.ErrUnsupported) {
+	counter, err := anchor.OpenGenerationCounter(anchor.GenerationDevicePath)
+	if err != nil && !errors.Is(err, anchor.ErrNoGenerationCounter) {
 		logger.Warn("cannot read the VM generation counter, so a resumed memory snapshot may be noticed late", "error", err)
 	}
-	return &machine{Counter: counter, anchor: file, anchorPath: anchorPath, owner: owner, logger: logger}, nil
+	return &machine{GenerationCounter: counter, anchor: file, anchorPath: anchorPath, owner: owner, logger: logger}, nil
 }
 
 func (m *machine) ReadAnchor() (wire.Progress, error) { return m.anchor.Read() }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
 
 // BootID is a random name for one start of a node.
@@ -14,7 +14,7 @@ type BootID uint64
 // an old disk reuses positions, so the cursor also names the start that it read.
 type Cursor struct {
 	Boot     BootID
-	Position storage.Position
+	Position locator.Position
 }
 
 func (cursor *Cursor) Code(c *codec.Coder) {
@@ -47,7 +47,7 @@ type CopyHeader struct {
 	ID RequestID
 	// RelocationEnd is how far the copy must read to find the records that
 	// pruning moved to the end of the log.
-	RelocationEnd storage.Position
+	RelocationEnd locator.Position
 }
 
 func (h *CopyHeader) Code(c *codec.Coder) {
@@ -59,8 +59,8 @@ func (h *CopyHeader) Code(c *codec.Coder) {
 // ScanReply answers a Scan up to position Next.
 type ScanReply struct {
 	CopyHeader
-	Summaries []storage.Summary
-	Next      storage.Position
+	Summaries []locator.Summary
+	Next      locator.Position
 }
 
 func (*ScanReply) Kind() Kind { return kindScanReply }
@@ -72,14 +72,14 @@ const summarySize = 28
 func (m *ScanReply) Code(c *codec.Coder) {
 	m.CopyHeader.Code(c)
 	order := binary.LittleEndian
-	codec.FixedSlice(c, &m.Summaries, summarySize, func(s *storage.Summary, data []byte) {
+	codec.FixedSlice(c, &m.Summaries, summarySize, func(s *locator.Summary, data []byte) {
 		order.PutUint32(data, s.Key.Space)
 		order.PutUint64(data[4:], s.Key.Round)
 		order.PutUint64(data[12:], s.Fingerprint)
 		order.PutUint64(data[20:], uint64(s.Position))
-	}, func(s *storage.Summary, data []byte) {
-		s.Key = storage.Key{Space: order.Uint32(data), Round: order.Uint64(data[4:])}
-		s.Fingerprint, s.Position = order.Uint64(data[12:]), storage.Position(order.Uint64(data[20:]))
+	}, func(s *locator.Summary, data []byte) {
+		s.Key = locator.Key{Space: order.Uint32(data), Round: order.Uint64(data[4:])}
+		s.Fingerprint, s.Position = order.Uint64(data[12:]), locator.Position(order.Uint64(data[20:]))
 	})
 	codec.Uint(c, &m.Next)
 }
@@ -88,7 +88,7 @@ func (m *ScanReply) Code(c *codec.Coder) {
 type Fetch struct {
 	ID        RequestID
 	Boot      BootID
-	Positions []storage.Position
+	Positions []locator.Position
 }
 
 func (*Fetch) Kind() Kind { return kindFetch }
@@ -96,12 +96,12 @@ func (*Fetch) Kind() Kind { return kindFetch }
 func (m *Fetch) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	codec.Uint64(c, &m.Boot)
-	codec.Slice(c, &m.Positions, func(position *storage.Position, c *codec.Coder) { codec.Uint(c, position) })
+	codec.Slice(c, &m.Positions, func(position *locator.Position, c *codec.Coder) { codec.Uint(c, position) })
 }
 
 // StoredRecord is an encoded record with its key.
 type StoredRecord struct {
-	Key   storage.Key
+	Key   locator.Key
 	Value []byte
 }
 

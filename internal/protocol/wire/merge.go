@@ -8,10 +8,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
-	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
 
-func codeKey(key *storage.Key, c *codec.Coder) {
+func codeKey(key *locator.Key, c *codec.Coder) {
 	codec.Uint(c, &key.Space)
 	codec.Uint(c, &key.Round)
 }
@@ -21,7 +21,7 @@ func codeKey(key *storage.Key, c *codec.Coder) {
 type Merge struct {
 	Dependency
 	ID         RequestID
-	Key        storage.Key
+	Key        locator.Key
 	Statements record.StatementSet
 	// Unlogged are members whom the coordinator will not count.
 	Unlogged bitset.Set
@@ -44,13 +44,13 @@ func (m *Merge) Code(c *codec.Coder) {
 
 // PeekMergeKey returns the key of message, if it is a Merge. It validates nothing,
 // so the result is only a hint.
-func PeekMergeKey(message Encoded) (key storage.Key, isMerge bool) {
+func PeekMergeKey(message Encoded) (key locator.Key, isMerge bool) {
 	if len(message) == 0 || Kind(message[0]) != kindMerge {
 		return key, false
 	}
 	space, length := binary.Uvarint(message[1:])
 	round, _ := binary.Uvarint(message[1+max(length, 0):])
-	return storage.Key{Space: uint32(space), Round: round}, true
+	return locator.Key{Space: uint32(space), Round: round}, true
 }
 
 // MergeReply reports an owner's durable state after a Merge. It depends on the
@@ -88,7 +88,7 @@ func (m *MergeReply) Code(c *codec.Coder) {
 type Read struct {
 	Dependency
 	ID  RequestID
-	Key storage.Key
+	Key locator.Key
 }
 
 func (*Read) Kind() Kind { return kindRead }

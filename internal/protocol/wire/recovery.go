@@ -7,14 +7,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
 
 // Progress measures how recent a disk is: the last incarnation that was active
 // on it, and the log position that this incarnation reached.
 type Progress struct {
 	Incarnation quorum.Incarnation
-	Position    storage.Position
+	Position    locator.Position
 }
 
 // IsBefore orders progress values of one node.

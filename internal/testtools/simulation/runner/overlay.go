@@ -31,7 +31,7 @@ func Verify(publicKey *[32]byte, message []byte, signature *[64]byte) bool {
 
 func verifyWithoutCache(`},
 	// A batch that fails is checked again by Verify, which has the cache.
-	{"signature/batch.go", "b.verifier.ForceNoPublicKeyExpansion().AddWithOptions(publicKey[:], message, signature[:], zip215Options)", ""},
+	{"signature/combined.go", "b.verifier.ForceNoPublicKeyExpansion().AddWithOptions(publicKey[:], message, signature[:], zip215Options)", ""},
 }
 
 // buildSimulator compiles the simulator's tests with edits applied, and returns

@@ -1,4 +1,4 @@
-// Package comb verifies batches of ZIP-215 signatures with a cache of per-key comb tables.
+// Package batch verifies batches of ZIP-215 signatures with a cache of per-key comb tables.
 //
 // For each signature (R, s) by a key A it computes the point R' = sB - kA, where k is congruent to the challenge
 // hash modulo the group order L. All R' of a batch are encoded with one shared field inversion. If an encoding
@@ -8,26 +8,20 @@
 //
 // The same algorithm runs on one of two engines: eight signatures at once on amd64 with AVX2 or AVX-512 IFMA, or one at
 // a time on filippo.io/edwards25519 elsewhere.
-package comb
+package batch
 
 import (
 	"slices"
 	"sync"
+
+	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
 // chunkSize is the maximum number of checks that share an inversion and a cache lookup.
 const chunkSize = 384
 
 // Check is one signature to verify, and its result.
-type Check struct {
-	PublicKey *[32]byte
-	Message   []byte
-	Signature *[64]byte
-	Valid     bool // set by VerifyBatch
-}
-
-func (c *Check) getR() *[32]byte { return (*[32]byte)(c.Signature[:32]) }
-func (c *Check) getS() *[32]byte { return (*[32]byte)(c.Signature[32:]) }
+type Check = signature.Check
 
 // VerifyFunc verifies one signature under the ZIP-215 rules.
 type VerifyFunc func(publicKey *[32]byte, message []byte, signature *[64]byte) bool
@@ -56,7 +50,11 @@ type workspace struct {
 	cached, uncached, reserved [chunkSize]job
 }
 
-// Verifier verifies batches of signatures. It is safe for concurrent use.
+// Verifier verifies batches of signatures on the fastest engine that the CPU supports, with the results that
+// signature.Verify returns. It is safe for concurrent use.
+//
+// GODEBUG=cpu.avx512f=off selects AVX2 instead of AVX-512, and GODEBUG=cpu.avx2=off disables this project's
+// signature assembly.
 type Verifier struct {
 	cache     *tableCache
 	newEngine func() engine
@@ -66,10 +64,10 @@ type Verifier struct {
 	idleWorkspaces []*workspace
 }
 
-// NewVerifier returns a Verifier whose cache takes at most cacheBytes, allocated as keys are seen.
-// On a CPU without AVX2, it calls fallback for the keys that are not in the cache.
-func NewVerifier(cacheBytes int, fallback VerifyFunc) *Verifier {
-	return newVerifier(cacheBytes, func() engine { return newFastestEngine(fallback) })
+// NewVerifier returns a Verifier whose cache takes at most cacheBytes: 4.7 KiB for each key, allocated when the key
+// is first seen. On a CPU without AVX2, it calls signature.Verify for the keys that are not in the cache.
+func NewVerifier(cacheBytes int) *Verifier {
+	return newVerifier(cacheBytes, func() engine { return newFastestEngine(signature.Verify) })
 }
 
 func newVerifier(cacheBytes int, newEngine func() engine) *Verifier {
@@ -109,7 +107,7 @@ func (v *Verifier) verifyChunk(w *workspace, checks []Check) {
 	for i := range checks {
 		check := &checks[i]
 		check.Valid = false
-		if isBelowOrder(check.getS()) {
+		if isBelowOrder(check.GetS()) {
 			jobs = append(jobs, job{Check: check})
 		}
 	}

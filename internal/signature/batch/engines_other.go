@@ -1,5 +1,5 @@
 //go:build !amd64
 
-package comb
+package batch
 
 func newFastestEngine(fallback VerifyFunc) engine { return newSerialEngine(fallback) }

@@ -1,4 +1,4 @@
-package vmgeneration
+package anchor
 
 import (
 	"errors"
@@ -23,7 +23,7 @@ func writePage(t *testing.T, path string, hasCounter bool, generation byte) {
 func TestCounterFollowsThePage(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "vmclock")
 	writePage(t, path, true, 0)
-	counter, err := Open(path)
+	counter, err := OpenGenerationCounter(path)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,8 +39,8 @@ func TestMachineWithoutCounterHasConstantGeneration(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "vmclock")
 	writePage(t, path, false, 5)
 	for _, path := range []string{path, path + "-missing"} {
-		if counter, err := Open(path); !errors.Is(err, ErrUnsupported) || counter.GetGeneration() != 0 {
-			t.Errorf("%s: generation is %d and error %v, expected 0 and ErrUnsupported", path, counter.GetGeneration(), err)
+		if counter, err := OpenGenerationCounter(path); !errors.Is(err, ErrNoGenerationCounter) || counter.GetGeneration() != 0 {
+			t.Errorf("%s: generation is %d and error %v, expected 0 and ErrNoGenerationCounter", path, counter.GetGeneration(), err)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import "github.com/wilhaven/qcmesh/internal/signature/simd"
 

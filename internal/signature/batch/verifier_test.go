@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"slices"
@@ -18,7 +18,7 @@ func TestOneDifferentResultAtEachIndex(t *testing.T) {
 	for size := range 18 {
 		checks, expected := generateRegularCases(size)
 		toggleForgery := func(index int) {
-			checks[index].getS()[0] ^= 1
+			checks[index].GetS()[0] ^= 1
 			expected[index] = !expected[index]
 		}
 		for range 2 { // one forgery among valid signatures, then the reverse
@@ -105,7 +105,7 @@ func TestZeroedTablePanicsInsteadOfAccepting(t *testing.T) {
 
 func TestCachedKeysDoNotAllocate(t *testing.T) {
 	checks, _ := generateRegularCases(20)
-	checks[3].getS()[0] ^= 1
+	checks[3].GetS()[0] ^= 1
 	for kind := range activateEngines() {
 		verifier := newVerifier(1<<20, kind.newEngine)
 		verifier.VerifyBatch(checks)

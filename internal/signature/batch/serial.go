@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"crypto/sha512"
@@ -107,14 +107,14 @@ func (e *serialEngine) verifyCached(jobs []job) {
 		}
 		invertAll(e.inverseZ[:], e.z[:len(batch)], isZero)
 		for i, pending := range batch {
-			pending.Valid = compareResult(&e.results[i], &e.inverseZ[i], pending.getR())
+			pending.Valid = compareResult(&e.results[i], &e.inverseZ[i], pending.GetR())
 		}
 	}
 }
 
 func (e *serialEngine) hashChallenge(check *Check) (digest [8]uint64) {
 	e.hasher.Reset()
-	e.hasher.Write(check.getR()[:])
+	e.hasher.Write(check.GetR()[:])
 	e.hasher.Write(check.PublicKey[:])
 	e.hasher.Write(check.Message)
 	e.hasher.Sum(e.digest[:0])
@@ -128,7 +128,7 @@ func (e *serialEngine) hashChallenge(check *Check) (digest [8]uint64) {
 func (e *serialEngine) computeResult(result *extendedPoint, pending job) {
 	digest := e.hashChallenge(pending.Check)
 	var scalars [termCount]signedBits
-	scalars[baseTerm].setBaseScalar(pending.getS())
+	scalars[baseTerm].setBaseScalar(pending.GetS())
 	scalars[keyTerm].setKeyScalar(&digest)
 	tables := [termCount][]simd.Entry{baseTerm: getBaseTable()[:], keyTerm: pending.table[:]}
 

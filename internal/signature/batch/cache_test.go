@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"encoding/binary"
@@ -113,7 +113,7 @@ func TestReassignedSlotDoesNotServeThePreviousTable(t *testing.T) {
 }
 
 func TestChunkBuildsAtMostMaxBuildCountTables(t *testing.T) {
-	generator, verifier := newCaseGenerator(1), NewVerifier(1<<20, verifyWithVoi)
+	generator, verifier := newCaseGenerator(1), NewVerifier(1<<20)
 	checks := make([]Check, 2*maxBuildCount+1)
 	for i := range checks {
 		checks[i] = signMessage(generator.generatePair(0), generator.generatePair(0), nil)

@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"crypto/sha512"
@@ -168,14 +168,14 @@ func (g *caseGenerator) generateIrregularCase() Check {
 		fieldtest.EncodeInteger(s[:], g.generateBoundaryScalar())
 		key := &keyPair{public: smallOrderEncodings[g.IntN(len(smallOrderEncodings))]}
 		check := signMessage(key, derivePair(must(scalar.NewFromBytesModOrderWide(s[:])), g.IntN(8)), g.generateMessage())
-		copy(check.getS()[:], s[:])
+		copy(check.GetS()[:], s[:])
 		return check
 	}
 	check := signMessage(g.pickKey(g.IntN(4) == 0), g.generatePair(0), g.generateMessage())
 	switch kind {
 	case 6: // The equation holds, but s is at or above L.
 		s := new(big.Int).Mul(bigOrder, big.NewInt(1+g.Int64N(14)))
-		fieldtest.EncodeInteger(check.getS()[:], s.Add(s, fieldtest.DecodeInteger(check.getS()[:])))
+		fieldtest.EncodeInteger(check.GetS()[:], s.Add(s, fieldtest.DecodeInteger(check.GetS()[:])))
 	case 7: // The signer hashes an R or a key with the wrong sign, so only the sign of a point is wrong.
 		pairs := [2]keyPair{*g.pickKey(false), *g.generatePair(0)}
 		pairs[g.IntN(2)].public[31] ^= 0x80

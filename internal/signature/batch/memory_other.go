@@ -1,5 +1,5 @@
 //go:build !linux
 
-package comb
+package batch
 
 func (c *tableCache) allocateTables(capacity int) { c.tables = make([]keyTable, capacity) }

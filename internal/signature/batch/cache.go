@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"math"

@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"math/rand/v2"

@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"fmt"
@@ -78,7 +78,7 @@ func BenchmarkVerifyBatch(b *testing.B) {
 				verifier := newVerifier(c.cacheMiB<<20, kind.newEngine)
 				if c.cacheMiB > 0 {
 					// All engines build identical tables, so the fastest one fills the cache.
-					loader := NewVerifier(0, verifyWithVoi)
+					loader := NewVerifier(0)
 					loader.cache = verifier.cache
 					for batch := range slices.Chunk(getWorkloads()[c.workload], maxBuildCount) {
 						loader.VerifyBatch(batch)

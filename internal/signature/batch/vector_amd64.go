@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"slices"
@@ -122,13 +122,13 @@ func (e *vectorEngine) prepareOperands(output *operands, group []job) {
 	}
 	var challenges [laneCount]simd.Challenge
 	for lane, pending := range group {
-		challenges[lane] = simd.Challenge{R: pending.getR(), PublicKey: pending.PublicKey, Message: pending.Message}
+		challenges[lane] = simd.Challenge{R: pending.GetR(), PublicKey: pending.PublicKey, Message: pending.Message}
 	}
 	e.hasher.HashChallenges(challenges[:len(group)])
 	var digest [8]uint64
 	var scalar signedBits
 	for lane := range group {
-		scalar.setBaseScalar(group[lane].getS())
+		scalar.setBaseScalar(group[lane].GetS())
 		output[baseTerm].Scalars.SetLane(lane, (*[5]uint64)(&scalar))
 		e.hasher.StoreDigest(lane, &digest)
 		scalar.setKeyScalar(&digest)
@@ -164,7 +164,7 @@ func (e *vectorEngine) compareResults(jobs []job) {
 		var computed, claimed simd.Words
 		result.Encode(&computed, &e.results.inverseZ[index])
 		for lane := range group {
-			claimed.SetLane(lane, group[lane].getR())
+			claimed.SetLane(lane, group[lane].GetR())
 		}
 		valid := computed.MatchLanes(&claimed)
 		if used := simd.Mask(1<<len(group) - 1); valid&used != used {

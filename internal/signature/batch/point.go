@@ -1,4 +1,4 @@
-package comb
+package batch
 
 import (
 	"filippo.io/edwards25519/field"
