@@ -4,10 +4,17 @@
 # median µs per 8-signature certificate in three rounds.
 #
 # Usage: bench/signature/compare.sh [BENCHMARK_PATTERN [CPU_INDEX]]
+#        bench/signature/compare.sh --check    only tests that every patch still applies
 set -euo pipefail
 pattern=${1:-VerifyBatch/ifma/zipf/batch=32/cache=128}
 cpu_index=${2:-0}
 repository=$(cd "$(dirname "$0")/../.." && pwd)
+if [[ $pattern == --check ]]; then
+  for patch_file in "$repository"/bench/signature/variants/*.patch; do
+    git -C "$repository" apply --check "$patch_file"
+  done
+  exit
+fi
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 
