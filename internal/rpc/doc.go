@@ -1,0 +1,6 @@
+// Package rpc groups what both ends of a connection need: TLS identities, framed connections, the
+// conversion of API messages, and the drivers that send calls to verifiers.
+//
+// Package client links these packages, so they may import only each other, base, model, package
+// certificate, the protobuf code, and the collector and clientwire packages of protocol.
+package rpc

@@ -1,0 +1,26 @@
+package release
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var publicPackages = []string{"./certificate", "./client", "./receipt"}
+
+func TestPublicPackagesLinkNoAssemblyOrServerCode(t *testing.T) {
+	t.Parallel()
+	forbidden := regexp.MustCompile(`^` + regexp.QuoteMeta(modulePath) +
+		`/(internal/(storage|node|gateway|operations|testtools|base/atomicfile)\b|.*\.s\b)|prometheus|cobra|google.golang.org/grpc`)
+	for _, system := range []string{"linux", "darwin", "windows"} {
+		// go list also fails if a package has no files for the system.
+		arguments := []string{"env", "GOOS=" + system, "GOARCH=amd64", "go", "list", "-deps", "-f", "{{.ImportPath}} {{.SFiles}}"}
+		packages := runProgram(t, getRepositoryPath(t, "."), 0, append(arguments, publicPackages...)...)
+		requireContains(t, packages, modulePath+"/internal/protocol/collector []")
+		for line := range strings.Lines(packages) {
+			if forbidden.MatchString(line) {
+				t.Errorf("on %s, the public packages link %s", system, line)
+			}
+		}
+	}
+}
