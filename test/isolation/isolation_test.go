@@ -27,6 +27,10 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
+// The race detector multiplies a node's CPU time and memory, which the overload policy does not
+// know. A race build therefore looks for races, errors and leaks, but allows holds and any peak memory.
+var hasProductionCost = !meshtest.IsRaceBuild()
+
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 // documentedMemoryBytes is the size of a verifier in docs/operations.md.
@@ -101,7 +105,8 @@ func (m *target) verifyBeside(signed []*certificate.Certificate) []time.Duration
 		calls.Go(func() {
 			result, err := m.verifyOnce(next, index%3)
 			latencies[index] = time.Since(scheduledAt)
-			if err != nil || result.Verdict != certificate.VerdictAccept {
+			isExcused := err == nil && result.Verdict == certificate.VerdictHold && !hasProductionCost
+			if !isExcused && (err != nil || result.Verdict != certificate.VerdictAccept) {
 				m.t.Errorf("call %d of the bystander has result %+v and error %v, expected an acceptance", index, result, err)
 			}
 		})
@@ -168,7 +173,7 @@ func TestFloodFailsNoCallOfAnotherIdentity(t *testing.T) {
 	m := startTarget(t)
 	m.verifyBeside(m.signCertificates(3)) // connects
 	for _, flood := range floods {
-		if _, residentBytes := m.measureBeside(flood.run, 200); residentBytes > documentedMemoryBytes {
+		if _, residentBytes := m.measureBeside(flood.run, 200); hasProductionCost && residentBytes > documentedMemoryBytes {
 			t.Errorf("node-0 has %d MiB resident, expected at most %d", residentBytes>>20, documentedMemoryBytes>>20)
 		}
 		if t.Failed() {
