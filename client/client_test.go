@@ -15,7 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -39,7 +39,7 @@ func openSilentClient(t *testing.T) (*client.Client, net.Listener) {
 }
 
 func signUnregistered() *certificate.Certificate {
-	return meshtest.SignFirst(demo.NewCommittee(deployment.DefaultMesh, "unregistered"), 0)
+	return meshtest.SignFirst(demo.NewCommittee(meshdirectory.DefaultMesh, "unregistered"), 0)
 }
 
 func TestNewRequiresEndpointsAndTLS(t *testing.T) {
@@ -96,11 +96,11 @@ func TestConnectObeysItsContextDuringAnotherRefresh(t *testing.T) {
 func TestClientOfRunningMesh(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 5)
 	committee := mesh.RegisterCommittee("payments")
-	directory := deployment.GetClientDirectory(mesh.Directory)
+	directory := meshdirectory.GetClientDirectory(mesh.Directory)
 	opened, endpoints := mesh.OpenClient()
 
 	t.Run("SubmitOnce returns a hold and Submit retries it", func(t *testing.T) {
-		late := demo.NewCommittee(deployment.DefaultMesh, "late")
+		late := demo.NewCommittee(meshdirectory.DefaultMesh, "late")
 		submit := func(method func(*certificate.Certificate, time.Time, func(*certificate.Result, error))) <-chan any {
 			outcome := make(chan any, 1)
 			method(meshtest.SignFirst(late, 0), time.Now().Add(meshtest.Timeout), func(result *certificate.Result, err error) {

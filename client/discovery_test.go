@@ -11,7 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
@@ -20,7 +21,7 @@ import (
 
 // openWithOneSeed returns a client whose configuration has only node 0, and no group size.
 func openWithOneSeed(t *testing.T, mesh *meshtest.Mesh, isCoordinated bool) *client.Client {
-	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	opened, err := client.New(client.Config{Endpoints: config.Endpoints[:1], TLS: config.TLS, Coordinated: isCoordinated})
 	meshtest.RequireNoError(t, err)
@@ -120,7 +121,7 @@ func TestRevokedKeyIsDistrustedOnOpenAndNewConnections(t *testing.T) {
 			mesh := meshtest.StartMesh(t, 5)
 			signed := meshtest.SignFirst(mesh.RegisterCommittee("payments"), 0)
 			mesh.KillNodes(4)
-			endpoint, requestCount := startImpostor(t, deployment.GetNodeDirectory(mesh.Directory, 4))
+			endpoint, requestCount := startImpostor(t, config.GetNodeDirectory(mesh.Directory, 4))
 			verifier, _ := mesh.OpenClient()
 			requireAcceptance(t, verifier, signed)
 			_, err := verifier.VerifyAt(meshtest.NewContext(t), endpoint, signed)

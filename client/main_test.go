@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/node"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -22,10 +24,10 @@ func TestMain(m *testing.M) { meshtest.Main(m) }
 func startExampleMesh() (clientDirectory string, signerKeys []ed25519.PrivateKey, stop func()) {
 	directory, err := os.MkdirTemp("", "qcmesh-")
 	panicOnError(err)
-	ports, err := deployment.ReservePorts(1)
+	ports, err := supervisor.ReservePorts(1)
 	panicOnError(err)
-	panicOnError(deployment.Init(deployment.Options{Directory: directory, NodeCount: 1, Replicas: 1, BasePort: ports.BasePort}))
-	config, err := deployment.LoadNodeConfig(directory, 0)
+	panicOnError(meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 1, Replicas: 1, BasePort: ports.BasePort}))
+	config, err := config.Load(directory, 0)
 	panicOnError(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	exited := make(chan error, 1)
@@ -34,10 +36,10 @@ func startExampleMesh() (clientDirectory string, signerKeys []ed25519.PrivateKey
 	authority, err := admin.Open(directory)
 	panicOnError(err)
 	defer authority.Close()
-	committee := demo.NewCommittee(deployment.DefaultMesh, "example")
+	committee := demo.NewCommittee(meshdirectory.DefaultMesh, "example")
 	_, err = authority.Apply(ctx, committee.BuildUpdate())
 	panicOnError(err)
-	return deployment.GetClientDirectory(directory), committee.Keys[:], func() {
+	return meshdirectory.GetClientDirectory(directory), committee.Keys[:], func() {
 		defer ports.Release()
 		cancel()
 		panicOnError(errors.Join(<-exited, os.RemoveAll(directory)))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -26,11 +25,11 @@ func Marshal(r *certificate.Receipt) ([]byte, error) {
 // Unmarshal parses the JSON of a receipt, or of a Verify response that has one. It
 // verifies nothing.
 func Unmarshal(content []byte) (*certificate.Receipt, error) {
-	return messagefile.ParseReceipt("receipt", content)
+	return apiconvert.ParseReceipt("receipt", content)
 }
 
 // ReadFile is Unmarshal for the file at path.
-func ReadFile(path string) (*certificate.Receipt, error) { return messagefile.ReadReceipt(path) }
+func ReadFile(path string) (*certificate.Receipt, error) { return apiconvert.ReadReceipt(path) }
 
 // FromProto converts the receipt of a gRPC response. It verifies nothing.
 func FromProto(message *qcmeshv1.Receipt) (*certificate.Receipt, error) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/chaos"
 )
 
@@ -33,7 +33,7 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&config.NodeCount, "nodes", 15, "number of verifiers")
-	command.Flags().IntVar(&config.Replicas, "replicas", deployment.DefaultReplicas, "owners per group")
+	command.Flags().IntVar(&config.Replicas, "replicas", meshdirectory.DefaultReplicas, "owners per group")
 	command.Flags().Float64Var(&config.Rate, "rate", 300, "new valid certificates per second")
 	command.Flags().DurationVar(&config.Duration, "duration", 20*time.Second, "how long to inject faults")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the load and the faults")

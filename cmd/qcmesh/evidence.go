@@ -13,7 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -70,11 +70,11 @@ func exportEvidence(path string, list *qcmeshv1.ListEvidenceResponse) error {
 		return writeJSON(os.Stdout, list)
 	}
 	return outputfile.WithLock(path, func() error {
-		if err := messagefile.EvidenceFormat.Check(path); err != nil {
+		if err := evidenceFormat.Check(path); err != nil {
 			return err
 		}
 		if outputfile.HasContent(path) {
-			missing, err := messagefile.ListMissingEvidence(path, list.Evidence)
+			missing, err := apiconvert.ListMissingEvidence(path, list.Evidence)
 			if err != nil {
 				return err
 			}
@@ -83,7 +83,7 @@ func exportEvidence(path string, list *qcmeshv1.ListEvidenceResponse) error {
 			}
 			list.Evidence = append(list.Evidence, missing...)
 		}
-		return writeJSONOutput(path, messagefile.EvidenceFormat, list)
+		return writeJSONOutput(path, evidenceFormat, list)
 	})
 }
 
@@ -101,7 +101,7 @@ func newEvidenceVerifyCommand(global *globalOptions) *cobra.Command {
 		Short: "Check exported proofs offline; the exit status is 1 if one is invalid",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error {
-			proofs, err := messagefile.ReadEvidence(paths...)
+			proofs, err := apiconvert.ReadEvidence(paths...)
 			if err != nil {
 				return err
 			}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/gateway"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 func newGatewayCommand(global *globalOptions) *cobra.Command {
@@ -21,7 +21,7 @@ func newGatewayCommand(global *globalOptions) *cobra.Command {
 			"user on a Unix socket, but every user of this machine on a loopback port.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := client.LoadConfig(cmp.Or(clientDirectory, deployment.GetClientDirectory(global.directory)))
+			config, err := client.LoadConfig(cmp.Or(clientDirectory, meshdirectory.GetClientDirectory(global.directory)))
 			if err != nil {
 				return err
 			}

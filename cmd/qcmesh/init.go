@@ -7,21 +7,21 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // initFlags are the flags that init and up share.
 type initFlags struct {
-	options   deployment.Options
+	options   meshdirectory.Options
 	hostsPath string
 }
 
 func (f *initFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&f.options.NodeCount, "nodes", 0, "number of verifiers, a multiple of --replicas (default one group)")
-	flags.IntVar(&f.options.Replicas, "replicas", deployment.DefaultReplicas, "number of owners in a group")
-	flags.StringVar(&f.options.Mesh, "mesh", deployment.DefaultMesh, "mesh name, which every statement's signature covers")
-	flags.IntVar(&f.options.BasePort, "base-port", deployment.DefaultBasePort, "first port on each host; a node uses three")
+	flags.IntVar(&f.options.Replicas, "replicas", meshdirectory.DefaultReplicas, "number of owners in a group")
+	flags.StringVar(&f.options.Mesh, "mesh", meshdirectory.DefaultMesh, "mesh name, which every statement's signature covers")
+	flags.IntVar(&f.options.BasePort, "base-port", meshdirectory.DefaultBasePort, "first port on each host; a node uses three")
 	flags.StringVar(&f.hostsPath, "hosts", "", "`file` with one \"host [site]\" per line (default 127.0.0.1)")
 }
 
@@ -36,14 +36,14 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 		options.NodeCount = options.Replicas
 	}
 	if f.hostsPath != "" {
-		if options.Hosts, err = deployment.ReadHosts(f.hostsPath); err != nil {
+		if options.Hosts, err = meshdirectory.ReadHosts(f.hostsPath); err != nil {
 			return err
 		}
 	}
-	if err := deployment.Init(*options); err != nil {
+	if err := meshdirectory.Init(*options); err != nil {
 		return err
 	}
-	mesh, err := deployment.LoadMesh(directory)
+	mesh, err := meshdirectory.LoadMesh(directory)
 	if err == nil {
 		printWarnings(mesh.ListPlacementWarnings())
 	}

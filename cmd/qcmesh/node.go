@@ -7,7 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 )
 
 func newNodeCommand(global *globalOptions) *cobra.Command {
@@ -26,7 +26,7 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config, err := deployment.LoadNodeConfig(global.directory, id)
+			config, err := config.Load(global.directory, id)
 			if err != nil {
 				return err
 			}

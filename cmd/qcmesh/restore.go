@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
 func newRestoreCommand(global *globalOptions) *cobra.Command {
@@ -41,7 +41,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 		if options.ConfirmedStopped, err = parseEach(stoppedTexts, mesh.ParseNodeID); err != nil {
 			return err
 		}
-		if options.Evidence, err = messagefile.ReadEvidence(evidencePaths...); err != nil {
+		if options.Evidence, err = apiconvert.ReadEvidence(evidencePaths...); err != nil {
 			return err
 		}
 		result, err := mesh.Restore(ctx, options)

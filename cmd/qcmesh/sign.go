@@ -12,10 +12,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
 )
 
 type signOptions struct {
@@ -40,7 +39,7 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			if !command.Flags().Changed("mesh") {
-				if options.mesh, err = deployment.ReadMeshName(global.directory); err != nil {
+				if options.mesh, err = meshdirectory.ReadMeshName(global.directory); err != nil {
 					return err
 				}
 			}
@@ -89,7 +88,7 @@ func (o *signOptions) writeCertificate(command *cobra.Command, keyPaths []string
 	if err := addSignatures(signed, o.mesh, keyPaths); err != nil {
 		return err
 	}
-	if err := writeJSONOutput(o.outputPath, messagefile.CertificateFormat, apiconvert.CertificateToProto(signed)); err != nil {
+	if err := writeJSONOutput(o.outputPath, certificateFormat, apiconvert.CertificateToProto(signed)); err != nil {
 		return err
 	}
 	printProgress("Signed digest %s for mesh %q, %s.", signed.HeadDigest, o.mesh, signed.Key)
@@ -100,7 +99,7 @@ func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Cer
 	unsigned := &certificate.Certificate{Key: o.key}
 	switch isSet := command.Flags().Changed; {
 	case isSet("certificate"):
-		return messagefile.ReadCertificate(o.certificatePath)
+		return apiconvert.ReadCertificate(o.certificatePath)
 	case isSet("digest"):
 		return unsigned, apiconvert.CopyField(unsigned.HeadDigest[:], o.digest, "--digest")
 	case isSet("message"):

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 func newTopologyCommand(global *globalOptions) *cobra.Command {
@@ -54,9 +54,9 @@ func newAddCommand(global *globalOptions) *cobra.Command {
 	hostsPath := command.Flags().String("hosts", "", "`file` with one \"host [site]\" per line (default the current hosts)")
 	requireFlags(command, "nodes")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
-		var hosts []deployment.Host
+		var hosts []meshdirectory.Host
 		if *hostsPath != "" {
-			if hosts, err = deployment.ReadHosts(*hostsPath); err != nil {
+			if hosts, err = meshdirectory.ReadHosts(*hostsPath); err != nil {
 				return err
 			}
 		}
@@ -82,7 +82,7 @@ func newActivateCommand(global *globalOptions) *cobra.Command {
 }
 
 func newReplaceCommand(global *globalOptions) *cobra.Command {
-	var host deployment.Host
+	var host meshdirectory.Host
 	command := &cobra.Command{Use: "replace NODE", Short: "Prepare a stopped node to start on a new host with an empty disk", Args: cobra.ExactArgs(1)}
 	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
 	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")

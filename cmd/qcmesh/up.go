@@ -13,8 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 type upOptions struct {
@@ -58,7 +60,7 @@ func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, err
 	if err != nil {
 		return nil, err
 	}
-	if !deployment.HasMesh(o.directory) {
+	if !meshdirectory.HasMesh(o.directory) {
 		if (o.hostName != "" || len(ids) > 0) && !command.Flags().Changed("nodes") {
 			return nil, fmt.Errorf("directory %s holds no mesh; copy the node directories there, or pass --nodes to create one", o.directory)
 		}
@@ -67,11 +69,11 @@ func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, err
 		}
 	}
 	if len(ids) == 0 {
-		if ids, err = deployment.ListNodes(o.directory, o.hostName); err != nil {
+		if ids, err = meshdirectory.ListNodes(o.directory, o.hostName); err != nil {
 			return nil, err
 		}
 	}
-	config, err := deployment.LoadNodeConfig(o.directory, ids[0])
+	config, err := config.Load(o.directory, ids[0])
 	if err != nil {
 		return nil, err
 	}
@@ -92,21 +94,21 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 		return err
 	}
 	startTime := time.Now()
-	supervisor := &deployment.Supervisor{Executable: executable, Directory: o.directory}
-	defer supervisor.StopAll()
-	if err := supervisor.StartIfPortsFree(ids); err != nil {
+	nodes := &supervisor.Supervisor{Executable: executable, Directory: o.directory}
+	defer nodes.StopAll()
+	if err := nodes.StartIfPortsFree(ids); err != nil {
 		return err
 	}
-	logDirectory := filepath.Dir(deployment.GetLogPath(o.directory, ids[0]))
+	logDirectory := filepath.Dir(supervisor.GetLogPath(o.directory, ids[0]))
 	printProgress("Started %d nodes. Logs are in %s.", len(ids), logDirectory)
-	return supervisor.Monitor(ctx, printProgress, func(readyCount int) error {
+	return nodes.Monitor(ctx, printProgress, func(readyCount int) error {
 		result := struct {
 			NodeCount  int            `json:"nodeCount"`
 			ReadyCount int            `json:"readyCount"`
 			PIDs       map[string]int `json:"pids"`
 			Example    *demo.Example  `json:"example,omitempty"`
 		}{NodeCount: len(ids), ReadyCount: readyCount, PIDs: map[string]int{}}
-		for _, process := range supervisor.ListProcesses() {
+		for _, process := range nodes.ListProcesses() {
 			result.PIDs[process.ID.String()] = process.PID()
 		}
 		if o.withExample {

@@ -13,9 +13,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
 )
 
 // verifyMemoryLimitBytes is where `verify` starts to collect garbage. Collections below it
@@ -40,7 +39,7 @@ Exit status:
 		RunE: func(command *cobra.Command, arguments []string) error {
 			debug.SetMemoryLimit(verifyMemoryLimitBytes)
 			debug.SetGCPercent(-1)
-			signed, err := messagefile.ReadCertificate(arguments[0])
+			signed, err := apiconvert.ReadCertificate(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -52,7 +51,7 @@ Exit status:
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			result, err := verifyCertificate(ctx, cmp.Or(clientDirectory, deployment.GetClientDirectory(global.directory)), signed, includeReceipt)
+			result, err := verifyCertificate(ctx, cmp.Or(clientDirectory, meshdirectory.GetClientDirectory(global.directory)), signed, includeReceipt)
 			if err != nil {
 				return err
 			}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -71,7 +71,7 @@ func (m *monitor) logHoldChanges() {
 
 // requireOwnHosts makes the node's credentials reject a certificate that is not valid
 // for the addresses at which clients and peers dial it.
-func requireOwnHosts(config *deployment.NodeConfig) {
+func requireOwnHosts(config *config.Node) {
 	address := config.AddressBook.Nodes[config.ID]
 	// An address without a port gives an empty host, for which no certificate is valid.
 	apiHost, _, _ := net.SplitHostPort(address.API)

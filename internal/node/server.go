@@ -19,8 +19,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/api"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
@@ -46,7 +46,7 @@ var ErrSuperseded = host.ErrSuperseded
 
 type server struct {
 	api.Verifier
-	config     *deployment.NodeConfig
+	config     *config.Node
 	logger     *slog.Logger
 	layout     topology.Layout
 	loop       *eventloop.Loop
@@ -62,12 +62,12 @@ type server struct {
 }
 
 // Run runs a verifier until ctx ends.
-func Run(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger) error {
+func Run(ctx context.Context, config *config.Node, logger *slog.Logger) error {
 	return RunWithFileSystem(ctx, config, logger, storage.OSFS{})
 }
 
 // RunWithFileSystem is Run with the data directory on fileSystem.
-func RunWithFileSystem(ctx context.Context, config *deployment.NodeConfig, logger *slog.Logger, fileSystem storage.FS) error {
+func RunWithFileSystem(ctx context.Context, config *config.Node, logger *slog.Logger, fileSystem storage.FS) error {
 	loopConfig := eventloop.Config{
 		Node: config, FileSystem: fileSystem, Logger: logger,
 		Coordinator: coordinator.Config{

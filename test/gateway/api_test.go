@@ -18,7 +18,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -114,7 +114,7 @@ func TestStreamAnswersEveryRequestAfterItIsClosed(t *testing.T) {
 func TestErrorsEqualThoseOfAVerifier(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	verifier := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS, DisableKeepAlives: true}}
 	gateway := newHTTPClient(startGateway(t, mesh))
@@ -184,7 +184,7 @@ func TestReadsOutliveTheConfiguredVerifier(t *testing.T) {
 	_, endpoints := mesh.OpenClient()
 	config, err := json.Marshal(client.Config{Endpoints: endpoints[:1]})
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireNoError(t, os.WriteFile(filepath.Join(deployment.GetClientDirectory(mesh.Directory), "config.json"), config, 0o600))
+	meshtest.RequireNoError(t, os.WriteFile(filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), "config.json"), config, 0o600))
 	conn := dialGateway(t, startGateway(t, mesh))
 	// The gateway learns the addresses in the background. Node 0 is therefore paused
 	// for one attempt at a time, until another verifier has answered in its place.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -31,7 +31,7 @@ func BenchmarkPythonAgainstGo(b *testing.B) {
 		b.Run(state, func(b *testing.B) {
 			mesh := meshtest.StartMesh(b, 5)
 			committee := mesh.RegisterCommittee("eur")
-			gateway := meshtest.StartGateway(b, deployment.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(b))
+			gateway := meshtest.StartGateway(b, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(b))
 			verifier, _ := mesh.OpenClient()
 			var forGo []*certificate.Certificate
 			var forPython strings.Builder

@@ -12,7 +12,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -21,12 +22,12 @@ import (
 
 // createClientDirectory returns the client directory of a mesh that is not running.
 func createClientDirectory(t *testing.T) string {
-	ports, err := deployment.ReservePorts(1)
+	ports, err := supervisor.ReservePorts(1)
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, deployment.Init(deployment.Options{Directory: directory, NodeCount: 1, Replicas: 1, BasePort: ports.BasePort}))
-	return deployment.GetClientDirectory(directory)
+	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 1, Replicas: 1, BasePort: ports.BasePort}))
+	return meshdirectory.GetClientDirectory(directory)
 }
 
 func requireListenError(t *testing.T, clientDirectory, address, fragment string) {
@@ -124,7 +125,7 @@ func TestSIGTERMAnswersOpenRequestsAndRemovesTheSocket(t *testing.T) {
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 	stream, err := dialGateway(t, gateway).NewStream(meshtest.NewContext(t), description, qcmeshv1connect.VerifierServiceVerifyStreamProcedure)
 	meshtest.RequireNoError(t, err)
-	signed := meshtest.SignFirst(demo.NewCommittee(deployment.DefaultMesh, "eur"), 1)
+	signed := meshtest.SignFirst(demo.NewCommittee(meshdirectory.DefaultMesh, "eur"), 1)
 	meshtest.RequireNoError(t, stream.SendMsg(&qcmeshv1.VerifyStreamRequest{RequestId: 1, Certificate: apiconvert.CertificateToProto(signed)}))
 	// The response to this malformed request shows that the gateway has read the first.
 	meshtest.RequireNoError(t, stream.SendMsg(&qcmeshv1.VerifyStreamRequest{RequestId: 2}))

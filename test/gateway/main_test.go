@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -28,7 +28,7 @@ const exitError = 2
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 func startGateway(t *testing.T, mesh *meshtest.Mesh) *meshtest.Gateway {
-	return meshtest.StartGateway(t, deployment.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
+	return meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
 }
 
 func dialGRPC(t *testing.T, target string, transport credentials.TransportCredentials) *grpc.ClientConn {

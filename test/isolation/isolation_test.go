@@ -21,8 +21,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -60,7 +60,7 @@ func startTarget(t testing.TB) *target {
 	m.committee = m.RegisterCommittee("isolation")
 	m.bystander, _ = m.OpenClient()
 	for _, node := range meshtest.ListOwners(0, 1) {
-		config, err := deployment.LoadNodeConfig(m.Directory, node)
+		config, err := config.Load(m.Directory, node)
 		meshtest.RequireNoError(t, err)
 		m.listen = append(m.listen, config.Listen)
 	}

@@ -10,8 +10,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -28,9 +29,9 @@ func enrollRecoveryKey(t *testing.T, mesh *meshtest.Mesh) (path string) {
 // oldDirectory. The update would revoke the client identity.
 func requireOldKeyRejected(t *testing.T, oldDirectory string, node topology.NodeID) {
 	t.Helper()
-	old, err := deployment.LoadMesh(oldDirectory)
+	old, err := meshdirectory.LoadMesh(oldDirectory)
 	meshtest.RequireNoError(t, err)
-	credentials, err := identity.LoadCredentials(deployment.GetAdminDirectory(oldDirectory))
+	credentials, err := identity.LoadCredentials(meshdirectory.GetAdminDirectory(oldDirectory))
 	meshtest.RequireNoError(t, err)
 	httpClient, url := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig()}}, "https://"+old.AddressBook.Nodes[node].API
 	defer httpClient.CloseIdleConnections()
@@ -91,12 +92,12 @@ func TestOldKeyStaysDisabledAfterEveryDiskIsRolledBack(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", enrollRecoveryKey(t, mesh))
 	newKeyCommittee := mesh.RegisterCommittee("new-key")
 	for _, node := range nodes { // On another host, no command would have replaced the file.
-		oldBook := readFile(t, filepath.Join(deployment.GetAdminDirectory(oldCopy), "address-book.bin"))
-		meshtest.RequireNoError(t, os.WriteFile(filepath.Join(deployment.GetNodeDirectory(mesh.Directory, node), "address-book.bin"), oldBook, 0o600))
+		oldBook := readFile(t, filepath.Join(meshdirectory.GetAdminDirectory(oldCopy), "address-book.bin"))
+		meshtest.RequireNoError(t, os.WriteFile(filepath.Join(config.GetNodeDirectory(mesh.Directory, node), "address-book.bin"), oldBook, 0o600))
 	}
 	rollBack()
 	mesh.KillNodes(nodes...)
-	meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, 0)))
+	meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, 0)))
 	for _, node := range nodes { // The first has an empty disk, and no peer to ask.
 		meshtest.RequireNoError(t, mesh.Start(node))
 		requireOldKeyRejected(t, oldCopy, node)

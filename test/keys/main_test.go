@@ -13,7 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -40,7 +40,7 @@ func startLoad(t *testing.T, mesh *meshtest.Mesh) *load {
 	l.group, l.ctx = errgroup.WithContext(context.Background()) // The test's context ends before the cleanup.
 	for index := range l.acceptedCounts {
 		committee := mesh.RegisterCommittee(fmt.Sprint("load-", index))
-		config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+		config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 		meshtest.RequireNoError(t, err)
 		config.Coordinated = index == 1
 		verifier, err := client.New(config)
@@ -92,12 +92,12 @@ func (l *load) stop() {
 // copyAdminDirectory returns a mesh directory that has only a copy of the mesh's admin directory.
 func copyAdminDirectory(t *testing.T, mesh *meshtest.Mesh) string {
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, os.CopyFS(deployment.GetAdminDirectory(directory), os.DirFS(deployment.GetAdminDirectory(mesh.Directory))))
+	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetAdminDirectory(directory), os.DirFS(meshdirectory.GetAdminDirectory(mesh.Directory))))
 	return directory
 }
 
 func getAdminPath(mesh *meshtest.Mesh, name string) string {
-	return filepath.Join(deployment.GetAdminDirectory(mesh.Directory), name)
+	return filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), name)
 }
 
 func readFile(t *testing.T, path string) []byte {

@@ -8,7 +8,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -23,7 +24,7 @@ func requireNoExit(t *testing.T, mesh *meshtest.Mesh) {
 
 func listSetAsideManifests(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID) []string {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join(deployment.GetDataDirectory(mesh.Directory, id), "set-aside-*", "MANIFEST"))
+	paths, err := filepath.Glob(filepath.Join(config.GetDataDirectory(mesh.Directory, id), "set-aside-*", "MANIFEST"))
 	meshtest.RequireNoError(t, err)
 	return paths
 }
@@ -85,7 +86,7 @@ func waitForStoredEvidence(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID
 	t.Helper()
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		node := observer.FetchStatus(t.Context()).Groups[id/deployment.DefaultReplicas].Nodes[id%deployment.DefaultReplicas]
+		node := observer.FetchStatus(t.Context()).Groups[id/meshdirectory.DefaultReplicas].Nodes[id%meshdirectory.DefaultReplicas]
 		if node.StoredEvidenceCount != 3 {
 			return fmt.Errorf("%s has %d stored proofs, expected 3", id, node.StoredEvidenceCount)
 		}

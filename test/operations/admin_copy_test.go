@@ -5,14 +5,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 func TestTwoAddressBooksWithOneVersionAreReported(t *testing.T) {
 	t.Parallel()
 	mesh, copyDirectory, owners := meshtest.StartMesh(t, 5), t.TempDir(), meshtest.ListOwners(0)
-	meshtest.RequireNoError(t, deployment.ReplaceDirectory(deployment.GetAdminDirectory(copyDirectory), deployment.GetAdminDirectory(mesh.Directory)))
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(meshdirectory.GetAdminDirectory(copyDirectory), meshdirectory.GetAdminDirectory(mesh.Directory)))
 	mesh.KillNodes(owners...)
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
 	hostsPath := meshtest.WriteFile(t, "hosts.txt", "127.0.0.2")
@@ -24,7 +24,7 @@ func TestTwoAddressBooksWithOneVersionAreReported(t *testing.T) {
 func TestALostAdministratorIdentityCanBeReplaced(t *testing.T) {
 	t.Parallel()
 	mesh, output := meshtest.StartMesh(t, 5), t.TempDir()
-	adminDirectory := deployment.GetAdminDirectory(mesh.Directory)
+	adminDirectory := meshdirectory.GetAdminDirectory(mesh.Directory)
 	meshtest.RequireNoError(t, os.Remove(filepath.Join(adminDirectory, "key.pem")))
 	mesh.RunCommand(exitError, "committee").RequireText("key.pem", "identity issue administrator/NAME")
 	mesh.RunCommand(exitError, "identity", "issue", "administrator/second", "--output", adminDirectory).RequireText("refusing to overwrite")

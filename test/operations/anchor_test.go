@@ -9,12 +9,13 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 func getAnchorPath(mesh *meshtest.Mesh, id topology.NodeID) string {
-	return filepath.Join(deployment.GetNodeDirectory(mesh.Directory, id), "anchor.bin")
+	return filepath.Join(config.GetNodeDirectory(mesh.Directory, id), "anchor.bin")
 }
 
 // removeAnchors kills the nodes and deletes their anchors, as the loss of their machines would.
@@ -42,11 +43,11 @@ func TestNodeRefusesFilesOfAnotherNodeOrMesh(t *testing.T) {
 	mesh.KillNodes(0, 1, 5)
 	otherMesh.KillNodes(0)
 
-	data, anchor := deployment.GetDataDirectory(mesh.Directory, 0), getAnchorPath(mesh, 0)
+	data, anchor := config.GetDataDirectory(mesh.Directory, 0), getAnchorPath(mesh, 0)
 	for _, test := range []struct{ own, foreign, expected string }{
-		{data, deployment.GetDataDirectory(mesh.Directory, 1), "data directory belongs to node-1, expected node-0"},
-		{data, deployment.GetDataDirectory(mesh.Directory, 5), "data directory belongs to node-5, expected node-0"},
-		{data, deployment.GetDataDirectory(otherMesh.Directory, 0), "data directory belongs to node-0 of another mesh"},
+		{data, config.GetDataDirectory(mesh.Directory, 1), "data directory belongs to node-1, expected node-0"},
+		{data, config.GetDataDirectory(mesh.Directory, 5), "data directory belongs to node-5, expected node-0"},
+		{data, config.GetDataDirectory(otherMesh.Directory, 0), "data directory belongs to node-0 of another mesh"},
 		{anchor, getAnchorPath(mesh, 1), "anchor.bin: it belongs to node-1, expected node-0"},
 		{anchor, getAnchorPath(otherMesh, 0), "anchor.bin: it belongs to node-0 of another mesh"},
 	} {
@@ -67,12 +68,12 @@ func TestAnchorsHoldARolledBackMajorityUntilItsDisksReturn(t *testing.T) {
 	swapData := func() {
 		mesh.KillNodes(majority...)
 		for _, id := range majority {
-			swapPaths(t, deployment.GetDataDirectory(mesh.Directory, id), filepath.Join(backups, id.String()))
+			swapPaths(t, config.GetDataDirectory(mesh.Directory, id), filepath.Join(backups, id.String()))
 		}
 	}
 	mesh.KillNodes(majority...)
 	for _, id := range majority {
-		meshtest.RequireNoError(t, deployment.ReplaceDirectory(filepath.Join(backups, id.String()), deployment.GetDataDirectory(mesh.Directory, id)))
+		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(filepath.Join(backups, id.String()), config.GetDataDirectory(mesh.Directory, id)))
 	}
 	mesh.StartNodes(majority...)
 	mesh.KillNodes(3, 4)
@@ -123,7 +124,7 @@ func TestAnchorPathIsConfigurable(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	mesh.KillNodes(0)
-	configPath := filepath.Join(deployment.GetNodeDirectory(mesh.Directory, 0), "config.json")
+	configPath := filepath.Join(config.GetNodeDirectory(mesh.Directory, 0), "config.json")
 	original, err := os.ReadFile(configPath)
 	meshtest.RequireNoError(t, err)
 	setAnchorPath := func(path string) {

@@ -10,7 +10,8 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -34,7 +35,7 @@ func waitForLog(t *testing.T, mesh *meshtest.Mesh, node topology.NodeID, fragmen
 // waitForPage waits for fragment at path of the node's metrics port.
 func waitForPage(t *testing.T, mesh *meshtest.Mesh, node topology.NodeID, path, fragment string) {
 	t.Helper()
-	loaded, err := deployment.LoadMesh(mesh.Directory)
+	loaded, err := meshdirectory.LoadMesh(mesh.Directory)
 	meshtest.RequireNoError(t, err)
 	waitForText(t, fragment, func() ([]byte, error) {
 		response, err := (&http.Client{Timeout: meshtest.Timeout}).Get("http://" + loaded.AddressBook.Nodes[node].Metrics + path)
@@ -49,11 +50,11 @@ func waitForPage(t *testing.T, mesh *meshtest.Mesh, node topology.NodeID, path, 
 func TestUnusableCertificateIsReportedEverywhere(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	directory := deployment.GetNodeDirectory(mesh.Directory, 2)
+	directory := config.GetNodeDirectory(mesh.Directory, 2)
 	path := filepath.Join(directory, "cert.pem")
 	original, err := os.ReadFile(path)
 	meshtest.RequireNoError(t, err)
-	other, err := os.ReadFile(filepath.Join(deployment.GetNodeDirectory(mesh.Directory, 1), "cert.pem"))
+	other, err := os.ReadFile(filepath.Join(config.GetNodeDirectory(mesh.Directory, 1), "cert.pem"))
 	meshtest.RequireNoError(t, err)
 
 	meshtest.RequireNoError(t, os.WriteFile(path, other, 0o600))

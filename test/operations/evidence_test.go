@@ -11,7 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -37,8 +37,8 @@ func TestEvidenceAndRecordWithOnlyAClientDirectory(t *testing.T) {
 	quarantineSharedMembers(t, mesh, committee, 7)
 	mesh.RunCommand(exitSuccess, "committee").RequireText("eur 1 11 8 7 active")
 
-	original := deployment.GetClientDirectory(mesh.Directory) // may be on another file system
-	meshtest.RequireNoError(t, os.CopyFS(deployment.GetClientDirectory(directory), os.DirFS(original)))
+	original := meshdirectory.GetClientDirectory(mesh.Directory) // may be on another file system
+	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(directory), os.DirFS(original)))
 	meshtest.RequireNoError(t, os.RemoveAll(original))
 	runAsClient := func(expectedStatus int, arguments ...string) meshtest.Output {
 		return meshtest.RunCommand(t, expectedStatus, append(arguments, "--directory", directory)...)
@@ -93,7 +93,7 @@ func TestCommitteeAndLineageExplainClones(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	mesh.RegisterCommittee("eur")
-	clones := demo.NewCommittee(deployment.DefaultMesh, "usd")
+	clones := demo.NewCommittee(meshdirectory.DefaultMesh, "usd")
 	clones.Parent = "snapshot"
 	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, clones.BuildUpdate()))).
 		RequireText("warning:", "snapshot")

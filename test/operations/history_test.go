@@ -11,9 +11,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -72,7 +73,7 @@ func TestLongHistorySurvivesRestartsAndARefill(t *testing.T) {
 	t.Parallel()
 	mesh, aged := startAgedMesh(t)
 	mesh.KillNodes(meshtest.ListOwners(0)...)
-	meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, 4)))
+	meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, 4)))
 	mesh.StartNodes(meshtest.ListOwners(0)...)
 	requireAllPlacementsInPages(t, mesh, 0)
 	requireAllPlacementsInPages(t, mesh, 4)
@@ -89,7 +90,7 @@ func TestLongHistorySurvivesRestartsAndARefill(t *testing.T) {
 func TestCommandsStartFromASnapshotAndCompleteTheJournal(t *testing.T) {
 	t.Parallel()
 	mesh, _ := startAgedMesh(t)
-	journalDirectory := filepath.Join(deployment.GetAdminDirectory(mesh.Directory), "journal")
+	journalDirectory := filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal")
 	listUpdateHashes := func() map[string]bool {
 		paths, err := filepath.Glob(filepath.Join(journalDirectory, "*.update"))
 		meshtest.RequireNoError(t, err)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -52,7 +52,7 @@ func TestIdentityRenewTakesEffectWithoutARestart(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "identity", "renew", "--validity", "20000h", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "renewed identity count", len(result.Identities), 7)
 
-	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	for index, node := range result.Identities[2:] {
 		connection, err := tls.Dial("tcp", config.Endpoints[index], config.TLS)

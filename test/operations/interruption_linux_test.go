@@ -9,33 +9,35 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 // requireConsistentMesh checks that all directories of a mesh load and agree.
 func requireConsistentMesh(t *testing.T, directory string, nodeCount int) {
 	t.Helper()
-	mesh, err := deployment.LoadMesh(directory)
+	mesh, err := meshdirectory.LoadMesh(directory)
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "node count", len(mesh.AddressBook.Nodes), nodeCount)
-	config, err := client.LoadConfig(deployment.GetClientDirectory(directory))
+	clientConfig, err := client.LoadConfig(meshdirectory.GetClientDirectory(directory))
 	meshtest.RequireNoError(t, err)
 	for _, id := range mesh.ListNodes() {
-		node, err := deployment.LoadNodeConfig(directory, id)
+		node, err := config.Load(directory, id)
 		meshtest.RequireNoError(t, err)
 		meshtest.RequireEqual(t, "address book of "+id.String(), node.AddressBook, mesh.AddressBook)
-		meshtest.RequireEqual(t, "client endpoint of "+id.String(), config.Endpoints[id], mesh.AddressBook.Nodes[id].API)
+		meshtest.RequireEqual(t, "client endpoint of "+id.String(), clientConfig.Endpoints[id], mesh.AddressBook.Nodes[id].API)
 	}
 }
 
 // listInitArguments returns the arguments for a mesh of two nodes on reserved ports.
 func listInitArguments(t *testing.T) []string {
 	t.Helper()
-	ports, err := deployment.ReservePorts(4)
+	ports, err := supervisor.ReservePorts(4)
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	return []string{"init", "--nodes=2", "--replicas=1", fmt.Sprint("--base-port=", ports.BasePort)}
@@ -47,7 +49,7 @@ func TestInitRunsAgainAfterAKill(t *testing.T) {
 	killAtEachFileOperation(t, func(runAndKill func(...string) bool) {
 		directory := filepath.Join(t.TempDir(), "mesh")
 		arguments := append([]string{"--directory", directory}, initArguments...)
-		if runAndKill(arguments...) && !deployment.HasMesh(directory) {
+		if runAndKill(arguments...) && !meshdirectory.HasMesh(directory) {
 			meshtest.RunCommand(t, exitSuccess, arguments...)
 		}
 		requireConsistentMesh(t, directory, 1)
@@ -70,7 +72,7 @@ func TestOfflineCommandsRunAgainAfterAKill(t *testing.T) {
 			meshtest.RunCommand(t, exitSuccess, append(listInitArguments(t), "--directory", original)...)
 			killAtEachFileOperation(t, func(runAndKill func(...string) bool) {
 				directory := t.TempDir()
-				meshtest.RequireNoError(t, deployment.ReplaceDirectory(directory, original))
+				meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(directory, original))
 				arguments := append([]string{"--directory", directory}, test.arguments...)
 				if runAndKill(arguments...) {
 					meshtest.RunCommand(t, exitSuccess, arguments...)
@@ -110,11 +112,11 @@ func TestKeygenAndSignLeaveNoPartialFile(t *testing.T) {
 	})
 	keyPath := generateKeyFile(t)
 	killAtEachFileOperation(t, func(runAndKill func(...string) bool) {
-		path := writeCertificate(t, meshtest.SignFirst(demo.NewCommittee(deployment.DefaultMesh, "eur"), 1))
+		path := writeCertificate(t, meshtest.SignFirst(demo.NewCommittee(meshdirectory.DefaultMesh, "eur"), 1))
 		arguments := []string{"sign", "--certificate", path, "--output", path, keyPath}
 		runAndKill(arguments...)
 		meshtest.RunCommand(t, exitSuccess, arguments...)
-		signed, err := messagefile.ReadCertificate(path)
+		signed, err := apiconvert.ReadCertificate(path)
 		meshtest.RequireNoError(t, err)
 		meshtest.RequireEqual(t, "signature count", len(signed.Signatures), demo.Threshold+1)
 	})
@@ -122,7 +124,7 @@ func TestKeygenAndSignLeaveNoPartialFile(t *testing.T) {
 
 func TestRegistryApplyAndRestoreRunAgainAfterAKill(t *testing.T) {
 	t.Parallel()
-	mesh, committee := meshtest.StartMesh(t, 5), demo.NewCommittee(deployment.DefaultMesh, "eur")
+	mesh, committee := meshtest.StartMesh(t, 5), demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
 	killAtEachFileOperation(t, func(runAndKill func(...string) bool) {
 		committee.Epoch++
 		arguments := []string{"registry", "apply", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))}

@@ -7,9 +7,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -25,10 +26,10 @@ type lostEpoch struct {
 
 func newLostEpoch(t *testing.T) *lostEpoch {
 	t.Helper()
-	l := &lostEpoch{t: t, mesh: meshtest.StartMesh(t, 5), committee: demo.NewCommittee(deployment.DefaultMesh, "eur"), copyDirectory: t.TempDir(), backupDirectory: t.TempDir()}
+	l := &lostEpoch{t: t, mesh: meshtest.StartMesh(t, 5), committee: demo.NewCommittee(meshdirectory.DefaultMesh, "eur"), copyDirectory: t.TempDir(), backupDirectory: t.TempDir()}
 	l.mesh.KillNodes(meshtest.ListOwners(0)...)
 	for _, directory := range []string{l.copyDirectory, l.backupDirectory} {
-		meshtest.RequireNoError(t, deployment.ReplaceDirectory(directory, l.mesh.Directory))
+		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(directory, l.mesh.Directory))
 	}
 	l.mesh.StartNodes(meshtest.ListOwners(0)...)
 	l.registryPath = meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, l.committee.BuildUpdate()))
@@ -48,8 +49,8 @@ func (l *lostEpoch) rollBack(subdirectory string) {
 	owners := meshtest.ListOwners(0)
 	l.mesh.KillNodes(owners...)
 	for _, id := range owners {
-		meshtest.RequireNoError(l.t, deployment.ReplaceDirectory(
-			filepath.Join(deployment.GetNodeDirectory(l.mesh.Directory, id), subdirectory), filepath.Join(deployment.GetNodeDirectory(l.backupDirectory, id), subdirectory)))
+		meshtest.RequireNoError(l.t, meshdirectory.ReplaceDirectory(
+			filepath.Join(config.GetNodeDirectory(l.mesh.Directory, id), subdirectory), filepath.Join(config.GetNodeDirectory(l.backupDirectory, id), subdirectory)))
 	}
 	meshtest.RequireNoError(l.t, l.mesh.Start(owners...))
 	if subdirectory == wholeMachine {
@@ -90,7 +91,7 @@ func TestCommandsCompleteTheJournalFromTheLog(t *testing.T) {
 			lost := newLostEpoch(t)
 			meshtest.WaitUntil(t, func() error {
 				lost.mesh.RunCommand(exitSuccess, command)
-				_, err := os.Stat(filepath.Join(deployment.GetAdminDirectory(lost.mesh.Directory), "journal"))
+				_, err := os.Stat(filepath.Join(meshdirectory.GetAdminDirectory(lost.mesh.Directory), "journal"))
 				return err
 			})
 			lost.rollBack(wholeMachine)
@@ -129,7 +130,7 @@ func TestJournalRejectsALostEpochThatCannotBeReplayed(t *testing.T) {
 	lost.rollBack(wholeMachine)
 	lost.mesh.RunCommand(exitSuccess, "restore", "--all")
 	// The lost update's lineage IDs get other keys.
-	update := demo.NewCommittee(deployment.DefaultMesh, "eur").BuildUpdate()
+	update := demo.NewCommittee(meshdirectory.DefaultMesh, "eur").BuildUpdate()
 	lost.mesh.ApplyUpdate(&registry.Update{Lineage: update.Lineage})
 	lost.registryPath = meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, update))
 	lost.applyFromCopy(exitError).RequireText("epoch 1 was in use before a rollback")

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -37,7 +37,7 @@ func TestOutputsNeverReplaceAnotherKindOfFile(t *testing.T) {
 	mesh, keyPath := meshtest.StartMesh(t, 5), generateKeyFile(t)
 	linkPath := filepath.Join(t.TempDir(), "link")
 	meshtest.RequireNoError(t, os.Symlink(keyPath, linkPath))
-	adminDirectory := deployment.GetAdminDirectory(mesh.Directory)
+	adminDirectory := meshdirectory.GetAdminDirectory(mesh.Directory)
 	for _, path := range []string{keyPath, linkPath, filepath.Join(adminDirectory, "config.json"), filepath.Join(adminDirectory, "address-book.bin"), meshtest.WriteFile(t, "empty.json", "{}")} {
 		expected := readText(t, path)
 		for _, arguments := range [][]string{listSignArguments(keyPath, "1"), {"evidence", "export", "--output"}, {"load", "--history"}} {
@@ -65,7 +65,7 @@ func TestSignReplacesItsOwnOutputAndLosesNoConcurrentSignature(t *testing.T) {
 		})
 	}
 	signers.Wait()
-	signed, err := messagefile.ReadCertificate(path)
+	signed, err := apiconvert.ReadCertificate(path)
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "round", signed.Round, 2)
 	meshtest.RequireEqual(t, "signature count", len(signed.Signatures), 1+signerCount)
@@ -77,7 +77,7 @@ func TestExportKeepsTheProofsOfItsFile(t *testing.T) {
 	export := func(mesh *meshtest.Mesh, expectedCount int) {
 		t.Helper()
 		mesh.RunCommand(exitSuccess, "evidence", "export", "--output", path)
-		proofs, err := messagefile.ReadEvidence(path)
+		proofs, err := apiconvert.ReadEvidence(path)
 		meshtest.RequireNoError(t, err)
 		meshtest.RequireEqual(t, "proof count", len(proofs), expectedCount)
 	}

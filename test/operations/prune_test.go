@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -59,7 +59,7 @@ func TestPruneFreesDiskAndOldDisksDoNotRestoreKeys(t *testing.T) {
 		t.Helper()
 		for _, id := range meshtest.ListOwners(0) {
 			meshtest.WaitUntil(t, func() error {
-				return checkDirectorySize(deployment.GetDataDirectory(mesh.Directory, id), minBytes, maxBytes)
+				return checkDirectorySize(config.GetDataDirectory(mesh.Directory, id), minBytes, maxBytes)
 			})
 		}
 	}
@@ -88,7 +88,7 @@ func TestPruneFreesDiskAndOldDisksDoNotRestoreKeys(t *testing.T) {
 	rollBack()
 	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), 0, 1))
 	mesh.KillNodes(2, 3)
-	meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, 2)))
+	meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, 2)))
 	mesh.StartNodes(2)
 	mesh.KillNodes(4)
 	requirePruned()

@@ -8,9 +8,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -102,7 +102,7 @@ func TestRestoreOfTheRegistryGroupRequiresEveryNode(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
 	mesh.KillNodes(append(owners, 9)...)
 	for _, id := range owners {
-		meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, id)))
+		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
 	}
 	mesh.RunCommand(exitError, "restore", "--group", "0").RequireText("every owner of group 0 must run")
 	meshtest.RequireNoError(t, mesh.Start(owners...))

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/node/anchor"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -22,7 +22,7 @@ func TestProcessBehindItsAnchorRecoversWithoutARestart(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 5)
 	committee, process := mesh.RegisterCommittee("eur"), mesh.GetProcess(2)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	config, err := deployment.LoadNodeConfig(mesh.Directory, 2)
+	config, err := config.Load(mesh.Directory, 2)
 	meshtest.RequireNoError(t, err)
 
 	process.Pause()

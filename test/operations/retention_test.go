@@ -13,13 +13,13 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 // backdateJournal makes every update so far look 100 days old.
 func backdateJournal(t *testing.T, mesh *meshtest.Mesh) {
-	paths, err := filepath.Glob(filepath.Join(deployment.GetAdminDirectory(mesh.Directory), "journal", "*"))
+	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal", "*"))
 	meshtest.RequireNoError(t, err)
 	for _, path := range paths {
 		meshtest.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().AddDate(0, 0, -100)))

@@ -3,7 +3,7 @@ package operations
 import (
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -18,7 +18,7 @@ func TestRetireRunsAgainAfterAKill(t *testing.T) {
 	waitForGroupExit(t, mesh, 1)
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1", "1").RequireText("Retired groups [1]")
 	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
-	ids, err := deployment.ListNodes(mesh.Directory, "")
+	ids, err := meshdirectory.ListNodes(mesh.Directory, "")
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "nodes to start", ids, meshtest.ListOwners(0))
 }

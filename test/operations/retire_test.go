@@ -15,7 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -57,7 +57,7 @@ func waitForGroupExit(t *testing.T, mesh *meshtest.Mesh, group topology.GroupID)
 
 // openClientsInBothModes returns clients whose configuration lists every current node.
 func openClientsInBothModes(t *testing.T, mesh *meshtest.Mesh) (clients []*client.Client, config client.Config) {
-	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	for _, config.Coordinated = range []bool{false, true} {
 		opened, err := client.New(config)
@@ -85,7 +85,7 @@ func requirePrunedKeyOverJSON(t *testing.T, config *tls.Config, endpoint string,
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "retiredGroups", mesh.RetiredGroups, []uint32{1})
 	for index, node := range mesh.Nodes { // The first release's client finds owners by index.
-		if node.Group != uint32(index/deployment.DefaultReplicas) || !slices.Contains(runningEndpoints, node.Endpoint) {
+		if node.Group != uint32(index/meshdirectory.DefaultReplicas) || !slices.Contains(runningEndpoints, node.Endpoint) {
 			t.Errorf("nodes[%d] is %v, expected the group of that index and an endpoint that runs", index, node)
 		}
 	}
@@ -128,7 +128,7 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 
 	mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
 	observer := t.TempDir()
-	meshtest.RequireNoError(t, os.CopyFS(deployment.GetClientDirectory(observer), os.DirFS(deployment.GetClientDirectory(mesh.Directory))))
+	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(observer), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
 	meshtest.RunCommand(t, exitSuccess, "status", "--directory", observer).RequireText("10 of 10 ready")
 	var described admin.Topology
 	mesh.RunCommand(exitSuccess, "topology", "--json").DecodeJSON(&described)
@@ -138,7 +138,7 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 
 	// This is how `up` starts the mesh. Group 0's cold start needs its new witnesses only.
 	mesh.StopAll()
-	ids, err := deployment.ListNodes(mesh.Directory, "")
+	ids, err := meshdirectory.ListNodes(mesh.Directory, "")
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "nodes to start", ids, meshtest.ListOwners(0, 2))
 	mesh.StartNodes(ids...)

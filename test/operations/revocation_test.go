@@ -7,8 +7,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -17,7 +18,7 @@ import (
 func copyMachine(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID) string {
 	t.Helper()
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, os.CopyFS(deployment.GetNodeDirectory(directory, id), os.DirFS(deployment.GetNodeDirectory(mesh.Directory, id))))
+	meshtest.RequireNoError(t, os.CopyFS(config.GetNodeDirectory(directory, id), os.DirFS(config.GetNodeDirectory(mesh.Directory, id))))
 	return directory
 }
 
@@ -34,7 +35,7 @@ func TestRevokedNodeStopsAndItsReplacementServes(t *testing.T) {
 
 	// An observer without the admin directory learns the revocation from the nodes.
 	observer := t.TempDir()
-	meshtest.RequireNoError(t, os.CopyFS(deployment.GetClientDirectory(observer), os.DirFS(deployment.GetClientDirectory(mesh.Directory))))
+	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(observer), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
 	var status admin.Status
 	meshtest.RunCommand(t, exitSuccess, "status", "--directory", observer, "--json").DecodeJSON(&status)
 	meshtest.RequireEqual(t, "revoked", status.Groups[0].Nodes[4].Revoked, true)
@@ -59,7 +60,7 @@ func TestRevocationNeedsNoRegistryGroupAndSurvivesOldDisks(t *testing.T) {
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-9", "--force")
 
-	meshtest.RequireNoError(t, deployment.ReplaceDirectory(deployment.GetNodeDirectory(mesh.Directory, 8), deployment.GetNodeDirectory(oldPeer, 8)))
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, 8), config.GetNodeDirectory(oldPeer, 8)))
 	mesh.StartNodes(8)
 	verifier, endpoints := mesh.OpenClient()
 	response, err := verifier.Service(endpoints[8]).GetTopology(t.Context(), &qcmeshv1.GetTopologyRequest{})
@@ -67,7 +68,7 @@ func TestRevocationNeedsNoRegistryGroupAndSurvivesOldDisks(t *testing.T) {
 	meshtest.RequireEqual(t, "minKeyGeneration at the rolled-back node", response.Nodes[9].MinKeyGeneration, 2)
 
 	// A renewed certificate is for the same key.
-	mesh.RunCommand(exitSuccess, "identity", "renew", deployment.GetNodeDirectory(oldMachine, 9))
+	mesh.RunCommand(exitSuccess, "identity", "renew", config.GetNodeDirectory(oldMachine, 9))
 	meshtest.RunCommand(t, exitSuperseded, "node", "--directory", oldMachine, "--id", "node-9").RequireText("the key of node-9 is revoked")
 }
 
@@ -77,7 +78,7 @@ func TestReplacementOnTheSameHostRevokesTheOldKey(t *testing.T) {
 	mesh.KillNodes(1)
 	oldMachine := copyMachine(t, mesh, 1)
 	// What a replacement leaves if it is killed before it writes the address book.
-	meshtest.RequireNoError(t, os.MkdirAll(filepath.Join(deployment.GetNodeDirectory(mesh.Directory, 1)+".replaced-2", "data"), 0o700))
+	meshtest.RequireNoError(t, os.MkdirAll(filepath.Join(config.GetNodeDirectory(mesh.Directory, 1)+".replaced-2", "data"), 0o700))
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1")
 	meshtest.RunCommand(t, exitSuperseded, "node", "--directory", oldMachine, "--id", "node-1").RequireText("generation 0 in this directory is revoked")
 	mesh.StartNodes(1)

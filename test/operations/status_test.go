@@ -9,7 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -72,7 +72,7 @@ func TestRegistryApplyFailsOverFromKilledAndPausedOwners(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 5)
 	mesh.GetProcess(0).Pause()
 	mesh.KillNodes(1)
-	committee := demo.NewCommittee(deployment.DefaultMesh, "eur")
+	committee := demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
 	path := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
 	mesh.RunCommand(exitSuccess, "registry", "apply", path)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -47,7 +47,7 @@ func TestTopologyReplaceWhileTheRegistryGroupIsDown(t *testing.T) {
 	mesh.KillNodes(0, 1, 2)
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-0", "--host", "127.0.0.2").RequireText("node-0 127.0.0.2:")
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1")
-	_, err := os.Stat(deployment.GetDataDirectory(mesh.Directory, 0))
+	_, err := os.Stat(config.GetDataDirectory(mesh.Directory, 0))
 	meshtest.RequireEqual(t, "absence of the data directory", os.IsNotExist(err), true)
 	mesh.StartNodes(0, 1, 2)
 	mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
@@ -62,7 +62,7 @@ func TestReplacedMachineThatBootsAgainLeavesItsReplacementRunning(t *testing.T) 
 	mesh := meshtest.StartMesh(t, 5)
 	mesh.KillNodes(1)
 	oldMachine := t.TempDir()
-	meshtest.RequireNoError(t, os.CopyFS(deployment.GetNodeDirectory(oldMachine, 1), os.DirFS(deployment.GetNodeDirectory(mesh.Directory, 1))))
+	meshtest.RequireNoError(t, os.CopyFS(config.GetNodeDirectory(oldMachine, 1), os.DirFS(config.GetNodeDirectory(mesh.Directory, 1))))
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1", "--host", "127.0.0.2")
 	mesh.StartNodes(1)
 

@@ -15,13 +15,14 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 func reserveBasePort(t *testing.T) string {
 	t.Helper()
-	ports, err := deployment.ReservePorts(deployment.DefaultReplicas)
+	ports, err := supervisor.ReservePorts(meshdirectory.DefaultReplicas)
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	return strconv.Itoa(ports.BasePort)

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -52,7 +52,7 @@ func TestVerifyExitStatuses(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "verify", "--timeout", "60s", first)
 	mesh.RunCommand(exitReconcile, "verify", "--timeout", "60s", writeCertificate(t, meshtest.SignConflict(committee, 1))).
 		RequireText("Possibly accepted earlier: " + meshtest.SignFirst(committee, 1).HeadDigest.String())
-	mesh.RunCommand(exitHold, "verify", "--timeout", "300ms", writeCertificate(t, meshtest.SignFirst(demo.NewCommittee(deployment.DefaultMesh, "unknown"), 1)))
+	mesh.RunCommand(exitHold, "verify", "--timeout", "300ms", writeCertificate(t, meshtest.SignFirst(demo.NewCommittee(meshdirectory.DefaultMesh, "unknown"), 1)))
 	mesh.RunCommand(exitError, "verify", meshtest.WriteFile(t, "typo.json", "{\n\"rounds\": 1}")).RequireText("typo.json:2", `"rounds"`)
 	for _, arguments := range [][]string{{"verify"}, {"verify", "--no-such-flag", first}, {"verfiy", first}, {"registry", "aply", first}, {"evidence"}} {
 		mesh.RunCommand(exitError, arguments...)

@@ -11,7 +11,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -108,7 +109,7 @@ func TestReceiptsOutliveRenewalPruningReplacementAndTheMesh(t *testing.T) {
 
 func TestGroupOfThreeNeedsOnlyTheCAFile(t *testing.T) {
 	t.Parallel()
-	temporary, err := deployment.StartTemporaryMesh(meshtest.NewContext(t), meshtest.GetExecutable(t), deployment.Options{NodeCount: 3, Replicas: 3})
+	temporary, err := supervisor.StartTemporaryMesh(meshtest.NewContext(t), meshtest.GetExecutable(t), meshdirectory.Options{NodeCount: 3, Replicas: 3})
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(func() { meshtest.RequireNoError(t, temporary.Close()) })
 	mesh := meshtest.OpenMesh(t, temporary.Directory)

@@ -16,7 +16,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -27,12 +27,12 @@ import (
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 func getCAPath(mesh *meshtest.Mesh) string {
-	return filepath.Join(deployment.GetClientDirectory(mesh.Directory), "ca.pem")
+	return filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), "ca.pem")
 }
 
 func loadClientConfig(t *testing.T, mesh *meshtest.Mesh) client.Config {
 	t.Helper()
-	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	return config
 }
@@ -49,7 +49,7 @@ func checkReceipt(mesh *meshtest.Mesh, result *certificate.Result, signed *certi
 	}
 	earliest, _ := r.Times()
 	if r.Key != signed.Key || r.HeadDigest != signed.HeadDigest || len(r.Signers) != len(signed.Signatures) ||
-		r.Mesh != deployment.DefaultMesh || r.Client != "client" || time.Since(earliest).Abs() > meshtest.Timeout {
+		r.Mesh != meshdirectory.DefaultMesh || r.Client != "client" || time.Since(earliest).Abs() > meshtest.Timeout {
 		return fmt.Errorf("receipt is %+v at %v, expected one of identity client for %+v", r.Acceptance, earliest, signed)
 	}
 	return nil
@@ -122,7 +122,7 @@ func TestOwnersOtherVerifiersAndTheGatewayReturnReceiptsOverGRPC(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 10)
 	committee, config := mesh.RegisterCommittee("eur"), loadClientConfig(t, mesh)
 	signed := meshtest.SignFirst(committee, mesh.FindRound(committee, 1))
-	gateway := meshtest.StartGateway(t, deployment.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
+	gateway := meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
 	for target, security := range map[string]credentials.TransportCredentials{
 		config.Endpoints[0]: credentials.NewTLS(config.TLS), config.Endpoints[7]: credentials.NewTLS(config.TLS),
 		"unix:" + gateway.Address: insecure.NewCredentials(),

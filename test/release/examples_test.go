@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -30,7 +30,7 @@ func requireActions(t *testing.T, program ...string) {
 	keyPaths, err := filepath.Glob(filepath.Join(example.Directory, "signer-*.pem"))
 	meshtest.RequireNoError(t, err)
 	runExample := func(expectedStatus int, release string, signerPaths []string) string {
-		arguments := []string{deployment.GetClientDirectory(mesh.Directory), fmt.Sprint(uint64(math.MaxUint64 - 1)), release}
+		arguments := []string{meshdirectory.GetClientDirectory(mesh.Directory), fmt.Sprint(uint64(math.MaxUint64 - 1)), release}
 		return runProgram(t, t.TempDir(), expectedStatus, slices.Concat(program, arguments, signerPaths)...)
 	}
 	requireContains(t, runExample(1, "release 1: 100 €", keyPaths[:6]), "do not pay: Weight 6")

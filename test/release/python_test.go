@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -14,7 +14,7 @@ func TestPythonExampleUsesTheGateway(t *testing.T) {
 	t.Parallel()
 	mesh, example := startExampleMesh(t)
 	mesh.KillNodes(0, 1)
-	gateway := meshtest.StartGateway(t, deployment.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
+	gateway := meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
 	keyPaths, err := filepath.Glob(filepath.Join(example.Directory, "signer-*.pem"))
 	meshtest.RequireNoError(t, err)
 	var certificatePath string

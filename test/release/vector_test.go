@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -23,7 +23,7 @@ func TestDocumentedVectorMatchesTheSignedBytes(t *testing.T) {
 	}
 	seed, err := hex.DecodeString(match[1])
 	meshtest.RequireNoError(t, err)
-	expected, err := messagefile.ReadCertificate(meshtest.WriteFile(t, "vector.json", match[2]))
+	expected, err := apiconvert.ReadCertificate(meshtest.WriteFile(t, "vector.json", match[2]))
 	meshtest.RequireNoError(t, err)
 	actual := &certificate.Certificate{Key: expected.Key, HeadDigest: sha256.Sum256([]byte("release 42"))}
 	actual.Sign("local", ed25519.NewKeyFromSeed(seed))

@@ -15,8 +15,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
-	"github.com/wilhaven/qcmesh/internal/rpc/messagefile"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -53,7 +55,7 @@ func (f *fixture) getPath(elements ...string) string {
 // readCertificate returns the certificate "first" or "conflict" of a round.
 func (f *fixture) readCertificate(committee string, round int, message string) *certificate.Certificate {
 	f.t.Helper()
-	signed, err := messagefile.ReadCertificate(f.getPath("certificates", fmt.Sprintf("%s-%d-%s.json", committee, round, message)))
+	signed, err := apiconvert.ReadCertificate(f.getPath("certificates", fmt.Sprintf("%s-%d-%s.json", committee, round, message)))
 	meshtest.RequireNoError(f.t, err)
 	return signed
 }
@@ -92,19 +94,19 @@ func extractArchive(archivePath, outputDirectory string) error {
 // reserved ports, and edits the configuration files. It changes no data directory.
 func moveToFreePorts(t *testing.T, meshDirectory string) {
 	t.Helper()
-	mesh, err := deployment.LoadMesh(meshDirectory)
+	mesh, err := meshdirectory.LoadMesh(meshDirectory)
 	meshtest.RequireNoError(t, err)
 	// The second half of the ports is for nodes that a test adds or replaces.
-	ports, err := deployment.ReservePorts(2 * len(mesh.AddressBook.Nodes))
+	ports, err := supervisor.ReservePorts(2 * len(mesh.AddressBook.Nodes))
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 
 	var endpoints []string
 	for _, id := range mesh.ListNodes() {
 		address := &mesh.AddressBook.Nodes[id]
-		host := deployment.GetHost(*address).Name
+		host := meshdirectory.GetHost(*address).Name
 		for offset, endpoint := range []*string{&address.API, &address.Peer, &address.Metrics} {
-			*endpoint = fmt.Sprintf("%s:%d", host, ports.BasePort+int(id)*deployment.PortsPerNode+offset)
+			*endpoint = fmt.Sprintf("%s:%d", host, ports.BasePort+int(id)*meshdirectory.PortsPerNode+offset)
 		}
 		endpoints = append(endpoints, address.API)
 	}
@@ -114,9 +116,9 @@ func moveToFreePorts(t *testing.T, meshDirectory string) {
 		meshtest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "address-book.bin"), signedBook, 0o600))
 		setConfigFields(t, directory, fields)
 	}
-	updateDirectory(deployment.GetAdminDirectory(meshDirectory), map[string]any{"basePort": ports.BasePort})
+	updateDirectory(meshdirectory.GetAdminDirectory(meshDirectory), map[string]any{"basePort": ports.BasePort})
 	for id, address := range mesh.AddressBook.Nodes {
-		updateDirectory(deployment.GetNodeDirectory(meshDirectory, topology.NodeID(id)), map[string]any{"basePort": ports.BasePort, "listen": address})
+		updateDirectory(config.GetNodeDirectory(meshDirectory, topology.NodeID(id)), map[string]any{"basePort": ports.BasePort, "listen": address})
 	}
 	for _, directory := range []string{"client", "../identities/valid", "../identities/revoked"} {
 		setConfigFields(t, filepath.Join(meshDirectory, directory), map[string]any{"endpoints": endpoints})

@@ -9,8 +9,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -95,7 +95,7 @@ func TestReleasedMeshOpensWhole(t *testing.T) {
 	refilled := []topology.NodeID{0, 1, 5, 6}
 	mesh.KillNodes(refilled...)
 	for _, id := range refilled {
-		meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, id)))
+		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
 	}
 	mesh.StartNodes(refilled...)
 	mesh.KillNodes(2, 3, 7, 8)
@@ -133,7 +133,7 @@ func TestReleasedJournalRestoresAMeshThatLostEveryDisk(t *testing.T) {
 	t.Parallel()
 	mesh := openFixture(t, "mesh.tar.gz")
 	for _, id := range allNodes {
-		meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, id)))
+		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
 	}
 	meshtest.RequireNoError(t, mesh.Start(allNodes...))
 	observer := mesh.OpenAdmin()

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -23,7 +23,7 @@ func TestReleasedNodeRevocationCoversTheOldKeyAndNoReplacement(t *testing.T) {
 	mesh.RunCommand(exitSuperseded, "node", "--id", revoked.String()).RequireText("the key of node-8 is revoked")
 
 	// With an empty disk, the node does not know of its revocation, and its peers must reject it.
-	meshtest.RequireNoError(t, os.RemoveAll(deployment.GetDataDirectory(mesh.Directory, revoked)))
+	meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, revoked)))
 	meshtest.RequireNoError(t, mesh.Start(revoked))
 	process := mesh.GetProcess(revoked)
 	meshtest.WaitUntil(t, func() error {

@@ -18,7 +18,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	nodeprocess "github.com/wilhaven/qcmesh/internal/node"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -63,9 +64,9 @@ func TestDamagedDiskDoesNotVoteUntilItIsRepaired(t *testing.T) {
 		t.Run(damage, func(t *testing.T) {
 			t.Parallel()
 			mesh, backupDirectory := startMesh(t, 5), filepath.Join(t.TempDir(), "backup")
-			committee, dataDirectory := mesh.RegisterCommittee("eur"), deployment.GetDataDirectory(mesh.Directory, 2)
+			committee, dataDirectory := mesh.RegisterCommittee("eur"), config.GetDataDirectory(mesh.Directory, 2)
 			mesh.KillNodes(2)
-			meshtest.RequireNoError(t, deployment.ReplaceDirectory(backupDirectory, dataDirectory))
+			meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(backupDirectory, dataDirectory))
 			mesh.StartNodes(2)
 			mesh.KillNodes(3, 4)
 			accepted := meshtest.SignFirst(committee, 1)
@@ -77,7 +78,7 @@ func TestDamagedDiskDoesNotVoteUntilItIsRepaired(t *testing.T) {
 			mesh.KillNodes(2)
 			switch damage {
 			case "old":
-				meshtest.RequireNoError(t, deployment.ReplaceDirectory(dataDirectory, backupDirectory))
+				meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(dataDirectory, backupDirectory))
 			case "empty":
 				meshtest.RequireNoError(t, os.RemoveAll(dataDirectory))
 			case "corrupt":
@@ -150,7 +151,7 @@ func (f failingFile) Sync() error {
 // restartInProcess runs node in the test's process, on fileSystem, until the test ends.
 func (m *testMesh) restartInProcess(node topology.NodeID, fileSystem storage.FS) {
 	m.KillNodes(node)
-	config, err := deployment.LoadNodeConfig(m.Directory, node)
+	config, err := config.Load(m.Directory, node)
 	meshtest.RequireNoError(m.t, err)
 	var running errgroup.Group
 	running.Go(func() error {

@@ -10,7 +10,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -23,11 +24,11 @@ const (
 // ports, as a cloned machine has another address. It returns the API endpoint.
 func (m *testMesh) copyNode(node topology.NodeID, meshDirectory string) string {
 	m.t.Helper()
-	directory := deployment.GetNodeDirectory(meshDirectory, node)
-	meshtest.RequireNoError(m.t, os.CopyFS(directory, os.DirFS(deployment.GetNodeDirectory(m.Directory, node))))
-	config, err := deployment.LoadNodeConfig(meshDirectory, node)
+	directory := config.GetNodeDirectory(meshDirectory, node)
+	meshtest.RequireNoError(m.t, os.CopyFS(directory, os.DirFS(config.GetNodeDirectory(m.Directory, node))))
+	config, err := config.Load(meshDirectory, node)
 	meshtest.RequireNoError(m.t, err)
-	ports, err := deployment.ReservePorts(1)
+	ports, err := supervisor.ReservePorts(1)
 	meshtest.RequireNoError(m.t, err)
 	m.t.Cleanup(ports.Release)
 	formatEndpoint := func(offset int) string { return fmt.Sprint("127.0.0.1:", ports.BasePort+offset) }
@@ -52,9 +53,9 @@ func TestStrayCopiesExitAndLeaveTheNodesRunning(t *testing.T) {
 	mesh.RunCommand(exitError, "node", "--id", "node-2").RequireText("address already in use")
 	mesh.requireDecision(2, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 
-	var strays []*deployment.Process
+	var strays []*supervisor.Process
 	for _, id := range owners {
-		stray, err := deployment.StartProcess(mesh.Executable, copyDirectory, id)
+		stray, err := supervisor.StartProcess(mesh.Executable, copyDirectory, id)
 		meshtest.RequireNoError(t, err)
 		t.Cleanup(stray.Kill)
 		strays = append(strays, stray)
@@ -70,7 +71,7 @@ func TestStrayCopiesExitAndLeaveTheNodesRunning(t *testing.T) {
 	mesh.requireConflictRefused(2, committee, 1)
 }
 
-func requireSupersededExit(t *testing.T, process *deployment.Process) {
+func requireSupersededExit(t *testing.T, process *supervisor.Process) {
 	t.Helper()
 	meshtest.WaitUntil(t, func() error {
 		if !process.HasExited() {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -29,7 +29,7 @@ type expiringClient struct {
 }
 
 func newExpiringClient(t *testing.T, mesh *meshtest.Mesh) *expiringClient {
-	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	shortLived, err := mesh.OpenAdmin().CA().WithValidity(shortValidity).NewCredentials(identity.FromName("client"))
 	meshtest.RequireNoError(t, err)

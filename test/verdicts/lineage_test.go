@@ -11,7 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/refweight"
 )
@@ -30,7 +30,7 @@ func TestTwelveRelayChainsFromOneRootWeighOne(t *testing.T) {
 			relay := fmt.Sprintf("relay-%d-%d", chain, depth)
 			update.Lineage, parent = append(update.Lineage, registry.Declaration{ID: relay, Parents: []string{parent}}), relay
 		}
-		signed.Sign(deployment.DefaultMesh, registrytest.DerivePrivateKey(signer))
+		signed.Sign(meshdirectory.DefaultMesh, registrytest.DerivePrivateKey(signer))
 		update.Lineage = append(update.Lineage, registry.Declaration{ID: signer, Parents: []string{parent}, PublicKey: signed.Signatures[chain].PublicKey})
 		update.Committees[0].Members = append(update.Committees[0].Members, signer)
 	}
@@ -101,7 +101,7 @@ func TestWeightEqualsBruteForceOnRandomLineage(t *testing.T) {
 	mesh := startMesh(t, 10)
 	for seed := range 40 {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
-		committee := demo.NewCommittee(deployment.DefaultMesh, fmt.Sprint("seed-", seed))
+		committee := demo.NewCommittee(meshdirectory.DefaultMesh, fmt.Sprint("seed-", seed))
 		update, signerCount := committee.BuildUpdate(), demo.Threshold+random.IntN(5)
 		weight, reason := computeWeightByBruteForce(addRandomParents(update, random)[:signerCount]), certificate.ReasonBelowThreshold
 		if weight >= demo.Threshold {

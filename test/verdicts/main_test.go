@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -47,7 +47,7 @@ func (m *testMesh) getService(node topology.NodeID) qcmeshv1connect.VerifierServ
 	return m.client.Service(m.endpoints[node])
 }
 
-func (m *testMesh) getClientDirectory() string { return deployment.GetClientDirectory(m.Directory) }
+func (m *testMesh) getClientDirectory() string { return meshdirectory.GetClientDirectory(m.Directory) }
 
 // verifyFunc makes one attempt at one verifier.
 type verifyFunc func(*certificate.Certificate) (*certificate.Result, error)

@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -32,7 +32,7 @@ func TestListEvidenceContinuesAtAnotherVerifier(t *testing.T) {
 	var proofs []*qcmeshv1.Evidence
 	expected, actual := map[string]int{}, map[string]int{}
 	for index := range 46 {
-		committee := demo.NewCommittee(deployment.DefaultMesh, fmt.Sprint("committee-", index))
+		committee := demo.NewCommittee(meshdirectory.DefaultMesh, fmt.Sprint("committee-", index))
 		update.Lineage = append(update.Lineage, committee.BuildUpdate().Lineage...)
 		for memberIndex := range committee.Keys {
 			proofs = append(proofs, buildEvidence(committee, memberIndex))
@@ -40,7 +40,7 @@ func TestListEvidenceContinuesAtAnotherVerifier(t *testing.T) {
 		}
 	}
 	mesh.ApplyUpdate(&update)
-	service := mesh.getAdminService(0, deployment.GetAdminDirectory(mesh.Directory))
+	service := mesh.getAdminService(0, meshdirectory.GetAdminDirectory(mesh.Directory))
 	for chunk := range slices.Chunk(proofs, 256) {
 		_, err := service.ImportEvidence(t.Context(), &qcmeshv1.ImportEvidenceRequest{Evidence: chunk})
 		meshtest.RequireNoError(t, err)

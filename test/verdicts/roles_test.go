@@ -17,8 +17,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -50,18 +51,18 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
-	node, err := deployment.LoadNodeConfig(mesh.Directory, 0)
+	node, err := config.Load(mesh.Directory, 0)
 	meshtest.RequireNoError(t, err)
 	clientConfig := loadTLSConfig(t, mesh.getClientDirectory())
 
 	t.Run("peer port", func(t *testing.T) {
 		requireConnectionClosed(t, node.Listen.Peer, wire.Protocol, clientConfig.Clone())
-		requireConnectionClosed(t, node.Listen.Peer, wire.Protocol, loadTLSConfig(t, deployment.GetAdminDirectory(mesh.Directory)))
+		requireConnectionClosed(t, node.Listen.Peer, wire.Protocol, loadTLSConfig(t, meshdirectory.GetAdminDirectory(mesh.Directory)))
 	})
 	t.Run("no identity or another mesh's", func(t *testing.T) {
 		otherDirectory := filepath.Join(t.TempDir(), "mesh")
 		meshtest.RunCommand(t, 0, "init", "--directory", otherDirectory, "--nodes", "5")
-		for _, config := range []*tls.Config{{}, loadTLSConfig(t, deployment.GetNodeDirectory(otherDirectory, 1))} {
+		for _, config := range []*tls.Config{{}, loadTLSConfig(t, config.GetNodeDirectory(otherDirectory, 1))} {
 			config.RootCAs = clientConfig.RootCAs
 			requireConnectionClosed(t, node.Listen.Peer, wire.Protocol, config)
 			requireConnectionClosed(t, node.Listen.API, clientwire.VoteProtocol, config)
@@ -74,7 +75,7 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		for index := range methods.Len() {
 			paths = append(paths, "/qcmesh.v1.AdminService/"+string(methods.Get(index).Name()))
 		}
-		for _, directory := range []string{mesh.getClientDirectory(), deployment.GetNodeDirectory(mesh.Directory, 1)} {
+		for _, directory := range []string{mesh.getClientDirectory(), config.GetNodeDirectory(mesh.Directory, 1)} {
 			for _, path := range paths {
 				response, err := newHTTPClient(t, directory).Post("https://"+node.Listen.API+path, "application/json", strings.NewReader("{}"))
 				meshtest.RequireNoError(t, err)
@@ -102,7 +103,7 @@ func TestEveryNodeRejectsUnsignedUpdatesAndInvalidEvidence(t *testing.T) {
 	t.Parallel()
 	mesh := startMesh(t, 10)
 	committee := mesh.RegisterCommittee("eur")
-	loaded, err := deployment.LoadMesh(mesh.Directory)
+	loaded, err := meshdirectory.LoadMesh(mesh.Directory)
 	meshtest.RequireNoError(t, err)
 	before, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
@@ -120,7 +121,7 @@ func TestEveryNodeRejectsUnsignedUpdatesAndInvalidEvidence(t *testing.T) {
 	otherCommittee.Mesh = otherMesh.Mesh
 
 	for _, node := range mesh.nodes {
-		service := mesh.getAdminService(node, deployment.GetAdminDirectory(mesh.Directory))
+		service := mesh.getAdminService(node, meshdirectory.GetAdminDirectory(mesh.Directory))
 		for _, signed := range []authority.Signed{nil, unsigned, otherKey.Sign(update), otherMesh.Sign(update)} {
 			_, err := service.ApplyUpdate(t.Context(), &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed})
 			requireCode(t, err, connect.CodeInvalidArgument, authority.ErrSignature.Error())

@@ -8,7 +8,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -45,12 +46,12 @@ func forwardAddress(t *testing.T, address, target string) (release func()) {
 
 // startAtNodeAddress runs the copy in meshDirectory behind the node's peer address,
 // and waits until it is ready.
-func (m *testMesh) startAtNodeAddress(node topology.NodeID, meshDirectory string) (process *deployment.Process, releaseAddress func()) {
+func (m *testMesh) startAtNodeAddress(node topology.NodeID, meshDirectory string) (process *supervisor.Process, releaseAddress func()) {
 	m.t.Helper()
-	config, err := deployment.LoadNodeConfig(meshDirectory, node)
+	config, err := config.Load(meshDirectory, node)
 	meshtest.RequireNoError(m.t, err)
 	releaseAddress = forwardAddress(m.t, config.AddressBook.Nodes[node].Peer, config.Listen.Peer)
-	process, err = deployment.StartProcess(m.Executable, meshDirectory, node)
+	process, err = supervisor.StartProcess(m.Executable, meshDirectory, node)
 	meshtest.RequireNoError(m.t, err)
 	m.t.Cleanup(process.Kill)
 	meshtest.RequireNoError(m.t, process.WaitUntilReady(meshtest.NewContext(m.t)))

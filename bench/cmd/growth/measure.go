@@ -13,7 +13,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 )
 
@@ -80,7 +81,7 @@ func (m *mesh) measureCommands(ctx context.Context, record recordFigure) error {
 
 // measureFirstVerdict times new Go clients from their creation to an acceptance.
 func (m *mesh) measureFirstVerdict(ctx context.Context, record recordFigure) error {
-	config, err := client.LoadConfig(deployment.GetClientDirectory(m.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(m.Directory))
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,7 @@ func (m *mesh) measureRestart(ctx context.Context, record recordFigure) error {
 }
 
 func (m *mesh) measureRefill(ctx context.Context, record recordFigure) error {
-	eraseDisk := func() error { return os.RemoveAll(deployment.GetDataDirectory(m.Directory, measuredNode)) }
+	eraseDisk := func() error { return os.RemoveAll(config.GetDataDirectory(m.Directory, measuredNode)) }
 	return m.restartNode(ctx, "a refill", eraseDisk, record)
 }
 

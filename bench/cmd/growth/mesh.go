@@ -16,8 +16,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 
 // mesh is one group of local nodes whose committees all rotate daily.
 type mesh struct {
-	deployment.Supervisor
+	supervisor.Supervisor
 	options *options
 	// day is the number of the live epochs.
 	day uint64

@@ -17,7 +17,7 @@ import (
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
 	"github.com/wilhaven/qcmesh/bench/internal/reference"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
@@ -76,7 +76,7 @@ func (o *options) runLocally(command *cobra.Command, _ []string) error {
 	if o.nodeCount <= 0 || o.nodeCount%reference.ReplicaCount != 0 {
 		return fmt.Errorf("--nodes is %d, expected a positive multiple of %d", o.nodeCount, reference.ReplicaCount)
 	}
-	ports, err := deployment.ReservePorts(o.nodeCount)
+	ports, err := supervisor.ReservePorts(o.nodeCount)
 	if err != nil {
 		return err
 	}

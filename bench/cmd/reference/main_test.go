@@ -18,7 +18,7 @@ import (
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
 	"github.com/wilhaven/qcmesh/bench/internal/harness/harnesstest"
 	"github.com/wilhaven/qcmesh/bench/internal/reference"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -39,7 +39,7 @@ func TestLocalRunSyncsAndRemovesItsData(t *testing.T) {
 
 // reserveGroup returns the addresses of one group, and a groups file with them.
 func reserveGroup(t *testing.T) (addresses []string, groupsPath string) {
-	ports, err := deployment.ReservePorts(reference.ReplicaCount)
+	ports, err := supervisor.ReservePorts(reference.ReplicaCount)
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(ports.Release)
 	for node := range reference.ReplicaCount {

@@ -13,7 +13,8 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 // The systems that can be compared.
@@ -103,7 +104,7 @@ func (r *runner) runMesh(ctx context.Context, t trial) (*harness.Result, error) 
 }
 
 func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory string) (*harness.Result, error) {
-	ports, err := deployment.ReservePorts(nodeCount)
+	ports, err := supervisor.ReservePorts(nodeCount)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +134,7 @@ func (r *runner) runMeshInDirectory(ctx context.Context, t trial, directory stri
 }
 
 func waitUntilReady(ctx context.Context, meshDirectory string) error {
-	mesh, err := deployment.LoadMesh(meshDirectory)
+	mesh, err := meshdirectory.LoadMesh(meshDirectory)
 	if err != nil {
 		return err
 	}

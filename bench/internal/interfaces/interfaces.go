@@ -23,13 +23,14 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 const (
-	nodeCount      = 2 * deployment.DefaultReplicas
+	nodeCount      = 2 * meshdirectory.DefaultReplicas
 	ownerNode      = 1
-	forwardingNode = deployment.DefaultReplicas
+	forwardingNode = meshdirectory.DefaultReplicas
 )
 
 // Parts lists the tables. The registry part is last, since it enlarges every heap.
@@ -69,7 +70,7 @@ func (o *Options) validate() error {
 type benchmark struct {
 	Options
 	output       io.Writer
-	mesh         *deployment.TemporaryMesh
+	mesh         *supervisor.TemporaryMesh
 	admin        *admin.Admin
 	clientConfig client.Config
 	// gateway is nil until a row needs it.
@@ -96,7 +97,7 @@ func RunBenchmark(ctx context.Context, options Options, output io.Writer) (err e
 		}
 		options.Executable = filepath.Join(directory, "qcmesh")
 	}
-	mesh, err := deployment.StartTemporaryMesh(ctx, options.Executable, deployment.Options{Directory: options.Directory, NodeCount: nodeCount})
+	mesh, err := supervisor.StartTemporaryMesh(ctx, options.Executable, meshdirectory.Options{Directory: options.Directory, NodeCount: nodeCount})
 	if err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func RunBenchmark(ctx context.Context, options Options, output io.Writer) (err e
 }
 
 func (b *benchmark) runParts(ctx context.Context) (err error) {
-	if b.clientConfig, err = client.LoadConfig(deployment.GetClientDirectory(b.mesh.Directory)); err != nil {
+	if b.clientConfig, err = client.LoadConfig(meshdirectory.GetClientDirectory(b.mesh.Directory)); err != nil {
 		return err
 	}
 	if b.admin, err = admin.Open(b.mesh.Directory); err != nil {

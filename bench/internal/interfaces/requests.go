@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
@@ -116,7 +116,7 @@ func (b *benchmark) prepareOldKeys(ctx context.Context, committees workload, req
 		return load{}, err
 	}
 	for _, process := range b.mesh.ListProcesses() {
-		if err := evictPageCache(deployment.GetDataDirectory(b.mesh.Directory, process.ID)); err != nil {
+		if err := evictPageCache(config.GetDataDirectory(b.mesh.Directory, process.ID)); err != nil {
 			return load{}, err
 		}
 	}

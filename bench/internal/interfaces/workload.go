@@ -11,7 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // committeesPerShape keeps each signer's refusals within its quota of new keys.
@@ -78,7 +78,7 @@ func (b *benchmark) registerWarmWorkload(ctx context.Context, size shape) (workl
 func (b *benchmark) fillSignatureCaches(ctx context.Context, w workload) error {
 	const requestsPerCommittee = 4
 	signed := b.signCertificates(w, requestsPerCommittee*len(w.committees))
-	for node := range deployment.DefaultReplicas {
+	for node := range meshdirectory.DefaultReplicas {
 		if err := b.storeCertificates(ctx, node, signed); err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func (w workload) signRounds(firstRound, count int) []*certificate.Certificate {
 		signed := &certificate.Certificate{Key: certificate.Key{Committee: signers.name, Epoch: 1, Round: uint64(firstRound + index)}}
 		rand.Read(signed.HeadDigest[:])
 		for _, key := range signers.keys {
-			signed.Sign(deployment.DefaultMesh, key)
+			signed.Sign(meshdirectory.DefaultMesh, key)
 		}
 		signed.Signatures = append(signed.Signatures, signed.Signatures[:w.signatureCount-w.memberCount]...)
 		certificates[index] = signed

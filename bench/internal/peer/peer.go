@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
@@ -47,7 +47,7 @@ func RunBenchmark(ctx context.Context, options Options) (*harness.Result, error)
 	if err != nil {
 		return nil, err
 	}
-	ports, err := deployment.ReservePorts(etcdMemberCount + options.VerifierCount)
+	ports, err := supervisor.ReservePorts(etcdMemberCount + options.VerifierCount)
 	if err != nil {
 		return nil, err
 	}

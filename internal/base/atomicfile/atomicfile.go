@@ -39,3 +39,17 @@ func SyncDirectory(directory string) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+// WriteDurably is Write for a private file, followed by a sync of its directory.
+func WriteDurably(path string, content []byte) error {
+	if err := Write(path, content, 0o600); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// IsPresent reports whether path exists. A dangling symbolic link exists.
+func IsPresent(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}

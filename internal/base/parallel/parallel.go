@@ -1,9 +1,11 @@
-// Package parallel spreads CPU-bound loops over all processors.
+// Package parallel runs the iterations of a loop concurrently.
 package parallel
 
 import (
 	"runtime"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // ProcessRanges splits the indexes below count into one range per processor, and
@@ -24,4 +26,17 @@ func ProcessEach(count int, process func(index int)) {
 			process(index)
 		}
 	})
+}
+
+// maxWaitingActions bounds work that mostly waits for fsync or a socket.
+const maxWaitingActions = 64
+
+// RunEach calls action, which may block, concurrently for all items, and returns the first error.
+func RunEach[T any](items []T, action func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxWaitingActions)
+	for _, item := range items {
+		group.Go(func() error { return action(item) })
+	}
+	return group.Wait()
 }

@@ -17,7 +17,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -30,7 +30,7 @@ const reopenDelay = coordinator.RequestTimeout + 100*time.Millisecond
 
 // Config holds a loop's inputs.
 type Config struct {
-	Node        *deployment.NodeConfig
+	Node        *config.Node
 	FileSystem  storage.FS
 	Coordinator coordinator.Config
 	Logger      *slog.Logger

@@ -9,8 +9,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/signature"
@@ -31,10 +32,10 @@ func (c verdictChannel) Redirect(topology.GroupID, time.Time) { c <- 0 }
 
 func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, deployment.Init(deployment.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: deployment.DefaultMesh, BasePort: 7000}))
-	mesh, err := deployment.LoadMesh(directory)
+	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: meshdirectory.DefaultMesh, BasePort: 7000}))
+	mesh, err := meshdirectory.LoadMesh(directory)
 	meshtest.RequireNoError(t, err)
-	node, err := deployment.LoadNodeConfig(directory, 0)
+	node, err := config.Load(directory, 0)
 	meshtest.RequireNoError(t, err)
 
 	// A single node has no peers, so the loop opens no connection.
@@ -54,7 +55,7 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 		isServing, err = Call(ctx, loop, func(v *protocol.Verifier, done func(bool, error)) { done(v.Replica.IsServing(), nil) })
 		meshtest.RequireNoError(t, err)
 	}
-	committee := demo.NewCommittee(deployment.DefaultMesh, "eur")
+	committee := demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
 	_, err = Call(ctx, loop, func(v *protocol.Verifier, done func(any, error)) {
 		v.Log.ApplyUpdate(mesh.Authority.Sign(committee.BuildUpdate()), func(err error) { done(nil, err) })
 	})

@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -42,21 +42,23 @@ type Observer struct {
 // Admin acts as a mesh's authority.
 type Admin struct {
 	Observer
-	mesh     *deployment.Mesh
+	mesh     *meshdirectory.Mesh
 	identity identity.Identity
 	// isReader is set if there is no admin directory, and so no key and no journal.
 	isReader bool
 }
 
 // Open loads the admin directory of meshDirectory. It contacts no node.
-func Open(meshDirectory string) (*Admin, error) { return openWith(deployment.LoadMesh, meshDirectory) }
+func Open(meshDirectory string) (*Admin, error) {
+	return openWith(meshdirectory.LoadMesh, meshDirectory)
+}
 
-func openWith(loadMesh func(string) (*deployment.Mesh, error), meshDirectory string) (*Admin, error) {
+func openWith(loadMesh func(string) (*meshdirectory.Mesh, error), meshDirectory string) (*Admin, error) {
 	mesh, err := loadMesh(meshDirectory)
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := identity.LoadCredentials(deployment.GetAdminDirectory(meshDirectory))
+	credentials, err := identity.LoadCredentials(meshdirectory.GetAdminDirectory(meshDirectory))
 	if err != nil {
 		return nil, fmt.Errorf("%w; run `qcmesh identity issue administrator/NAME --output DIR`, and copy its cert.pem and key.pem to the admin directory", err)
 	}
@@ -66,7 +68,7 @@ func openWith(loadMesh func(string) (*deployment.Mesh, error), meshDirectory str
 }
 
 // newAdmin returns an administrator without credentials.
-func newAdmin(mesh *deployment.Mesh) *Admin {
+func newAdmin(mesh *meshdirectory.Mesh) *Admin {
 	return &Admin{mesh: mesh, Observer: Observer{
 		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
 		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
@@ -78,7 +80,7 @@ func newAdmin(mesh *deployment.Mesh) *Admin {
 // OpenObserver uses the admin directory if meshDirectory has one. Otherwise it
 // uses the client directory, and asks the mesh for its topology.
 func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*Observer, error) {
-	if deployment.HasAdminDirectory(meshDirectory) {
+	if meshdirectory.HasAdminDirectory(meshDirectory) {
 		admin, err := Open(meshDirectory)
 		if err != nil {
 			return nil, err
@@ -86,7 +88,7 @@ func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*
 		admin.Options = options
 		return &admin.Observer, nil
 	}
-	config, err := client.LoadConfig(deployment.GetClientDirectory(meshDirectory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(meshDirectory))
 	if err != nil {
 		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
 	}

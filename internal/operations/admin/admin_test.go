@@ -7,7 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -34,7 +34,7 @@ func TestCompareCheckpoints(t *testing.T) {
 
 func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
 	directory := t.TempDir()
-	if err := deployment.Init(deployment.Options{Directory: directory, NodeCount: 5}); err != nil {
+	if err := meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 5}); err != nil {
 		t.Fatal(err)
 	}
 	admin, err := Open(directory)

@@ -10,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
@@ -33,7 +33,7 @@ type RotationOptions struct {
 
 // OpenWithoutAuthorityKey is Open for RotateAuthority.
 func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
-	return openWith(deployment.LoadMeshWithoutKeys, meshDirectory)
+	return openWith(meshdirectory.LoadMeshWithoutKeys, meshDirectory)
 }
 
 // EnrollRecoveryKey makes the key at path, which it creates if needed, the only one that
@@ -81,7 +81,7 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 // disables the old key without the registry group, whose restore may need the new key.
 func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*Authority, error) {
 	if len(a.mesh.Authority.Chain) == 0 {
-		return nil, errors.New("this admin directory knows of no recovery key; run `qcmesh authority enroll` or, if another copy has done so, " + deployment.StaleAdminAdvice)
+		return nil, errors.New("this admin directory knows of no recovery key; run `qcmesh authority enroll` or, if another copy has done so, " + meshdirectory.StaleAdminAdvice)
 	}
 	recoveryKey, err := identity.ReadPrivateKey[ed25519.PrivateKey](options.RecoveryKeyPath)
 	if err != nil {
@@ -119,7 +119,7 @@ func (a *Admin) checkAddressBookReplaceable(ctx context.Context, discardNewer bo
 		if version <= own || discardNewer && !isLaterGeneration {
 			continue
 		}
-		advice := deployment.StaleAdminAdvice
+		advice := meshdirectory.StaleAdminAdvice
 		if !isLaterGeneration {
 			advice += "; if a stolen key signed that version, pass --discard-address-book"
 		}

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -29,7 +29,7 @@ func (a *Admin) AddCA(certificatePath string) error {
 
 // ActivateCA makes the added CA sign, once every node accepts a certificate from it.
 func (a *Admin) ActivateCA(ctx context.Context, skipNodes bool) error {
-	next, err := ca.LoadNext(deployment.GetAdminDirectory(a.mesh.Directory))
+	next, err := ca.LoadNext(meshdirectory.GetAdminDirectory(a.mesh.Directory))
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
 				directory, leaf.Issuer.CommonName)
 		}
 	}
-	credentials, err := identity.LoadCredentials(deployment.GetAdminDirectory(a.mesh.Directory))
+	credentials, err := identity.LoadCredentials(meshdirectory.GetAdminDirectory(a.mesh.Directory))
 	if err != nil {
 		return err
 	}

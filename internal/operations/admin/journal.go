@@ -18,7 +18,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // The authority's journal, admin/journal, holds every update that may have
@@ -89,7 +89,7 @@ func (j *journalIndex) getMarkerPath(c confirmation, suffix string) string {
 }
 
 func (a *Admin) getJournalDirectory() string {
-	return filepath.Join(deployment.GetAdminDirectory(a.mesh.Directory), "journal")
+	return filepath.Join(meshdirectory.GetAdminDirectory(a.mesh.Directory), "journal")
 }
 
 func (a *Admin) listJournalFiles() ([]os.DirEntry, error) {

@@ -3,17 +3,17 @@ package admin
 import (
 	"context"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 )
 
 // OpenReader is Open for operations that sign nothing. Without an admin directory it uses the
 // client directory, which must be an auditor's or an administrator's, and keeps no journal.
 func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
-	if deployment.HasAdminDirectory(meshDirectory) {
+	if meshdirectory.HasAdminDirectory(meshDirectory) {
 		return Open(meshDirectory)
 	}
-	mesh, err := deployment.LoadReaderMesh(meshDirectory)
+	mesh, err := meshdirectory.LoadReaderMesh(meshDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // BenchmarkReconcileJournal compares a complete journal with a year's log: 350
@@ -15,7 +15,7 @@ import (
 // the state small and does not change the comparison.
 func BenchmarkReconcileJournal(b *testing.B) {
 	directory := b.TempDir()
-	if err := deployment.Init(deployment.Options{Directory: directory, NodeCount: 5}); err != nil {
+	if err := meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 5}); err != nil {
 		b.Fatal(err)
 	}
 	admin, err := Open(directory)

@@ -10,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -134,7 +134,7 @@ func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topolo
 		switch group := a.layout.Group(status.node); {
 		case status.err == nil:
 		case errors.Is(status.err, errRetired):
-			return fmt.Errorf("the admin directory is out of date: it does not know that group %d is retired; %s", group, deployment.StaleAdminAdvice)
+			return fmt.Errorf("the admin directory is out of date: it does not know that group %d is retired; %s", group, meshdirectory.StaleAdminAdvice)
 		case slices.Contains(groups, group):
 			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s does not answer: %w", group, status.node, status.err)
 		case slices.Contains(groups, topology.RegistryGroup) && !slices.Contains(replaced, status.node):

@@ -8,7 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -99,14 +99,14 @@ func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, er
 	state, err := a.FetchRegistry(ctx)
 	if groupCount := a.getGroupCount(); err == nil && state.GroupCount() > groupCount {
 		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
-			groupCount, state.GroupCount(), deployment.StaleAdminAdvice)
+			groupCount, state.GroupCount(), meshdirectory.StaleAdminAdvice)
 	}
 	return state, err
 }
 
 // AddNodes creates new groups and publishes their addresses. They get no
 // committee epoch until ActivateGroups.
-func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []deployment.Host) (*TopologyChange, error) {
+func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirectory.Host) (*TopologyChange, error) {
 	if _, err := a.fetchStatusesForChange(ctx); err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []deployment.
 
 // ReplaceNode prepares node id to start on host with an empty disk, and
 // publishes its address. It does not need the registry group.
-func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host deployment.Host) (*TopologyChange, error) {
+func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdirectory.Host) (*TopologyChange, error) {
 	return a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
 		if findStatus(statuses, id).err == nil {
 			return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
@@ -149,7 +149,7 @@ func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, erro
 	for _, status := range statuses {
 		if version := status.response.GetAddressBookVersion(); version > a.mesh.AddressBook.Version {
 			return nil, fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d; %s",
-				a.mesh.AddressBook.Version, status.node, version, deployment.StaleAdminAdvice)
+				a.mesh.AddressBook.Version, status.node, version, meshdirectory.StaleAdminAdvice)
 		}
 	}
 	return statuses, cmp.Or(a.checkAddressBookAccepted(ctx, statuses), ctx.Err())
@@ -170,7 +170,7 @@ func (a *Admin) checkAddressBookAccepted(ctx context.Context, statuses []statusR
 			return nil
 		}
 		if isPermanent(result.err) {
-			rejection = fmt.Errorf("the admin directory is out of date: %s: %w; %s", result.node, result.err, deployment.StaleAdminAdvice)
+			rejection = fmt.Errorf("the admin directory is out of date: %s: %w; %s", result.node, result.err, meshdirectory.StaleAdminAdvice)
 		}
 	}
 	return rejection

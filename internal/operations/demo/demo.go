@@ -12,8 +12,10 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
@@ -34,7 +36,7 @@ type Step struct {
 }
 
 type runner struct {
-	mesh      *deployment.TemporaryMesh
+	mesh      *supervisor.TemporaryMesh
 	authority *admin.Admin
 	client    *client.Client
 	endpoints []string
@@ -48,12 +50,12 @@ func Run(ctx context.Context, executable string, output io.Writer) ([]Step, erro
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	fmt.Fprintf(output, "Starting %d verifier processes, each with its own data directory and TLS identity.\n", nodeCount)
-	mesh, err := deployment.StartTemporaryMesh(ctx, executable, deployment.Options{NodeCount: nodeCount})
+	mesh, err := supervisor.StartTemporaryMesh(ctx, executable, meshdirectory.Options{NodeCount: nodeCount})
 	if err != nil {
 		return nil, err
 	}
 	defer mesh.Close()
-	config, err := client.LoadConfig(deployment.GetClientDirectory(mesh.Directory))
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +135,7 @@ func (r *runner) showOldDisk(ctx context.Context, committee *Committee) error {
 	if err != nil {
 		return err
 	}
-	dataDirectory := deployment.GetDataDirectory(r.mesh.Directory, owner)
+	dataDirectory := config.GetDataDirectory(r.mesh.Directory, owner)
 	backupDirectory := dataDirectory + ".backup"
 
 	fmt.Fprintf(r.output, "   Backing up the disk of %s, an owner of the round.\n", owner)
@@ -154,7 +156,7 @@ func (r *runner) showOldDisk(ctx context.Context, committee *Committee) error {
 // until the restarted node is ready.
 func (r *runner) copyWhileStopped(ctx context.Context, node topology.NodeID, target, source string) error {
 	r.mesh.GetProcess(node).Kill()
-	if err := deployment.ReplaceDirectory(target, source); err != nil {
+	if err := meshdirectory.ReplaceDirectory(target, source); err != nil {
 		return err
 	}
 	if err := r.mesh.Start(node); err != nil {

@@ -1,5 +1,8 @@
 // Package apiconvert translates between the protobuf schema and the types of
 // package certificate. Errors name fields as the JSON API spells them.
+//
+// The Read functions take certificates, evidence and receipts from protobuf JSON
+// files. Their errors also name the file and the line.
 package apiconvert
 
 import (

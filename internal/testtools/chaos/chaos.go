@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if err := new(config.getLoadConfig(0)).Validate(); err != nil {
 		return nil, err
 	}
-	ports, err := deployment.ReservePorts(machinesPerNode * config.NodeCount)
+	ports, err := supervisor.ReservePorts(machinesPerNode * config.NodeCount)
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // machinesPerNode leaves room for a second copy of each node.
@@ -73,18 +74,18 @@ type cluster struct {
 
 // newCluster creates a mesh on ports that are reserved for every machine.
 func newCluster(ctx context.Context, config *Config, directory string, basePort int) (*cluster, error) {
-	err := deployment.Init(deployment.Options{
+	err := meshdirectory.Init(meshdirectory.Options{
 		Directory: directory, NodeCount: config.NodeCount, Replicas: config.Replicas, BasePort: basePort,
-		Hosts: []deployment.Host{{Name: meshHost}},
+		Hosts: []meshdirectory.Host{{Name: meshHost}},
 	})
 	if err != nil {
 		return nil, err
 	}
-	mesh, err := deployment.LoadMesh(directory)
+	mesh, err := meshdirectory.LoadMesh(directory)
 	if err != nil {
 		return nil, err
 	}
-	listenAddresses, err := deployment.PlaceNodes(nil, []deployment.Host{{Name: "127.0.0.1"}}, machinesPerNode*config.NodeCount, config.Replicas, basePort)
+	listenAddresses, err := meshdirectory.PlaceNodes(nil, []meshdirectory.Host{{Name: "127.0.0.1"}}, machinesPerNode*config.NodeCount, config.Replicas, basePort)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +146,7 @@ func (c *cluster) moveAddress(n *node, target *machine) {
 
 // copyIssuedDirectory must not run concurrently with a change of the address book.
 func (c *cluster) copyIssuedDirectory(n *node) error {
-	return replaceDirectory(n.identityDirectory, deployment.GetNodeDirectory(c.directory, n.id))
+	return replaceDirectory(n.identityDirectory, config.GetNodeDirectory(c.directory, n.id))
 }
 
 func (c *cluster) startAll() error {
@@ -155,7 +156,7 @@ func (c *cluster) startAll() error {
 	}
 	for _, n := range c.nodes {
 		// The first backup is a disk that `qcmesh init` has only formatted.
-		formatted := deployment.GetDataDirectory(c.directory, n.id)
+		formatted := config.GetDataDirectory(c.directory, n.id)
 		if err := errors.Join(c.copyIssuedDirectory(n), replaceDirectory(n.backupDirectory, formatted), n.installNode(n.getMachine(), formatted)); err != nil {
 			return err
 		}

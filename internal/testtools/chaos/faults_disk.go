@@ -5,7 +5,9 @@ import (
 	"errors"
 	"os"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 // The faults of this file start a node on a disk that is not its own. The node must
@@ -38,7 +40,7 @@ func swapDisks(i *injector, fault *Fault, rules processRules) error {
 func swapForeignDisk(i *injector, n *node, rules processRules) error {
 	m := n.getMachine()
 	m.killProcess()
-	if err := swapDirectories(m.getDataDirectory(), deployment.GetDataDirectory(i.foreignMeshDirectory, n.id)); err != nil {
+	if err := swapDirectories(m.getDataDirectory(), config.GetDataDirectory(i.foreignMeshDirectory, n.id)); err != nil {
 		return err
 	}
 	return i.startMachine(m, rules)
@@ -51,11 +53,11 @@ func swapDirectories(first, second string) error {
 
 // createForeignMesh returns a stopped mesh that has the name and the layout of the
 // mesh under test, and whose nodes have all run.
-func createForeignMesh(ctx context.Context, config *Config, parentDirectory string) (*deployment.TemporaryMesh, error) {
+func createForeignMesh(ctx context.Context, config *Config, parentDirectory string) (*supervisor.TemporaryMesh, error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	mesh, err := deployment.StartTemporaryMesh(ctx, config.Executable,
-		deployment.Options{Directory: parentDirectory, NodeCount: config.NodeCount, Replicas: config.Replicas})
+	mesh, err := supervisor.StartTemporaryMesh(ctx, config.Executable,
+		meshdirectory.Options{Directory: parentDirectory, NodeCount: config.NodeCount, Replicas: config.Replicas})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 // activationWriteTime is the time that a node gets, after it reports ready, to
@@ -50,14 +52,14 @@ type processRules struct {
 
 // process is one start of a node.
 type process struct {
-	*deployment.Process
+	*supervisor.Process
 	rules processRules
 	// wasReady is set when the node reports ready, and hasRecovered once that is on its disk.
 	wasReady, hasRecovered atomic.Bool
 }
 
-func (m *machine) getNodeDirectory() string { return deployment.GetNodeDirectory(m.directory, m.ID) }
-func (m *machine) getDataDirectory() string { return deployment.GetDataDirectory(m.directory, m.ID) }
+func (m *machine) getNodeDirectory() string { return config.GetNodeDirectory(m.directory, m.ID) }
+func (m *machine) getDataDirectory() string { return config.GetDataDirectory(m.directory, m.ID) }
 func (m *machine) isResponsive() bool       { return m.process != nil && !m.isPaused }
 func (m *machine) hasRecovered() bool       { return m.process != nil && m.process.hasRecovered.Load() }
 
@@ -70,7 +72,7 @@ func (m *machine) startProcess(rules processRules) error {
 	command := exec.Command(m.executable, NodeCommand, m.directory)
 	// A panic then ends with a signal, which tells it from an exit with an error.
 	command.Env = append(os.Environ(), "GOTRACEBACK=crash")
-	child, err := deployment.StartCommand(command, m.ID, filepath.Join(m.directory, "node.log"), m.Listen.Metrics)
+	child, err := supervisor.StartCommand(command, m.ID, filepath.Join(m.directory, "node.log"), m.Listen.Metrics)
 	if err != nil {
 		return err
 	}
@@ -116,7 +118,7 @@ func replaceDirectory(target, source string) error {
 	if err := os.MkdirAll(source, 0o700); err != nil {
 		return err
 	}
-	return deployment.ReplaceDirectory(target, source)
+	return meshdirectory.ReplaceDirectory(target, source)
 }
 
 // corruptDirectory deletes or truncates a random file, flips one of its bits, or

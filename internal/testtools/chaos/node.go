@@ -15,7 +15,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	nodeprocess "github.com/wilhaven/qcmesh/internal/node"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -53,7 +53,7 @@ func RunNode(ctx context.Context, directory string, logger *slog.Logger) error {
 	if err := json.Unmarshal(content, &settings); err != nil {
 		return err
 	}
-	config, err := deployment.LoadNodeConfig(directory, settings.ID)
+	config, err := config.Load(directory, settings.ID)
 	if err != nil {
 		return err
 	}

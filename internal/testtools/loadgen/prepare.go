@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -37,7 +37,7 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	if err != nil {
 		return nil, err
 	}
-	clientConfig, err := client.LoadConfig(deployment.GetClientDirectory(meshDirectory))
+	clientConfig, err := client.LoadConfig(meshdirectory.GetClientDirectory(meshDirectory))
 	if err != nil {
 		return nil, err
 	}

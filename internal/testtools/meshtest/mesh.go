@@ -10,16 +10,18 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 const logTailBytes = 800
 
 // Mesh is a running mesh with groups of five. Its methods end the test on failure.
 type Mesh struct {
-	*deployment.Supervisor
+	*supervisor.Supervisor
 	t testing.TB
 }
 
@@ -28,7 +30,7 @@ type Mesh struct {
 func StartMesh(t testing.TB, nodeCount int) *Mesh {
 	t.Helper()
 	executable := GetExecutable(t)
-	temporary, err := deployment.StartTemporaryMesh(NewContext(t), executable, deployment.Options{NodeCount: nodeCount})
+	temporary, err := supervisor.StartTemporaryMesh(NewContext(t), executable, meshdirectory.Options{NodeCount: nodeCount})
 	RequireNoError(t, err)
 	t.Cleanup(func() { RequireNoError(t, temporary.Close()) })
 	return superviseMesh(t, &temporary.Supervisor)
@@ -37,10 +39,10 @@ func StartMesh(t testing.TB, nodeCount int) *Mesh {
 // OpenMesh is StartMesh for an existing mesh directory. It starts no node.
 func OpenMesh(t testing.TB, meshDirectory string) *Mesh {
 	t.Helper()
-	return superviseMesh(t, &deployment.Supervisor{Executable: GetExecutable(t), Directory: meshDirectory})
+	return superviseMesh(t, &supervisor.Supervisor{Executable: GetExecutable(t), Directory: meshDirectory})
 }
 
-func superviseMesh(t testing.TB, supervisor *deployment.Supervisor) *Mesh {
+func superviseMesh(t testing.TB, supervisor *supervisor.Supervisor) *Mesh {
 	t.Cleanup(func() {
 		for _, process := range supervisor.ListProcesses() {
 			if t.Failed() {
@@ -62,7 +64,7 @@ func NewContext(t testing.TB) context.Context {
 
 // ListOwners returns the nodes of groups.
 func ListOwners(groups ...topology.GroupID) []topology.NodeID {
-	layout := topology.Layout{Replicas: deployment.DefaultReplicas}
+	layout := topology.Layout{Replicas: meshdirectory.DefaultReplicas}
 	var owners []topology.NodeID
 	for _, group := range groups {
 		for slot := range layout.Replicas {
@@ -81,7 +83,7 @@ func (m *Mesh) RunCommand(expectedStatus int, arguments ...string) Output {
 // OpenClient returns a new client, and the API endpoints in node order.
 func (m *Mesh) OpenClient() (*client.Client, []string) {
 	m.t.Helper()
-	return OpenClient(m.t, deployment.GetClientDirectory(m.Directory))
+	return OpenClient(m.t, meshdirectory.GetClientDirectory(m.Directory))
 }
 
 // OpenClient is Mesh.OpenClient for the identity in clientDirectory.
@@ -115,7 +117,7 @@ func (m *Mesh) ApplyUpdate(update *registry.Update) {
 // RegisterCommittee registers epoch 1 of a committee of new, independent signers.
 func (m *Mesh) RegisterCommittee(name string) *demo.Committee {
 	m.t.Helper()
-	committee := demo.NewCommittee(deployment.DefaultMesh, name)
+	committee := demo.NewCommittee(meshdirectory.DefaultMesh, name)
 	m.ApplyUpdate(committee.BuildUpdate())
 	return committee
 }
@@ -178,14 +180,14 @@ func (m *Mesh) BackUpDisks(ids ...topology.NodeID) (rollBack func()) {
 	backupDirectory := m.t.TempDir()
 	m.KillNodes(ids...)
 	for _, id := range ids {
-		RequireNoError(m.t, deployment.ReplaceDirectory(filepath.Join(backupDirectory, id.String()), deployment.GetDataDirectory(m.Directory, id)))
+		RequireNoError(m.t, meshdirectory.ReplaceDirectory(filepath.Join(backupDirectory, id.String()), config.GetDataDirectory(m.Directory, id)))
 	}
 	m.StartNodes(ids...)
 	return func() {
 		m.t.Helper()
 		m.KillNodes(ids...)
 		for _, id := range ids {
-			RequireNoError(m.t, deployment.ReplaceDirectory(deployment.GetDataDirectory(m.Directory, id), filepath.Join(backupDirectory, id.String())))
+			RequireNoError(m.t, meshdirectory.ReplaceDirectory(config.GetDataDirectory(m.Directory, id), filepath.Join(backupDirectory, id.String())))
 		}
 		RequireNoError(m.t, m.Start(ids...))
 	}

@@ -1,0 +1,116 @@
+package meshdirectory
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+)
+
+const (
+	// nextAuthorityKeyFile holds a new key from before an address book names it, until it replaces the old one.
+	nextAuthorityKeyFile = "authority-key.next.pem"
+)
+
+// loadAuthorityKey reads the private key that the address book's chain names.
+func (m *Mesh) loadAuthorityKey() error {
+	directory, expected := GetAdminDirectory(m.Directory), m.Genesis.Anchor.GetAuthorityKey(m.Authority.Chain)
+	var err error
+	for _, name := range []string{nextAuthorityKeyFile, authorityKeyFile} {
+		var key ed25519.PrivateKey
+		key, err = identity.ReadPrivateKey[ed25519.PrivateKey](filepath.Join(directory, name))
+		if err == nil && authority.GetPublicKey(key) == expected {
+			m.Authority.PrivateKey = key
+			return nil
+		}
+	}
+	switch {
+	case err != nil:
+	case len(m.Authority.Chain) == 0:
+		err = fmt.Errorf("%s does not match the authorityPublicKey in %s, so one of them is from another mesh, or %s is older than the key",
+			filepath.Join(directory, authorityKeyFile), config.SettingsFile, config.AddressBookFile)
+	default:
+		err = fmt.Errorf("%s is not the key of authority generation %d, which %s names", filepath.Join(directory, authorityKeyFile), len(m.Authority.Chain), config.AddressBookFile)
+	}
+	return fmt.Errorf("%w; restore it from a backup of this admin directory, or run `qcmesh authority rotate` if the mesh has a recovery key", err)
+}
+
+// LoadOrCreateRecoveryKey reads the key at path, and first creates it if it is absent.
+func (m *Mesh) LoadOrCreateRecoveryKey(path string) (ed25519.PrivateKey, error) {
+	if isInside(m.Directory, filepath.Dir(path)) {
+		return nil, fmt.Errorf("%s is in the mesh directory, where it would be lost or stolen with the authority key; choose a path on an offline medium", path)
+	}
+	return loadOrCreateKey(path)
+}
+
+func isInside(directory, path string) bool {
+	resolve := func(path string) string {
+		path, _ = filepath.Abs(path)
+		if resolved, err := filepath.EvalSymlinks(path); err == nil {
+			path = resolved
+		}
+		return path + string(filepath.Separator)
+	}
+	return strings.HasPrefix(resolve(path), resolve(directory))
+}
+
+func loadOrCreateKey(path string) (ed25519.PrivateKey, error) {
+	key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	if _, key, err = ed25519.GenerateKey(nil); err != nil {
+		return nil, err
+	}
+	if err := ca.WritePrivateKey(path, key); err != nil {
+		return nil, err
+	}
+	return key, atomicfile.SyncDirectory(filepath.Dir(path))
+}
+
+// RotateAuthority replaces the authority key with a new one that recoveryKey authorizes, and
+// writes an address book that names it. It does not need the old key.
+func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) error {
+	directory := GetAdminDirectory(m.Directory)
+	nextPath := filepath.Join(directory, nextAuthorityKeyFile)
+	adoptNextKey := func() error {
+		return errors.Join(os.Rename(nextPath, filepath.Join(directory, authorityKeyFile)), atomicfile.SyncDirectory(directory))
+	}
+	return atomicfile.WithDirectoryLock(directory, func() error {
+		key, err := loadOrCreateKey(nextPath)
+		if err != nil {
+			return err
+		}
+		// After a crash before the rename, the address book already names this key.
+		if authority.GetPublicKey(key) == m.Genesis.Anchor.GetAuthorityKey(m.Authority.Chain) {
+			if err := adoptNextKey(); err != nil {
+				return err
+			}
+			if key, err = loadOrCreateKey(nextPath); err != nil {
+				return err
+			}
+		}
+		chain, err := m.Genesis.Anchor.Extend(m.Authority.Chain, recoveryKey, authority.GetPublicKey(key), authority.GetPublicKey(nextRecoveryKey))
+		if err != nil {
+			return err
+		}
+		if err := m.BeginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}); err != nil {
+			return err
+		}
+		return adoptNextKey()
+	})
+}
+
+// BeginGeneration writes the first address book of signer's generation, and makes signer the authority.
+func (m *Mesh) BeginGeneration(signer authority.Signer) error {
+	return m.changeAddressBookAs(signer, func() error { return nil })
+}

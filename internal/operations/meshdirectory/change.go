@@ -1,0 +1,161 @@
+package meshdirectory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/gofrs/flock"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/parallel"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+)
+
+// listHosts omits hosts that have only retired nodes.
+func listHosts(addresses []topology.Address) []Host {
+	var hosts []Host
+	for _, address := range omitRetired(addresses) {
+		if host := GetHost(address); !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func (m *Mesh) checkReachable(host Host) error {
+	if existing := GetHost(m.AddressBook.Nodes[0]); existing.isLoopback() != host.isLoopback() {
+		return newLoopbackError(host, existing)
+	}
+	return nil
+}
+
+// ReplaceNode gives node id a new directory with a new key and no data, and writes
+// an address book that revokes its earlier keys. An empty host name keeps the
+// address, and an empty site is that of the host if it is known, and otherwise the
+// node's. The previous directory is renamed, never deleted.
+func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
+	return m.changeAddressBook(func() error {
+		address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[id], host)
+		if err != nil {
+			return err
+		}
+		m.AddressBook.Nodes[id] = address
+		m.revokeKeys(id)
+		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint("replaced-", m.AddressBook.Version)); err != nil {
+			return err
+		}
+		// A formatted disk would claim that the node never acknowledged a record.
+		return m.writeNode(id)
+	})
+}
+
+func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {
+	host.Name = cmp.Or(host.Name, GetHost(previous).Name)
+	host, err := resolveHost(host, append([]Host{GetHost(previous)}, listHosts(m.AddressBook.Nodes)...))
+	if err != nil {
+		return previous, err
+	}
+	if host.Name == GetHost(previous).Name {
+		previous.Site = cmp.Or(host.Site, previous.Site)
+		return previous, nil
+	}
+	for _, known := range listHosts(m.AddressBook.Nodes) {
+		if known.Name == host.Name {
+			host.Site = cmp.Or(host.Site, known.Site)
+		}
+	}
+	host.Site = cmp.Or(host.Site, previous.Site)
+	address, err := allocateAddress(m.AddressBook.Nodes, host, m.settings.BasePort)
+	return address, cmp.Or(err, m.checkReachable(host))
+}
+
+// changeAddressBook runs change on the next version of the address book, and
+// writes the result to every local directory. A file lock stops two commands
+// from signing different books with one version.
+func (m *Mesh) changeAddressBook(change func() error) error {
+	return m.changeAddressBookAs(m.Authority, change)
+}
+
+// changeAddressBookAs is changeAddressBook that first makes signer the authority.
+func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error) error {
+	adminDirectory := GetAdminDirectory(m.Directory)
+	lock := flock.New(filepath.Join(adminDirectory, config.AddressBookFile+".lock"))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
+	var previous topology.AddressBook
+	signed, err := config.ReadAddressBook(adminDirectory, m.Genesis.Anchor, &previous)
+	if err != nil {
+		return err
+	}
+	if err := signer.Chain.CheckExtends(authority.GetChain(signed)); err != nil {
+		return fmt.Errorf("another command has changed the authority; run this one again: %w", err)
+	}
+	if err := m.beginAddressBookChange(&previous); err != nil {
+		return err
+	}
+	m.Authority = signer
+	m.AddressBook = topology.AddressBook{Version: max(previous.Version+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}
+	if err := change(); err != nil {
+		m.AddressBook = previous
+		return err
+	}
+	if err := atomicfile.SyncDirectory(config.GetNodesDirectory(m.Directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := m.writeAddressBook(adminDirectory); err != nil {
+		return err
+	}
+	if err := os.Remove(m.getPendingVersionPath()); err != nil {
+		return err
+	}
+	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {
+		if err := m.writeEndpoints(directory); err != nil {
+			return err
+		}
+	}
+	return parallel.RunEach(m.ListNodes(), func(id topology.NodeID) error {
+		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
+			return m.writeAddressBook(directory)
+		}
+		return nil
+	})
+}
+
+// ListPlacementWarnings names each group that would lose its majority with one
+// host or site, in a mesh that has more than one.
+func (m *Mesh) ListPlacementWarnings() []string {
+	addresses, layout := m.AddressBook.Nodes, topology.Layout{Replicas: m.Genesis.Replicas}
+	if layout.Replicas < minFailureDomainCount {
+		return nil
+	}
+	var warnings []string
+	check := func(kind string, domainCount int, getDomain func(Host) string) {
+		memberCounts := map[string]int{}
+		for index, address := range addresses {
+			id, domain := topology.NodeID(index), getDomain(GetHost(address))
+			if layout.Slot(id) == 0 {
+				clear(memberCounts)
+			}
+			memberCounts[domain]++
+			if !address.IsRetired() && domainCount > 1 && memberCounts[domain] == layout.BlockingCount() {
+				warnings = append(warnings, fmt.Sprintf("group %d loses its majority if %s %q fails", layout.Group(id), kind, domain))
+			}
+		}
+	}
+	hosts := listHosts(addresses)
+	if index := slices.IndexFunc(hosts, func(host Host) bool { return host.Site == "" }); index >= 0 && countSites(hosts) > 1 {
+		warnings = append(warnings, fmt.Sprintf("host %q has no site although others have; all such hosts count as one more site", hosts[index].Name))
+	}
+	check("host", len(hosts), func(host Host) string { return host.Name })
+	check("site", countSites(hosts), func(host Host) string { return host.Site })
+	return warnings
+}

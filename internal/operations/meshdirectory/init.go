@@ -1,0 +1,188 @@
+package meshdirectory
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+)
+
+// Defaults for the zero values of Options.
+const (
+	DefaultMesh     = "local"
+	DefaultReplicas = 5
+	DefaultBasePort = 7000
+)
+
+// LoopbackHost is the host of a mesh without a hosts file.
+const LoopbackHost = "127.0.0.1"
+
+// Init writes a mesh to the first of these subdirectories, renames that to the
+// second, and then moves its contents into the mesh directory.
+const (
+	partialStagingName  = ".init-partial"
+	completeStagingName = ".init-complete"
+)
+
+// Options describe a new mesh.
+type Options struct {
+	Directory string
+	NodeCount int
+	Replicas  int
+	Mesh      string
+	BasePort  int
+	// Hosts defaults to 127.0.0.1.
+	Hosts []Host
+}
+
+func listSubdirectories(meshDirectory string) []string {
+	return []string{GetAdminDirectory(meshDirectory), GetClientDirectory(meshDirectory), config.GetNodesDirectory(meshDirectory)}
+}
+
+// HasMesh reports whether meshDirectory holds any part of a mesh, other than one
+// whose Init was interrupted.
+func HasMesh(meshDirectory string) bool {
+	return slices.ContainsFunc(listSubdirectories(meshDirectory), atomicfile.IsPresent) && len(listStagedDirectories(meshDirectory)) == 0
+}
+
+// listStagedDirectories returns the complete subdirectories that Init has yet to move.
+func listStagedDirectories(meshDirectory string) []string {
+	staged := listSubdirectories(filepath.Join(meshDirectory, completeStagingName))
+	return slices.DeleteFunc(staged, func(directory string) bool { return !atomicfile.IsPresent(directory) })
+}
+
+// Init writes the keys, certificates, configuration and formatted data
+// directories of a new mesh. It never overwrites a mesh. After an interrupted
+// call, it starts again or finishes that call's mesh.
+func Init(options Options) error {
+	existsError := fmt.Errorf("directory %s already holds a mesh", options.Directory)
+	if HasMesh(options.Directory) {
+		return existsError
+	}
+	mesh, err := generateMesh(options)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.MakeDirectory(options.Directory, 0o750); err != nil {
+		return err
+	}
+	return atomicfile.WithDirectoryLock(options.Directory, func() error {
+		if HasMesh(options.Directory) {
+			return existsError
+		}
+		if len(listStagedDirectories(options.Directory)) == 0 {
+			if err := mesh.stageInitialFiles(options.Directory); err != nil {
+				return err
+			}
+		}
+		if err := moveStagedDirectories(options.Directory); err != nil {
+			return err
+		}
+		actual, err := LoadMesh(options.Directory)
+		if err == nil && (actual.settings.Mesh != mesh.settings.Mesh || actual.settings.Replicas != mesh.settings.Replicas ||
+			!slices.Equal(actual.AddressBook.Nodes, mesh.AddressBook.Nodes)) {
+			return fmt.Errorf("%w, from an interrupted init with other options; it is complete now", existsError)
+		}
+		return err
+	})
+}
+
+func (m *Mesh) stageInitialFiles(meshDirectory string) error {
+	m.Directory = filepath.Join(meshDirectory, partialStagingName)
+	completeDirectory := filepath.Join(meshDirectory, completeStagingName)
+	if err := errors.Join(os.RemoveAll(m.Directory), os.RemoveAll(completeDirectory)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(m.Directory)
+	if err := m.writeInitialFiles(); err != nil {
+		return err
+	}
+	for _, directory := range append(listSubdirectories(m.Directory), m.Directory) {
+		if err := atomicfile.SyncDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return os.Rename(m.Directory, completeDirectory)
+}
+
+func moveStagedDirectories(meshDirectory string) error {
+	for _, staged := range listStagedDirectories(meshDirectory) {
+		if err := os.Rename(staged, filepath.Join(meshDirectory, filepath.Base(staged))); err != nil {
+			return err
+		}
+	}
+	if err := os.Remove(filepath.Join(meshDirectory, completeStagingName)); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(meshDirectory)
+}
+
+func generateMesh(options Options) (*Mesh, error) {
+	replicas, basePort := cmp.Or(options.Replicas, DefaultReplicas), cmp.Or(options.BasePort, DefaultBasePort)
+	if len(options.Hosts) == 0 {
+		options.Hosts = []Host{{Name: LoopbackHost}}
+	}
+	for _, host := range options.Hosts {
+		if host.isLoopback() != options.Hosts[0].isLoopback() {
+			return nil, newLoopbackError(host, options.Hosts[0])
+		}
+	}
+	addresses, err := PlaceNodes(nil, options.Hosts, options.NodeCount, replicas, basePort)
+	if err != nil {
+		return nil, err
+	}
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	settings := config.MeshSettings{
+		FormatVersion:      config.FormatVersion,
+		Mesh:               cmp.Or(options.Mesh, DefaultMesh),
+		AuthorityPublicKey: publicKey,
+		Replicas:           replicas,
+		InitialGroupCount:  options.NodeCount / replicas,
+		BasePort:           basePort,
+		FingerprintKey:     make([]byte, config.FingerprintKeyBytes),
+	}
+	rand.Read(settings.FingerprintKey)
+	if err := settings.Validate(); err != nil {
+		return nil, err
+	}
+	issuer, err := ca.New()
+	if err != nil {
+		return nil, err
+	}
+	return &Mesh{
+		Genesis:     settings.GetGenesis(),
+		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
+		CA:          issuer.WithReplicas(replicas),
+		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
+		settings:    settings,
+	}, nil
+}
+
+func (m *Mesh) writeInitialFiles() error {
+	adminDirectory := GetAdminDirectory(m.Directory)
+	if err := m.CA.Issue(adminDirectory, identity.FromName(identity.RoleAdministrator.String())); err != nil {
+		return err
+	}
+	return errors.Join(
+		m.CA.Save(adminDirectory),
+		ca.WritePrivateKey(filepath.Join(adminDirectory, authorityKeyFile), m.Authority.PrivateKey),
+		writeSettings(adminDirectory, m.settings),
+		m.writeAddressBook(adminDirectory),
+		m.IssueClient(GetClientDirectory(m.Directory), identity.RoleClient.String()),
+		m.createNodes(0),
+	)
+}

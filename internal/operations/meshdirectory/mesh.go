@@ -1,0 +1,135 @@
+package meshdirectory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/parallel"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// Mesh is the authority's view of a mesh directory.
+type Mesh struct {
+	Directory   string
+	Genesis     registry.Genesis
+	Authority   authority.Signer
+	CA          *ca.CA
+	AddressBook topology.AddressBook
+	settings    config.MeshSettings
+}
+
+// LoadMesh reads the admin directory of meshDirectory.
+func LoadMesh(meshDirectory string) (*Mesh, error) {
+	mesh, err := LoadMeshWithoutKeys(meshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(mesh.loadAuthorityKey(), mesh.CA.CheckIssuable()); err != nil {
+		return nil, err
+	}
+	return mesh, nil
+}
+
+// LoadMeshWithoutKeys is LoadMesh that also succeeds if the authority's or the CA's key is lost.
+func LoadMeshWithoutKeys(meshDirectory string) (*Mesh, error) {
+	directory := GetAdminDirectory(meshDirectory)
+	mesh := &Mesh{Directory: meshDirectory}
+	if err := config.ReadSettings(directory, &mesh.settings); err != nil {
+		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
+	}
+	mesh.Genesis = mesh.settings.GetGenesis()
+	if err := mesh.LoadCA(); err != nil {
+		return nil, err
+	}
+	signed, err := config.ReadAddressBook(directory, mesh.Genesis.Anchor, &mesh.AddressBook)
+	if err != nil {
+		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory or, if %s is from another mesh, take that from a backup", err, config.AddressBookFile, config.SettingsFile)
+	}
+	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, Chain: authority.GetChain(signed)}
+	return mesh, nil
+}
+
+// ReadMeshName returns the name of the mesh in meshDirectory, or DefaultMesh if
+// it has no admin directory.
+func ReadMeshName(meshDirectory string) (string, error) {
+	if !HasAdminDirectory(meshDirectory) {
+		return DefaultMesh, nil
+	}
+	var settings config.MeshSettings
+	err := config.ReadSettings(GetAdminDirectory(meshDirectory), &settings)
+	return settings.Mesh, err
+}
+
+// HasAdminDirectory reports whether meshDirectory includes the authority's files.
+func HasAdminDirectory(meshDirectory string) bool {
+	return atomicfile.IsPresent(filepath.Join(GetAdminDirectory(meshDirectory), config.SettingsFile))
+}
+
+func (m *Mesh) writeEndpoints(clientDirectory string) error {
+	return m.writeClientSettings(clientDirectory, identity.RoleClient)
+}
+
+func (m *Mesh) writeClientSettings(clientDirectory string, role identity.Role) error {
+	settings := clientSettings{Replicas: m.Genesis.Replicas}
+	if role != identity.RoleClient {
+		settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.GroupCount}
+	}
+	for _, address := range omitRetired(m.AddressBook.Nodes) {
+		settings.Endpoints = append(settings.Endpoints, address.API)
+	}
+	if err := writeSettings(clientDirectory, settings); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(clientDirectory)
+}
+
+func (m *Mesh) writeAddressBook(directory string) error {
+	if err := atomicfile.Write(filepath.Join(directory, config.AddressBookFile), m.Authority.Sign(&m.AddressBook), 0o600); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(directory)
+}
+
+// createNodes writes the directories of the nodes from first on, with formatted
+// data directories. Only a node of a new group may start from a formatted disk.
+func (m *Mesh) createNodes(first topology.NodeID) error {
+	return parallel.RunEach(m.ListNodes()[first:], func(id topology.NodeID) error {
+		if err := m.writeNode(id); err != nil {
+			return err
+		}
+		return storage.Format(config.GetDataDirectory(m.Directory, id))
+	})
+}
+
+// writeNode writes a node's identity and configuration, but no data directory.
+func (m *Mesh) writeNode(id topology.NodeID) error {
+	directory, address := config.GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
+	hosts := []string{GetHost(address).Name}
+	if hosts[0] == LoopbackHost {
+		hosts = append(hosts, "localhost")
+	}
+	subject := identity.Identity{Role: identity.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
+	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
+		return err
+	}
+	settings := config.NodeSettings{MeshSettings: m.settings, Node: id.String(), Listen: getListenAddress(address)}
+	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
+}
+
+// ListNodes returns the IDs of all nodes in the address book.
+func (m *Mesh) ListNodes() []topology.NodeID {
+	ids := make([]topology.NodeID, len(m.AddressBook.Nodes))
+	for index := range ids {
+		ids[index] = topology.NodeID(index)
+	}
+	return ids
+}

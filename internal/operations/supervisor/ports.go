@@ -1,0 +1,89 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+)
+
+// Temporary meshes take blocks of ports below Linux's ephemeral range, which
+// starts at 32768, so no outgoing connection can occupy the port of a stopped
+// node. A listener on a block's lock port reserves the block across processes.
+const (
+	firstBlockPort = 12000
+	portsPerBlock  = 100
+	portBlockCount = 200
+	firstLockPort  = firstBlockPort + portBlockCount*portsPerBlock
+)
+
+// PortRange is a reservation of consecutive loopback ports.
+type PortRange struct {
+	BasePort int
+	locks    []net.Listener
+}
+
+// ReservePorts finds free ports for nodeCount nodes. No other call, in any
+// process, returns them until Release is called or this process exits.
+func ReservePorts(nodeCount int) (*PortRange, error) {
+	portCount := nodeCount * meshdirectory.PortsPerNode
+	blockCount := (portCount + portsPerBlock - 1) / portsPerBlock
+	for _, firstBlock := range rand.Perm(max(0, portBlockCount-blockCount+1)) {
+		ports := &PortRange{BasePort: firstBlockPort + firstBlock*portsPerBlock}
+		if ports.tryAcquire(firstBlock, blockCount) {
+			return ports, nil
+		}
+		ports.Release()
+	}
+	return nil, fmt.Errorf("found no %d consecutive free ports from %d to %d", portCount, firstBlockPort, firstLockPort-1)
+}
+
+func (r *PortRange) tryAcquire(firstBlock, blockCount int) bool {
+	for offset := range blockCount {
+		lock, err := openListener(formatLoopbackEndpoint(firstLockPort + firstBlock + offset))
+		if err != nil {
+			return false
+		}
+		r.locks = append(r.locks, lock)
+	}
+	for offset := range blockCount * portsPerBlock {
+		if checkEndpointFree(formatLoopbackEndpoint(r.BasePort+offset)) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// Release ends the reservation.
+func (r *PortRange) Release() {
+	for _, lock := range r.locks {
+		_ = lock.Close()
+	}
+	r.locks = nil
+}
+
+func formatLoopbackEndpoint(port int) string {
+	return net.JoinHostPort(meshdirectory.LoopbackHost, strconv.Itoa(port))
+}
+
+func openListener(endpoint string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(context.Background(), "tcp", endpoint)
+}
+
+// probeMutex excludes process starts during a port probe: a forked child would
+// keep the probe's socket bound until its exec.
+var probeMutex sync.RWMutex
+
+func checkEndpointFree(endpoint string) error {
+	probeMutex.Lock()
+	defer probeMutex.Unlock()
+	listener, err := openListener(endpoint)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}

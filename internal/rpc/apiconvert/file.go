@@ -1,0 +1,129 @@
+package apiconvert
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// ReadCertificate reads a Certificate, or a VerifyRequest that contains one.
+func ReadCertificate(path string) (*certificate.Certificate, error) {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	return document{path, content}.parseCertificate()
+}
+
+// ReadEvidence reads files that each hold a ListEvidenceResponse or a single
+// Evidence. It verifies no signature.
+func ReadEvidence(paths ...string) ([]*certificate.Evidence, error) {
+	var all []*certificate.Evidence
+	for _, path := range paths {
+		content, err := textfile.Read(path)
+		if err != nil {
+			return nil, err
+		}
+		proofs, err := document{path, content}.parseEvidence()
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, proofs...)
+	}
+	return all, nil
+}
+
+type document struct {
+	path    string
+	content []byte
+}
+
+func (d document) parseCertificate() (*certificate.Certificate, error) {
+	request := &qcmeshv1.VerifyRequest{Certificate: &qcmeshv1.Certificate{}}
+	message, prefix := proto.Message(request.Certificate), ""
+	if gjson.GetBytes(d.content, "certificate").Exists() {
+		message, prefix = request, "certificate."
+	}
+	if err := d.unmarshal(message); err != nil {
+		return nil, err
+	}
+	parsed, err := CertificateFromProto(request.Certificate)
+	if err != nil {
+		return nil, d.locateFieldError(prefix, err)
+	}
+	return parsed, nil
+}
+
+func (d document) parseEvidence() ([]*certificate.Evidence, error) {
+	_, proofs, err := d.parseEvidenceMessages()
+	return proofs, err
+}
+
+// parseEvidenceMessages also returns each proof as the file has it.
+func (d document) parseEvidenceMessages() ([]*qcmeshv1.Evidence, []*certificate.Evidence, error) {
+	list := &qcmeshv1.ListEvidenceResponse{Evidence: []*qcmeshv1.Evidence{{}}}
+	message, isList := proto.Message(list.Evidence[0]), gjson.GetBytes(d.content, "evidence").Exists()
+	if isList {
+		message = list
+	}
+	err := d.unmarshal(message)
+	if err != nil {
+		return nil, nil, err
+	}
+	proofs := make([]*certificate.Evidence, len(list.Evidence))
+	for index, element := range list.Evidence {
+		prefix := ""
+		if isList {
+			prefix = fmt.Sprintf("evidence[%d].", index)
+		}
+		if proofs[index], err = EvidenceFromProto(element); err != nil {
+			return nil, nil, d.locateFieldError(prefix, err)
+		}
+	}
+	return list.Evidence, proofs, nil
+}
+
+// positionPattern matches a protojson error, which has no structured position.
+var positionPattern = regexp.MustCompile(`(?s)^proto:.(.*?) ?\(line (\d+):\d+\):? ?(.*)$`)
+
+func (d document) unmarshal(message proto.Message) error {
+	trimmed := bytes.TrimRight(d.content, " \t\r\n")
+	if len(trimmed) == 0 {
+		return fmt.Errorf("%s:1: file is empty, expected a JSON object", d.path)
+	}
+	err := protojson.Unmarshal(d.content, message)
+	if err == nil {
+		return nil
+	}
+	if match := positionPattern.FindStringSubmatch(err.Error()); match != nil {
+		return fmt.Errorf("%s:%s: %.300s", d.path, match[2], strings.TrimPrefix(match[1]+": "+match[3], ": "))
+	}
+	return fmt.Errorf("%s:%d: %w", d.path, d.getLineNumber(len(trimmed)), err)
+}
+
+// locateFieldError adds a position to err, whose message starts with the path of
+// a field under prefix. A missing field gets the line of its enclosing object.
+func (d document) locateFieldError(prefix string, err error) error {
+	field, _, _ := strings.Cut(prefix+err.Error(), " ")
+	elements := strings.FieldsFunc(field, func(character rune) bool { return strings.ContainsRune(".[]", character) })
+	offset := bytes.IndexByte(d.content, '{')
+	for length := range len(elements) {
+		if value := gjson.GetBytes(d.content, strings.Join(elements[:length+1], ".")); value.Exists() {
+			offset = value.Index
+		}
+	}
+	return fmt.Errorf("%s:%d: %s%w", d.path, d.getLineNumber(offset), prefix, err)
+}
+
+func (d document) getLineNumber(offset int) int {
+	return 1 + bytes.Count(d.content[:offset], []byte("\n"))
+}
