@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 // NewCommand returns a command that runs on cpus, a list in the syntax of
@@ -67,11 +69,9 @@ func NewGroup(ctx context.Context, options ServerOptions) (*Group, context.Conte
 // StartServer starts server, and does not wait until it listens.
 func (g *Group) StartServer(server Server) error {
 	for _, address := range server.Addresses {
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
+		if err := supervisor.CheckEndpointFree(address); err != nil {
 			return err
 		}
-		listener.Close()
 	}
 	executable, err := os.Executable()
 	if err != nil {
@@ -82,14 +82,15 @@ func (g *Group) StartServer(server Server) error {
 	command.Env, command.Stderr = slices.Concat(server.Environment, os.Environ()), &log
 	// The data is disposable, and a graceful stop of etcd waits for a new leader.
 	command.Cancel = func() error { return command.Process.Kill() }
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	if err := command.Start(); err != nil {
+	command.SysProcAttr.Setpgid = true
+	child, err := supervisor.StartChild(command)
+	if err != nil {
 		return err
 	}
-	g.pids = append(g.pids, command.Process.Pid)
-	g.running.Go(func() {
-		_ = command.Wait() // any exit is a failure
-		g.cancel(fmt.Errorf("server on %v ended with %s; its log:\n%s", server.Addresses, command.ProcessState, &log))
+	g.pids = append(g.pids, child.PID())
+	g.running.Go(func() { // Any exit is a failure.
+		state := child.Wait()
+		g.cancel(fmt.Errorf("server on %v ended with %s; its log:\n%s", server.Addresses, state, &log))
 	})
 	return nil
 }

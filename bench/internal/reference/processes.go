@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/wilhaven/qcmesh/bench/internal/harness"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 )
 
 // RunReplicas runs one process per address until ctx ends or all have exited. It
@@ -32,13 +33,15 @@ func RunReplicas(ctx context.Context, addresses []string, options harness.Server
 		// Without asyncpreemptoff, the runtime would interrupt the loop 100 times a second.
 		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1"), os.Stderr
 		command.Cancel = func() error { return command.Process.Kill() } // also ends a paused replica
-		if err := command.Start(); err != nil {
+		child, err := supervisor.StartChild(command)
+		if err != nil {
 			return err
 		}
-		fmt.Fprintln(output, address, command.Process.Pid)
+		fmt.Fprintln(output, address, child.PID())
 		running.Go(func() {
-			if err := command.Wait(); replicaCtx.Err() == nil {
-				fmt.Fprintf(os.Stderr, "replica on %s ended: %v\n", address, err)
+			state := child.Wait()
+			if replicaCtx.Err() == nil {
+				fmt.Fprintf(os.Stderr, "replica on %s ended: %v\n", address, state)
 			}
 		})
 	}

@@ -51,7 +51,7 @@ func (r *PortRange) tryAcquire(firstBlock, blockCount int) bool {
 		r.locks = append(r.locks, lock)
 	}
 	for offset := range blockCount * portsPerBlock {
-		if checkEndpointFree(formatLoopbackEndpoint(r.BasePort+offset)) != nil {
+		if CheckEndpointFree(formatLoopbackEndpoint(r.BasePort+offset)) != nil {
 			return false
 		}
 	}
@@ -78,7 +78,8 @@ func openListener(endpoint string) (net.Listener, error) {
 // keep the probe's socket bound until its exec.
 var probeMutex sync.RWMutex
 
-func checkEndpointFree(endpoint string) error {
+// CheckEndpointFree returns an error if no server could listen on endpoint.
+func CheckEndpointFree(endpoint string) error {
 	probeMutex.Lock()
 	defer probeMutex.Unlock()
 	listener, err := openListener(endpoint)

@@ -10,12 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
@@ -23,7 +19,6 @@ import (
 )
 
 const (
-	stopTimeout           = 10 * time.Second
 	readinessPollInterval = 25 * time.Millisecond
 	maxDiagnosticBytes    = 1024
 )
@@ -32,11 +27,10 @@ var readinessClient = &http.Client{Transport: &http.Transport{DisableKeepAlives:
 
 // Process is one run of `qcmesh node`. It is safe for concurrent use.
 type Process struct {
+	*Child
 	ID       topology.NodeID
 	LogPath  string
-	command  *exec.Cmd
 	readyURL string
-	done     chan struct{}
 }
 
 // GetLogPath returns the file to which a supervised node's output is appended.
@@ -72,82 +66,11 @@ func StartCommand(command *exec.Cmd, id topology.NodeID, logPath, metricsEndpoin
 	defer logFile.Close()
 
 	command.Stdout, command.Stderr = logFile, logFile
-	// Nodes must not outlive a supervisor that receives SIGKILL.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	process := &Process{ID: id, LogPath: logPath, command: command, readyURL: "http://" + metricsEndpoint + "/readyz", done: make(chan struct{})}
-	probeMutex.RLock()
-	defer probeMutex.RUnlock()
-	started := make(chan error)
-	go func() {
-		// The parent-death signal follows the thread, which must outlive the child.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		defer close(process.done)
-		started <- command.Start()
-		_ = command.Wait() // The outcome is in command.ProcessState.
-	}()
-	if err := <-started; err != nil {
+	child, err := StartChild(command)
+	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", id, err)
 	}
-	return process, nil
-}
-
-// PID returns the operating system's process ID.
-func (p *Process) PID() int { return p.command.Process.Pid }
-
-// Done is closed once the process has exited.
-func (p *Process) Done() <-chan struct{} { return p.done }
-
-// HasExited reports whether the process has exited.
-func (p *Process) HasExited() bool {
-	select {
-	case <-p.done:
-		return true
-	default:
-		return false
-	}
-}
-
-// Wait blocks until the process has exited.
-func (p *Process) Wait() *os.ProcessState {
-	<-p.done
-	return p.command.ProcessState
-}
-
-// Signal sends signal, unless the process has exited.
-func (p *Process) Signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
-
-// Pause sends SIGSTOP and waits until every thread has stopped, or the process has
-// exited. No thread stops before one is scheduled to receive the signal.
-// A concurrent SIGCONT can make it block until the next stop or the exit.
-func (p *Process) Pause() {
-	if p.command.Process.Signal(syscall.SIGSTOP) != nil {
-		return // It was reaped, so its PID may belong to another child.
-	}
-	for {
-		// WNOWAIT leaves an exit status for the goroutine that reaps the process.
-		err := unix.Waitid(unix.P_PID, p.command.Process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
-		if !errors.Is(err, unix.EINTR) {
-			return
-		}
-	}
-}
-
-// Kill sends SIGKILL and waits for the exit.
-func (p *Process) Kill() {
-	p.Signal(syscall.SIGKILL)
-	<-p.done
-}
-
-// Stop sends SIGTERM, and SIGKILL after a timeout, and waits for the exit.
-func (p *Process) Stop() {
-	p.Signal(syscall.SIGTERM)
-	p.Signal(syscall.SIGCONT) // A paused process cannot handle SIGTERM.
-	select {
-	case <-p.done:
-	case <-time.After(stopTimeout):
-		p.Kill()
-	}
+	return &Process{Child: child, ID: id, LogPath: logPath, readyURL: "http://" + metricsEndpoint + "/readyz"}, nil
 }
 
 // WaitUntilReady blocks until the node has recovered. It fails if the process

@@ -81,7 +81,7 @@ func (s *Supervisor) checkPortsFree(id topology.NodeID) error {
 		return err
 	}
 	for _, endpoint := range []string{settings.Listen.API, settings.Listen.Peer, settings.Listen.Metrics} {
-		if err := checkEndpointFree(endpoint); err != nil {
+		if err := CheckEndpointFree(endpoint); err != nil {
 			return fmt.Errorf("start %s: %w", id, err)
 		}
 	}
