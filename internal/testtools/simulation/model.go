@@ -7,6 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/refweight"
 )
 
 // facts is a naive model of the registry, which shares no decision code with
@@ -37,15 +38,7 @@ func (f *facts) addUpdate(update *registry.Update) {
 
 // computeWeight returns the size of the largest subset without related signers.
 func (f *facts) computeWeight(candidates signerSet) int {
-	if candidates &^= f.accused; candidates == 0 {
-		return 0
-	}
-	first := candidates.First()
-	rest := candidates &^ bitset.Only(first)
-	if rest&f.related[first] == 0 {
-		return 1 + f.computeWeight(rest)
-	}
-	return max(f.computeWeight(rest), 1+f.computeWeight(rest&^f.related[first]))
+	return refweight.Compute(f.related[:], candidates&^f.accused)
 }
 
 // getThreshold returns 0 if key's committee epoch is not registered.
