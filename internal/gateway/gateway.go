@@ -1,6 +1,8 @@
 // Package gateway is a local sidecar that serves qcmesh.v1.VerifierService without
 // TLS, through the Go client. It gives services in other languages that client's
 // routing and failover. Whoever can connect to it acts with its TLS identity.
+//
+// It may import the client, node/api, and the layers up to rpc.
 package gateway
 
 import (

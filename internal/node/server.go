@@ -1,5 +1,9 @@
 // Package node is a verifier process: the event loop of package eventloop behind
 // the public API, the administrator's API and the metrics endpoint.
+//
+// The subdirectories hold what only a running verifier needs: its configuration, HTTP
+// API, event loop and rollback detection. They may import the layers up to rpc and the
+// public packages other than client, but nothing from operations or testtools.
 package node
 
 import (

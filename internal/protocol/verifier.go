@@ -10,6 +10,10 @@
 //
 // and runs an empty batch at v.GetNextTick(). Once v.Err() is not nil, the
 // verifier only redirects new requests and times out the open ones.
+//
+// The subdirectories hold the state machines, the client's included, and their messages.
+// They may import each other, base, model, storage, package certificate and the root of
+// signature. Packages wire, clientwire and collector import no storage engine.
 package protocol
 
 import (

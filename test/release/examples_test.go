@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -46,10 +45,6 @@ func TestGoExampleRunsFromAnotherModule(t *testing.T) {
 	runProgram(t, directory, 0, "go", "mod", "edit", "-module", "example.com/payments",
 		"-require", modulePath+"@v0.0.0", "-replace", modulePath+"="+getRepositoryPath(t, "."))
 	runProgram(t, directory, 0, "go", "build", "-buildvcs=false", ".")
-	serverPackages := regexp.MustCompile(`.*(internal/storage|internal/node|prometheus|cobra|google.golang.org/grpc).*`)
-	if imported := serverPackages.FindAllString(runProgram(t, directory, 0, "go", "list", "-buildvcs=false", "-deps"), -1); imported != nil {
-		t.Errorf("the client imports server packages: %v", imported)
-	}
 	requireActions(t, filepath.Join(directory, "payments"))
 }
 

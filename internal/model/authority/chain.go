@@ -109,7 +109,7 @@ func (a Anchor) buildLinkMessage(previous Chain, link Link) []byte {
 func (a Anchor) isChainAuthentic(chain, known Chain) bool {
 	for index := chain.countCommonLinks(known); index < len(chain); index++ {
 		key, link := a.getExtendingKey(chain[:index]), chain[index]
-		if !signature.Verify((*[32]byte)(&key), a.buildLinkMessage(chain[:index], link), (*[64]byte)(&link.Signature)) {
+		if !signature.Verify((*[32]byte)(&key), a.buildLinkMessage(chain[:index], link), &link.Signature) {
 			return false
 		}
 	}

@@ -160,7 +160,8 @@ func (a *Admin) listUpdatePaths() ([]string, error) {
 // appendIfCurrent is appendIfMissing for an update that no registry state vouches for. One of an
 // earlier generation may be from a stolen key, and a restore would sign it with the current one.
 func (a *Admin) appendIfCurrent(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) (isIgnored bool, err error) {
-	if authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) != nil {
+	isCurrent := authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) == nil
+	if !isCurrent {
 		return index.updateNames[hashUpdate(signed)] == "", nil
 	}
 	return false, a.appendIfMissing(index, logSize, partIndex, signed)
