@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -73,8 +74,20 @@ func Open(path string, owner host.Identity, logger *slog.Logger) (*File, error) 
 	return f, nil
 }
 
+// acquireLock retries for a moment, because the mapping of a killed process keeps the
+// lock until the kernel has released that memory, which can be after its exit.
+func (f *File) acquireLock() error {
+	const lockTimeout, retryInterval = 3 * time.Second, 10 * time.Millisecond
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(retryInterval) {
+		err := unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func (f *File) load(logger *slog.Logger) error {
-	if err := unix.Flock(int(f.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := f.acquireLock(); err != nil {
 		return fmt.Errorf("cannot lock it (%w); each node needs its own anchorPath", err)
 	}
 	content, err := io.ReadAll(io.LimitReader(f.file, fileSize+1))

@@ -34,6 +34,8 @@ type recovery struct {
 	// spareDeadline is set when an active owner first answers too late for a peer
 	// set. Until then, the repeated attempt waits for every owner.
 	spareDeadline time.Time
+	// peerReportsDeadline ends the wait of isAwaitingPeerReports.
+	peerReportsDeadline time.Time
 	attempt
 }
 
@@ -79,6 +81,9 @@ func (r *Replica) driveRecovery() {
 		h.Logger.Warn("the disk is stale", "disk", s.Progress, "observed", r.getObserved(h.ID))
 		s.KnownStale = true
 		r.saveState()
+	}
+	if s.KnownStale && a.peerReportsDeadline.IsZero() {
+		a.peerReportsDeadline = h.Now.Add(reconnectionQueryTimeout)
 	}
 	if r.isAttemptObsolete() {
 		r.startAttempt()
@@ -141,14 +146,16 @@ func (r *Replica) getActiveReservations() quorum.Slots {
 // copy, such as that of a refilled disk, whose whole log must be compared.
 func (r *Replica) choosePeerSet() (peers quorum.Slots, requiredCount int, ok bool) {
 	layout, a := r.host.Layout, &r.recovery
-	if active := r.getActiveReservations(); active.Count() >= layout.RecoveryQuorum() {
-		return active, layout.RecoveryQuorum(), a.tally.GetValid() == r.getOtherOwners() || r.host.IsDue(a.spareDeadline)
+	resumed := r.getResumedPeers()
+	if active := r.getActiveReservations() &^ resumed; active.Count() >= layout.RecoveryQuorum() {
+		hasEveryAnswer := a.tally.GetValid() == r.getOtherOwners() || r.host.IsDue(a.spareDeadline)
+		return active, layout.RecoveryQuorum(), hasEveryAnswer && !r.isAwaitingPeerReports()
 	}
 	// Cold start: a write is on W disks, so it survives unless W are stale.
 	_, _, lacksWitnesses := r.findMissingWitnesses()
 	isRestoring := a.restoreID > 0
 	return r.getOtherOwners(), layout.Replicas - 1, a.tally.GetValid() == r.getOtherOwners() &&
-		!lacksWitnesses && (isRestoring || r.getKnownStale().Count() < layout.Majority())
+		!lacksWitnesses && resumed == 0 && (isRestoring || r.getKnownStale().Count() < layout.Majority())
 }
 
 func (r *Replica) getKnownStale() quorum.Slots {
@@ -213,13 +220,17 @@ func (r *Replica) raiseIncarnation(element *quorum.Incarnation, incarnation quor
 
 func (r *Replica) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 	r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)
+	progress := r.state.Progress
+	if r.host.Active {
+		progress.Position = r.reporter.reportedEnd
+	}
 	r.host.SendWhenDurable(getAddressedPeer(from), &wire.ReserveReply{
 		ID:           m.ID,
 		Incarnation:  r.recovery.incarnation,
 		State:        r.state.GroupState,
 		Active:       r.host.Active,
 		KnownStale:   r.state.KnownStale,
-		DiskProgress: r.state.Progress,
+		DiskProgress: progress,
 	})
 }
 
@@ -295,6 +306,8 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	case missing != 0:
 		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
 			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress()), false
+	case r.getResumedPeers() != 0:
+		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them", false
 	case lacksWitnesses:
 		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^answered)), false
 	}

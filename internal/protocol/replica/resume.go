@@ -88,6 +88,26 @@ func (r *Replica) sendResumeQueries() {
 	}
 }
 
+// isAwaitingPeerReports keeps a stale node from recovering before its witnesses could
+// show that its active peers were resumed with it. Witnesses that are down delay it only briefly.
+func (r *Replica) isAwaitingPeerReports() bool {
+	_, _, lacksWitnesses := r.findMissingWitnesses()
+	return r.state.KnownStale && lacksWitnesses && !r.host.IsDue(r.recovery.peerReportsDeadline)
+}
+
+// getResumedPeers returns the active peers that remember less than they have reported.
+// They have not noticed their snapshots yet, and must not be copied. A peer whose report
+// merely overtook its reply leaves the set with its next reply.
+func (r *Replica) getResumedPeers() (resumed quorum.Slots) {
+	h := r.host
+	for slot := range r.getActiveReservations().All() {
+		if r.recovery.reservations[slot].DiskProgress.IsBefore(r.getObserved(h.Layout.Owner(h.Group, slot))) {
+			resumed |= bitset.Only(slot)
+		}
+	}
+	return resumed
+}
+
 func (r *Replica) sendObservationsToPeers() {
 	for slot := range r.getOtherOwners().All() {
 		r.sendObservations(r.host.GetOwner(r.host.Group, slot), 0)

@@ -78,7 +78,8 @@ type ReserveReply struct {
 	Incarnation quorum.Incarnation
 	State       GroupState
 	Active      bool
-	// KnownStale and DiskProgress matter only if the sender is not active.
+	// KnownStale matters only if the sender is not active. If it is active,
+	// DiskProgress is its last report.
 	KnownStale   bool
 	DiskProgress Progress
 }

@@ -305,7 +305,7 @@ func TestResumedGroupHoldsUntilRestore(t *testing.T) {
 					}
 				}
 				s.decideAll(x)
-				s.runFor(witnessDelay)
+				s.runFor(witnessDelay + s.drawDuration(witnessDelay))
 				s.takeIdleSnapshots(owners...)
 				for _, snapshot := range snapshots {
 					snapshot.resumeProcess(noLocalEvidence)
