@@ -10,6 +10,18 @@ groups:
         annotations:
           summary: A signer was quarantined in the last hour. Follow docs/equivocation.md.
 
+      - alert: QcmeshQuorumLost
+        expr: sum by (job) (increase(qcmesh_verdicts_total{reason="quorum_lost"}[1h]) + ignoring (verdict) increase(qcmesh_votes_total{reason="quorum_lost"}[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A release that may have been paid was refused in the last hour. Run qcmesh evidence exposure --all --quorum-lost.
+
+      - alert: QcmeshCommitteeDisabled
+        expr: max by (job) (qcmesh_committee_epochs_disabled) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} unsealed committee epochs cannot reach their thresholds. qcmesh committee names them."
+
       - alert: QcmeshEvidenceStuckPending
         expr: max by (job) (qcmesh_evidence_pending) > 0
         for: 1m

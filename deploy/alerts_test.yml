@@ -84,3 +84,22 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="QcmeshNoTargets"}', value: 1}
+
+  - name: a lost quorum alerts for an hour, and a disabled epoch until it is sealed
+    interval: 1m
+    input_series:
+      - {series: 'qcmesh_verdicts_total{job="qcmesh", node="node-0", verdict="refuse", reason="quorum_lost"}', values: 0x9 1x80}
+      - {series: 'qcmesh_votes_total{job="qcmesh", node="node-0", reason="quorum_lost"}', values: 0x90}
+      - {series: 'qcmesh_committee_epochs_disabled{job="qcmesh", node="node-0"}', values: 0x9 1x9 0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled", alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled", alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="QcmeshCommitteeDisabled"}', value: 1}
+          - {labels: '{alertname="QcmeshQuorumLost"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled", alertstate="firing"})
+        eval_time: 80m
+        exp_samples: []

@@ -63,8 +63,8 @@ func (s *server) newMetricsHandler() http.Handler {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, &committeeCollector{server: s},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	probe := func(needsReady bool) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
@@ -97,6 +97,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
+	build := prometheus.NewDesc("qcmesh_build_info", "Always 1. The labels describe the binary.", []string{"version", "peer_protocol"}, nil)
+	metrics <- prometheus.MustNewConstMetric(build, prometheus.GaugeValue, 1, status.Version, status.PeerProtocol)
 	verdicts := prometheus.NewDesc("qcmesh_verdicts_total", "Answers given as coordinator.", []string{"verdict", "reason"}, nil)
 	votes := prometheus.NewDesc("qcmesh_votes_total", "Votes and abstentions given as one owner. A vote is not a verdict.", []string{"reason"}, nil)
 	for reason, verdict := range verdictByReason {

@@ -22,7 +22,7 @@ func isWellFormed(vote *clientwire.Vote, signatureCount int) bool {
 	case certificate.VerdictAccept:
 		return vote.Reason == certificate.ReasonQuorumMet
 	case certificate.VerdictRefuse:
-		return vote.Reason == certificate.ReasonBelowThreshold || vote.Reason == certificate.ReasonSealed
+		return vote.Reason == certificate.ReasonBelowThreshold || vote.Reason == certificate.ReasonQuorumLost || vote.Reason == certificate.ReasonSealed
 	}
 	return vote.Verdict == certificate.VerdictHold && vote.Reason == certificate.ReasonEvidencePending
 }

@@ -155,6 +155,10 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 	if decision.Verdict == certificate.VerdictRefuse {
 		o.vote.Marks, o.vote.HistoryIncomplete = marks, o.epoch.MayLackHistory(o.Certificate.Round)
 	}
+	// The collector derives this from the marks too. The owner's metrics need it here.
+	if decision.Reason == certificate.ReasonBelowThreshold && slices.Contains(marks, o.Certificate.HeadDigest) {
+		o.vote.Reason = certificate.ReasonQuorumLost
+	}
 	for position := range *signers {
 		switch (*signers)[position].Status {
 		case certificate.SignerStatusCounted:

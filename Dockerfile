@@ -1,0 +1,13 @@
+# docs/deployment.md shows how to run a node or a gateway from this image.
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -ldflags='-s -w' -o /qcmesh ./cmd/qcmesh
+
+# The binary is static, and trusts only the mesh's own CA, so the image needs nothing else.
+FROM scratch
+COPY --from=build /qcmesh /qcmesh
+USER 65532:65532
+ENTRYPOINT ["/qcmesh"]

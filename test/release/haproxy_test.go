@@ -1,0 +1,56 @@
+package release
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
+	t.Parallel()
+	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
+	committee, listener := mesh.RegisterCommittee("eur"), listenOnLoopback(t)
+	defer listener.Close()
+	socket, err := listener.File()
+	meshtest.RequireNoError(t, err)
+	defer socket.Close()
+	runScript(t, directory, buildPipeline(t, mesh, "deployment.md", "servers.cfg"), "jq", "haproxy")
+	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-n", "100", "-f", getRepositoryPath(t, "deploy/haproxy.cfg"), "-f", "servers.cfg")
+
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
+	meshtest.RequireNoError(t, err)
+	// Each call has a connection of its own, so the calls reach every verifier.
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS, ForceAttemptHTTP2: true, DisableKeepAlives: true}}
+	var round uint64
+	requireAcceptances := func(expectedNodeCount int) {
+		t.Helper()
+		for _, protocol := range []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()} {
+			service, hasAnswered := qcmeshv1connect.NewVerifierServiceClient(httpClient, "https://"+listener.Addr().String(), protocol), map[string]bool{}
+			meshtest.WaitUntil(t, func() error {
+				round++
+				response, err := service.Verify(t.Context(), &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(meshtest.SignFirst(committee, round))})
+				meshtest.RequireNoError(t, err)
+				status, err := service.GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
+				meshtest.RequireNoError(t, err)
+				hasAnswered[status.NodeId] = true
+				if response.Verdict != qcmeshv1.Verdict_VERDICT_ACCEPT || len(hasAnswered) != expectedNodeCount {
+					return fmt.Errorf("verdict is %s and %d nodes answered, expected an acceptance and %d", response.Verdict, len(hasAnswered), expectedNodeCount)
+				}
+				return nil
+			})
+		}
+	}
+	requireAcceptances(5)
+	mesh.KillNodes(0, 1)
+	requireAcceptances(3)
+}
