@@ -49,6 +49,9 @@ was 2.6 to 5.4 ms in 43 of 45 runs. No call failed, and the node had at most 78 
 described below saw the node go without polling for up to 12 ms (scrapes), 20 ms (rejections), 6 ms (votes) and 37 ms (stalled bodies), in its last 25 gaps of
 one run each. So the harness is probably most of the tail, except with stalled bodies. The flood should move to other cores before anything is tuned.
 
+Floods of 9 s, on a machine with a load average of 103, took the node to 258 MiB with stalled bodies and 287 MiB with responses without a window. The
+bystander's p99 was 139 and 121 ms against 9, so those two tails are not only a matter of the flood's start. Collections that scan thousands of stacks are a suspect.
+
 ## Background work
 
 A refill of 30,000 records stalled its *sources* a few seconds later. The development machine had a load average of 100, where latencies say
