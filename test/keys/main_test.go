@@ -106,3 +106,8 @@ func readFile(t *testing.T, path string) []byte {
 	meshtest.RequireNoError(t, err)
 	return content
 }
+
+func writeFile(t *testing.T, path string, content []byte) {
+	t.Helper()
+	meshtest.RequireNoError(t, os.WriteFile(path, content, 0o600))
+}
