@@ -2,6 +2,7 @@ package node
 
 import (
 	"container/list"
+	"crypto/x509"
 	"fmt"
 	"hash/maphash"
 	"net"
@@ -44,6 +45,8 @@ type trackedConnection struct {
 	conn    net.Conn
 	account *admission.Account
 	maxIdle int
+	// leaf is nil for a connection without an identity.
+	leaf *x509.Certificate
 	// close must not wait for the other end.
 	close func()
 	// idleElement is nil while the connection has open requests.

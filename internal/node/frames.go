@@ -56,7 +56,7 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	}
 	framed.conn.SetLimits(framed)
 	// After a refusal, Serve finds the connection closed and finishes it.
-	s.connections.addConnection(&trackedConnection{conn: conn, account: framed.account, maxIdle: maxIdlePerIdentity, close: framed.conn.Close})
+	s.connections.addConnection(&trackedConnection{conn: conn, leaf: state.PeerCertificates[0], account: framed.account, maxIdle: maxIdlePerIdentity, close: framed.conn.Close})
 	s.clientConnectionCount.Add(1)
 	if state.NegotiatedProtocol == clientwire.VoteProtocol {
 		framed.conn.Serve(ctx, conn, voteSession{framed})

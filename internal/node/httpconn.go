@@ -86,7 +86,7 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 		abort()
 		return nil
 	}
-	if !s.connections.addConnection(&trackedConnection{conn: admitted, account: account, maxIdle: maxIdlePerIdentity, close: abort}) {
+	if !s.connections.addConnection(&trackedConnection{conn: admitted, leaf: leaf, account: account, maxIdle: maxIdlePerIdentity, close: abort}) {
 		account.Release(admission.Memory, admitted.memoryBytes)
 		return nil
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"slices"
 	"time"
@@ -41,12 +40,6 @@ func (t *connectionTable) listUntrusted(trust *identity.Trust) []*trackedConnect
 	}
 	t.mutex.Unlock()
 	return slices.DeleteFunc(all, func(tracked *trackedConnection) bool {
-		switch conn := tracked.conn.(type) {
-		case *httpConnection:
-			return trust.CheckMember(conn.credential.leaf, "") == nil
-		case *tls.Conn:
-			return trust.CheckMember(conn.ConnectionState().PeerCertificates[0], "") == nil
-		}
-		return true
+		return tracked.leaf == nil || trust.CheckMember(tracked.leaf, "") == nil
 	})
 }
