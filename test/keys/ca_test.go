@@ -14,8 +14,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/receipt"
@@ -58,7 +59,7 @@ func requestStatus(endpoint string, config *tls.Config) error {
 
 func requireBalancerHost(t *testing.T, mesh *meshtest.Mesh, node topology.NodeID) {
 	t.Helper()
-	config := loadClientConfig(t, deployment.GetClientDirectory(mesh.Directory))
+	config := loadClientConfig(t, meshdirectory.GetClientDirectory(mesh.Directory))
 	config.TLS.ServerName = balancerHost
 	meshtest.RequireNoError(t, requestStatus(config.Endpoints[node], config.TLS))
 }
@@ -85,7 +86,7 @@ func TestLostCAKeyIsReplacedUnderLoad(t *testing.T) {
 	meshtest.RequireNoError(t, os.Remove(getAdminPath(mesh, "ca-key.pem")))
 	mesh.RunCommand(exitError, "identity", "renew").RequireText("qcmesh ca add")
 	mesh.RunCommand(exitError, "ca", "activate").RequireText("qcmesh ca add")
-	remotePath := filepath.Join(deployment.GetNodeDirectory(mesh.Directory, 9), "ca.pem")
+	remotePath := filepath.Join(config.GetNodeDirectory(mesh.Directory, 9), "ca.pem")
 	oldTrust := readFile(t, remotePath)
 	mesh.RunCommand(exitSuccess, "ca", "add")
 	meshtest.RequireNoError(t, os.WriteFile(remotePath, oldTrust, 0o600)) // as on a host that the file has not reached
@@ -106,7 +107,7 @@ func TestLostCAKeyIsReplacedUnderLoad(t *testing.T) {
 			t.Fatal("a connection of the retired CA is still open")
 		}
 	}
-	oldConfig.TLS.RootCAs = loadClientConfig(t, deployment.GetClientDirectory(mesh.Directory)).TLS.RootCAs
+	oldConfig.TLS.RootCAs = loadClientConfig(t, meshdirectory.GetClientDirectory(mesh.Directory)).TLS.RootCAs
 	if requestStatus(oldConfig.Endpoints[0], oldConfig.TLS) == nil {
 		t.Fatal("a certificate of the retired CA is still accepted")
 	}
@@ -171,7 +172,7 @@ func TestExternalCATakesOverUnderLoad(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "identity", "request", "--extra-host", balancerHost, "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "request count", len(result.Requests), 7)
 
-	first, second := deployment.GetNodeDirectory(mesh.Directory, 0), deployment.GetNodeDirectory(mesh.Directory, 1)
+	first, second := config.GetNodeDirectory(mesh.Directory, 0), config.GetNodeDirectory(mesh.Directory, 1)
 	mesh.RunCommand(exitError, "identity", "install", company.sign("issuing", second, "copy"), first).RequireText("another public key")
 	mesh.RunCommand(exitError, "identity", "install", company.sign("issuing", first, "none"), first).RequireText("lacks the subject alternative name")
 	mesh.RunCommand(exitError, "identity", "install", company.sign("other", first, "copy"), first).RequireText("direct issuer")
@@ -190,7 +191,7 @@ func TestExternalCATakesOverUnderLoad(t *testing.T) {
 	mesh.KillNodes(2)
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-2")
 	mesh.RunCommand(exitError, "node", "--id", "node-2").RequireText("identity install")
-	install(deployment.GetNodeDirectory(mesh.Directory, 2))
+	install(config.GetNodeDirectory(mesh.Directory, 2))
 	mesh.StartNodes(2)
 	requireBalancerHost(t, mesh, 2)
 	bankDirectory := t.TempDir()

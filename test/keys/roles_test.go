@@ -9,7 +9,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/operations/deployment"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -17,7 +18,7 @@ import (
 // issueReader returns a mesh directory whose only content is the named identity.
 func issueReader(t *testing.T, mesh *meshtest.Mesh, name string) string {
 	directory := t.TempDir()
-	mesh.RunCommand(exitSuccess, "identity", "issue", name, "--output", deployment.GetClientDirectory(directory))
+	mesh.RunCommand(exitSuccess, "identity", "issue", name, "--output", meshdirectory.GetClientDirectory(directory))
 	return directory
 }
 
@@ -47,7 +48,7 @@ func TestAuditorAndAdministratorReadWithoutTheAdminDirectory(t *testing.T) {
 func TestAuditorChangesNothing(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	config, signed := loadClientConfig(t, deployment.GetClientDirectory(issueReader(t, mesh, "auditor/risk"))), meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
+	config, signed := loadClientConfig(t, meshdirectory.GetClientDirectory(issueReader(t, mesh, "auditor/risk"))), meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
 	for _, config.Coordinated = range []bool{false, true} {
 		auditor, err := client.New(config)
 		meshtest.RequireNoError(t, err)
@@ -73,9 +74,9 @@ func TestAuditorChangesNothing(t *testing.T) {
 func TestClientOfTheFirstReleaseWithAnAuditorsNameStaysAClient(t *testing.T) {
 	t.Parallel()
 	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
-	clientDirectory, committee := deployment.GetClientDirectory(directory), mesh.RegisterCommittee("eur")
+	clientDirectory, committee := meshdirectory.GetClientDirectory(directory), mesh.RegisterCommittee("eur")
 	meshtest.RequireNoError(t, mesh.OpenAdmin().CA().Issue(clientDirectory, identity.Identity{Role: identity.RoleClient, Name: "auditor/old"}))
-	writeFile(t, filepath.Join(clientDirectory, "config.json"), readFile(t, filepath.Join(deployment.GetClientDirectory(mesh.Directory), "config.json")))
+	writeFile(t, filepath.Join(clientDirectory, "config.json"), readFile(t, filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), "config.json")))
 	mesh.RunCommand(exitSuccess, "identity", "renew", clientDirectory)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 	meshtest.RunCommand(t, exitSuccess, append(recordArguments, "--directory", directory)...).RequireText("another client")
@@ -92,7 +93,7 @@ func TestCompromisedVerifierIsReplaced(t *testing.T) {
 	running, committee := startLoad(t, mesh), mesh.RegisterCommittee("eur")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 	for _, name := range []string{"ca.pem", "cert.pem", "key.pem"} {
-		writeFile(t, filepath.Join(stolenDirectory, name), readFile(t, filepath.Join(deployment.GetNodeDirectory(mesh.Directory, 2), name)))
+		writeFile(t, filepath.Join(stolenDirectory, name), readFile(t, filepath.Join(config.GetNodeDirectory(mesh.Directory, 2), name)))
 	}
 	stolen, err := identity.LoadCredentials(stolenDirectory)
 	meshtest.RequireNoError(t, err)
