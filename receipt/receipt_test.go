@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
@@ -91,9 +92,9 @@ func TestAuditorCanStateTheGroupSizeAndTheMesh(t *testing.T) {
 	checker.Replicas, checker.Mesh = 3, "local"
 	meshtest.RequireNoError(t, checker.Check(small))
 	checker.Replicas = 7
-	requireError(t, checker.Check(newDraft(issuer, 5, 0, 1, 2).signVotes(t)), "replicas is 5, expected 7")
+	require.ErrorContains(t, checker.Check(newDraft(issuer, 5, 0, 1, 2).signVotes(t)), "replicas is 5, expected 7")
 	checker.Mesh = "production"
-	requireError(t, checker.Check(small), `mesh is "local", expected "production"`)
+	require.ErrorContains(t, checker.Check(small), `mesh is "local", expected "production"`)
 }
 
 func TestCachedCertificateStillExpires(t *testing.T) {
@@ -101,7 +102,7 @@ func TestCachedCertificateStillExpires(t *testing.T) {
 	signed, checker := newDraft(issuer, 5, 0, 1, 2).signVotes(t), loadChecker(t, caPath)
 	meshtest.RequireNoError(t, checker.Check(signed))
 	signed.Votes[0].Time = signed.Votes[0].Time.Add(2 * ca.DefaultValidity)
-	requireError(t, checker.Check(signed), "the certificate is valid from")
+	require.ErrorContains(t, checker.Check(signed), "the certificate is valid from")
 }
 
 func TestWrongFilesGiveErrorsThatNameTheCause(t *testing.T) {
@@ -109,7 +110,7 @@ func TestWrongFilesGiveErrorsThatNameTheCause(t *testing.T) {
 	directory := t.TempDir()
 	meshtest.RequireNoError(t, issuer.Issue(directory, identity.FromName("node-0")))
 	_, err := receipt.LoadChecker(filepath.Join(directory, "cert.pem"))
-	requireError(t, err, `"node-0" is not a CA's`)
+	require.ErrorContains(t, err, `"node-0" is not a CA's`)
 	for content, expectedError := range map[string]string{
 		"":                              "file is empty",
 		`{"version": 2, "proof": true}`: "version is 2",
@@ -117,13 +118,6 @@ func TestWrongFilesGiveErrorsThatNameTheCause(t *testing.T) {
 		`{"version": 1, "mesh": "a"}`:   "genesisHash has 0 bytes",
 	} {
 		_, err := receipt.Unmarshal([]byte(content))
-		requireError(t, err, expectedError)
-	}
-}
-
-func requireError(t *testing.T, err error, fragment string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), fragment) {
-		t.Fatalf("error is %v, expected %q", err, fragment)
+		require.ErrorContains(t, err, expectedError)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // collectThrough follows the descriptor, as an event loop does, until end is durable or the store fails.
@@ -31,7 +33,7 @@ func openWithCommitter(t *testing.T, fileSystem FS) (string, *testStore, *Commit
 	directory := t.TempDir()
 	store := openStore(t, directory, fileSystem, &mediumLimits)
 	committer, err := store.NewCommitter()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory, store, committer
 }
 
@@ -51,8 +53,8 @@ func TestCommitterMakesEveryPutDurable(t *testing.T) {
 				if step%100 == 50 {
 					load.pruneThrough(store, Key{Round: step})
 				}
-				requireNoError(t, collectThrough(t, committer, end))
-				requireEqual(t, "the reported end is durable", store.getDurable() >= end, true)
+				require.NoError(t, collectThrough(t, committer, end))
+				require.Equal(t, "the reported end is durable", store.getDurable() >= end, true)
 			}
 			load.putValue(store, Key{Space: 9}, 10)
 			committer.Submit() // Close must finish this commit.
@@ -77,18 +79,18 @@ func TestCommitterWritesFramesWithoutTheWriterGoroutine(t *testing.T) {
 		committer.Submit()
 		committer.backoffEnd = time.Time{} // A busy machine can delay a submission.
 		if round == 3 {
-			requireEqual(t, "OnDurable calls", len(store.reported), 0)
+			require.Equal(t, "OnDurable calls", len(store.reported), 0)
 			// As after a write that the kernel canceled.
 			_, _ = committer.writes.TakeResult()
 			_, err := store.writer.journal.file.WriteAt(padding, store.writer.frameOffset)
-			requireNoError(t, errors.Join(err, store.writer.journal.file.Sync()))
+			require.NoError(t, errors.Join(err, store.writer.journal.file.Sync()))
 			committer.finishCommit(0, nil)
 		}
-		requireNoError(t, collectThrough(t, committer, end))
+		require.NoError(t, collectThrough(t, committer, end))
 	}
 	load.durableCount = len(load.puts)
 	crashed := filepath.Join(t.TempDir(), "data")
-	requireNoError(t, os.CopyFS(crashed, os.DirFS(directory)))
+	require.NoError(t, os.CopyFS(crashed, os.DirFS(directory)))
 	recovered := openStore(t, crashed, nil, &mediumLimits)
 	defer recovered.closeStore()
 	load.verifyPrefix(recovered)
@@ -100,8 +102,8 @@ func TestCommitterLeavesCommitsToTheWriterGoroutineAfterASlowSubmission(t *testi
 	committer.recordSubmitDuration(time.Minute)
 	end := store.Put(Key{}, 1, []byte("value"))
 	committer.Submit()
-	requireEqual(t, "the kernel has a write of the Committer", committer.IsInFlight(), false)
-	requireNoError(t, collectThrough(t, committer, end))
+	require.Equal(t, "the kernel has a write of the Committer", committer.IsInFlight(), false)
+	require.NoError(t, collectThrough(t, committer, end))
 }
 
 func TestCommitterReportsAFailedWrite(t *testing.T) {
@@ -111,12 +113,12 @@ func TestCommitterReportsAFailedWrite(t *testing.T) {
 		t.Skip("asynchronous I/O is unavailable")
 	}
 	readOnly, err := os.Open(filepath.Join(directory, store.writer.journal.getName()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer readOnly.Close()
 	committer.direct = &directFile{file: readOnly, pending: make([]byte, 0, maxDirectSize)}
 	end := store.Put(Key{}, 1, []byte("value"))
 	committer.Submit()
-	requireEqual(t, "Collect reports EBADF", errors.Is(collectThrough(t, committer, end), syscall.EBADF), true)
+	require.Equal(t, "Collect reports EBADF", errors.Is(collectThrough(t, committer, end), syscall.EBADF), true)
 	durable, _ := committer.Collect()
-	requireEqual(t, "durable end", durable, 0)
+	require.Equal(t, "durable end", durable, 0)
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func flipByte(fileSystem *memoryFS, name string, offset int) {
@@ -36,7 +38,7 @@ func TestZeroedSector(t *testing.T) {
 			// Three batches of two records, each of which fills one sector.
 			for round := range uint64(6) {
 				if store.Put(Key{Round: round}, round, make([]byte, sectorSize-headerSize)); round%2 == 1 {
-					requireNoError(t, store.commitAndWait())
+					require.NoError(t, store.commitAndWait())
 				}
 			}
 			crashed := fileSystem.simulateCrash(1)
@@ -50,11 +52,11 @@ func TestZeroedSector(t *testing.T) {
 
 			store = openMemoryStore(t, fileSystem)
 			defer store.closeStore()
-			requireEqual(t, "origin", store.GetOrigin(), scenario.expectedOrigin)
+			require.Equal(t, "origin", store.GetOrigin(), scenario.expectedOrigin)
 			for round := range 6 {
 				_, found, err := store.GetFingerprint(Key{Round: uint64(round)})
-				requireNoError(t, err)
-				requireEqual(t, "found", found, round < lost || round > lost && scenario.expectedOrigin == OriginSalvaged)
+				require.NoError(t, err)
+				require.Equal(t, "found", found, round < lost || round > lost && scenario.expectedOrigin == OriginSalvaged)
 			}
 		})
 	}
@@ -64,12 +66,12 @@ func TestZeroedSector(t *testing.T) {
 func buildClosedStore(t testing.TB, batchCount int) (*memoryFS, *workload, []Summary) {
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
 	store := openMemoryStore(t, fileSystem)
-	requireNoError(t, load.writeBatches(store, batchCount, 10))
-	requireNoError(t, store.sealLog())
-	requireNoError(t, load.writeBatches(store, 2, 2))
+	require.NoError(t, load.writeBatches(store, batchCount, 10))
+	require.NoError(t, store.sealLog())
+	require.NoError(t, load.writeBatches(store, 2, 2))
 	summaries, err := store.scanRange(0, store.GetEnd(), 100)
-	requireNoError(t, err)
-	requireEqual(t, "summary count", len(summaries), len(load.puts))
+	require.NoError(t, err)
+	require.Equal(t, "summary count", len(summaries), len(load.puts))
 	store.closeStore()
 	return fileSystem, load, summaries
 }
@@ -108,7 +110,7 @@ func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
 				}
 				atRunTimeCount++
 				store = openMemoryStore(t, fileSystem)
-				requireEqual(t, "origin after ErrCorrupt", store.GetOrigin(), OriginSalvaged)
+				require.Equal(t, "origin after ErrCorrupt", store.GetOrigin(), OriginSalvaged)
 			}
 			expected := slices.DeleteFunc(slices.Clone(summaries), func(s Summary) bool {
 				position, size := damaged.base+Position(offset), headerSize+len(load.puts[s.Fingerprint-1].value)
@@ -118,7 +120,7 @@ func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
 			store.closeStore()
 		}
 	}
-	requireEqual(t, "damage was found both by Open and at run time", atOpenCount > 0 && atRunTimeCount > 0, true)
+	require.Equal(t, "damage was found both by Open and at run time", atOpenCount > 0 && atRunTimeCount > 0, true)
 }
 
 func TestScrubberReportsDamageThatNobodyReads(t *testing.T) {
@@ -165,7 +167,7 @@ func TestOpenDetectsAnyDamageInASmallStore(t *testing.T) {
 func verifySurvivors(t *testing.T, store *testStore, load *workload, expected []Summary) {
 	t.Helper()
 	actual, err := store.scanRange(0, store.GetEnd(), 9)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("scan returns %v, expected %v", actual, expected)
 	}
@@ -175,8 +177,8 @@ func verifySurvivors(t *testing.T, store *testStore, load *workload, expected []
 	}
 	for key, fingerprint := range latest {
 		value, err := store.Get(key)
-		requireNoError(t, err)
-		requireEqual(t, "value", string(value), string(load.puts[fingerprint-1].value))
+		require.NoError(t, err)
+		require.Equal(t, "value", string(value), string(load.puts[fingerprint-1].value))
 	}
 }
 
@@ -188,14 +190,14 @@ func TestMissingOrTruncatedFileIsSalvaged(t *testing.T) {
 			lost, isSegment := parseSegmentName(name)
 			lost.end += Position(len(bytes.TrimRight(fileSystem.getFile(name), "\x00")))
 			if fileSystem.setFile(name, nil); isRemoved {
-				requireNoError(t, fileSystem.Remove(name))
+				require.NoError(t, fileSystem.Remove(name))
 			}
 			store := openMemoryStore(t, fileSystem)
-			requireEqual(t, "origin without "+name, store.GetOrigin(), OriginSalvaged)
+			require.Equal(t, "origin without "+name, store.GetOrigin(), OriginSalvaged)
 			verifySurvivors(t, store, load, slices.DeleteFunc(slices.Clone(summaries), func(s Summary) bool {
 				return isSegment && lost.base <= s.Position && s.Position < lost.end
 			}))
-			requireEqual(t, "the end is above every earlier position", store.GetEnd() > summaries[len(summaries)-1].Position, true)
+			require.Equal(t, "the end is above every earlier position", store.GetEnd() > summaries[len(summaries)-1].Position, true)
 			store.closeStore()
 		}
 	}
@@ -206,7 +208,7 @@ func TestCrashDuringSalvage(t *testing.T) {
 	flipByte(fileSystem, manifestName, len(manifestMagic))
 	for _, image := range collectCrashImages(fileSystem, load, func() {
 		store := openMemoryStore(t, fileSystem)
-		requireNoError(t, load.writeBatches(store, 3, 5))
+		require.NoError(t, load.writeBatches(store, 3, 5))
 		store.closeStore()
 	}) {
 		verifyCrashImage(t, image, OriginSalvaged)
@@ -221,7 +223,7 @@ func TestOldManifestDoesNotDeleteNewerSegments(t *testing.T) {
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
 	oldManifest := fileSystem.getFile(manifestName)
 	store := openMemoryStore(t, fileSystem)
-	requireNoError(t, load.writeBatches(store, 20, 10))
+	require.NoError(t, load.writeBatches(store, 20, 10))
 	store.closeStore()
 	fileSystem.setFile(manifestName, oldManifest)
 	verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged)
@@ -237,33 +239,33 @@ func TestNewerFormatVersionIsAnError(t *testing.T) {
 	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 4") {
 		t.Fatalf("error = %v, expected one that names version 4", err)
 	}
-	requireEqual(t, "attempted file changes", *failedCount, 0)
+	require.Equal(t, "attempted file changes", *failedCount, 0)
 }
 
 // Files are copied one at a time in a random order, with writes, merges and pruning in between.
 func TestCopyOfRunningStoreOpens(t *testing.T) {
 	t.Parallel()
 	source, load := t.TempDir(), newWorkload(1, 200)
-	requireNoError(t, Format(source))
+	require.NoError(t, Format(source))
 	store := openStore(t, source, nil, &smallLimits)
 	defer store.closeStore()
 	for copyIndex := range uint64(8) {
-		requireNoError(t, load.writeBatches(store, 2, 20))
+		require.NoError(t, load.writeBatches(store, 2, 20))
 		load.pruneThrough(store, Key{Round: 20 * copyIndex})
 		target, durableCount := t.TempDir(), load.durableCount
 		names, err := OSFS{}.ListDirectory(source)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, index := range load.random.Perm(len(names)) {
 			if data, err := os.ReadFile(filepath.Join(source, names[index])); !errors.Is(err, fs.ErrNotExist) {
-				requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(target, names[index]), data, 0o600)))
+				require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(target, names[index]), data, 0o600)))
 			}
-			requireNoError(t, load.writeBatches(store, int(copyIndex%2), 10))
+			require.NoError(t, load.writeBatches(store, int(copyIndex%2), 10))
 		}
 		copied := openStore(t, target, nil, &smallLimits)
 		_, err = copied.copyRecords(100)
 		if errors.Is(errors.Join(err, copied.Close()), ErrCorrupt) {
 			copied = openStore(t, target, nil, &smallLimits)
-			requireEqual(t, "origin after ErrCorrupt", copied.GetOrigin(), OriginSalvaged)
+			require.Equal(t, "origin after ErrCorrupt", copied.GetOrigin(), OriginSalvaged)
 		} else {
 			copied = openStore(t, target, nil, &smallLimits)
 		}
@@ -272,7 +274,7 @@ func TestCopyOfRunningStoreOpens(t *testing.T) {
 			expected.verifyPrefix(copied)
 		} else {
 			_, err := copied.copyRecords(100)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		copied.closeStore()
 	}

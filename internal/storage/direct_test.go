@@ -7,22 +7,24 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // A concurrent reader keeps loading the old content into the page cache.
 func TestDirectAndBufferedWritesAreCoherent(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "segment")
 	buffered, err := OSFS{}.Create(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer buffered.Close()
 	direct, err := OSFS{}.OpenDirect(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer direct.Close()
 	t.Logf("OpenDirect returned a %T", direct)
 	commit := func(file WritableFile, data []byte, offset int) {
 		_, err := file.WriteAt(data, int64(offset))
-		requireNoError(t, err)
-		requireNoError(t, file.Sync())
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
 	}
 	commit(buffered, make([]byte, 3*(4*maxDirectSize)), 0)
 
@@ -42,7 +44,7 @@ func TestDirectAndBufferedWritesAreCoherent(t *testing.T) {
 		expected = append(expected, data...)
 		actual := make([]byte, len(expected))
 		_, err := buffered.ReadAt(actual, 0)
-		if requireNoError(t, err); !bytes.Equal(actual, expected) {
+		if require.NoError(t, err); !bytes.Equal(actual, expected) {
 			t.Fatalf("the first %d bytes differ from what was written after commit %d", len(expected), index)
 		}
 	}

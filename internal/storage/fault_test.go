@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // runLifecycle goes through commits, rotations, flushes, merges and two overlapping prunes.
@@ -43,7 +45,7 @@ func collectCrashImages(fileSystem *memoryFS, load *workload, action func()) (im
 
 func verifyCrashImage(t *testing.T, image crashImage, expectedOrigin Origin) {
 	store := openMemoryStore(t, image.fileSystem)
-	requireEqual(t, "origin after a crash before "+image.operation, store.GetOrigin(), expectedOrigin)
+	require.Equal(t, "origin after a crash before "+image.operation, store.GetOrigin(), expectedOrigin)
 	image.expected.verifyPrefix(store)
 	store.closeStore()
 }
@@ -55,7 +57,7 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 		fileSystem, load := formatMemoryFS(t, seed), newWorkload(seed, 30)
 		images := collectCrashImages(fileSystem, load, func() {
 			store := openMemoryStore(t, fileSystem)
-			requireNoError(t, load.runLifecycle(store))
+			require.NoError(t, load.runLifecycle(store))
 			store.closeStore()
 		})
 		for i, image := range images {
@@ -73,7 +75,7 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 		}
 	}
 	for _, operation := range []string{"create .log", "sync .log", "remove .log", "write .journal", "sync .journal", "write .run", "remove .run", "rename "} {
-		requireEqual(t, "reached "+operation, reached[operation], true)
+		require.Equal(t, "reached "+operation, reached[operation], true)
 	}
 }
 
@@ -118,7 +120,7 @@ func TestFailureOfEveryOperation(t *testing.T) {
 			requireInjectedError(t, failure)
 			requireInjectedError(t, store.Close())
 			if failure != nil {
-				requireEqual(t, "further OnFailure calls", len(store.failures), 0)
+				require.Equal(t, "further OnFailure calls", len(store.failures), 0)
 			}
 			reached = *failedCount > 0
 
@@ -127,13 +129,13 @@ func TestFailureOfEveryOperation(t *testing.T) {
 			afterOpen := fileSystem.simulateCrash(0)
 			load.adoptPrefix(store)
 			requireInjectedError(t, store.Close())
-			requireEqual(t, "open files", fileSystem.openCount, 0)
+			require.Equal(t, "open files", fileSystem.openCount, 0)
 			operation := fmt.Sprintf("the recovery from failure %d", first)
 			verifyCrashImage(t, crashImage{operation, afterOpen, load.copyHistory()}, OriginFormatted)
 
 			fileSystem.setHook(nil)
 			store = openMemoryStore(t, fileSystem)
-			requireNoError(t, load.writeBatches(store, 2, 4))
+			require.NoError(t, load.writeBatches(store, 2, 4))
 			verifyCrashImage(t, crashImage{operation, fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
 			store.closeStore()
 		}
@@ -150,13 +152,13 @@ func TestNothingIsDurableAfterFailedSync(t *testing.T) {
 		return nil
 	})
 	store.Put(Key{Round: 1}, 1, []byte("first"))
-	requireEqual(t, "OnFailure reports EIO", errors.Is(store.commitAndWait(), syscall.EIO), true)
+	require.Equal(t, "OnFailure reports EIO", errors.Is(store.commitAndWait(), syscall.EIO), true)
 	fileSystem.setHook(nil)
 	store.Put(Key{Round: 2}, 2, []byte("second"))
 	store.Commit()
-	requireEqual(t, "Close reports EIO", errors.Is(store.Close(), syscall.EIO), true)
-	requireEqual(t, "OnDurable calls", len(store.reported), 0)
-	requireEqual(t, "further OnFailure calls", len(store.failures), 0)
+	require.Equal(t, "Close reports EIO", errors.Is(store.Close(), syscall.EIO), true)
+	require.Equal(t, "OnDurable calls", len(store.reported), 0)
+	require.Equal(t, "further OnFailure calls", len(store.failures), 0)
 }
 
 func TestBlockedSyncBlocksOnlyDurability(t *testing.T) {
@@ -178,14 +180,14 @@ func TestBlockedSyncBlocksOnlyDurability(t *testing.T) {
 	store.Commit()
 	for _, expected := range load.puts {
 		value, err := store.Get(expected.key)
-		requireNoError(t, err)
-		requireEqual(t, "unsynced value", string(value), string(expected.value))
+		require.NoError(t, err)
+		require.Equal(t, "unsynced value", string(value), string(expected.value))
 	}
 	_, _, err := store.ScanSummaries(nil, 0, end, 10)
-	requireEqual(t, "scan of unsynced records fails", err != nil, true)
-	requireEqual(t, "OnDurable calls", len(store.reported), 0)
+	require.Equal(t, "scan of unsynced records fails", err != nil, true)
+	require.Equal(t, "OnDurable calls", len(store.reported), 0)
 	close(release)
-	requireNoError(t, load.commitPuts(store))
+	require.NoError(t, load.commitPuts(store))
 	load.verifyPrefix(store)
 }
 
@@ -193,22 +195,22 @@ func TestOriginIsClearedOnlyAfterEarlierPuts(t *testing.T) {
 	fileSystem, load := newMemoryFS(1), newWorkload(1, 30)
 	images := collectCrashImages(fileSystem, load, func() {
 		store := openMemoryStore(t, fileSystem)
-		requireNoError(t, load.writeBatches(store, 3, 5))
+		require.NoError(t, load.writeBatches(store, 3, 5))
 		store.closeStore()
 		store = openMemoryStore(t, fileSystem)
-		requireEqual(t, "origin after reopening", store.GetOrigin(), OriginEmpty)
+		require.Equal(t, "origin after reopening", store.GetOrigin(), OriginEmpty)
 		load.putValue(store, Key{Space: 9}, 3000)
 		store.ClearOrigin()
-		requireEqual(t, "origin after ClearOrigin", store.GetOrigin(), OriginFormatted)
-		requireNoError(t, load.commitPuts(store))
+		require.Equal(t, "origin after ClearOrigin", store.GetOrigin(), OriginFormatted)
+		require.NoError(t, load.commitPuts(store))
 		store.closeStore()
 	})
 	for _, image := range images {
 		store := openMemoryStore(t, image.fileSystem)
 		if count := image.expected.verifyPrefix(store); count < len(load.puts) {
-			requireEqual(t, "origin without the last Put", store.GetOrigin(), OriginEmpty)
+			require.Equal(t, "origin without the last Put", store.GetOrigin(), OriginEmpty)
 		} else if image.expected.durableCount == count {
-			requireEqual(t, "origin after OnDurable", store.GetOrigin(), OriginFormatted)
+			require.Equal(t, "origin after OnDurable", store.GetOrigin(), OriginFormatted)
 		}
 		store.closeStore()
 	}
@@ -219,7 +221,7 @@ func TestPruneDeletesOnlyRangesThatAreDurable(t *testing.T) {
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 1000)
 	store := openMemoryStore(t, fileSystem)
 	defer store.closeStore()
-	requireNoError(t, load.writeBatches(store, 40, 12))
+	require.NoError(t, load.writeBatches(store, 40, 12))
 	load.pruned = KeySet{{0, 1, 1000}}
 	var images []crashImage
 	fileSystem.setHook(func(operation, name string) error {
@@ -232,7 +234,7 @@ func TestPruneDeletesOnlyRangesThatAreDurable(t *testing.T) {
 	store.Prune(KeySet{{0, 0, 1000}})
 	store.waitForPrune(load.pruned)
 	fileSystem.setHook(nil)
-	requireEqual(t, "several segments were removed", len(images) > 2, true)
+	require.Equal(t, "several segments were removed", len(images) > 2, true)
 	for _, image := range images {
 		verifyCrashImage(t, image, OriginFormatted)
 	}
@@ -256,5 +258,5 @@ func TestTornBatchesDoNotCombine(t *testing.T) {
 	}
 	store := openMemoryStore(t, fileSystem)
 	defer store.closeStore()
-	requireEqual(t, "end", store.GetEnd(), 0)
+	require.Equal(t, "end", store.GetEnd(), 0)
 }

@@ -5,13 +5,15 @@ import (
 	"errors"
 	"io"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func openMemoryFile(t *testing.T, data []byte) File {
 	fileSystem := newMemoryFS(1)
 	fileSystem.setFile("file", data)
 	file, err := fileSystem.Open("file")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return file
 }
 
@@ -31,8 +33,8 @@ func FuzzManifest(f *testing.F) {
 		}
 		encoded := encodeManifest(decoded)
 		decoded, err = decodeManifest(encoded)
-		requireNoError(t, err)
-		requireEqual(t, "second encoding", string(encodeManifest(decoded)), string(encoded))
+		require.NoError(t, err)
+		require.Equal(t, "second encoding", string(encodeManifest(decoded)), string(encoded))
 	})
 }
 
@@ -48,12 +50,12 @@ func FuzzSegmentReader(f *testing.F) {
 		data = append(data, suffix...)
 		reader := newSegmentReader(segment{end: Position(len(data)), salt: salt, file: openMemoryFile(t, data)}, 0)
 		found, skipped, err := reader.readNextValid()
-		requireNoError(t, err)
-		requireEqual(t, "entry", found.entry, newEntry(Key{Space: 1, Round: 2}, 3, position, uint32(len(value))))
-		requireEqual(t, "value", string(found.value), string(value))
-		requireEqual(t, "hole", skipped, hole{0, position})
+		require.NoError(t, err)
+		require.Equal(t, "entry", found.entry, newEntry(Key{Space: 1, Round: 2}, 3, position, uint32(len(value))))
+		require.Equal(t, "value", string(found.value), string(value))
+		require.Equal(t, "hole", skipped, hole{0, position})
 		_, _, err = reader.readNextValid()
-		requireEqual(t, "the segment has ended", errors.Is(err, io.EOF), true)
+		require.Equal(t, "the segment has ended", errors.Is(err, io.EOF), true)
 	})
 }
 
@@ -75,11 +77,11 @@ func FuzzRun(f *testing.F) {
 		var block blockBuffer
 		err := errors.Join(source.loadFooter(), mergeRuns([]*run{source, source}, func(next *entry) error {
 			result, found, err := source.findEntry(next.getKey(), readBlocking, &block)
-			requireEqual(t, "a found entry has the key", !found || result.getKey() == next.getKey(), true)
+			require.Equal(t, "a found entry has the key", !found || result.getKey() == next.getKey(), true)
 			return err
 		}))
-		requireEqual(t, "success", err == nil, isSealed)
-		requireEqual(t, "ErrCorrupt", errors.Is(err, ErrCorrupt), !isSealed)
+		require.Equal(t, "success", err == nil, isSealed)
+		require.Equal(t, "ErrCorrupt", errors.Is(err, ErrCorrupt), !isSealed)
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestFrontierMatchesSet(t *testing.T) {
@@ -21,7 +23,7 @@ func TestFrontierMatchesSet(t *testing.T) {
 		for offset := range uint64(span) {
 			round := base + offset
 			expected := rounds[round] || round < highest && highest-round >= frontierWidth
-			requireEqual(t, "mayContain", halves[0].join(halves[1]).mayContain(round), expected)
+			require.Equal(t, "mayContain", halves[0].join(halves[1]).mayContain(round), expected)
 		}
 	}
 }
@@ -31,15 +33,15 @@ func TestMayHaveChangedSurvivesEviction(t *testing.T) {
 	defer store.Close()
 	key := Key{Space: 1, Round: 10}
 	before := store.Put(key, 1, []byte("first"))
-	requireEqual(t, "MayHaveChanged without a later Put", store.MayHaveChanged(key, before), false)
+	require.Equal(t, "MayHaveChanged without a later Put", store.MayHaveChanged(key, before), false)
 	store.Put(key, 2, []byte("second"))
 	for round := uint64(0); store.recent.window.Load().start <= before; round++ {
 		if store.Put(Key{Space: 2, Round: round}, 3, nil); round%64 == 0 {
-			requireNoError(t, store.commitAndWait())
+			require.NoError(t, store.commitAndWait())
 		}
-		requireEqual(t, "MayHaveChanged after a later Put", store.MayHaveChanged(key, before), true)
+		require.Equal(t, "MayHaveChanged after a later Put", store.MayHaveChanged(key, before), true)
 	}
-	requireEqual(t, "MayHaveChanged since the end", store.MayHaveChanged(key, store.GetEnd()), false)
+	require.Equal(t, "MayHaveChanged since the end", store.MayHaveChanged(key, store.GetEnd()), false)
 }
 
 func TestHasStoredFindsRecentSupersededVersions(t *testing.T) {
@@ -48,12 +50,12 @@ func TestHasStoredFindsRecentSupersededVersions(t *testing.T) {
 	for fingerprint := range uint64(6) {
 		store.Put(Key{Round: fingerprint % 2}, fingerprint, nil)
 	}
-	requireNoError(t, store.commitAndWait())
+	require.NoError(t, store.commitAndWait())
 	for fingerprint := range uint64(7) {
 		isStored, err := store.HasStored(Key{Round: 1}, fingerprint)
-		requireNoError(t, err)
-		requireEqual(t, "HasStored", isStored, fingerprint%2 == 1)
-		requireEqual(t, "HasStoredRecently", store.HasStoredRecently(Key{Round: 1}, fingerprint), fingerprint == 5)
+		require.NoError(t, err)
+		require.Equal(t, "HasStored", isStored, fingerprint%2 == 1)
+		require.Equal(t, "HasStoredRecently", store.HasStoredRecently(Key{Round: 1}, fingerprint), fingerprint == 5)
 	}
 }
 
@@ -62,14 +64,14 @@ func TestGetCachedDoesNotWaitForDisk(t *testing.T) {
 	store := openMemoryStore(t, fileSystem)
 	store.Put(Key{Round: 1}, 1, make([]byte, sectorSize)) // in an uncached sector
 	store.Put(Key{Round: 2}, 2, []byte("cached"))
-	requireNoError(t, store.Close())
+	require.NoError(t, store.Close())
 	store = openMemoryStore(t, fileSystem)
 	defer store.Close()
 	_, err := store.GetCached(Key{Round: 1})
-	requireEqual(t, "error", err, ErrNotCached)
+	require.Equal(t, "error", err, ErrNotCached)
 	value, err := store.GetCached(Key{Round: 2})
-	requireNoError(t, err)
-	requireEqual(t, "value", string(value), "cached")
+	require.NoError(t, err)
+	require.Equal(t, "value", string(value), "cached")
 }
 
 func TestFullWindowAllocatesNoLargerTable(t *testing.T) {
@@ -78,5 +80,5 @@ func TestFullWindowAllocatesNoLargerTable(t *testing.T) {
 		index.addEntry(entry{round: round})
 		index.flushed = index.next
 	}
-	requireEqual(t, "hasSuccessor", index.window.Load().tables[0].hasSuccessor, false)
+	require.Equal(t, "hasSuccessor", index.window.Load().tables[0].hasSuccessor, false)
 }

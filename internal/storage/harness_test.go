@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 const (
@@ -26,20 +28,6 @@ var smallLimits = limits{
 	maxFlushEntryCount:   64,
 	maxReplaySize:        64 << 10,
 	readRetryDelays:      []time.Duration{0, 0, 0},
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireEqual[T comparable](t testing.TB, name string, actual, expected T) {
-	if actual != expected {
-		t.Helper()
-		t.Fatalf("%s = %v, expected %v", name, actual, expected)
-	}
 }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -85,7 +73,7 @@ func tryOpenStore(t testing.TB, directory string, fileSystem FS, thresholds *lim
 func openStore(t testing.TB, directory string, fileSystem FS, thresholds *limits) *testStore {
 	t.Helper()
 	store, err := tryOpenStore(t, directory, fileSystem, thresholds)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -96,7 +84,7 @@ func openMemoryStore(t testing.TB, fileSystem FS) *testStore {
 
 func formatMemoryFS(t testing.TB, seed uint64) *memoryFS {
 	fileSystem := newMemoryFS(seed)
-	requireNoError(t, formatDirectory(fileSystem, "store"))
+	require.NoError(t, formatDirectory(fileSystem, "store"))
 	return fileSystem
 }
 
@@ -126,7 +114,7 @@ func (s *testStore) waitForPrune(expected KeySet) {
 
 func (s *testStore) closeStore() {
 	s.t.Helper()
-	requireNoError(s.t, s.Close())
+	require.NoError(s.t, s.Close())
 }
 
 func (s *testStore) scanRange(from, to Position, limit int) (all []Summary, err error) {
@@ -190,18 +178,18 @@ func (h *history) verifyPrefix(store *testStore) int {
 	fingerprints := map[Key]int{}
 	for key := range h.getLatest(len(h.puts)) {
 		fingerprint, found, err := store.GetFingerprint(key)
-		requireNoError(t, err)
-		requireEqual(t, "found", found, fingerprint != 0)
+		require.NoError(t, err)
+		require.Equal(t, "found", found, fingerprint != 0)
 		fingerprints[key], count = int(fingerprint), max(count, int(fingerprint))
 	}
 	copied, err := store.copyRecords(7)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	latest := h.getLatest(count)
 	for key, fingerprint := range fingerprints {
 		value, err := store.Get(key)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		value = bytes.Clone(value) // verifyLookups calls GetCached, which reuses the memory.
-		requireEqual(t, "value is nil", value == nil, fingerprint == 0)
+		require.Equal(t, "value is nil", value == nil, fingerprint == 0)
 		store.verifyLookups(key, uint64(fingerprint), value)
 		if fingerprint == 0 && h.pruned.Contains(key) {
 			continue
@@ -219,14 +207,14 @@ func (h *history) verifyPrefix(store *testStore) int {
 // verifyLookups checks that the other ways to read key agree with its fingerprint and value.
 func (s *testStore) verifyLookups(key Key, fingerprint uint64, value []byte) {
 	copied, err := s.GetCopy(key)
-	requireNoError(s.t, err)
-	requireEqual(s.t, "GetCopy equals Get", bytes.Equal(copied, value) && (copied == nil) == (value == nil), true)
+	require.NoError(s.t, err)
+	require.Equal(s.t, "GetCopy equals Get", bytes.Equal(copied, value) && (copied == nil) == (value == nil), true)
 	isStored, err := s.HasStored(key, fingerprint)
-	requireNoError(s.t, err)
-	requireEqual(s.t, "HasStored", isStored, value != nil)
+	require.NoError(s.t, err)
+	require.Equal(s.t, "HasStored", isStored, value != nil)
 	if cached, err := s.GetCached(key); !errors.Is(err, ErrNotCached) {
-		requireNoError(s.t, err)
-		requireEqual(s.t, "GetCached equals Get", bytes.Equal(cached, copied) && (cached == nil) == (copied == nil), true)
+		require.NoError(s.t, err)
+		require.Equal(s.t, "GetCached equals Get", bytes.Equal(cached, copied) && (cached == nil) == (copied == nil), true)
 	}
 }
 

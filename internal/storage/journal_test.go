@@ -6,13 +6,15 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // writeSingleCommits commits count records of 750 bytes, one at a time.
 func (w *workload) writeSingleCommits(store *testStore, count int) {
 	for range count {
 		w.putValue(store, Key{Space: 5, Round: uint64(len(w.puts))}, 750-headerSize)
-		requireNoError(store.t, w.commitPuts(store))
+		require.NoError(store.t, w.commitPuts(store))
 	}
 }
 
@@ -33,7 +35,7 @@ func TestDestroyedSectorsLoseNoDurableRecord(t *testing.T) {
 		store := openMemoryStore(t, current)
 		load.writeSingleCommits(store, 3+restart)
 		if restart%2 == 0 {
-			requireNoError(t, load.writeBatches(store, 2, 20))
+			require.NoError(t, load.writeBatches(store, 2, 20))
 		}
 		fileSystem = current.simulateCrash(1)
 		store.closeStore()
@@ -64,7 +66,7 @@ func TestSmallCommitsAreStoredDensely(t *testing.T) {
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
 	store := openStore(t, "store", fileSystem, nil)
 	load.writeSingleCommits(store, commitCount)
-	requireEqual(t, "sync count", store.GetStats().SyncCount, commitCount)
+	require.Equal(t, "sync count", store.GetStats().SyncCount, commitCount)
 	load.verifyPrefix(store)
 	store.closeStore()
 	fileBytes := 0
@@ -87,10 +89,10 @@ func TestJournalGrowsWithTheLog(t *testing.T) {
 	for _, image := range collectCrashImages(fileSystem, load, func() { load.writeSingleCommits(store, 16) }) {
 		verifyCrashImage(t, image, OriginFormatted)
 	}
-	requireEqual(t, "journal size", store.manifest.Load().journal.size, 2*sectorSize)
+	require.Equal(t, "journal size", store.manifest.Load().journal.size, 2*sectorSize)
 	load.putValue(store, Key{}, 4*sectorSize*logBytesPerJournalByte)
 	load.writeSingleCommits(store, 16)
-	requireEqual(t, "journal size", store.manifest.Load().journal.size, thresholds.maxJournalSize)
+	require.Equal(t, "journal size", store.manifest.Load().journal.size, thresholds.maxJournalSize)
 }
 
 func TestDamagedJournal(t *testing.T) {
@@ -103,9 +105,9 @@ func TestDamagedJournal(t *testing.T) {
 		"middle frame": {func(m *memoryFS, name string) { flipByte(m, name, sectorSize+99) }, OriginSalvaged, "+-+"},
 		"first frame":  {func(m *memoryFS, name string) { flipByte(m, name, 0) }, OriginSalvaged, "-++"},
 		"truncated":    {func(m *memoryFS, name string) { m.setFile(name, m.getFile(name)[:sectorSize]) }, OriginSalvaged, "+--"},
-		"deleted":      {func(m *memoryFS, name string) { requireNoError(t, m.Remove(name)) }, OriginSalvaged, "---"},
-		"no manifest":  {func(m *memoryFS, _ string) { requireNoError(t, m.Remove(manifestName)) }, OriginSalvaged, "+++"},
-		"no segment":   {func(m *memoryFS, _ string) { requireNoError(t, m.Remove(m.findNames(".log")[0])) }, OriginSalvaged, "+++"},
+		"deleted":      {func(m *memoryFS, name string) { require.NoError(t, m.Remove(name)) }, OriginSalvaged, "---"},
+		"no manifest":  {func(m *memoryFS, _ string) { require.NoError(t, m.Remove(manifestName)) }, OriginSalvaged, "+++"},
+		"no segment":   {func(m *memoryFS, _ string) { require.NoError(t, m.Remove(m.findNames(".log")[0])) }, OriginSalvaged, "+++"},
 	} {
 		fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
 		store := openMemoryStore(t, fileSystem)
@@ -115,11 +117,11 @@ func TestDamagedJournal(t *testing.T) {
 		scenario.damage(crashed, crashed.findNames(journalSuffix)[0])
 		for range 2 {
 			store = openMemoryStore(t, crashed)
-			requireEqual(t, name+": origin", store.GetOrigin(), scenario.expectedOrigin)
+			require.Equal(t, name+": origin", store.GetOrigin(), scenario.expectedOrigin)
 			for i, expected := range load.puts {
 				value, err := store.Get(expected.key)
-				requireNoError(t, err)
-				requireEqual(t, name+": has the value", bytes.Equal(value, expected.value), scenario.expectedRounds[i] == '+')
+				require.NoError(t, err)
+				require.Equal(t, name+": has the value", bytes.Equal(value, expected.value), scenario.expectedRounds[i] == '+')
 			}
 			store.closeStore()
 		}
@@ -131,10 +133,10 @@ func TestVersion2StoreIsUpgraded(t *testing.T) {
 	t.Parallel()
 	fileSystem, load := newMemoryFS(1), newWorkload(1, 30)
 	paths, err := filepath.Glob("testdata/version2/*")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		fileSystem.setFile(filepath.Base(path), data)
 	}
 	for round := range 50 {
@@ -145,7 +147,7 @@ func TestVersion2StoreIsUpgraded(t *testing.T) {
 		for range 2 {
 			store := openMemoryStore(t, fileSystem)
 			_, found, err := store.GetFingerprint(Key{Space: 1, Round: 50})
-			requireEqual(t, "the torn commit is absent", found || err != nil, false)
+			require.Equal(t, "the torn commit is absent", found || err != nil, false)
 			load.writeSingleCommits(store, 6)
 			store.closeStore()
 		}
@@ -153,8 +155,8 @@ func TestVersion2StoreIsUpgraded(t *testing.T) {
 		verifyCrashImage(t, image, OriginFormatted)
 	}
 	upgraded, err := decodeManifest(fileSystem.getFile(manifestName))
-	requireNoError(t, err)
-	requireEqual(t, "version", upgraded.version, formatVersion)
+	require.NoError(t, err)
+	require.Equal(t, "version", upgraded.version, formatVersion)
 }
 
 func TestScrubberVerifiesTheJournal(t *testing.T) {
@@ -163,5 +165,5 @@ func TestScrubberVerifiesTheJournal(t *testing.T) {
 	store := openStore(t, "store", fileSystem, &thresholds)
 	load.writeSingleCommits(store, 2)
 	flipByte(fileSystem, fileSystem.findNames(journalSuffix)[0], sectorSize+99)
-	requireEqual(t, "the failure is ErrCorrupt", errors.Is(store.waitForFailure(), ErrCorrupt), true)
+	require.Equal(t, "the failure is ErrCorrupt", errors.Is(store.waitForFailure(), ErrCorrupt), true)
 }

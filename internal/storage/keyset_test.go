@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestKeySetUnionMatchesNaiveSet(t *testing.T) {
@@ -17,13 +19,13 @@ func TestKeySetUnionMatchesNaiveSet(t *testing.T) {
 			first := random.Uint32N(spaceCount)
 			last, throughRound := first+random.Uint32N(spaceCount-first)/2, random.Uint64N(roundCount)
 			added := KeySet{{baseSpace + first, baseSpace + last, throughRound}}
-			requireEqual(t, "the union commutes", slices.Equal(set.Union(added), added.Union(set)), true)
+			require.Equal(t, "the union commutes", slices.Equal(set.Union(added), added.Union(set)), true)
 			set = set.Union(added)
 			for offset := range uint32(spaceCount) {
 				for round := range uint64(roundCount + 1) {
 					key := Key{Space: baseSpace + offset, Round: round}
 					expected[key] = expected[key] || first <= offset && offset <= last && round <= throughRound
-					requireEqual(t, "Contains", set.Contains(key), expected[key])
+					require.Equal(t, "Contains", set.Contains(key), expected[key])
 				}
 			}
 		}
@@ -39,8 +41,8 @@ func TestManifestMergesConsecutivePrunedSpaces(t *testing.T) {
 	}
 	for range 2 {
 		decoded, err := decodeManifest(encodeManifest(original))
-		requireNoError(t, err)
-		requireEqual(t, "one range", slices.Equal(decoded.pruned, KeySet{{0, spaceCount - 1, math.MaxUint64}}), true)
+		require.NoError(t, err)
+		require.Equal(t, "one range", slices.Equal(decoded.pruned, KeySet{{0, spaceCount - 1, math.MaxUint64}}), true)
 		original = decoded
 	}
 }

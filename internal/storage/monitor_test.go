@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 const testInterval = time.Millisecond
@@ -55,17 +57,17 @@ func TestChangedFileFailsTheStore(t *testing.T) {
 			thresholds.monitorInterval = testInterval
 			store := openStore(t, directory, nil, &thresholds)
 			load.writeSingleCommits(store, 2)
-			requireNoError(t, store.sealLog())
+			require.NoError(t, store.sealLog())
 			paths, err := filepath.Glob(filepath.Join(directory, scenario.pattern))
-			requireNoError(t, err)
-			requireNoError(t, scenario.apply(paths[0]))
+			require.NoError(t, err)
+			require.NoError(t, scenario.apply(paths[0]))
 			if err := store.waitForFailure(); !errors.Is(err, ErrFileChanged) {
 				t.Fatalf("failure = %v, expected ErrFileChanged", err)
 			}
 			if name == "replace the directory" {
 				store = openStore(t, directory, nil, &thresholds)
 				defer store.closeStore()
-				requireEqual(t, "the other store is unchanged", store.GetOrigin() == OriginFormatted && store.GetEnd() == 0, true)
+				require.Equal(t, "the other store is unchanged", store.GetOrigin() == OriginFormatted && store.GetEnd() == 0, true)
 			}
 		})
 	}
@@ -74,7 +76,7 @@ func TestChangedFileFailsTheStore(t *testing.T) {
 func TestUnrelatedAndForeignFilesAreIgnored(t *testing.T) {
 	foreign, foreignLoad := formatMemoryFS(t, 2), newWorkload(2, 1000)
 	store := openMemoryStore(t, foreign)
-	requireNoError(t, foreignLoad.writeBatches(store, 40, 10))
+	require.NoError(t, foreignLoad.writeBatches(store, 40, 10))
 	foreign = foreign.simulateCrash(1)
 	store.closeStore()
 	for _, name := range []string{"install.run", "1.run", "node.log", "0-0.log", "system.journal", "00000000000000FF.run"} {
@@ -91,14 +93,14 @@ func TestUnrelatedAndForeignFilesAreIgnored(t *testing.T) {
 			fileSystem.setFile(corruptionMarkerName, nil)
 		}
 		store = openMemoryStore(t, fileSystem)
-		requireEqual(t, "origin", store.GetOrigin(), origin)
+		require.Equal(t, "origin", store.GetOrigin(), origin)
 		verifySurvivors(t, store, load, summaries)
 		store.closeStore()
 		for _, name := range names {
-			requireEqual(t, name+" is unchanged", string(fileSystem.getFile(name)), string(foreign.getFile(name)))
+			require.Equal(t, name+" is unchanged", string(fileSystem.getFile(name)), string(foreign.getFile(name)))
 		}
 
-		requireNoError(t, fileSystem.Remove(manifestName))
+		require.NoError(t, fileSystem.Remove(manifestName))
 		requireOpenError(t, fileSystem, "belong to different stores")
 	}
 }
@@ -111,14 +113,14 @@ func requireOpenError(t *testing.T, fileSystem *memoryFS, expected string) {
 	if _, err := Open("store", Options{FS: fileSystem}); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Fatalf("error = %v, expected one with %q", err, expected)
 	}
-	requireEqual(t, "attempted file changes", *failedCount, 0)
+	require.Equal(t, "attempted file changes", *failedCount, 0)
 }
 
 func TestForeignManifestIsRefused(t *testing.T) {
 	fileSystem, load, _ := buildClosedStore(t, 10)
 	fileSystem.setFile(manifestName, formatMemoryFS(t, 2).getFile(manifestName))
 	requireOpenError(t, fileSystem, "MANIFEST does not belong to the log segments")
-	requireNoError(t, fileSystem.Remove(manifestName))
+	require.NoError(t, fileSystem.Remove(manifestName))
 	verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged)
 }
 
@@ -131,7 +133,7 @@ func TestIdleStoreEvictsTheCachesOfABurst(t *testing.T) {
 	for round := range uint64(recordCount) {
 		store.Put(Key{Round: round}, 1, make([]byte, 500))
 	}
-	requireNoError(t, store.sealLog())
+	require.NoError(t, store.sealLog())
 	store.mutex.Lock()
 	store.buffer.retention, store.recent.retention = 0, 0
 	store.mutex.Unlock()
@@ -143,7 +145,7 @@ func TestIdleStoreEvictsTheCachesOfABurst(t *testing.T) {
 	store.Put(Key{Round: recordCount}, 1, make([]byte, 500))
 	for round := range uint64(recordCount + 1) {
 		value, err := store.Get(Key{Round: round})
-		requireNoError(t, err)
-		requireEqual(t, "value length", len(value), 500)
+		require.NoError(t, err)
+		require.Equal(t, "value length", len(value), 500)
 	}
 }

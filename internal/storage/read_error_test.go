@@ -7,6 +7,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func (m *memoryFS) setReadHook(hook func(name string, start, end int64) error) {
@@ -39,12 +41,12 @@ func TestUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
 			// The second start must not read the sector again.
 			for _, origin := range []Origin{OriginSalvaged, OriginFormatted} {
 				store := openStore(t, "store", fileSystem, &thresholds)
-				requireEqual(t, "origin with an unreadable sector in "+damagedName, store.GetOrigin(), origin)
+				require.Equal(t, "origin with an unreadable sector in "+damagedName, store.GetOrigin(), origin)
 				verifySurvivors(t, store, load, expected)
 				store.ClearOrigin()
 				store.closeStore()
 			}
-			requireEqual(t, "the segment file is kept", !isSegment || fileSystem.names[damagedName] != nil, true)
+			require.Equal(t, "the segment file is kept", !isSegment || fileSystem.names[damagedName] != nil, true)
 		}
 	}
 }
@@ -104,14 +106,14 @@ func TestUncachedReadOfAnyRange(t *testing.T) {
 	for i := range content {
 		content[i] = byte(load.random.Uint32())
 	}
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	file, err := OSFS{}.OpenUncached(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	for range 50 {
 		offset, length := load.random.IntN(len(content)), load.random.IntN(len(content))
 		actual, err := readAvailable(file, make([]byte, length), int64(offset))
-		requireNoError(t, err)
-		requireEqual(t, "the bytes match", slices.Equal(actual, content[offset:min(offset+length, len(content))]), true)
+		require.NoError(t, err)
+		require.Equal(t, "the bytes match", slices.Equal(actual, content[offset:min(offset+length, len(content))]), true)
 	}
 }

@@ -14,25 +14,27 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestRoundTripWithDefaults(t *testing.T) {
 	directory, load := filepath.Join(t.TempDir(), "node", "data"), newWorkload(1, 100)
-	requireNoError(t, Format(directory))
-	requireEqual(t, "second Format returns ErrExist", errors.Is(Format(directory), fs.ErrExist), true)
+	require.NoError(t, Format(directory))
+	require.Equal(t, "second Format returns ErrExist", errors.Is(Format(directory), fs.ErrExist), true)
 	store := openStore(t, directory, nil, nil)
-	requireEqual(t, "origin", store.GetOrigin(), OriginFormatted)
-	requireEqual(t, "end", store.GetEnd(), 0)
+	require.Equal(t, "origin", store.GetOrigin(), OriginFormatted)
+	require.Equal(t, "end", store.GetEnd(), 0)
 	_, err := Open(directory, Options{})
-	requireEqual(t, "second Open fails", err != nil, true)
+	require.Equal(t, "second Open fails", err != nil, true)
 
 	var end Position
 	for round, length := range []int{0, 1, sectorSize - headerSize, pageSize - sectorSize - headerSize, pageSize, 2 << 20, 0} {
 		next := load.putValue(store, Key{Round: uint64(round)}, length)
-		requireEqual(t, "the end rises", next > end && next == store.GetEnd(), true)
+		require.Equal(t, "the end rises", next > end && next == store.GetEnd(), true)
 		end = next
 	}
-	requireNoError(t, load.commitPuts(store))
+	require.NoError(t, load.commitPuts(store))
 	load.verifyPrefix(store)
 	stats := store.GetStats()
 	if stats.SyncCount != 1 || stats.DiskBytes < uint64(end) || stats.BytesWritten < uint64(end) || stats.FreeDiskBytes == 0 {
@@ -43,14 +45,14 @@ func TestRoundTripWithDefaults(t *testing.T) {
 
 	store = openStore(t, directory, nil, nil)
 	defer store.closeStore()
-	requireEqual(t, "end after reopening", store.GetEnd(), end)
-	requireEqual(t, "Put count after Close", load.verifyPrefix(store), len(load.puts))
+	require.Equal(t, "end after reopening", store.GetEnd(), end)
+	require.Equal(t, "Put count after Close", load.verifyPrefix(store), len(load.puts))
 }
 
 func TestOversizedValuePanics(t *testing.T) {
 	store := openMemoryStore(t, newMemoryFS(1))
 	defer store.closeStore()
-	defer func() { requireEqual(t, "Put panicked", recover() != nil, true) }()
+	defer func() { require.Equal(t, "Put panicked", recover() != nil, true) }()
 	store.Put(Key{}, 0, make([]byte, MaxValueSize+1))
 }
 
@@ -79,9 +81,9 @@ func TestRandomOperationsMatchMap(t *testing.T) {
 		for step := range uint64(20000) {
 			key := load.generateKey()
 			value, err := store.Get(key)
-			requireEqual(t, "error", err, nil)
+			require.Equal(t, "error", err, nil)
 			if latest[key] == 0 || load.pruned.Contains(key) {
-				requireEqual(t, "value is nil", value == nil, true)
+				require.Equal(t, "value is nil", value == nil, true)
 			} else if value == nil || !bytes.Equal(value, load.puts[latest[key]-1].value) {
 				t.Fatalf("Get(%v) does not return the value of Put %d", key, latest[key])
 			}
@@ -91,7 +93,7 @@ func TestRandomOperationsMatchMap(t *testing.T) {
 			case step%4000 == 2000:
 				load.pruneThrough(store, Key{Round: restart*3000 + step/8})
 			case step%500 == 0:
-				requireNoError(t, load.commitPuts(store))
+				require.NoError(t, load.commitPuts(store))
 			case load.random.IntN(50) == 0:
 				store.Commit()
 			}
@@ -134,10 +136,10 @@ func TestScanBetweenAnyTwoBoundaries(t *testing.T) {
 		position := end - headerSize - Position(length)
 		all, boundaries = append(all, Summary{Key: key, Fingerprint: uint64(len(load.puts)), Position: position}), append(boundaries, position, end)
 		if load.random.IntN(2) == 0 {
-			requireNoError(t, store.commitAndWait())
+			require.NoError(t, store.commitAndWait())
 		}
 	}
-	requireNoError(t, store.sealLog())
+	require.NoError(t, store.sealLog())
 	for _, source := range []string{"memory", "disk"} {
 		for i, from := range boundaries {
 			for _, to := range boundaries[i:] {
@@ -149,8 +151,8 @@ func TestScanBetweenAnyTwoBoundaries(t *testing.T) {
 			}
 		}
 		summaries, _, err := store.ScanSummaries(nil, 0, store.GetEnd(), 25)
-		requireNoError(t, err)
-		requireEqual(t, "summary count", len(summaries), 25)
+		require.NoError(t, err)
+		require.Equal(t, "summary count", len(summaries), 25)
 		store.closeStore()
 		store = openMemoryStore(t, fileSystem)
 	}
@@ -177,12 +179,12 @@ func TestPruneFreesLogAndIndexSpace(t *testing.T) {
 	for round := range uint64(5000) {
 		load.putValue(store, Key{Space: 1, Round: round}, 200)
 	}
-	requireNoError(t, load.commitPuts(store))
+	require.NoError(t, load.commitPuts(store))
 	end := store.GetEnd()
-	requireEqual(t, "relocation end before Prune", store.GetRelocationEnd(), 0)
+	require.Equal(t, "relocation end before Prune", store.GetRelocationEnd(), 0)
 	load.pruneThrough(store, Key{Space: 1, Round: 4499})
 	store.waitForPrune(load.pruned)
-	requireEqual(t, "relocation end", store.GetRelocationEnd(), store.GetEnd())
+	require.Equal(t, "relocation end", store.GetRelocationEnd(), store.GetEnd())
 	load.verifyPrefix(store)
 	fileBytes := 0
 	for _, name := range fileSystem.findNames("") {
@@ -191,19 +193,19 @@ func TestPruneFreesLogAndIndexSpace(t *testing.T) {
 	if limit := int(end)/8 + int(defaultLimits.journalStepSize); fileBytes > limit || int(store.GetStats().DiskBytes) > limit {
 		t.Fatalf("files have %d bytes and stats are %+v, expected at most %d bytes", fileBytes, store.GetStats(), limit)
 	}
-	requireNoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("a pruned record was visited") }))
+	require.NoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("a pruned record was visited") }))
 	store.closeStore()
 
 	store = openStore(t, "store", fileSystem, nil)
 	defer store.closeStore()
 	before := store.GetStats().BytesWritten
 	store.Prune(load.pruned)
-	requireNoError(t, store.pruneIfRequested())
-	requireEqual(t, "bytes written after repeating Prune", store.GetStats().BytesWritten, before)
+	require.NoError(t, store.pruneIfRequested())
+	require.Equal(t, "bytes written after repeating Prune", store.GetStats().BytesWritten, before)
 	for round, expected := range map[uint64]bool{0: false, 4499: false, 4500: true} {
 		_, found, err := store.GetFingerprint(Key{Space: 1, Round: round})
-		requireNoError(t, err)
-		requireEqual(t, "found", found, expected)
+		require.NoError(t, err)
+		require.Equal(t, "found", found, expected)
 	}
 }
 
@@ -214,7 +216,7 @@ func TestPruneRemovesSegmentsBeforeItCopiesTheIndex(t *testing.T) {
 	for round := range uint64(100) {
 		load.putValue(store, Key{Space: 1, Round: round}, 200)
 	}
-	requireNoError(t, store.sealLog())
+	require.NoError(t, store.sealLog())
 	hasFreeSpace := false
 	fileSystem.mutex.Lock()
 	fileSystem.hook = func(operation, name string) error {
@@ -227,19 +229,19 @@ func TestPruneRemovesSegmentsBeforeItCopiesTheIndex(t *testing.T) {
 	fileSystem.mutex.Unlock()
 	load.pruneThrough(store, Key{Space: 1, Round: 49})
 	store.waitForPrune(load.pruned)
-	requireNoError(t, store.getFailure())
+	require.NoError(t, store.getFailure())
 }
 
 func TestRelocationEndCoversSupersedingRecord(t *testing.T) {
 	store := openMemoryStore(t, newMemoryFS(1))
 	defer store.closeStore()
 	store.Put(Key{Space: 1}, 1, make([]byte, smallLimits.segmentSize))
-	requireNoError(t, store.commitAndWait())
+	require.NoError(t, store.commitAndWait())
 	secondEnd := store.Put(Key{Space: 1}, 2, nil)
 	store.Prune(KeySet{{0, 0, 1}})
 	store.waitForPrune(KeySet{{0, 0, 1}})
-	requireNoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("the superseded record was not removed") }))
-	requireEqual(t, "relocation end", store.GetRelocationEnd(), secondEnd)
+	require.NoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("the superseded record was not removed") }))
+	require.Equal(t, "relocation end", store.GetRelocationEnd(), secondEnd)
 }
 
 func TestRecentIndexGrowsAndShrinks(t *testing.T) {
@@ -250,9 +252,9 @@ func TestRecentIndexGrowsAndShrinks(t *testing.T) {
 		for range count {
 			key := load.generateKey()
 			found := index.findLatest(key)
-			requireEqual(t, "found", found != nil, latest[key] >= index.window.Load().first)
+			require.Equal(t, "found", found != nil, latest[key] >= index.window.Load().first)
 			if found != nil {
-				requireEqual(t, "fingerprint", found.fingerprint, latest[key])
+				require.Equal(t, "fingerprint", found.fingerprint, latest[key])
 			}
 			latest[key] = index.next
 			index.addEntry(newEntry(key, index.next, Position(index.next*headerSize), 0))
@@ -260,10 +262,10 @@ func TestRecentIndexGrowsAndShrinks(t *testing.T) {
 		}
 	}
 	addEntries((maxRetainedChunkCount + 10) * chunkEntryCount)
-	requireEqual(t, "chunk count", len(index.window.Load().chunks), maxRetainedChunkCount)
+	require.Equal(t, "chunk count", len(index.window.Load().chunks), maxRetainedChunkCount)
 	index.retention = 0
 	addEntries(5 * chunkEntryCount)
-	requireEqual(t, "chunk count", len(index.window.Load().chunks), 1)
-	requireEqual(t, "table count", len(index.window.Load().tables), 1)
-	requireEqual(t, "slot count", len(index.window.Load().tables[0].slots), minSlotCount)
+	require.Equal(t, "chunk count", len(index.window.Load().chunks), 1)
+	require.Equal(t, "table count", len(index.window.Load().tables), 1)
+	require.Equal(t, "slot count", len(index.window.Load().tables[0].slots), minSlotCount)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // buildThreeEpochs returns a log of three entries, with each epoch on a group of
@@ -33,7 +34,7 @@ func buildBarrier(id, size uint64, epochs ...*registry.Epoch) registry.Barrier {
 
 func checkBarriers(t *testing.T, log *registrytest.Log, expected ...registry.Barrier) {
 	t.Helper()
-	checkEqual(t, "pending barriers", log.GetPendingBarriers(), append([]registry.Barrier{}, expected...))
+	require.Equal(t, "pending barriers", log.GetPendingBarriers(), append([]registry.Barrier{}, expected...))
 }
 
 func TestEvidenceQuarantinesAtItsOwnMarker(t *testing.T) {
@@ -47,18 +48,18 @@ func TestEvidenceQuarantinesAtItsOwnMarker(t *testing.T) {
 
 	log.Apply(defineCommittee("later", 1, "undeclared", "c", "f", "a"))
 	later := log.FindEpoch("later", 1)
-	checkEqual(t, "Accused", []bitset.Set{eur.Accused, usd.Accused, gbp.Accused, later.Accused}, []bitset.Set{0b100, 0b001, 0b001, 0b111})
+	require.Equal(t, "Accused", []bitset.Set{eur.Accused, usd.Accused, gbp.Accused, later.Accused}, []bitset.Set{0b100, 0b001, 0b001, 0b111})
 	listQuarantined := func() []bitset.Set {
 		return []bitset.Set{eur.Quarantined, usd.Quarantined, gbp.Quarantined, later.Quarantined}
 	}
-	checkEqual(t, "Quarantined", listQuarantined(), []bitset.Set{0, 0, 0, 0b001})
+	require.Equal(t, "Quarantined", listQuarantined(), []bitset.Set{0, 0, 0, 0b001})
 
 	log.AppendEntry(registry.Entry{Markers: []uint64{2, 2}})
 	checkBarriers(t, log, buildBarrier(1, 4, gbp))
-	checkEqual(t, "Quarantined", listQuarantined(), []bitset.Set{0b100, 0b001, 0, 0b011})
-	checkEqual(t, "Version", []uint64{eur.Version, usd.Version, gbp.Version, later.Version}, []uint64{4, 4, 4, 5})
+	require.Equal(t, "Quarantined", listQuarantined(), []bitset.Set{0b100, 0b001, 0, 0b011})
+	require.Equal(t, "Version", []uint64{eur.Version, usd.Version, gbp.Version, later.Version}, []uint64{4, 4, 4, 5})
 	for index, expected := range []bool{false, true, true} {
-		checkEqual(t, "Stored", log.FindEvidence(proofs[index].PublicKey).Stored, expected)
+		require.Equal(t, "Stored", log.FindEvidence(proofs[index].PublicKey).Stored, expected)
 	}
 }
 
@@ -68,17 +69,17 @@ func TestLateParentReachesMembersThroughAPendingEdge(t *testing.T) {
 	log.CompleteBarriers()
 	first, second, unrelated := declareParent("b", "host"), declareParent("host", "image"), declareParent("spare", "image")
 	log.Apply(first)
-	checkEqual(t, "selection", log.Resolve(eur).SelectIndependent(0b111), 0b111)
+	require.Equal(t, "selection", log.Resolve(eur).SelectIndependent(0b111), 0b111)
 	log.Apply(second, declareParent("spare", "spare"), unrelated)
-	checkEqual(t, "selection", log.Resolve(eur).SelectIndependent(0b111), 0b101)
-	checkEqual(t, "shared ancestor", log.Resolve(eur).SharedAncestor(0, 1), "image")
-	checkEqual(t, "Version", []uint64{eur.Version, usd.Version}, []uint64{7, 2})
+	require.Equal(t, "selection", log.Resolve(eur).SelectIndependent(0b111), 0b101)
+	require.Equal(t, "shared ancestor", log.Resolve(eur).SharedAncestor(0, 1), "image")
+	require.Equal(t, "Version", []uint64{eur.Version, usd.Version}, []uint64{7, 2})
 	checkBarriers(t, log, buildBarrier(2, 6, eur), buildBarrier(3, 7, eur))
-	checkEqual(t, "status without an affected epoch", log.GetStatus(unrelated), registry.UpdateStored)
+	require.Equal(t, "status without an affected epoch", log.GetStatus(unrelated), registry.UpdateStored)
 
 	log.AppendEntry(registry.Entry{Markers: []uint64{2}})
-	checkEqual(t, "first status", log.GetStatus(first), registry.UpdateStored)
-	checkEqual(t, "second status", log.GetStatus(second), registry.UpdatePending)
+	require.Equal(t, "first status", log.GetStatus(first), registry.UpdateStored)
+	require.Equal(t, "second status", log.GetStatus(second), registry.UpdatePending)
 }
 
 func TestUpdateThatRepeatsAPendingFactWaitsForItsBarrier(t *testing.T) {
@@ -89,11 +90,11 @@ func TestUpdateThatRepeatsAPendingFactWaitsForItsBarrier(t *testing.T) {
 	covered := &registry.Update{Seals: buildRanges("eur", 5), Revocations: []string{"client-1"}}
 	log.Apply(&registry.Update{Seals: buildRanges("eur", 10)}, covered)
 	checkBarriers(t, log, buildBarrier(2, 6, eur))
-	checkEqual(t, "Version", eur.Version, 6)
-	checkEqual(t, "status of the stored seal", log.GetStatus(stored), registry.UpdateStored)
-	checkEqual(t, "status of the covered seal", log.GetStatus(covered), registry.UpdatePending)
+	require.Equal(t, "Version", eur.Version, 6)
+	require.Equal(t, "status of the stored seal", log.GetStatus(stored), registry.UpdateStored)
+	require.Equal(t, "status of the covered seal", log.GetStatus(covered), registry.UpdatePending)
 	log.CompleteBarriers()
-	checkEqual(t, "status after the marker", log.GetStatus(covered), registry.UpdateStored)
+	require.Equal(t, "status after the marker", log.GetStatus(covered), registry.UpdateStored)
 }
 
 func TestRestoreSealsTheEpochsOfItsGroupOnce(t *testing.T) {
@@ -103,12 +104,12 @@ func TestRestoreSealsTheEpochsOfItsGroupOnce(t *testing.T) {
 	log.Apply(restore, defineCommittee("later", 4, "a"), restore)
 	checkBarriers(t, log, buildBarrier(1, 4, eur))
 	for _, epoch := range []*registry.Epoch{eur, usd, log.FindEpoch("later", 1)} {
-		checkEqual(t, epoch.Name+" Restored", epoch.IsRestored(), epoch == eur)
-		checkEqual(t, epoch.Name+" IsSealed", epoch.IsSealed(registry.AllRounds), epoch == eur)
+		require.Equal(t, epoch.Name+" Restored", epoch.IsRestored(), epoch == eur)
+		require.Equal(t, epoch.Name+" IsSealed", epoch.IsSealed(registry.AllRounds), epoch == eur)
 	}
 	for _, expected := range []registry.UpdateStatus{registry.UpdatePending, registry.UpdateStored} {
-		checkEqual(t, "restore status", log.GetStatus(restore), expected)
-		checkEqual(t, "seal status", log.GetStatus(seal), expected)
+		require.Equal(t, "restore status", log.GetStatus(restore), expected)
+		require.Equal(t, "seal status", log.GetStatus(seal), expected)
 		log.CompleteBarriers()
 	}
 }
@@ -120,10 +121,10 @@ func TestRestoredCommitteeIsSealedOnlyIfItIsNew(t *testing.T) {
 		update.Committees[0].Restored = true
 		log.Apply(update, defineCommittee(name, 1, "a", "b", "c"))
 		epoch := log.FindEpoch(name, 1)
-		checkEqual(t, name+" Restored", epoch.IsRestored(), isNew)
-		checkEqual(t, name+" IsSealed", epoch.IsSealed(registry.AllRounds), isNew)
+		require.Equal(t, name+" Restored", epoch.IsRestored(), isNew)
+		require.Equal(t, name+" IsSealed", epoch.IsSealed(registry.AllRounds), isNew)
 	}
-	checkEqual(t, "seal status", log.GetStatus(&registry.Update{Seals: buildRanges("lost", 3)}), registry.UpdateStored)
+	require.Equal(t, "seal status", log.GetStatus(&registry.Update{Seals: buildRanges("lost", 3)}), registry.UpdateStored)
 	checkBarriers(t, log)
 }
 
@@ -172,10 +173,10 @@ func TestStoredEdgesBindTheOldestPermittedCoordinator(t *testing.T) {
 				oldestEpoch := oldest.FindEpochByID(epoch.ID)
 				for index := range members {
 					current, lagging := log.Resolve(epoch).Related(index), oldest.Resolve(oldestEpoch).Related(index)
-					checkEqual(t, name+": cached relations", current, logged.Relate(members).Related(index))
-					checkEqual(t, name+": stored relations that a coordinator can miss", stored.Relate(members).Related(index)&^lagging, 0)
+					require.Equal(t, name+": cached relations", current, logged.Relate(members).Related(index))
+					require.Equal(t, name+": stored relations that a coordinator can miss", stored.Relate(members).Related(index)&^lagging, 0)
 					if oldestEpoch.Version == epoch.Version {
-						checkEqual(t, name+": relations at the same version", lagging, current)
+						require.Equal(t, name+": relations at the same version", lagging, current)
 					}
 				}
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func buildPrune(committee string, epoch uint64) *registry.Update {
@@ -71,15 +72,15 @@ func TestCompactedEpochsKeepTheirDefinitions(t *testing.T) {
 	}
 	log.State = loadSnapshot(t, log)
 
-	checkEqual(t, "epochs with a row", len(log.ListEpochs()), 0)
-	checkEqual(t, "numbers", log.ListEpochNumbers("eur"), slices.Sorted(slices.Values(numbers)))
-	checkEqual(t, "prunes", log.ListStoredPrunes(), []registry.PrunedRange{{LastID: 699, ThroughRound: registry.AllRounds}})
+	require.Equal(t, "epochs with a row", len(log.ListEpochs()), 0)
+	require.Equal(t, "numbers", log.ListEpochNumbers("eur"), slices.Sorted(slices.Values(numbers)))
+	require.Equal(t, "prunes", log.ListStoredPrunes(), []registry.PrunedRange{{LastID: 699, ThroughRound: registry.AllRounds}})
 	for _, committee := range committees {
 		epoch := log.FindEpoch("eur", committee.Epoch)
-		checkEqual(t, "members", listMemberIDs(epoch), committee.Members)
-		checkEqual(t, "sealed and pruned", epoch.IsSealed(registry.AllRounds) && epoch.IsPruned(registry.AllRounds), true)
-		checkEqual(t, "next epoch exists", log.FindEpoch("eur", committee.Epoch+1) != nil, slices.Contains(numbers, committee.Epoch+1))
-		checkEqual(t, "status of a repetition", log.GetStatus(&registry.Update{Committees: []registry.Committee{committee}}), registry.UpdateStored)
+		require.Equal(t, "members", listMemberIDs(epoch), committee.Members)
+		require.Equal(t, "sealed and pruned", epoch.IsSealed(registry.AllRounds) && epoch.IsPruned(registry.AllRounds), true)
+		require.Equal(t, "next epoch exists", log.FindEpoch("eur", committee.Epoch+1) != nil, slices.Contains(numbers, committee.Epoch+1))
+		require.Equal(t, "status of a repetition", log.GetStatus(&registry.Update{Committees: []registry.Committee{committee}}), registry.UpdateStored)
 		committee.StripeCount++
 		if _, err := log.CheckUpdate(&registry.Update{Committees: []registry.Committee{committee}}); err == nil {
 			t.Fatalf("epoch %d can be registered again with another definition", committee.Epoch)
@@ -97,12 +98,12 @@ func TestFactsAboutCompactedEpochsOpenBarriersWithoutGroups(t *testing.T) {
 	compacted := log.FindEpoch("eur", 1)
 	log.AppendEntry(registry.Entry{Evidence: []certificate.Evidence{buildEvidence(registrytest.Mesh, "a", 0), buildEvidence(registrytest.Mesh, "c", 0)}})
 	log.Apply(declareParent("b", "host"), &registry.Update{Restores: []registry.Restore{{ID: 1, Group: eur.Stripes[0]}}})
-	checkEqual(t, "barriers", log.GetPendingBarriers(),
+	require.Equal(t, "barriers", log.GetPendingBarriers(),
 		[]registry.Barrier{buildBarrier(2, 6), buildBarrier(3, 6, usd), buildBarrier(4, 7), buildBarrier(5, 8)})
 	log.CompleteBarriers()
-	checkEqual(t, "Quarantined", compacted.Quarantined, bitset.Only(0)|bitset.Only(2))
-	checkEqual(t, "committees of c", log.ListCommitteesOfSigners(registrytest.DerivePublicKey("c")), []string{"eur", "usd"})
-	checkEqual(t, "usage", log.GetGroupUsage(eur.Stripes[0]), registry.GroupUsage{EpochCount: 1})
+	require.Equal(t, "Quarantined", compacted.Quarantined, bitset.Only(0)|bitset.Only(2))
+	require.Equal(t, "committees of c", log.ListCommitteesOfSigners(registrytest.DerivePublicKey("c")), []string{"eur", "usd"})
+	require.Equal(t, "usage", log.GetGroupUsage(eur.Stripes[0]), registry.GroupUsage{EpochCount: 1})
 }
 
 func TestHeldEpochFollowsTheLogAfterItsEviction(t *testing.T) {
@@ -114,15 +115,15 @@ func TestHeldEpochFollowsTheLogAfterItsEviction(t *testing.T) {
 	log.Apply(crowd)
 	log.ListEpochs()
 	runtime.GC()
-	checkEqual(t, "eur is cached", log.FindEpoch("eur", 1) == eur, false)
-	checkEqual(t, "weight", log.Resolve(eur).SelectIndependent(0b111).Count(), 3)
+	require.Equal(t, "eur is cached", log.FindEpoch("eur", 1) == eur, false)
+	require.Equal(t, "weight", log.Resolve(eur).SelectIndependent(0b111).Count(), 3)
 
 	log.AppendEntry(registry.Entry{Evidence: []certificate.Evidence{buildEvidence(registrytest.Mesh, "a", 0)}})
 	log.Apply(declareParent("b", "c"), buildPrune("eur", 1))
-	checkEqual(t, "Accused", eur.Accused, bitset.Only(0))
-	checkEqual(t, "weight", log.Resolve(eur).SelectIndependent(0b111).Count(), 2)
-	checkEqual(t, "Version", eur.Version, log.Size())
-	checkEqual(t, "IsPruned", eur.IsPruned(7), true)
+	require.Equal(t, "Accused", eur.Accused, bitset.Only(0))
+	require.Equal(t, "weight", log.Resolve(eur).SelectIndependent(0b111).Count(), 2)
+	require.Equal(t, "Version", eur.Version, log.Size())
+	require.Equal(t, "IsPruned", eur.IsPruned(7), true)
 }
 
 func TestCurrentPlacementsAreTheTwoHighestUnsealedEpochs(t *testing.T) {
@@ -136,10 +137,10 @@ func TestCurrentPlacementsAreTheTwoHighestUnsealedEpochs(t *testing.T) {
 		}
 		return numbers
 	}
-	checkEqual(t, "current epochs", listCurrent(0), []uint64{4, 5})
-	checkEqual(t, "current epochs from ID 2", listCurrent(2), []uint64{5})
+	require.Equal(t, "current epochs", listCurrent(0), []uint64{4, 5})
+	require.Equal(t, "current epochs from ID 2", listCurrent(2), []uint64{5})
 	log.Apply(&registry.Update{Seals: buildPrune("eur", 5).Seals})
-	checkEqual(t, "current epochs after a seal", listCurrent(0), []uint64{4, 3})
+	require.Equal(t, "current epochs after a seal", listCurrent(0), []uint64{4, 3})
 }
 
 func appendRandomEntry(log *registrytest.Log, random *rand.Rand) {
@@ -190,11 +191,11 @@ func TestSnapshotsEqualAReplay(t *testing.T) {
 			if err := restarted.Append(log.Entries[log.Size()-1]); err != nil {
 				t.Fatal(err)
 			}
-			checkEqual(t, "snapshot", restarted.AppendSnapshot(nil), log.AppendSnapshot(nil))
-			checkEqual(t, "epochs", describeEpochs(restarted), describeEpochs(log.State))
-			checkEqual(t, "barriers", fmt.Sprint(restarted.GetPendingBarriers()), fmt.Sprint(log.GetPendingBarriers()))
-			checkEqual(t, "prunes", restarted.ListStoredPrunes(), log.ListStoredPrunes())
-			checkEqual(t, "node-3 is revoked", restarted.IsNodeRevoked(3), log.IsNodeRevoked(3))
+			require.Equal(t, "snapshot", restarted.AppendSnapshot(nil), log.AppendSnapshot(nil))
+			require.Equal(t, "epochs", describeEpochs(restarted), describeEpochs(log.State))
+			require.Equal(t, "barriers", fmt.Sprint(restarted.GetPendingBarriers()), fmt.Sprint(log.GetPendingBarriers()))
+			require.Equal(t, "prunes", restarted.ListStoredPrunes(), log.ListStoredPrunes())
+			require.Equal(t, "node-3 is revoked", restarted.IsNodeRevoked(3), log.IsNodeRevoked(3))
 		}
 	}
 }
@@ -232,6 +233,6 @@ func TestRoutineUpdateSuffix(t *testing.T) {
 		{Revocations: []string{"bank"}}: false, {Restores: []registry.Restore{{ID: 1 << 7}}}: false,
 	} {
 		hasSuffix := strings.HasSuffix(string(codec.Append(nil, update)), registry.RoutineUpdateSuffix)
-		checkEqual(t, fmt.Sprintf("suffix of %+v", update), hasSuffix, isRoutine)
+		require.Equal(t, fmt.Sprintf("suffix of %+v", update), hasSuffix, isRoutine)
 	}
 }

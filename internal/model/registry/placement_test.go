@@ -8,6 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestPlacementIsBalancedVariedAndStable(t *testing.T) {
@@ -17,7 +18,7 @@ func TestPlacementIsBalancedVariedAndStable(t *testing.T) {
 	distinctSets := make(map[string]bool)
 	for _, epoch := range log.ListEpochs() {
 		groups := slices.Compact(slices.Sorted(slices.Values(epoch.Stripes)))
-		checkEqual(t, "distinct group count", len(groups), registry.DefaultStripeCount)
+		require.Equal(t, "distinct group count", len(groups), registry.DefaultStripeCount)
 		distinctSets[fmt.Sprint(groups)] = true
 		for _, group := range groups {
 			loads[group]++
@@ -26,9 +27,9 @@ func TestPlacementIsBalancedVariedAndStable(t *testing.T) {
 			t.Fatalf("loads after epoch %d are %v, expected them to differ by at most 1", epoch.ID, loads)
 		}
 	}
-	checkEqual(t, "distinct set count", len(distinctSets), len(log.ListEpochs()))
+	require.Equal(t, "distinct set count", len(distinctSets), len(log.ListEpochs()))
 	// Records on disk depend on the placement that a log replays to.
-	checkEqual(t, "last stripes", log.ListEpochs()[1999].Stripes, topology.Stripes{
+	require.Equal(t, "last stripes", log.ListEpochs()[1999].Stripes, topology.Stripes{
 		3, 6, 7, 8, 13, 20, 23, 26, 29, 31, 33, 36, 40, 45, 46, 49, 53, 54, 56, 57, 58, 59, 60, 67,
 		68, 71, 72, 74, 76, 78, 81, 84, 87, 88, 92, 93, 94, 96, 98, 103, 105, 107, 108, 112, 113, 115, 116, 119,
 	})
@@ -39,7 +40,7 @@ func TestPlacementFollowsGrowthDrainsAndSeals(t *testing.T) {
 	checkPlacement := func(name string, stripeCount int, expected ...topology.GroupID) {
 		t.Helper()
 		log.Apply(defineCommittee(name, stripeCount, "a"))
-		checkEqual(t, name+" stripes", log.FindEpoch(name, 1).Stripes, expected)
+		require.Equal(t, name+" stripes", log.FindEpoch(name, 1).Stripes, expected)
 	}
 	checkPlacement("capped", 0, 0, 1)
 	log.Apply(&registry.Update{GroupCount: 4})

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -16,14 +15,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
-
-func checkEqual[T any](t *testing.T, name string, actual, expected T) {
-	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %v, expected %v", name, actual, expected)
-	}
-}
 
 func declareSigner(id string) registry.Declaration {
 	return registry.Declaration{ID: id, PublicKey: registrytest.DerivePublicKey(id)}
@@ -82,38 +75,38 @@ func buildFullUpdate() *registry.Update {
 
 func TestUpdateAppliesOnce(t *testing.T) {
 	log, update := registrytest.NewLog(t, 2), buildFullUpdate()
-	checkEqual(t, "status", log.GetStatus(update), registry.UpdateNew)
+	require.Equal(t, "status", log.GetStatus(update), registry.UpdateNew)
 	log.Apply(update, update)
-	checkEqual(t, "status", log.GetStatus(update), registry.UpdatePending)
-	checkEqual(t, "barrier count", len(log.GetPendingBarriers()), 1)
+	require.Equal(t, "status", log.GetStatus(update), registry.UpdatePending)
+	require.Equal(t, "barrier count", len(log.GetPendingBarriers()), 1)
 	log.CompleteBarriers()
 	log.Apply(update)
-	checkEqual(t, "status", log.GetStatus(update), registry.UpdateStored)
+	require.Equal(t, "status", log.GetStatus(update), registry.UpdateStored)
 
 	epoch := log.FindEpoch("usd", 1)
-	checkEqual(t, "Epochs", log.ListEpochs(), []*registry.Epoch{epoch})
-	checkEqual(t, "unregistered epoch", log.FindEpoch("usd", 0), nil)
-	checkEqual(t, "Version", epoch.Version, 1)
-	checkEqual(t, "GroupCount", log.GroupCount(), 4)
-	checkEqual(t, "Revocations", log.Revocations(), update.Revocations)
-	checkEqual(t, "restore ID", log.GetRestoreID(3), 7)
-	checkEqual(t, "pruned ranges", log.ListStoredPrunes(), []registry.PrunedRange{{ThroughRound: 4}})
-	checkEqual(t, "IsSealed(9, 10)", []bool{epoch.IsSealed(9), epoch.IsSealed(10)}, []bool{true, false})
-	checkEqual(t, "IsPruned(4, 5)", []bool{epoch.IsPruned(4), epoch.IsPruned(5)}, []bool{true, false})
+	require.Equal(t, "Epochs", log.ListEpochs(), []*registry.Epoch{epoch})
+	require.Equal(t, "unregistered epoch", log.FindEpoch("usd", 0), nil)
+	require.Equal(t, "Version", epoch.Version, 1)
+	require.Equal(t, "GroupCount", log.GroupCount(), 4)
+	require.Equal(t, "Revocations", log.Revocations(), update.Revocations)
+	require.Equal(t, "restore ID", log.GetRestoreID(3), 7)
+	require.Equal(t, "pruned ranges", log.ListStoredPrunes(), []registry.PrunedRange{{ThroughRound: 4}})
+	require.Equal(t, "IsSealed(9, 10)", []bool{epoch.IsSealed(9), epoch.IsSealed(10)}, []bool{true, false})
+	require.Equal(t, "IsPruned(4, 5)", []bool{epoch.IsPruned(4), epoch.IsPruned(5)}, []bool{true, false})
 
 	publicKey := registrytest.DerivePublicKey("z")
 	id, _ := log.FindSignerID(publicKey)
-	checkEqual(t, "FindSignerID", id, "z")
-	checkEqual(t, "FindMember", epoch.FindMember(&publicKey), 2)
+	require.Equal(t, "FindSignerID", id, "z")
+	require.Equal(t, "FindMember", epoch.FindMember(&publicKey), 2)
 	publicKey[31]++
-	checkEqual(t, "FindMember of a key with the same prefix", epoch.FindMember(&publicKey), -1)
-	checkEqual(t, "allocations of a cached Resolve", testing.AllocsPerRun(10, func() { log.Resolve(epoch) }), 0)
+	require.Equal(t, "FindMember of a key with the same prefix", epoch.FindMember(&publicKey), -1)
+	require.Equal(t, "allocations of a cached Resolve", testing.AllocsPerRun(10, func() { log.Resolve(epoch) }), 0)
 }
 
 func TestDeclaredNodeCanBecomeASigner(t *testing.T) {
 	log := registrytest.NewLog(t, 1)
 	log.Apply(declareParent("a", "b"), defineCommittee("eur", 0, "a", "b", "c"))
-	checkEqual(t, "selection", log.Resolve(log.FindEpoch("eur", 1)).SelectIndependent(0b111), 0b101)
+	require.Equal(t, "selection", log.Resolve(log.FindEpoch("eur", 1)).SelectIndependent(0b111), 0b101)
 }
 
 func TestInvalidUpdateChangesNothing(t *testing.T) {
@@ -166,7 +159,7 @@ func TestInvalidUpdateChangesNothing(t *testing.T) {
 			}
 			log.AppendEntry(registry.Entry{Updates: []authority.Signed{log.Authority.Sign(update)}})
 			after, _ := log.PreviewUpdate(buildFullUpdate())
-			checkEqual(t, "remainder of the valid update", after.Remainder, before.Remainder)
+			require.Equal(t, "remainder of the valid update", after.Remainder, before.Remainder)
 		})
 	}
 }
@@ -185,9 +178,9 @@ func TestForgedItemsDoNotAffectTheRestOfAnEntry(t *testing.T) {
 		Evidence: []certificate.Evidence{forged, buildEvidence("other", "b", 1), valid, buildEvidence(registrytest.Mesh, "c", 2)},
 		Markers:  []uint64{0, 1, 2},
 	})
-	checkEqual(t, "epoch count", len(log.ListEpochs()), 1)
-	checkEqual(t, "Accused", log.FindEpoch("eur", 1).Accused, bitset.Only(2))
-	checkEqual(t, "evidence", log.ListEvidence(), []*registry.LoggedEvidence{{Evidence: valid}})
+	require.Equal(t, "epoch count", len(log.ListEpochs()), 1)
+	require.Equal(t, "Accused", log.FindEpoch("eur", 1).Accused, bitset.Only(2))
+	require.Equal(t, "evidence", log.ListEvidence(), []*registry.LoggedEvidence{{Evidence: valid}})
 }
 
 func TestHeadChainsGenesisAndEntries(t *testing.T) {
@@ -203,10 +196,10 @@ func TestHeadChainsGenesisAndEntries(t *testing.T) {
 			t.Fatalf("Append(%x) = %v, expected ErrMalformed", malformed, err)
 		}
 	}
-	checkEqual(t, "CheckpointAt(0)", log.CheckpointAt(0), empty)
-	checkEqual(t, "Checkpoint", log.Checkpoint(), registry.Checkpoint{Size: 1, Head: sha256.Sum256(append(empty.Head[:], entry...))})
+	require.Equal(t, "CheckpointAt(0)", log.CheckpointAt(0), empty)
+	require.Equal(t, "Checkpoint", log.Checkpoint(), registry.Checkpoint{Size: 1, Head: sha256.Sum256(append(empty.Head[:], entry...))})
 	// Logs on disk depend on the encoding: a change needs a new format version.
-	checkEqual(t, "head", fmt.Sprintf("%x", log.Checkpoint().Head), "b57d70ed0dcf3b04074884564ea616b1dfb9e4a57ec2bf107b1f1ce735cdceec")
+	require.Equal(t, "head", fmt.Sprintf("%x", log.Checkpoint().Head), "b57d70ed0dcf3b04074884564ea616b1dfb9e4a57ec2bf107b1f1ce735cdceec")
 }
 
 // rawUpdate lets the authority sign arbitrary bytes as an update.
@@ -225,9 +218,9 @@ func FuzzAppend(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		state := replayLog(t, log, 1)
 		if err := state.Append(data); err != nil {
-			checkEqual(t, "checkpoint after an error", state.Checkpoint(), log.Checkpoint())
+			require.Equal(t, "checkpoint after an error", state.Checkpoint(), log.Checkpoint())
 		} else {
-			checkEqual(t, "checkpoint", state.Checkpoint(), log.Checkpoint().Extend(data))
+			require.Equal(t, "checkpoint", state.Checkpoint(), log.Checkpoint().Extend(data))
 		}
 
 		// As the body of a signed update, the bytes also reach validation.
@@ -237,7 +230,7 @@ func FuzzAppend(f *testing.F) {
 		if err == nil {
 			_, err = state.CheckUpdate(&update)
 		}
-		checkEqual(t, "Append error", state.Append(codec.Append(nil, &entry)), nil)
+		require.Equal(t, "Append error", state.Append(codec.Append(nil, &entry)), nil)
 		if status, laterErr := state.CheckUpdate(&update); err == nil && (laterErr != nil || status == registry.UpdateNew) {
 			t.Fatalf("a valid update has status %d and error %v after Append", status, laterErr)
 		}

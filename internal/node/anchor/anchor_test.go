@@ -14,6 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 var (
@@ -21,17 +22,10 @@ var (
 	logger = slog.New(slog.DiscardHandler)
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openFile(t testing.TB, path string) *File {
 	t.Helper()
 	file, err := Open(path, owner, logger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return file
 }
 
@@ -40,27 +34,27 @@ func buildContent(t *testing.T, positions ...storage.Position) []byte {
 	path := filepath.Join(t.TempDir(), "anchor")
 	file := openFile(t, path)
 	for _, position := range positions {
-		requireNoError(t, file.Write(wire.Progress{Incarnation: 7, Position: position}))
+		require.NoError(t, file.Write(wire.Progress{Incarnation: 7, Position: position}))
 	}
 	content, err := os.ReadFile(path) // before Close, as after a kill
-	requireNoError(t, err)
-	requireNoError(t, file.Close())
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
 	return content
 }
 
 func writeContent(t *testing.T, content []byte) (path string) {
 	path = filepath.Join(t.TempDir(), "anchor")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 
 func readPosition(t *testing.T, content []byte) storage.Position {
 	t.Helper()
 	file, err := Open(writeContent(t, content), owner, logger)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.file.Close()
 	progress, err := file.Read()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return progress.Position
 }
 
@@ -129,7 +123,7 @@ func TestTruncationWhileOpenIsAnError(t *testing.T) {
 	path := writeContent(t, nil)
 	file := openFile(t, path)
 	defer file.Close()
-	requireNoError(t, os.Truncate(path, 0))
+	require.NoError(t, os.Truncate(path, 0))
 	if err := file.Write(wire.Progress{Incarnation: 1}); err == nil || !strings.Contains(err.Error(), "truncated") {
 		t.Errorf("error is %v, expected a truncated anchor", err)
 	}
@@ -139,7 +133,7 @@ func TestReadSeesAValueThatThisProcessDidNotWrite(t *testing.T) {
 	path := writeContent(t, buildContent(t, 10))
 	file := openFile(t, path)
 	defer file.Close()
-	requireNoError(t, os.WriteFile(path, buildContent(t, 10, 20), 0o600))
+	require.NoError(t, os.WriteFile(path, buildContent(t, 10, 20), 0o600))
 	if progress, err := file.Read(); err != nil || progress.Position != 20 {
 		t.Errorf("Read returned %+v and %v, expected position 20", progress, err)
 	}

@@ -12,26 +12,13 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected one that contains %q", err, expected)
-	}
-}
 
 // saveNode returns the directory of a new node-0 of ca.
 func saveNode(t *testing.T, ca *CA) string {
 	directory := t.TempDir()
-	requireNoError(t, ca.Issue(directory, identity.FromName("node-0"), testHost))
+	require.NoError(t, ca.Issue(directory, identity.FromName("node-0"), testHost))
 	return directory
 }
 
@@ -53,22 +40,22 @@ func TestUnusableCertificateIsReportedAndNotAdopted(t *testing.T) {
 			template, issuer := *original, ca
 			modify(&template, &issuer)
 			der := requireValue(x509.CreateCertificate(rand.Reader, &template, issuer.certificate, template.PublicKey, issuer.key))
-			requireNoError(t, WriteCertificates(path, &x509.Certificate{Raw: der}))
+			require.NoError(t, WriteCertificates(path, &x509.Certificate{Raw: der}))
 
 			condition := credentials.Check()
-			requireErrorText(t, condition.Files, expected)
+			require.ErrorContains(t, condition.Files, expected)
 			if condition.InUse != nil || !credentials.GetLeaf().Equal(original) {
 				t.Fatalf("the unusable certificate was adopted: %+v", condition)
 			}
-			requireNoError(t, WriteCertificates(path, original))
-			requireNoError(t, credentials.Check().Files)
+			require.NoError(t, WriteCertificates(path, original))
+			require.NoError(t, credentials.Check().Files)
 		})
 	}
 }
 
 func TestExpiredCertificateInUseIsReported(t *testing.T) {
 	directory := saveNode(t, requireValue(New()).WithValidity(-time.Minute))
-	requireErrorText(t, requireValue(identity.LoadCredentials(directory)).Check().InUse, "expired at")
+	require.ErrorContains(t, requireValue(identity.LoadCredentials(directory)).Check().InUse, "expired at")
 }
 
 func TestRenewalNeverNarrowsTheValidityPeriod(t *testing.T) {
@@ -84,7 +71,7 @@ func TestRenewalNeverNarrowsTheValidityPeriod(t *testing.T) {
 	}
 	ca.certificate.NotBefore = time.Now().Add(time.Hour)
 	_, err := ca.Renew(directory)
-	requireErrorText(t, err, "correct the clock")
+	require.ErrorContains(t, err, "correct the clock")
 }
 
 func TestEveryPEMFileIsReadAlike(t *testing.T) {
@@ -95,8 +82,8 @@ func TestEveryPEMFileIsReadAlike(t *testing.T) {
 	}
 	loadWith := func(name, content string) error {
 		directory := t.TempDir()
-		requireNoError(t, os.CopyFS(directory, os.DirFS(source)))
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+		require.NoError(t, os.CopyFS(directory, os.DirFS(source)))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
 		_, err := identity.LoadCredentials(directory)
 		return err
 	}
@@ -107,19 +94,19 @@ func TestEveryPEMFileIsReadAlike(t *testing.T) {
 			"\uFEFF" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll("\n"+clean, "\n", "\n  "),
 			"Bag Attributes\n" + clean, unrelated + clean, unrelated + "\uFEFF" + clean, clean + clean,
 		} {
-			requireNoError(t, loadWith(name, content))
+			require.NoError(t, loadWith(name, content))
 		}
 		if err := loadWith(name, clean+readText(other, name)); name == identity.CAFile {
-			requireNoError(t, err) // as during a rotation
+			require.NoError(t, err) // as during a rotation
 		} else {
-			requireErrorText(t, err, "found 2")
+			require.ErrorContains(t, err, "found 2")
 		}
-		requireErrorText(t, loadWith(name, clean[:100]+"\n"+clean), "block 1 is truncated")
-		requireErrorText(t, loadWith(name, unrelated), `found ["EC PARAMETERS"]`)
+		require.ErrorContains(t, loadWith(name, clean[:100]+"\n"+clean), "block 1 is truncated")
+		require.ErrorContains(t, loadWith(name, unrelated), `found ["EC PARAMETERS"]`)
 	}
 	bundle := readText(source, identity.CAFile) + readText(source, identity.CertificateFile) + readText(source, identity.KeyFile)
-	requireNoError(t, loadWith(identity.CertificateFile, bundle))
-	requireNoError(t, loadWith(identity.KeyFile, bundle))
+	require.NoError(t, loadWith(identity.CertificateFile, bundle))
+	require.NoError(t, loadWith(identity.KeyFile, bundle))
 	sec1 := requireValue(x509.MarshalECPrivateKey(requireValue(identity.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(source, identity.KeyFile)))))
-	requireNoError(t, loadWith(identity.KeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}))))
+	require.NoError(t, loadWith(identity.KeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}))))
 }

@@ -3,35 +3,21 @@ package meshdirectory
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Errorf("error is %v, expected one that contains %q", err, expected)
-	}
-}
 
 func createSmallMesh(t *testing.T) *Mesh {
 	t.Helper()
 	directory := t.TempDir()
-	requireNoError(t, Init(Options{Directory: directory, NodeCount: 2, Replicas: 1}))
+	require.NoError(t, Init(Options{Directory: directory, NodeCount: 2, Replicas: 1}))
 	mesh, err := LoadMesh(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return mesh
 }
 
@@ -52,12 +38,12 @@ func TestEachMissingOrForeignFileIsNamed(t *testing.T) {
 	} {
 		for _, name := range test.names {
 			path := filepath.Join(mesh.Directory, subdirectory, name)
-			requireNoError(t, os.Rename(path, path+".original"))
-			requireErrorText(t, test.load(), name)
-			requireNoError(t, os.Link(filepath.Join(other.Directory, subdirectory, name), path))
-			requireErrorText(t, test.load(), name)
-			requireNoError(t, os.Rename(path+".original", path))
-			requireNoError(t, test.load())
+			require.NoError(t, os.Rename(path, path+".original"))
+			require.ErrorContains(t, test.load(), name)
+			require.NoError(t, os.Link(filepath.Join(other.Directory, subdirectory, name), path))
+			require.ErrorContains(t, test.load(), name)
+			require.NoError(t, os.Rename(path+".original", path))
+			require.NoError(t, test.load())
 		}
 	}
 }
@@ -66,9 +52,9 @@ func TestAnotherNodesConfigurationIsRejected(t *testing.T) {
 	mesh := createSmallMesh(t)
 	for _, settings := range []config.NodeSettings{{Node: "node-1"}, {Listen: getListenAddress(mesh.AddressBook.Nodes[1])}} {
 		settings.MeshSettings = mesh.settings
-		requireNoError(t, writeSettings(config.GetNodeDirectory(mesh.Directory, 0), settings))
+		require.NoError(t, writeSettings(config.GetNodeDirectory(mesh.Directory, 0), settings))
 		_, err := config.Load(mesh.Directory, 0)
-		requireErrorText(t, err, "is the configuration of node-1, expected that of node-0")
+		require.ErrorContains(t, err, "is the configuration of node-1, expected that of node-0")
 	}
 }
 
@@ -77,8 +63,8 @@ func TestIssueClientOverwritesNoOtherFile(t *testing.T) {
 	for _, name := range []string{config.SettingsFile, "ca.pem", "cert.pem", "key.pem"} {
 		const content = `{"owner": "another program"}`
 		path := filepath.Join(t.TempDir(), name)
-		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-		requireErrorText(t, mesh.IssueClient(filepath.Dir(path), "bank"), path)
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.ErrorContains(t, mesh.IssueClient(filepath.Dir(path), "bank"), path)
 		if actual, _ := os.ReadFile(path); string(actual) != content {
 			t.Errorf("%s holds %q, expected %q", name, actual, content)
 		}
@@ -87,24 +73,24 @@ func TestIssueClientOverwritesNoOtherFile(t *testing.T) {
 
 func TestAnOldAdminDirectoryChangesNoAddressBook(t *testing.T) {
 	mesh, backup := createSmallMesh(t), t.TempDir()
-	requireNoError(t, ReplaceDirectory(backup, GetAdminDirectory(mesh.Directory)))
+	require.NoError(t, ReplaceDirectory(backup, GetAdminDirectory(mesh.Directory)))
 	_, err := mesh.AddNodes(1, nil, func() {})
-	requireNoError(t, err)
-	requireNoError(t, ReplaceDirectory(GetAdminDirectory(mesh.Directory), backup))
+	require.NoError(t, err)
+	require.NoError(t, ReplaceDirectory(GetAdminDirectory(mesh.Directory), backup))
 	mesh, err = LoadMesh(mesh.Directory)
-	requireNoError(t, err)
-	requireErrorText(t, mesh.ReplaceNode(0, Host{}), "the admin directory is out of date")
+	require.NoError(t, err)
+	require.ErrorContains(t, mesh.ReplaceNode(0, Host{}), "the admin directory is out of date")
 	_, err = mesh.AddNodes(1, nil, func() {})
-	requireErrorText(t, err, "the admin directory is out of date")
+	require.ErrorContains(t, err, "the admin directory is out of date")
 }
 
 func TestAnActivatedAdditionIsNotReturnedAgain(t *testing.T) {
 	mesh := createSmallMesh(t)
 	var pending []byte
 	_, err := mesh.AddNodes(1, nil, func() { pending, _ = os.ReadFile(mesh.getPendingAdditionPath()) })
-	requireNoError(t, err)
-	requireNoError(t, atomicfile.WriteDurably(mesh.getPendingAdditionPath(), pending))
-	requireNoError(t, mesh.FinishPendingAddition())
+	require.NoError(t, err)
+	require.NoError(t, atomicfile.WriteDurably(mesh.getPendingAdditionPath(), pending))
+	require.NoError(t, mesh.FinishPendingAddition())
 	if ids, err := mesh.AddNodes(1, nil, func() {}); err != nil || ids[0] != 3 {
 		t.Errorf("added nodes are %v with error %v, expected node-3", ids, err)
 	}
@@ -131,7 +117,7 @@ func TestConcurrentCommandsRunOneAtATime(t *testing.T) {
 	}
 	commands.Wait()
 	node, err := config.Load(directory, commandCount)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if initCount.Load() != 1 || len(node.AddressBook.Nodes) != 1+commandCount {
 		t.Errorf("%d inits succeeded and the mesh has %d nodes, expected 1 and %d", initCount.Load(), len(node.AddressBook.Nodes), 1+commandCount)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 var (
@@ -30,11 +31,11 @@ func TestVerdictNeedsThreeDistinctOwners(t *testing.T) {
 	call := h.startCall(true, time.Minute)
 	requests := h.takeRequests()
 	h.endorse([]request{requests[0], requests[0], requests[4], requests[4]}, clientwire.LoadNormal)
-	requireEqual(t, "isDone after two owners have each voted twice", call.isDone, false)
+	require.Equal(t, "isDone after two owners have each voted twice", call.isDone, false)
 	h.endorse(requests[2:3], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 	_, hasTimer := h.GetNextTick()
-	requireEqual(t, "hasTimer of an idle collector", hasTimer, false)
+	require.Equal(t, "hasTimer of an idle collector", hasTimer, false)
 }
 
 func TestVotesOfAnEndedAttemptDoNotCountInTheNext(t *testing.T) {
@@ -45,7 +46,7 @@ func TestVotesOfAnEndedAttemptDoNotCountInTheNext(t *testing.T) {
 	h.answerLookups(h.takeRequests())
 	h.endorse(h.waitForRequests()[:2], clientwire.LoadNormal)
 	h.endorse(first, clientwire.LoadNormal)
-	requireEqual(t, "isDone", call.isDone, false)
+	require.Equal(t, "isDone", call.isDone, false)
 }
 
 func TestCallEndsExactlyAtItsDeadline(t *testing.T) {
@@ -55,10 +56,10 @@ func TestCallEndsExactlyAtItsDeadline(t *testing.T) {
 			h.IsCoordinated = isCoordinated
 			call := h.startCall(true, timeout)
 			h.advanceTime(timeout - 1)
-			requireEqual(t, "isDone before the deadline", call.isDone, false)
+			require.Equal(t, "isDone before the deadline", call.isDone, false)
 			h.advanceTime(1)
 			requireError(t, call, context.DeadlineExceeded)
-			requireEqual(t, "the error", call.err.Error(), context.DeadlineExceeded.Error())
+			require.Equal(t, "the error", call.err.Error(), context.DeadlineExceeded.Error())
 		}
 	}
 }
@@ -82,7 +83,7 @@ func TestDeadlineReportsTheLastHoldOrError(t *testing.T) {
 func TestExpiredCallSendsNothing(t *testing.T) {
 	h := newConnectedHarness(t)
 	requireError(t, h.startCall(true, 0), context.DeadlineExceeded)
-	requireEqual(t, "the number of requests", len(h.requests), 0)
+	require.Equal(t, "the number of requests", len(h.requests), 0)
 }
 
 func TestCancelAndCloseEndACallOnceInEveryState(t *testing.T) {
@@ -115,8 +116,8 @@ func TestCancelAndCloseEndACallOnceInEveryState(t *testing.T) {
 				h.answerLookups(selectRequests[*clientwire.Lookup](requests))
 				h.endorse(selectRequests[*clientwire.VoteRequest](requests), clientwire.LoadNormal)
 				h.advanceTime(time.Hour)
-				requireEqual(t, "the number of later requests", len(h.requests), 0)
-				requireEqual(t, "the number of timers and attempts", len(h.timers)+len(h.byID), 0)
+				require.Equal(t, "the number of later requests", len(h.requests), 0)
+				require.Equal(t, "the number of timers and attempts", len(h.timers)+len(h.byID), 0)
 			})
 		}
 	}
@@ -134,7 +135,7 @@ func TestRejectionIsFinalUnlessOtherOwnersServeTheCall(t *testing.T) {
 	requests = h.takeRequests()
 	h.abstain(requests[:1], rejection)
 	h.abstain(requests[1:3], noMajority)
-	requireEqual(t, "isDone after one owner's rejection", retried.isDone, false)
+	require.Equal(t, "isDone after one owner's rejection", retried.isDone, false)
 	h.answerLookups(h.takeRequests())
 	h.endorse(h.waitForRequests(), clientwire.LoadNormal)
 	h.requireReason(retried, certificate.ReasonQuorumMet)
@@ -161,14 +162,14 @@ func TestFalseVotesCannotProlongARepair(t *testing.T) {
 		}
 	}
 	h.requireReason(call, certificate.ReasonNoMajority)
-	requireEqual(t, "the number of requests", sentCount, 1+2*maxRequestsPerOwner)
+	require.Equal(t, "the number of requests", sentCount, 1+2*maxRequestsPerOwner)
 }
 
 func TestCoordinatorIsAbandonedOnlyWhenSilent(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.IsCoordinated = true
 	slow := h.startCall(false, time.Minute)
-	requireEqual(t, "the number of requests", len(h.takeRequests()), 1)
+	require.Equal(t, "the number of requests", len(h.takeRequests()), 1)
 	for range 3 {
 		h.advanceTime(coordinatorSilence / 2)
 		h.startCall(false, time.Minute)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func (h *harness) startCalls(count int) (calls []*testCall) {
@@ -26,18 +27,18 @@ func (h *harness) answerRounds(roundCount int, load clientwire.Load) {
 func TestFullWindowSendsTheNewestCallNext(t *testing.T) {
 	h := newConnectedHarness(t)
 	calls := h.startCalls(initialWindow + 10)
-	requireEqual(t, "the number of open attempts", h.CountOpenAttempts(), initialWindow)
+	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), initialWindow)
 	h.endorse(h.takeRequests()[:testReplicas], clientwire.LoadNormal)
 	h.answerRounds(1, clientwire.LoadNormal)
-	requireEqual(t, "isDone of the newest waiting call", calls[len(calls)-1].isDone, true)
-	requireEqual(t, "isDone of the oldest waiting call", calls[initialWindow].isDone, false)
+	require.Equal(t, "isDone of the newest waiting call", calls[len(calls)-1].isDone, true)
+	require.Equal(t, "isDone of the oldest waiting call", calls[initialWindow].isDone, false)
 }
 
 func TestWindowShrinksUnderCongestionAndGrowsAgain(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.startCalls(5000)
 	h.answerRounds(20, clientwire.LoadCongested)
-	requireEqual(t, "the number of open attempts under congestion", h.CountOpenAttempts(), 1)
+	require.Equal(t, "the number of open attempts under congestion", h.CountOpenAttempts(), 1)
 	if h.answerRounds(50, clientwire.LoadNormal); h.CountOpenAttempts() < 100 {
 		t.Errorf("%d attempts are open 50 round trips after the congestion, expected at least 100", h.CountOpenAttempts())
 	}
@@ -82,7 +83,7 @@ func TestOverloadedKeyDoesNotPauseItsGroup(t *testing.T) {
 	h.startCall(false, time.Minute)
 	h.abstain(h.takeRequests(), clientwire.Abstention{Reason: certificate.ReasonOverloaded})
 	h.startCalls(10)
-	requireEqual(t, "the number of open attempts", h.CountOpenAttempts(), 10)
+	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 10)
 }
 
 func TestBacklogDropsEndedCallsAboveALongOne(t *testing.T) {
@@ -110,11 +111,11 @@ func TestSilentOwnerIsSkippedAndThenDialedAgain(t *testing.T) {
 	for range 2 * maxLag {
 		unanswered = append(unanswered, runCall()...)
 	}
-	requireEqual(t, "the number of requests to the silent owner", len(unanswered), maxLag+1)
+	require.Equal(t, "the number of requests to the silent owner", len(unanswered), maxLag+1)
 	h.advanceTime(maxSilence)
-	requireEqual(t, "the number of requests when the link closes", len(runCall()), 0)
+	require.Equal(t, "the number of requests when the link closes", len(runCall()), 0)
 	h.advanceTime(maxRetryDelay)
-	requireEqual(t, "whether the next request has a new link", runCall()[0].link != unanswered[0].link, true)
+	require.Equal(t, "whether the next request has a new link", runCall()[0].link != unanswered[0].link, true)
 }
 
 func TestOwnerThatHasJustFailedIsDialedOnlyIfNeeded(t *testing.T) {
@@ -126,7 +127,7 @@ func TestOwnerThatHasJustFailedIsDialedOnlyIfNeeded(t *testing.T) {
 
 	call := h.startCall(false, time.Minute)
 	requests = h.takeRequests()
-	requireEqual(t, "the number of requests", len(requests), 3)
+	require.Equal(t, "the number of requests", len(requests), 3)
 	h.abstain(requests[:1], noMajority)
 	h.endorse(slices.Concat(requests[1:], h.takeRequests()), clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
@@ -137,7 +138,7 @@ func TestVerifierForgetsTheFlowOfAnIdleClient(t *testing.T) {
 	call := &Call{Certificate: h.startCall(true, 0).Certificate, Client: "client/a", Deadline: h.now.Add(time.Second), Done: func(*certificate.Result, error) {}}
 	h.Start(call)
 	h.answerRounds(1, clientwire.LoadNormal)
-	requireEqual(t, "the number of flows", len(h.groups[0].flows), 2)
+	require.Equal(t, "the number of flows", len(h.groups[0].flows), 2)
 	h.advanceTime(flowRetention)
-	requireEqual(t, "the number of flows later", len(h.groups[0].flows), 1)
+	require.Equal(t, "the number of flows later", len(h.groups[0].flows), 1)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 const testReplicas = 5
@@ -91,16 +92,7 @@ func (e environment) Send(link *Link, frame []byte) {
 
 func (h *harness) requireNoError(err error) {
 	h.t.Helper()
-	if err != nil {
-		h.t.Fatal(err)
-	}
-}
-
-func requireEqual[T comparable](t *testing.T, subject string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", subject, actual, expected)
-	}
+	require.NoError(h.t, err)
 }
 
 func (h *harness) requireReason(call *testCall, expected certificate.Reason) {
@@ -159,7 +151,7 @@ func (h *harness) startCallInEpoch(epoch uint64, retries bool, timeout time.Dura
 		},
 		Deadline: h.now.Add(timeout), Retries: retries,
 		Done: func(*certificate.Result, error) {
-			requireEqual(h.t, "isDone before Done", call.isDone, false)
+			require.Equal(h.t, "isDone before Done", call.isDone, false)
 			call.isDone = true
 		},
 	}

@@ -11,15 +11,16 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestCallsShareALookupThatEndsAtItsFirstReply(t *testing.T) {
 	h := newHarness(t, 0, testReplicas)
 	h.startCalls(10)
 	lookups := h.takeRequests()
-	requireEqual(t, "the number of lookup requests", len(lookups), lookupFanOut)
+	require.Equal(t, "the number of lookup requests", len(lookups), lookupFanOut)
 	h.answerLookups(lookups[2:])
-	requireEqual(t, "the number of open attempts", h.CountOpenAttempts(), 10)
+	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 10)
 }
 
 func TestLookupFindsTheOneVerifierThatAnswers(t *testing.T) {
@@ -77,7 +78,7 @@ func TestSmallGroupSizeNeedsConfirmation(t *testing.T) {
 	for h.startCall(true, time.Minute); h.CountOpenAttempts() == 0; {
 		claimOneReplica(h.waitForRequests())
 	}
-	requireEqual(t, "the number of claimants", len(h.Directory.claimants) >= 3, true)
+	require.Equal(t, "the number of claimants", len(h.Directory.claimants) >= 3, true)
 }
 
 func TestMisroutedCallLooksItsEpochUpAgain(t *testing.T) {
@@ -90,7 +91,7 @@ func TestMisroutedCallLooksItsEpochUpAgain(t *testing.T) {
 		h.reply(to, reply)
 	}
 	requests := h.waitForRequests()
-	requireEqual(t, "the first owner", requests[0].link.Node, testReplicas)
+	require.Equal(t, "the first owner", requests[0].link.Node, testReplicas)
 	h.endorse(requests, clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
@@ -101,7 +102,7 @@ func TestRefreshReadsAllPages(t *testing.T) {
 	h.Refresh(func(err error) { outcome = err })
 	for page := range uint32(3) {
 		to := h.takeRequests()[0]
-		requireEqual(t, "FirstEpochID", to.message.(*clientwire.Lookup).FirstEpochID, page)
+		require.Equal(t, "FirstEpochID", to.message.(*clientwire.Lookup).FirstEpochID, page)
 		reply := h.buildLookupReply(to)
 		reply.NextEpochID, reply.EpochCount = page+1, 3
 		h.reply(to, reply)

@@ -13,11 +13,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"reflect"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // Timeout bounds each command and each wait. It only ends a test that hangs.
@@ -78,17 +79,13 @@ func GetExecutable(t testing.TB) string {
 // RequireNoError ends the test if err is not nil.
 func RequireNoError(t testing.TB, err error) {
 	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 }
 
 // RequireEqual ends the test unless actual is deeply equal to expected.
 func RequireEqual[T any](t testing.TB, name string, actual, expected T) {
 	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", name, actual, expected)
-	}
+	require.Equal(t, name, actual, expected)
 }
 
 // Output is what a command printed.
