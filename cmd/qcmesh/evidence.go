@@ -20,11 +20,16 @@ import (
 const signerFlagUsage = "lineage ID or base64 public key of the signer"
 
 func newEvidenceCommand(global *globalOptions) *cobra.Command {
-	return newParentCommand("evidence", "List, export and verify proofs of equivocation, and find the affected releases",
-		newEvidenceListCommand(global), newEvidenceExportCommand(global), newEvidenceVerifyCommand(global), newExposureCommand(global))
+	return newParentCommand("evidence", "List, watch, export and verify proofs of equivocation, and find the affected releases",
+		newEvidenceListCommand(global), newEvidenceWatchCommand(global), newEvidenceExportCommand(global), newEvidenceVerifyCommand(global), newExposureCommand(global))
 }
 
 func formatBase64(value []byte) string { return base64.StdEncoding.EncodeToString(value) }
+
+func formatEvidenceRow(proof *qcmeshv1.Evidence) string {
+	state := strings.ToLower(strings.TrimPrefix(proof.State.String(), "EVIDENCE_STATE_"))
+	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s", proof.Id, state, proof.Committee, proof.Epoch, proof.Round, formatBase64(proof.PublicKey))
+}
 
 func newEvidenceListCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the signers with evidence against them", Args: cobra.NoArgs}
@@ -36,8 +41,7 @@ func newEvidenceListCommand(global *globalOptions) *cobra.Command {
 		return global.printResult(list, func(w io.Writer) {
 			fmt.Fprintln(w, "SIGNER\tSTATE\tCOMMITTEE\tEPOCH\tROUND\tPUBLIC KEY")
 			for _, proof := range list.Evidence {
-				state := strings.ToLower(strings.TrimPrefix(proof.State.String(), "EVIDENCE_STATE_"))
-				fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%s\n", proof.Id, state, proof.Committee, proof.Epoch, proof.Round, formatBase64(proof.PublicKey))
+				fmt.Fprintln(w, formatEvidenceRow(proof))
 			}
 		})
 	})

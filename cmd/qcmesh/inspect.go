@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -30,16 +31,23 @@ func newRecordCommand(global *globalOptions) *cobra.Command {
 
 func printRecord(w io.Writer, record *qcmeshv1.GetRecordResponse) {
 	fmt.Fprintf(w, "Owners: %s\nStatements: %d\n", strings.Join(record.Owners, ", "), len(record.Statements))
+	idByKey := map[string]string{}
 	for _, statement := range record.Statements {
-		fmt.Fprintf(w, "  signer %s\tdigest %s\n", formatBase64(statement.PublicKey), formatBase64(statement.HeadDigest))
+		idByKey[string(statement.PublicKey)] = statement.Id
+		fmt.Fprintf(w, "  signer %s\t%s\tdigest %s\n", statement.Id, formatBase64(statement.PublicKey), formatBase64(statement.HeadDigest))
 	}
 	fmt.Fprintf(w, "Marks (possibly accepted digests): %d\n", len(record.Marks))
 	for _, mark := range record.Marks {
 		audit := "another client"
 		if mark.Client != "" {
-			audit = fmt.Sprintf("%s\tclient %q", time.UnixMilli(mark.UnixTimeMs).UTC().Format(time.RFC3339), mark.Client)
+			audit = fmt.Sprintf("%s  client %q", time.UnixMilli(mark.UnixTimeMs).UTC().Format(time.RFC3339), mark.Client)
 		}
-		fmt.Fprintf(w, "  digest %s\t%d signers\t%s\n", formatBase64(mark.HeadDigest), len(mark.PublicKeys), audit)
+		fmt.Fprintf(w, "  digest %s  %d signers  %s\n", formatBase64(mark.HeadDigest), len(mark.PublicKeys), audit)
+		signers := make([]string, len(mark.PublicKeys))
+		for index, publicKey := range mark.PublicKeys {
+			signers[index] = cmp.Or(idByKey[string(publicKey)], formatBase64(publicKey))
+		}
+		fmt.Fprintf(w, "    %s\n", strings.Join(signers, " "))
 	}
 	if record.HistoryIncomplete {
 		fmt.Fprintln(w, historyIncompleteNotice)

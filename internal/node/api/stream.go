@@ -36,7 +36,7 @@ type verifyStream = connect.BidiStream[qcmeshv1.VerifyStreamRequest, qcmeshv1.Ve
 // isStreamProcedure reports whether the call at path may stay open without a time limit.
 func isStreamProcedure(path string) bool {
 	return path == qcmeshv1connect.VerifierServiceVerifyStreamProcedure || path == healthWatchProcedure ||
-		strings.HasPrefix(path, reflectionPathPrefix)
+		path == qcmeshv1connect.VerifierServiceWatchEvidenceProcedure || strings.HasPrefix(path, reflectionPathPrefix)
 }
 
 // streamWriter lets several responses share a flush, which Connect requests after

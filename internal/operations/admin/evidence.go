@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -12,7 +13,10 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const importBatchSize = 128
+const (
+	importBatchSize      = 128
+	evidencePollInterval = 500 * time.Millisecond
+)
 
 // FetchRecord is a majority read of the statements and marks of key.
 func (o *Observer) FetchRecord(ctx context.Context, key certificate.Key) (*qcmeshv1.GetRecordResponse, error) {
@@ -27,9 +31,38 @@ func (o *Observer) FetchEvidence(ctx context.Context) (*qcmeshv1.ListEvidenceRes
 		if err != nil {
 			return nil, fmt.Errorf("list evidence: %w", err)
 		}
+		if page.GetRestarted() {
+			all.Evidence = nil
+		}
 		all.Evidence, all.NextPageToken = append(all.Evidence, page.Evidence...), page.NextPageToken
 		if page.NextPageToken == "" {
 			return all, nil
+		}
+	}
+}
+
+// WatchEvidence calls visit with the logged proofs after resumeToken, and then with each
+// new one. It polls, so that each read can use another verifier. It outlasts any outage, and
+// returns only when ctx ends, visit fails or a verifier rejects the request.
+func (o *Observer) WatchEvidence(ctx context.Context, resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) error {
+	for polls := time.Tick(evidencePollInterval); ; {
+		page, err := callAny(ctx, o, o.listOwners(topology.RegistryGroup), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: resumeToken, LoggedOnly: true})
+		if isPermanent(err) {
+			return fmt.Errorf("list evidence: %w", err)
+		}
+		if err == nil && page.GetResumeToken() != resumeToken {
+			if err := visit(page); err != nil {
+				return err
+			}
+			resumeToken = page.GetResumeToken()
+		}
+		if page.GetNextPageToken() != "" {
+			continue
+		}
+		select {
+		case <-polls:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

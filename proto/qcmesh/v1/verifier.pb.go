@@ -1345,8 +1345,12 @@ func (x *Evidence) GetState() EvidenceState {
 }
 
 type ListEvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PageToken     string                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A next_page_token or a resume_token.
+	PageToken string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Omits the proofs that are not in the registry log yet, which a call with
+	// resume_token would return again.
+	LoggedOnly    bool `protobuf:"varint,2,opt,name=logged_only,json=loggedOnly,proto3" json:"logged_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1388,11 +1392,23 @@ func (x *ListEvidenceRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListEvidenceRequest) GetLoggedOnly() bool {
+	if x != nil {
+		return x.LoggedOnly
+	}
+	return false
+}
+
 type ListEvidenceResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Evidence []*Evidence            `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// With logged_only: the page_token for later proofs, also on the last page.
+	ResumeToken *string `protobuf:"bytes,3,opt,name=resume_token,json=resumeToken,proto3,oneof" json:"resume_token,omitempty"`
+	// Set if a restore has changed the proofs before page_token. This page is
+	// then the first one again.
+	Restarted     *bool `protobuf:"varint,4,opt,name=restarted,proto3,oneof" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1457,130 @@ func (x *ListEvidenceResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *ListEvidenceResponse) GetResumeToken() string {
+	if x != nil && x.ResumeToken != nil {
+		return *x.ResumeToken
+	}
+	return ""
+}
+
+func (x *ListEvidenceResponse) GetRestarted() bool {
+	if x != nil && x.Restarted != nil {
+		return *x.Restarted
+	}
+	return false
+}
+
+type WatchEvidenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the last response that the caller has processed. If it is empty, the
+	// stream starts with the first proof.
+	ResumeToken   string `protobuf:"bytes,1,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchEvidenceRequest) Reset() {
+	*x = WatchEvidenceRequest{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchEvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchEvidenceRequest) ProtoMessage() {}
+
+func (x *WatchEvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchEvidenceRequest.ProtoReflect.Descriptor instead.
+func (*WatchEvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WatchEvidenceRequest) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
+type WatchEvidenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty in a heartbeat.
+	Evidence []*Evidence `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	// Valid at any verifier, and does not expire.
+	ResumeToken string `protobuf:"bytes,2,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// A restore has changed the proofs before the previous resume_token, so the
+	// stream has started again with the first proof.
+	Restarted     bool `protobuf:"varint,3,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchEvidenceResponse) Reset() {
+	*x = WatchEvidenceResponse{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchEvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchEvidenceResponse) ProtoMessage() {}
+
+func (x *WatchEvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchEvidenceResponse.ProtoReflect.Descriptor instead.
+func (*WatchEvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WatchEvidenceResponse) GetEvidence() []*Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+func (x *WatchEvidenceResponse) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
+func (x *WatchEvidenceResponse) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
 type GetRecordRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Committee     string                 `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
@@ -1452,7 +1592,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1604,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1617,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRecordRequest) GetCommittee() string {
@@ -1502,17 +1642,19 @@ func (x *GetRecordRequest) GetRound() uint64 {
 }
 
 type Statement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	HeadDigest    []byte                 `protobuf:"bytes,2,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey  []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	HeadDigest []byte                 `protobuf:"bytes,2,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
+	Signature  []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The member's lineage ID.
+	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1666,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1679,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Statement) GetPublicKey() []byte {
@@ -1561,6 +1703,13 @@ func (x *Statement) GetSignature() []byte {
 	return nil
 }
 
+func (x *Statement) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Mark records that an owner endorsed a digest, which may then have been accepted.
 type Mark struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1577,7 +1726,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1738,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1751,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mark) GetHeadDigest() []byte {
@@ -1646,7 +1795,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1807,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1820,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRecordResponse) GetOwners() []string {
@@ -1722,7 +1871,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1883,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1896,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTopologyRequest) GetPlacementOffset() uint32 {
@@ -1780,7 +1929,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1941,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1954,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Node) GetId() string {
@@ -1856,7 +2005,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2017,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2030,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Placement) GetCommittee() string {
@@ -1927,7 +2076,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2088,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2101,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetTopologyResponse) GetMesh() string {
@@ -2019,7 +2168,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2180,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2193,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 type Checkpoint struct {
@@ -2057,7 +2206,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2218,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2231,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -2143,7 +2292,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2304,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2317,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatusResponse) GetNodeId() string {
@@ -2351,7 +2500,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2512,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2525,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Observation) GetNodeId() string {
@@ -2412,7 +2561,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2424,7 +2573,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2437,7 +2586,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -2480,7 +2629,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2641,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2654,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -2677,23 +2826,37 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\a \x03(\v2\x1c.qcmesh.v1.EvidenceStatementR\n" +
 	"statements\x12.\n" +
-	"\x05state\x18\b \x01(\x0e2\x18.qcmesh.v1.EvidenceStateR\x05state\"4\n" +
+	"\x05state\x18\b \x01(\x0e2\x18.qcmesh.v1.EvidenceStateR\x05state\"U\n" +
 	"\x13ListEvidenceRequest\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x01 \x01(\tR\tpageToken\"o\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x1f\n" +
+	"\vlogged_only\x18\x02 \x01(\bR\n" +
+	"loggedOnly\"\xd9\x01\n" +
 	"\x14ListEvidenceResponse\x12/\n" +
 	"\bevidence\x18\x01 \x03(\v2\x13.qcmesh.v1.EvidenceR\bevidence\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\\\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12&\n" +
+	"\fresume_token\x18\x03 \x01(\tH\x00R\vresumeToken\x88\x01\x01\x12!\n" +
+	"\trestarted\x18\x04 \x01(\bH\x01R\trestarted\x88\x01\x01B\x0f\n" +
+	"\r_resume_tokenB\f\n" +
+	"\n" +
+	"_restarted\"9\n" +
+	"\x14WatchEvidenceRequest\x12!\n" +
+	"\fresume_token\x18\x01 \x01(\tR\vresumeToken\"\x89\x01\n" +
+	"\x15WatchEvidenceResponse\x12/\n" +
+	"\bevidence\x18\x01 \x03(\v2\x13.qcmesh.v1.EvidenceR\bevidence\x12!\n" +
+	"\fresume_token\x18\x02 \x01(\tR\vresumeToken\x12\x1c\n" +
+	"\trestarted\x18\x03 \x01(\bR\trestarted\"\\\n" +
 	"\x10GetRecordRequest\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\"i\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\"y\n" +
 	"\tStatement\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1f\n" +
 	"\vhead_digest\x18\x02 \x01(\fR\n" +
 	"headDigest\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x82\x01\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"\x82\x01\n" +
 	"\x04Mark\x12\x1f\n" +
 	"\vhead_digest\x18\x01 \x01(\fR\n" +
 	"headDigest\x12\x1f\n" +
@@ -2821,11 +2984,12 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rEvidenceState\x12\x1e\n" +
 	"\x1aEVIDENCE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EVIDENCE_STATE_PENDING\x10\x01\x12\x19\n" +
-	"\x15EVIDENCE_STATE_STORED\x10\x022\xd4\x03\n" +
+	"\x15EVIDENCE_STATE_STORED\x10\x022\xaa\x04\n" +
 	"\x0fVerifierService\x12=\n" +
 	"\x06Verify\x12\x18.qcmesh.v1.VerifyRequest\x1a\x19.qcmesh.v1.VerifyResponse\x12S\n" +
 	"\fVerifyStream\x12\x1e.qcmesh.v1.VerifyStreamRequest\x1a\x1f.qcmesh.v1.VerifyStreamResponse(\x010\x01\x12O\n" +
-	"\fListEvidence\x12\x1e.qcmesh.v1.ListEvidenceRequest\x1a\x1f.qcmesh.v1.ListEvidenceResponse\x12F\n" +
+	"\fListEvidence\x12\x1e.qcmesh.v1.ListEvidenceRequest\x1a\x1f.qcmesh.v1.ListEvidenceResponse\x12T\n" +
+	"\rWatchEvidence\x12\x1f.qcmesh.v1.WatchEvidenceRequest\x1a .qcmesh.v1.WatchEvidenceResponse0\x01\x12F\n" +
 	"\tGetRecord\x12\x1b.qcmesh.v1.GetRecordRequest\x1a\x1c.qcmesh.v1.GetRecordResponse\x12L\n" +
 	"\vGetTopology\x12\x1d.qcmesh.v1.GetTopologyRequest\x1a\x1e.qcmesh.v1.GetTopologyResponse\x12F\n" +
 	"\tGetStatus\x12\x1b.qcmesh.v1.GetStatusRequest\x1a\x1c.qcmesh.v1.GetStatusResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
@@ -2843,41 +3007,43 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
-	(Verdict)(0),                 // 0: qcmesh.v1.Verdict
-	(Reason)(0),                  // 1: qcmesh.v1.Reason
-	(SignerStatus)(0),            // 2: qcmesh.v1.SignerStatus
-	(EvidenceState)(0),           // 3: qcmesh.v1.EvidenceState
-	(*Signature)(nil),            // 4: qcmesh.v1.Signature
-	(*Certificate)(nil),          // 5: qcmesh.v1.Certificate
-	(*Signer)(nil),               // 6: qcmesh.v1.Signer
-	(*VerifyRequest)(nil),        // 7: qcmesh.v1.VerifyRequest
-	(*VerifyResponse)(nil),       // 8: qcmesh.v1.VerifyResponse
-	(*Receipt)(nil),              // 9: qcmesh.v1.Receipt
-	(*ReceiptVote)(nil),          // 10: qcmesh.v1.ReceiptVote
-	(*OwnerState)(nil),           // 11: qcmesh.v1.OwnerState
-	(*VerifyStreamRequest)(nil),  // 12: qcmesh.v1.VerifyStreamRequest
-	(*VerifyStreamResponse)(nil), // 13: qcmesh.v1.VerifyStreamResponse
-	(*RequestError)(nil),         // 14: qcmesh.v1.RequestError
-	(*EvidenceStatement)(nil),    // 15: qcmesh.v1.EvidenceStatement
-	(*Evidence)(nil),             // 16: qcmesh.v1.Evidence
-	(*ListEvidenceRequest)(nil),  // 17: qcmesh.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil), // 18: qcmesh.v1.ListEvidenceResponse
-	(*GetRecordRequest)(nil),     // 19: qcmesh.v1.GetRecordRequest
-	(*Statement)(nil),            // 20: qcmesh.v1.Statement
-	(*Mark)(nil),                 // 21: qcmesh.v1.Mark
-	(*GetRecordResponse)(nil),    // 22: qcmesh.v1.GetRecordResponse
-	(*GetTopologyRequest)(nil),   // 23: qcmesh.v1.GetTopologyRequest
-	(*Node)(nil),                 // 24: qcmesh.v1.Node
-	(*Placement)(nil),            // 25: qcmesh.v1.Placement
-	(*GetTopologyResponse)(nil),  // 26: qcmesh.v1.GetTopologyResponse
-	(*GetStatusRequest)(nil),     // 27: qcmesh.v1.GetStatusRequest
-	(*Checkpoint)(nil),           // 28: qcmesh.v1.Checkpoint
-	(*GetStatusResponse)(nil),    // 29: qcmesh.v1.GetStatusResponse
-	(*Observation)(nil),          // 30: qcmesh.v1.Observation
-	(*KeyRevocation)(nil),        // 31: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                // 32: qcmesh.v1.Usage
+	(Verdict)(0),                  // 0: qcmesh.v1.Verdict
+	(Reason)(0),                   // 1: qcmesh.v1.Reason
+	(SignerStatus)(0),             // 2: qcmesh.v1.SignerStatus
+	(EvidenceState)(0),            // 3: qcmesh.v1.EvidenceState
+	(*Signature)(nil),             // 4: qcmesh.v1.Signature
+	(*Certificate)(nil),           // 5: qcmesh.v1.Certificate
+	(*Signer)(nil),                // 6: qcmesh.v1.Signer
+	(*VerifyRequest)(nil),         // 7: qcmesh.v1.VerifyRequest
+	(*VerifyResponse)(nil),        // 8: qcmesh.v1.VerifyResponse
+	(*Receipt)(nil),               // 9: qcmesh.v1.Receipt
+	(*ReceiptVote)(nil),           // 10: qcmesh.v1.ReceiptVote
+	(*OwnerState)(nil),            // 11: qcmesh.v1.OwnerState
+	(*VerifyStreamRequest)(nil),   // 12: qcmesh.v1.VerifyStreamRequest
+	(*VerifyStreamResponse)(nil),  // 13: qcmesh.v1.VerifyStreamResponse
+	(*RequestError)(nil),          // 14: qcmesh.v1.RequestError
+	(*EvidenceStatement)(nil),     // 15: qcmesh.v1.EvidenceStatement
+	(*Evidence)(nil),              // 16: qcmesh.v1.Evidence
+	(*ListEvidenceRequest)(nil),   // 17: qcmesh.v1.ListEvidenceRequest
+	(*ListEvidenceResponse)(nil),  // 18: qcmesh.v1.ListEvidenceResponse
+	(*WatchEvidenceRequest)(nil),  // 19: qcmesh.v1.WatchEvidenceRequest
+	(*WatchEvidenceResponse)(nil), // 20: qcmesh.v1.WatchEvidenceResponse
+	(*GetRecordRequest)(nil),      // 21: qcmesh.v1.GetRecordRequest
+	(*Statement)(nil),             // 22: qcmesh.v1.Statement
+	(*Mark)(nil),                  // 23: qcmesh.v1.Mark
+	(*GetRecordResponse)(nil),     // 24: qcmesh.v1.GetRecordResponse
+	(*GetTopologyRequest)(nil),    // 25: qcmesh.v1.GetTopologyRequest
+	(*Node)(nil),                  // 26: qcmesh.v1.Node
+	(*Placement)(nil),             // 27: qcmesh.v1.Placement
+	(*GetTopologyResponse)(nil),   // 28: qcmesh.v1.GetTopologyResponse
+	(*GetStatusRequest)(nil),      // 29: qcmesh.v1.GetStatusRequest
+	(*Checkpoint)(nil),            // 30: qcmesh.v1.Checkpoint
+	(*GetStatusResponse)(nil),     // 31: qcmesh.v1.GetStatusResponse
+	(*Observation)(nil),           // 32: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),         // 33: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                 // 34: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -2895,31 +3061,34 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	15, // 12: qcmesh.v1.Evidence.statements:type_name -> qcmesh.v1.EvidenceStatement
 	3,  // 13: qcmesh.v1.Evidence.state:type_name -> qcmesh.v1.EvidenceState
 	16, // 14: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	20, // 15: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
-	21, // 16: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
-	24, // 17: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
-	25, // 18: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
-	28, // 19: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	32, // 20: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	31, // 21: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	30, // 22: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
-	7,  // 23: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	12, // 24: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	17, // 25: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	19, // 26: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	23, // 27: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	27, // 28: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 29: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	13, // 30: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	18, // 31: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	22, // 32: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	26, // 33: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	29, // 34: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	29, // [29:35] is the sub-list for method output_type
-	23, // [23:29] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	16, // 15: qcmesh.v1.WatchEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	22, // 16: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
+	23, // 17: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
+	26, // 18: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
+	27, // 19: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
+	30, // 20: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	34, // 21: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	33, // 22: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	32, // 23: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	7,  // 24: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	12, // 25: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	17, // 26: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	19, // 27: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	21, // 28: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	25, // 29: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	29, // 30: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 31: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	13, // 32: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	18, // 33: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	20, // 34: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	24, // 35: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	28, // 36: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	31, // 37: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	31, // [31:38] is the sub-list for method output_type
+	24, // [24:31] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -2931,13 +3100,14 @@ func file_qcmesh_v1_verifier_proto_init() {
 		(*VerifyStreamResponse_Response)(nil),
 		(*VerifyStreamResponse_Error)(nil),
 	}
+	file_qcmesh_v1_verifier_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,9 @@ const (
 	// VerifierServiceListEvidenceProcedure is the fully-qualified name of the VerifierService's
 	// ListEvidence RPC.
 	VerifierServiceListEvidenceProcedure = "/qcmesh.v1.VerifierService/ListEvidence"
+	// VerifierServiceWatchEvidenceProcedure is the fully-qualified name of the VerifierService's
+	// WatchEvidence RPC.
+	VerifierServiceWatchEvidenceProcedure = "/qcmesh.v1.VerifierService/WatchEvidence"
 	// VerifierServiceGetRecordProcedure is the fully-qualified name of the VerifierService's GetRecord
 	// RPC.
 	VerifierServiceGetRecordProcedure = "/qcmesh.v1.VerifierService/GetRecord"
@@ -60,6 +63,8 @@ type VerifierServiceClient interface {
 	VerifyStream(context.Context) (*connect.BidiStreamForClientSimple[v1.VerifyStreamRequest, v1.VerifyStreamResponse], error)
 	// ListEvidence is a majority read of the proofs of equivocation.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
+	// WatchEvidence streams each proof once, as it enters the registry log.
+	WatchEvidence(context.Context, *v1.WatchEvidenceRequest) (*connect.ServerStreamForClient[v1.WatchEvidenceResponse], error)
 	// GetRecord is a majority read of one decision key.
 	GetRecord(context.Context, *v1.GetRecordRequest) (*v1.GetRecordResponse, error)
 	// GetTopology returns what a client needs to send a key to an owner.
@@ -97,6 +102,12 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(verifierServiceMethods.ByName("ListEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		watchEvidence: connect.NewClient[v1.WatchEvidenceRequest, v1.WatchEvidenceResponse](
+			httpClient,
+			baseURL+VerifierServiceWatchEvidenceProcedure,
+			connect.WithSchema(verifierServiceMethods.ByName("WatchEvidence")),
+			connect.WithClientOptions(opts...),
+		),
 		getRecord: connect.NewClient[v1.GetRecordRequest, v1.GetRecordResponse](
 			httpClient,
 			baseURL+VerifierServiceGetRecordProcedure,
@@ -120,12 +131,13 @@ func NewVerifierServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // verifierServiceClient implements VerifierServiceClient.
 type verifierServiceClient struct {
-	verify       *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
-	verifyStream *connect.Client[v1.VerifyStreamRequest, v1.VerifyStreamResponse]
-	listEvidence *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
-	getRecord    *connect.Client[v1.GetRecordRequest, v1.GetRecordResponse]
-	getTopology  *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
-	getStatus    *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	verify        *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
+	verifyStream  *connect.Client[v1.VerifyStreamRequest, v1.VerifyStreamResponse]
+	listEvidence  *connect.Client[v1.ListEvidenceRequest, v1.ListEvidenceResponse]
+	watchEvidence *connect.Client[v1.WatchEvidenceRequest, v1.WatchEvidenceResponse]
+	getRecord     *connect.Client[v1.GetRecordRequest, v1.GetRecordResponse]
+	getTopology   *connect.Client[v1.GetTopologyRequest, v1.GetTopologyResponse]
+	getStatus     *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
 }
 
 // Verify calls qcmesh.v1.VerifierService.Verify.
@@ -149,6 +161,11 @@ func (c *verifierServiceClient) ListEvidence(ctx context.Context, req *v1.ListEv
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// WatchEvidence calls qcmesh.v1.VerifierService.WatchEvidence.
+func (c *verifierServiceClient) WatchEvidence(ctx context.Context, req *v1.WatchEvidenceRequest) (*connect.ServerStreamForClient[v1.WatchEvidenceResponse], error) {
+	return c.watchEvidence.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetRecord calls qcmesh.v1.VerifierService.GetRecord.
@@ -186,6 +203,8 @@ type VerifierServiceHandler interface {
 	VerifyStream(context.Context, *connect.BidiStream[v1.VerifyStreamRequest, v1.VerifyStreamResponse]) error
 	// ListEvidence is a majority read of the proofs of equivocation.
 	ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error)
+	// WatchEvidence streams each proof once, as it enters the registry log.
+	WatchEvidence(context.Context, *v1.WatchEvidenceRequest, *connect.ServerStream[v1.WatchEvidenceResponse]) error
 	// GetRecord is a majority read of one decision key.
 	GetRecord(context.Context, *v1.GetRecordRequest) (*v1.GetRecordResponse, error)
 	// GetTopology returns what a client needs to send a key to an owner.
@@ -219,6 +238,12 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 		connect.WithSchema(verifierServiceMethods.ByName("ListEvidence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	verifierServiceWatchEvidenceHandler := connect.NewServerStreamHandlerSimple(
+		VerifierServiceWatchEvidenceProcedure,
+		svc.WatchEvidence,
+		connect.WithSchema(verifierServiceMethods.ByName("WatchEvidence")),
+		connect.WithHandlerOptions(opts...),
+	)
 	verifierServiceGetRecordHandler := connect.NewUnaryHandlerSimple(
 		VerifierServiceGetRecordProcedure,
 		svc.GetRecord,
@@ -245,6 +270,8 @@ func NewVerifierServiceHandler(svc VerifierServiceHandler, opts ...connect.Handl
 			verifierServiceVerifyStreamHandler.ServeHTTP(w, r)
 		case VerifierServiceListEvidenceProcedure:
 			verifierServiceListEvidenceHandler.ServeHTTP(w, r)
+		case VerifierServiceWatchEvidenceProcedure:
+			verifierServiceWatchEvidenceHandler.ServeHTTP(w, r)
 		case VerifierServiceGetRecordProcedure:
 			verifierServiceGetRecordHandler.ServeHTTP(w, r)
 		case VerifierServiceGetTopologyProcedure:
@@ -270,6 +297,10 @@ func (UnimplementedVerifierServiceHandler) VerifyStream(context.Context, *connec
 
 func (UnimplementedVerifierServiceHandler) ListEvidence(context.Context, *v1.ListEvidenceRequest) (*v1.ListEvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.VerifierService.ListEvidence is not implemented"))
+}
+
+func (UnimplementedVerifierServiceHandler) WatchEvidence(context.Context, *v1.WatchEvidenceRequest, *connect.ServerStream[v1.WatchEvidenceResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.VerifierService.WatchEvidence is not implemented"))
 }
 
 func (UnimplementedVerifierServiceHandler) GetRecord(context.Context, *v1.GetRecordRequest) (*v1.GetRecordResponse, error) {

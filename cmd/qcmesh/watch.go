@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/base/outputfile"
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// resumeFile is the content of --resume-file.
+type resumeFile struct {
+	Version     int    `json:"version"`
+	ResumeToken string `json:"resumeToken"`
+}
+
+const resumeFileVersion = 1
+
+var resumeFileFormat = outputfile.Format{Name: "a resume file", Recognize: func(path string) error {
+	_, err := readResumeToken(path)
+	return err
+}}
+
+// readResumeToken returns an empty token if path is empty, or names a missing or empty file.
+func readResumeToken(path string) (string, error) {
+	if !outputfile.HasContent(path) {
+		return "", nil
+	}
+	content, err := textfile.Read(path)
+	if err != nil {
+		return "", err
+	}
+	var file resumeFile
+	if json.Unmarshal(content, &file) != nil || file.Version != resumeFileVersion || file.ResumeToken == "" {
+		return "", fmt.Errorf("--resume-file %s is invalid, expected a JSON object with version %d and a resumeToken", path, resumeFileVersion)
+	}
+	return file.ResumeToken, nil
+}
+
+func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch",
+		Short: "Print every proof, and then each new one, until interrupted",
+		Long: "Print every proof, and then each new one, until interrupted. A line has the columns of \"evidence list\",\n" +
+			"separated by tabs, or with --json the whole proof. The command waits through any outage.",
+		Args: cobra.NoArgs,
+	}
+	resumePath := command.Flags().String("resume-file", "", "`file` that records what was printed, so that the next run continues from there")
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		resumeToken, err := readResumeToken(*resumePath)
+		if err != nil {
+			return err
+		}
+		err = mesh.WatchEvidence(ctx, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
+			if page.GetRestarted() {
+				printProgress("warning: a restore has changed the earlier proofs, so all proofs follow again")
+			}
+			// The token is saved after the output, so a crash can repeat a proof but not skip one.
+			if err := global.printEvidenceLines(os.Stdout, page.Evidence); err != nil || *resumePath == "" {
+				return err
+			}
+			return writeJSONOutput(*resumePath, resumeFileFormat, resumeFile{resumeFileVersion, page.GetResumeToken()})
+		})
+		if errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (g *globalOptions) printEvidenceLines(w io.Writer, proofs []*qcmeshv1.Evidence) error {
+	for _, proof := range proofs {
+		line := []byte(formatEvidenceRow(proof))
+		if g.json {
+			indented, err := formatJSON(proof)
+			if err != nil {
+				return err
+			}
+			if line, err = json.Marshal(json.RawMessage(indented)); err != nil {
+				return err
+			}
+		}
+		if _, err := fmt.Fprintf(w, "%s\n", line); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const evidencePageSize = 500
+
+// formatEvidenceToken returns "COUNT.HASH" for a prefix of the logged proofs. A count alone
+// would skip proofs after a restore, which can shorten and reorder them, so HASH covers
+// the prefix's signers. It reads only immutable fields, so it may run off the event loop.
+func formatEvidenceToken(prefix []*registry.LoggedEvidence) string {
+	hash := sha256.New()
+	for _, proof := range prefix {
+		hash.Write(proof.PublicKey[:])
+	}
+	return fmt.Sprintf("%d.%x", len(prefix), hash.Sum(nil)[:16])
+}
+
+// evidencePage is a response without tokens, and the logged proofs at the time of its read.
+type evidencePage struct {
+	response *qcmeshv1.ListEvidenceResponse
+	logged   []*registry.LoggedEvidence
+}
+
+func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenceRequest) (*qcmeshv1.ListEvidenceResponse, error) {
+	offsetText, _, _ := strings.Cut(request.PageToken, ".")
+	parsed, err := parsePageToken(offsetText)
+	if err != nil {
+		return nil, err
+	}
+	offset := int(parsed)
+	page, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(evidencePage, error)) {
+		v.Log.SyncEvidence(func(err error) { done(buildEvidencePage(v, offset, request.LoggedOnly), err) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if offset > len(page.logged) || offset > 0 && request.PageToken != formatEvidenceToken(page.logged[:offset]) {
+		first, err := s.ListEvidence(ctx, &qcmeshv1.ListEvidenceRequest{LoggedOnly: request.LoggedOnly})
+		if err == nil {
+			first.Restarted = new(true)
+		}
+		return first, err
+	}
+	end := min(offset+evidencePageSize, len(page.logged))
+	token := formatEvidenceToken(page.logged[:end])
+	if end < len(page.logged) {
+		page.response.NextPageToken = token
+	}
+	if request.LoggedOnly {
+		page.response.ResumeToken = &token
+	}
+	return page.response, nil
+}
+
+// buildEvidencePage lists logged proofs in log order, which is the same at every node.
+// Unless isLoggedOnly, the last page also has the proofs that are still on their way there.
+func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evidencePage {
+	page := evidencePage{new(qcmeshv1.ListEvidenceResponse), v.Registry.ListEvidence()}
+	add := func(evidence certificate.Evidence, isStored bool) {
+		message := apiconvert.EvidenceToProto(&evidence)
+		message.Id, _ = v.Registry.FindSignerID(evidence.PublicKey)
+		message.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_PENDING
+		if isStored {
+			message.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED
+		}
+		page.response.Evidence = append(page.response.Evidence, message)
+	}
+	remaining := page.logged[min(offset, len(page.logged)):]
+	for _, proof := range remaining[:min(evidencePageSize, len(remaining))] {
+		add(proof.Evidence, proof.Stored)
+	}
+	if len(remaining) <= evidencePageSize && !isLoggedOnly {
+		for _, proof := range v.Log.ListVerifiedProofs(math.MaxInt) {
+			add(proof, false)
+		}
+	}
+	return page
+}
+
+func (s *server) WatchEvidence(ctx context.Context, request *qcmeshv1.WatchEvidenceRequest, stream *connect.ServerStream[qcmeshv1.WatchEvidenceResponse]) error {
+	return s.StreamEvidence(ctx, s.ListEvidence, request.ResumeToken, stream)
+}
