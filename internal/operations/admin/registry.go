@@ -96,6 +96,11 @@ func appendEntries(state *registry.State, entries [][]byte) error {
 // returns once that is stored. After any other failure than validation, a part
 // of it may be or become applied; applying it again completes it.
 func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []string, err error) {
+	return a.ApplyAfterReview(ctx, update, nil)
+}
+
+// ApplyAfterReview is Apply that signs update only if review, unless it is nil, accepts its effects.
+func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, review func(*registryfile.Effects) error) (warnings []string, err error) {
 	state, err := a.fetchRegistryForUpdate(ctx, update)
 	if err != nil {
 		return nil, err
@@ -103,7 +108,7 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 	if err := a.mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
 		return nil, fmt.Errorf("the admin directory is out of date; use its newest copy, or finish an interrupted `qcmesh authority enroll`: %w", err)
 	}
-	parts, warnings, err := registryfile.Plan(state, update)
+	parts, warnings, err := registryfile.PlanAfterReview(state, update, review)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+)
+
+// largeRegistryFileBytes is the size from which validation takes noticeable time.
+const largeRegistryFileBytes = 1 << 20
+
+// applyResult counts the lines of the file, whether or not they are new.
+type applyResult struct {
+	DryRun         bool                  `json:"dryRun"`
+	LineageCount   int                   `json:"lineageCount"`
+	CommitteeCount int                   `json:"committeeCount"`
+	SealCount      int                   `json:"sealCount"`
+	PruneCount     int                   `json:"pruneCount"`
+	Warnings       []string              `json:"warnings"`
+	Changes        *registryfile.Effects `json:"changes"`
+}
+
+func newApplyCommand(global *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "apply FILE",
+		Short: "Validate a registry file, sign its updates and wait until they are stored",
+		Long: "Validate a registry file, sign its updates and wait until they are stored. The command prints the committee\n" +
+			"epochs that lose weight and, if there is one and it runs from a terminal, asks before it signs anything.",
+		Args: cobra.ExactArgs(1),
+	}
+	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and change nothing")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight")
+	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		path := arguments[0]
+		file, err := readRegistryFile(path)
+		if err != nil {
+			return err
+		}
+		update := &file.Update
+		result := applyResult{DryRun: *isDryRun, LineageCount: len(update.Lineage), CommitteeCount: len(update.Committees), SealCount: len(update.Seals), PruneCount: len(update.Prunes)}
+		var warnings []string
+		if *isDryRun {
+			result.Changes, warnings, err = mesh.PreviewUpdate(ctx, update)
+		} else {
+			warnings, err = mesh.ApplyAfterReview(ctx, update, func(effects *registryfile.Effects) error {
+				result.Changes = effects
+				losses := effects.ListLosses()
+				printLosses(losses)
+				if len(losses) == 0 || *isConfirmed {
+					return nil
+				}
+				return confirmOnTerminal(ctx, "A parent can never be removed. Apply the file?", path == textfile.StandardInput)
+			})
+		}
+		if err != nil {
+			return file.LocateError(err)
+		}
+		printWarnings(warnings)
+		result.Warnings = append([]string{}, warnings...)
+		return global.printResult(result, result.print)
+	})
+}
+
+func readRegistryFile(path string) (*registryfile.File, error) {
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) >= largeRegistryFileBytes {
+		printProgress("Validating %s.", path)
+	}
+	return registryfile.Parse(path, bytes.NewReader(content))
+}
+
+func printLosses(losses []registryfile.WeightChange) {
+	for _, loss := range losses {
+		before := fmt.Sprintf("is new with %d members", loss.MemberCount)
+		if loss.WeightBefore != nil {
+			before = fmt.Sprintf("has attainable weight %d", *loss.WeightBefore)
+		}
+		fmt.Fprintf(os.Stderr, "Committee %q epoch %d loses weight: it %s, and will have weight %d against threshold %d, because %s.\n",
+			loss.Committee, loss.Epoch, before, loss.WeightAfter, loss.Threshold, loss.Cause)
+	}
+}
+
+func (r applyResult) print(w io.Writer) {
+	if !r.DryRun {
+		fmt.Fprintf(w, "Stored: %d lineage, %d committee, %d seal and %d prune lines.\n", r.LineageCount, r.CommitteeCount, r.SealCount, r.PruneCount)
+		return
+	}
+	changes := r.Changes
+	if len(changes.Committees) > 0 {
+		fmt.Fprintln(w, "COMMITTEE\tEPOCH\tMEMBERS\tWEIGHT BEFORE\tWEIGHT AFTER\tTHRESHOLD\tSHARED LINEAGE")
+	}
+	for _, change := range changes.Committees {
+		before := "new"
+		if change.WeightBefore != nil {
+			before = strconv.Itoa(*change.WeightBefore)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\n", change.Committee, change.Epoch, change.MemberCount, before, change.WeightAfter, change.Threshold, change.Cause)
+	}
+	printRanges(w, "seal", changes.Seals)
+	printRanges(w, "prune", changes.Prunes)
+	fmt.Fprintf(w, "Would add or extend %d lineage IDs; %d committee epochs would lose weight. Nothing was applied.\n", changes.NewLineageCount, len(changes.ListLosses()))
+}
+
+func printRanges(w io.Writer, verb string, ranges []registryfile.RoundRange) {
+	for _, rounds := range ranges {
+		extent := "entirely"
+		if rounds.ThroughRound != nil {
+			extent = fmt.Sprintf("through round %d", *rounds.ThroughRound)
+		}
+		fmt.Fprintf(w, "Would %s committee %q epoch %d %s.\n", verb, rounds.Committee, rounds.Epoch, extent)
+	}
+}

@@ -1,0 +1,101 @@
+package registryfile
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+)
+
+// Effects is what an update changes. It omits the facts that are already stored.
+type Effects struct {
+	// NewLineageCount counts the IDs that are new, or get a key or a parent.
+	NewLineageCount int `json:"newLineageCount"`
+	// Committees has the new epochs, and the unsealed ones in which an ancestor of a member gets a parent.
+	Committees []WeightChange `json:"committees"`
+	Seals      []RoundRange   `json:"seals"`
+	Prunes     []RoundRange   `json:"prunes"`
+}
+
+// WeightChange compares the attainable weight of a committee epoch before and after an update.
+type WeightChange struct {
+	Committee   string `json:"committee"`
+	Epoch       uint64 `json:"epoch,string"`
+	MemberCount int    `json:"memberCount"`
+	Threshold   int    `json:"threshold"`
+	// WeightBefore is nil for a new epoch.
+	WeightBefore *int `json:"attainableWeightBefore"`
+	WeightAfter  int  `json:"attainableWeightAfter"`
+	// LosesWeight reports that the update's parents lower the weight. For a new epoch,
+	// that is in comparison with the lineage from before the update.
+	LosesWeight bool `json:"losesWeight"`
+	// Cause names the shared ancestors, if there are any.
+	Cause string `json:"cause,omitempty"`
+}
+
+// RoundRange is the rounds of a seal or a prune. Without ThroughRound it is the whole epoch.
+type RoundRange struct {
+	Committee    string  `json:"committee"`
+	Epoch        uint64  `json:"epoch,string"`
+	ThroughRound *uint64 `json:"throughRound,omitempty,string"`
+}
+
+// ListLosses returns the elements of Committees that lose weight.
+func (e *Effects) ListLosses() []WeightChange {
+	return slices.DeleteFunc(slices.Clone(e.Committees), func(change WeightChange) bool { return !change.LosesWeight })
+}
+
+func describeEffects(state *registry.State, preview *registry.Preview) *Effects {
+	added := &preview.Remainder
+	effects := &Effects{
+		NewLineageCount: len(added.Lineage), Committees: []WeightChange{},
+		Seals: describeRanges(added.Seals), Prunes: describeRanges(added.Prunes),
+	}
+	for _, committee := range added.Committees {
+		change := compareWeights(state, preview.Lineage, committee)
+		change.WeightBefore = nil
+		effects.Committees = append(effects.Committees, change)
+	}
+	for _, committee := range preview.Reweighted {
+		effects.Committees = append(effects.Committees, compareWeights(state, preview.Lineage, committee))
+	}
+	return effects
+}
+
+// compareWeights counts a member that state lacks as independent before the update.
+func compareWeights(state *registry.State, updated *lineage.Graph, committee registry.Committee) WeightChange {
+	var eligible, knownEligible bitset.Set
+	var nodes, knownNodes []lineage.Node
+	for index, id := range committee.Members {
+		node, _ := updated.FindNode(id)
+		nodes = append(nodes, node)
+		if publicKey, _ := updated.GetPublicKey(node); state.FindEvidence(publicKey) != nil {
+			continue
+		}
+		eligible |= bitset.Only(index)
+		if known, found := state.Lineage().FindNode(id); found {
+			knownEligible |= bitset.Only(len(knownNodes))
+			knownNodes = append(knownNodes, known)
+		}
+	}
+	before := state.Lineage().Relate(knownNodes).SelectIndependent(knownEligible).Count() + eligible.Count() - len(knownNodes)
+	relations := updated.Relate(nodes)
+	counted := relations.SelectIndependent(eligible)
+	return WeightChange{
+		Committee: committee.Name, Epoch: committee.Epoch, MemberCount: len(nodes), Threshold: committee.Threshold,
+		WeightBefore: &before, WeightAfter: counted.Count(), LosesWeight: counted.Count() < before,
+		Cause: describeSharedAncestors(relations, counted, eligible&^counted),
+	}
+}
+
+func describeRanges(ranges []registry.Range) []RoundRange {
+	described := make([]RoundRange, len(ranges))
+	for index, rounds := range ranges {
+		described[index] = RoundRange{Committee: rounds.Committee, Epoch: rounds.Epoch}
+		if rounds.ThroughRound != registry.AllRounds {
+			described[index].ThroughRound = &rounds.ThroughRound
+		}
+	}
+	return described
+}
