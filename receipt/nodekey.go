@@ -100,7 +100,8 @@ func verifyDelegation(d *certificate.Delegation, signedAt time.Time, authorities
 		return nil, errors.New("keySignature is not the certificate's signature of signingKey")
 	}
 	key.delegation = certificate.Delegation{SigningKey: d.SigningKey, KeySignature: bytes.Clone(d.KeySignature), NodeCertificate: bytes.Clone(d.NodeCertificate)}
-	if key.signingKey, err = ed25519.NewExpandedPublicKey(d.SigningKey[:]); err != nil {
+	key.signingKey, err = ed25519.NewExpandedPublicKey(d.SigningKey[:])
+	if err != nil {
 		return nil, fmt.Errorf("signingKey: %w", err)
 	}
 	return key, key.readSubject(leaf)

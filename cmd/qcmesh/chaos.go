@@ -21,7 +21,8 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 			"Exit status 1 means a violation; the temporary directory is then kept.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if config.Executable, err = os.Executable(); err != nil {
+			config.Executable, err = os.Executable()
+			if err != nil {
 				return err
 			}
 			chaos.UseClientRelays()

@@ -62,7 +62,8 @@ func parseGroupID(text string) (topology.GroupID, error) {
 func parseEach[T any](texts []string, parse func(string) (T, error)) (values []T, err error) {
 	values = make([]T, len(texts))
 	for index, text := range texts {
-		if values[index], err = parse(text); err != nil {
+		values[index], err = parse(text)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -36,7 +36,8 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 		options.NodeCount = options.Replicas
 	}
 	if f.hostsPath != "" {
-		if options.Hosts, err = meshdirectory.ReadHosts(f.hostsPath); err != nil {
+		options.Hosts, err = meshdirectory.ReadHosts(f.hostsPath)
+		if err != nil {
 			return err
 		}
 	}

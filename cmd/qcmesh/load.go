@@ -38,7 +38,8 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err = run.Execute(command.Context()); err == nil && isAudited {
+			err = run.Execute(command.Context())
+			if err == nil && isAudited {
 				err = run.SendAudit(command.Context())
 			}
 			if err := errors.Join(err, run.Close()); err != nil {
@@ -97,7 +98,10 @@ func addLoadFlags(command *cobra.Command, c *loadgen.Config) {
 	flags.Func("start-at", "start the timed part at this `time`, in Unix seconds or RFC 3339", func(text string) (err error) {
 		if seconds, parseErr := strconv.ParseInt(text, 10, 64); parseErr == nil {
 			c.StartAt = time.Unix(seconds, 0)
-		} else if c.StartAt, err = time.Parse(time.RFC3339, text); err != nil {
+		} else {
+			c.StartAt, err = time.Parse(time.RFC3339, text)
+		}
+		if err != nil {
 			return errors.New("expected Unix seconds or a time such as 2027-01-08T12:00:00Z")
 		}
 		if time.Now().After(c.StartAt) {

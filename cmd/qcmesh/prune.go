@@ -29,7 +29,8 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 		return err
 	})
 	command.Flags().Func("export-directory", "first write the epochs' acceptances to a new JSON Lines file in this `directory`", func(text string) error {
-		if options.ExportDirectory = text; text == "" { // for example, an unset variable in a script
+		options.ExportDirectory = text
+		if text == "" { // for example, an unset variable in a script
 			return errors.New("expected a directory")
 		}
 		return nil

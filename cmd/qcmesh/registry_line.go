@@ -52,7 +52,8 @@ func newLineCommand(global *globalOptions) *cobra.Command {
 			if err := declaration.validate(); err != nil {
 				return err
 			}
-			if declaration.PublicKey, err = keyformat.ReadPublicKey(paths[0]); err != nil {
+			declaration.PublicKey, err = keyformat.ReadPublicKey(paths[0])
+			if err != nil {
 				return err
 			}
 			return declaration.print(global, paths[0])

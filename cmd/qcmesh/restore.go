@@ -32,16 +32,20 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	flags.BoolVar(&options.DryRun, "dry-run", false, "check the preconditions, print the groups and change nothing")
 	command.MarkFlagsMutuallyExclusive("group", "all")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
-		if options.Groups, err = parseEach(groupTexts, parseGroupID); err != nil {
+		options.Groups, err = parseEach(groupTexts, parseGroupID)
+		if err != nil {
 			return err
 		}
-		if options.Replaced, err = parseEach(replacedTexts, mesh.ParseNodeID); err != nil {
+		options.Replaced, err = parseEach(replacedTexts, mesh.ParseNodeID)
+		if err != nil {
 			return err
 		}
-		if options.ConfirmedStopped, err = parseEach(stoppedTexts, mesh.ParseNodeID); err != nil {
+		options.ConfirmedStopped, err = parseEach(stoppedTexts, mesh.ParseNodeID)
+		if err != nil {
 			return err
 		}
-		if options.Evidence, err = apiconvert.ReadEvidence(evidencePaths...); err != nil {
+		options.Evidence, err = apiconvert.ReadEvidence(evidencePaths...)
+		if err != nil {
 			return err
 		}
 		result, err := mesh.Restore(ctx, options)

@@ -39,7 +39,8 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			if !command.Flags().Changed("mesh") {
-				if options.mesh, err = meshdirectory.ReadMeshName(global.directory); err != nil {
+				options.mesh, err = meshdirectory.ReadMeshName(global.directory)
+				if err != nil {
 					return err
 				}
 			}

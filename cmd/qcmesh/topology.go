@@ -56,7 +56,8 @@ func newAddCommand(global *globalOptions) *cobra.Command {
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
 		var hosts []meshdirectory.Host
 		if *hostsPath != "" {
-			if hosts, err = meshdirectory.ReadHosts(*hostsPath); err != nil {
+			hosts, err = meshdirectory.ReadHosts(*hostsPath)
+			if err != nil {
 				return err
 			}
 		}

@@ -40,7 +40,8 @@ func newUpCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := options.runNodes(command.Context(), ids); command.Context().Err() == nil {
+			err = options.runNodes(command.Context(), ids)
+			if command.Context().Err() == nil {
 				return err
 			}
 			return nil // A signal is the normal way to stop.
@@ -69,7 +70,8 @@ func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, err
 		}
 	}
 	if len(ids) == 0 {
-		if ids, err = meshdirectory.ListNodes(o.directory, o.hostName); err != nil {
+		ids, err = meshdirectory.ListNodes(o.directory, o.hostName)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -112,7 +114,8 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 			result.PIDs[process.ID.String()] = process.PID()
 		}
 		if o.withExample {
-			if result.Example, err = demo.InstallExample(ctx, o.directory); err != nil {
+			result.Example, err = demo.InstallExample(ctx, o.directory)
+			if err != nil {
 				return fmt.Errorf("install the example: %w", err)
 			}
 		}

@@ -47,7 +47,8 @@ func (s *server) ReadRegistrySnapshot(ctx context.Context, request *qcmeshv1.Rea
 		Checkpoint: convertCheckpoint(header.Checkpoint), ByteCount: uint64(header.ByteCount), Digest: header.Digest[:],
 	}
 	if !request.OmitData && request.Offset < page.ByteCount {
-		if page.Data, err = header.Read(snapshot.store, int(request.Offset), logPageBytes); err != nil {
+		page.Data, err = header.Read(snapshot.store, int(request.Offset), logPageBytes)
+		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
 	}

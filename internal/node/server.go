@@ -109,7 +109,8 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 		&apiListener: config.Listen.API, &peerListener: config.Listen.Peer, &metricsListener: config.Listen.Metrics,
 	} {
 		var err error
-		if *listener, err = transport.Listen(ctx, address); err != nil {
+		*listener, err = transport.Listen(ctx, address)
+		if err != nil {
 			return err
 		}
 		defer (*listener).Close()

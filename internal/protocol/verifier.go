@@ -94,7 +94,8 @@ func New(config Config, now time.Time) *Verifier {
 // loadOwnStore loads the registry log, and stops the node unless the store is its own.
 func (v *Verifier) loadOwnStore(config Config) {
 	var adoption *replica.Adoption
-	if v.CheckFormat(); !v.CheckIdentity() {
+	v.CheckFormat()
+	if !v.CheckIdentity() {
 		adoption = replica.BeginAdoption(v.Host, config.FingerprintKey)
 	}
 	v.Log = registrylog.New(v.Host, config.AddressBook)

@@ -79,7 +79,8 @@ func (b *logBuffer) evictPages(now time.Time, writtenEnd Position) (data []byte)
 func (b *logBuffer) addPage(start Position, capacity int, writtenEnd Position) {
 	now := time.Now()
 	data := b.evictPages(now, writtenEnd)
-	if capacity = max(capacity, pageSize); cap(data) != capacity {
+	capacity = max(capacity, pageSize)
+	if cap(data) != capacity {
 		data = make([]byte, 0, capacity)
 	}
 	b.pages = append(b.pages, page{extent{start, data}, now})

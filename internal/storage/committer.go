@@ -79,7 +79,8 @@ func (c *Committer) GetDescriptor() int { return c.descriptor }
 func (c *Committer) Submit() {
 	s, w := c.store, c.store.writer
 	s.mutex.Lock()
-	if c.isRequested = s.writerOwner != ownerNone || s.isWriterWaiting; c.isRequested || s.buffer.getUncutSize() == 0 {
+	c.isRequested = s.writerOwner != ownerNone || s.isWriterWaiting
+	if c.isRequested || s.buffer.getUncutSize() == 0 {
 		s.mutex.Unlock()
 		return
 	}

@@ -130,7 +130,8 @@ func advanceFirst(cursors []*runCursor) ([]*runCursor, error) {
 func mergeRuns(inputs []*run, emit func(*entry) error) (err error) {
 	var cursors []*runCursor
 	for i, input := range inputs {
-		if cursors, err = advanceFirst(slices.Insert(cursors, 0, &runCursor{run: input, age: len(inputs) - 1 - i})); err != nil {
+		cursors, err = advanceFirst(slices.Insert(cursors, 0, &runCursor{run: input, age: len(inputs) - 1 - i}))
+		if err != nil {
 			return err
 		}
 	}
@@ -142,7 +143,8 @@ func mergeRuns(inputs []*run, emit func(*entry) error) (err error) {
 				return err
 			}
 		}
-		if cursors, err = advanceFirst(cursors); err != nil {
+		cursors, err = advanceFirst(cursors)
+		if err != nil {
 			return err
 		}
 	}

@@ -70,7 +70,8 @@ func (d *storeDirectory) createSaltedFile(nameFormat string) (salt uint64, file 
 	for {
 		salt = d.id.drawSalt()
 		name := fmt.Sprintf(nameFormat, salt)
-		if file, err = d.fs.Open(d.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+		file, err = d.fs.Open(d.getPath(name))
+		if errors.Is(err, fs.ErrNotExist) {
 			file, err = d.createFile(name)
 			return salt, file, err
 		}
@@ -134,7 +135,8 @@ func (d *storeDirectory) openFile(name string, minSize int64) (file File, size i
 	if err != nil {
 		return nil, 0, err
 	}
-	if size, err = file.GetSize(); err == nil && size < minSize {
+	size, err = file.GetSize()
+	if err == nil && size < minSize {
 		err = newCorruptionError("%s has %d bytes, expected at least %d", name, size, minSize)
 	}
 	if err != nil {
@@ -188,7 +190,8 @@ func (d *storeDirectory) writeManifest(next *manifest) error {
 		return err
 	}
 	data := encodeManifest(next)
-	if err = d.writeAt(file, data, 0); err == nil {
+	err = d.writeAt(file, data, 0)
+	if err == nil {
 		err = file.Sync()
 	}
 	if err == nil {

@@ -61,7 +61,8 @@ func (s *Store) installRun(produce func(*runWriter) error, change func(next *man
 	if err != nil {
 		return err
 	}
-	if err = s.updateManifest(func(next *manifest) { change(next, created) }); err != nil {
+	err = s.updateManifest(func(next *manifest) { change(next, created) })
+	if err != nil {
 		// The manifest on disk may list the run, so only the next Open can remove it.
 		for _, unpublished := range created {
 			unpublished.file.Close()

@@ -114,7 +114,8 @@ func (s *Store) findEntry(key Key, pruned KeySet, mode readMode, block *blockBuf
 func (s *Store) findFlushedEntry(key Key, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
 	for {
 		current := s.manifest.Load()
-		if latest, found, err = current.findEntry(key, mode, block); err == nil {
+		latest, found, err = current.findEntry(key, mode, block)
+		if err == nil {
 			return latest, found, nil
 		}
 		if s.manifest.Load() == current {

@@ -88,10 +88,12 @@ func joinFrames(frames []frame, segmentSalt uint64, start Position) (extent, err
 // createJournal writes the whole file, so that a commit changes no file metadata.
 func (d *storeDirectory) createJournal(size int64) (created journal, err error) {
 	created = journal{size: size}
-	if created.salt, created.file, err = d.createSaltedFile(journalNameFormat); err != nil {
+	created.salt, created.file, err = d.createSaltedFile(journalNameFormat)
+	if err != nil {
 		return journal{}, err
 	}
-	if err = d.writeAt(created.file, make([]byte, size), 0); err == nil {
+	err = d.writeAt(created.file, make([]byte, size), 0)
+	if err == nil {
 		err = d.syncNewFile(created.file)
 	}
 	if err != nil {

@@ -50,7 +50,8 @@ func (m *manifest) setRuns(runs []*run) {
 func (m *manifest) findEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
 	if m.frontiers[key.Space].mayContain(key.Round) {
 		for _, source := range slices.Backward(m.runs) {
-			if result, found, err = source.findEntry(key, mode, buffer); found || err != nil {
+			result, found, err = source.findEntry(key, mode, buffer)
+			if found || err != nil {
 				return result, found, err
 			}
 		}

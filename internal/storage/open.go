@@ -132,7 +132,8 @@ func Open(directory string, options Options) (*Store, error) {
 	locked.readRetryDelays = options.limits.readRetryDelays
 	state := recovery{directory: locked, limits: options.limits, manifest: &manifest{}}
 	var direct WritableFile
-	if err = state.recoverStore(); err == nil {
+	err = state.recoverStore()
+	if err == nil {
 		direct, err = options.FS.OpenDirect(locked.getPath(state.manifest.journal.getName()))
 	}
 	if err != nil {
@@ -153,13 +154,15 @@ type recovery struct {
 }
 
 func (r *recovery) recoverStore() (err error) {
-	if r.files, err = r.directory.listFiles(); err != nil {
+	r.files, err = r.directory.listFiles()
+	if err != nil {
 		return err
 	}
 	var frames []frame
 	if !r.files.containsStore() {
 		// The first commits of a store are only in its journal.
-		if frames, err = r.readJournals(func(file retryingFile) File { return newSalvageFile(file) }); err != nil {
+		frames, err = r.readJournals(func(file retryingFile) File { return newSalvageFile(file) })
+		if err != nil {
 			return err
 		}
 	}
@@ -167,14 +170,18 @@ func (r *recovery) recoverStore() (err error) {
 		// A new disk, or a crash before the first manifest was written.
 		r.manifest.origin = OriginEmpty
 		err = r.startLog(0)
-	} else if err = r.loadStore(); errors.Is(err, ErrCorrupt) {
-		err = r.salvageStore()
+	} else {
+		err = r.loadStore()
+		if errors.Is(err, ErrCorrupt) {
+			err = r.salvageStore()
+		}
 	}
 	if err != nil {
 		return err
 	}
 	// Each Open starts a new journal, so a write that a killed process left in flight cannot reach it.
-	if r.manifest.journal, err = r.directory.createJournal(r.limits.journalStepSize); err != nil {
+	r.manifest.journal, err = r.directory.createJournal(r.limits.journalStepSize)
+	if err != nil {
 		return err
 	}
 	r.manifest.id = r.directory.id
@@ -231,12 +238,14 @@ func (r *recovery) loadStore() error {
 	}
 	for i := range loaded.segments {
 		listed := &loaded.segments[i]
-		if listed.file, _, err = r.directory.openFile(listed.getName(), int64(listed.end-listed.base)); err != nil {
+		listed.file, _, err = r.directory.openFile(listed.getName(), int64(listed.end-listed.base))
+		if err != nil {
 			return err
 		}
 	}
 	for _, listed := range loaded.runs {
-		if listed.file, _, err = r.directory.openFile(listed.getName(), listed.getFileSize()); err != nil {
+		listed.file, _, err = r.directory.openFile(listed.getName(), listed.getFileSize())
+		if err != nil {
 			return err
 		}
 		if err := listed.loadFooter(); err != nil {

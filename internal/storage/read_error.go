@@ -36,7 +36,8 @@ func (f retryingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		}
 		time.Sleep(delay)
 		isDeviceWorking := f.directory.probeDevice() == nil
-		if count, err = f.File.ReadAt(buffer, offset); !isDeviceWorking {
+		count, err = f.File.ReadAt(buffer, offset)
+		if !isDeviceWorking {
 			return count, err
 		}
 	}

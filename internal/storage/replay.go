@@ -46,7 +46,8 @@ func (r *recovery) replayActiveSegment() error {
 	reader := newSegmentReader(source, r.end)
 	var batch []entry
 	err = reader.visitRecords(func(next record) error {
-		if batch = append(batch, next.entry); next.tag&batchEndFlag != 0 {
+		batch = append(batch, next.entry)
+		if next.tag&batchEndFlag != 0 {
 			for _, complete := range batch {
 				r.replayEntry(complete)
 			}
@@ -75,7 +76,8 @@ func (r *recovery) replayActiveSegment() error {
 		if err := reader.skipPadding(); err != nil {
 			return err
 		}
-		if reader.skipHole(); reader.position < paddedEnd {
+		reader.skipHole()
+		if reader.position < paddedEnd {
 			active.holes = append(active.holes, hole{end, paddedEnd})
 		}
 	}
@@ -115,7 +117,8 @@ func (r *recovery) readJournals(wrap func(retryingFile) File) (frames []frame, e
 		}
 		found.size = min(size, maxDecodedJournalSize)
 		decoded, err := found.readFrames(wrap(file))
-		if file.Close(); err != nil {
+		file.Close()
+		if err != nil {
 			return nil, err
 		}
 		frames = append(frames, decoded...)
@@ -143,7 +146,8 @@ func (r *recovery) replayJournal() error {
 		if !valid || next.getEnd() > batch.getEnd() {
 			return newCorruptionError("journal has no valid record at position %d", position)
 		}
-		if r.replayEntry(next); r.end == batch.getEnd() {
+		r.replayEntry(next)
+		if r.end == batch.getEnd() {
 			sealRecord(data, batchEndFlag, active.salt, position)
 		}
 	}

@@ -92,7 +92,8 @@ func (f *filter) addHash(hash uint64) {
 func (f *filter) mayContain(hash uint64) bool {
 	for range filterProbeCount {
 		var bit uint64
-		if hash, bit = advanceProbe(hash); f[bit/8]&(1<<(bit%8)) == 0 {
+		hash, bit = advanceProbe(hash)
+		if f[bit/8]&(1<<(bit%8)) == 0 {
 			return false
 		}
 	}
@@ -194,12 +195,14 @@ func (r *run) findEntry(key Key, mode readMode, buffer *blockBuffer) (result ent
 	if err != nil || !(*filter)(data).mayContain(hash) {
 		return entry{}, false, err
 	}
-	if data, err = r.readBlock(mode, buffer[:layout.filterOffset-layout.fenceOffset], layout.fenceOffset); err != nil {
+	data, err = r.readBlock(mode, buffer[:layout.filterOffset-layout.fenceOffset], layout.fenceOffset)
+	if err != nil {
 		return entry{}, false, err
 	}
 	leaf := findFloor(layout.leafCount, key, func(i int) Key { return decodeKey(data[i*keySize:]) })
 	offset, size := layout.locateLeaves(leaf, 1)
-	if data, err = r.readBlock(mode, buffer[:size], offset); err != nil {
+	data, err = r.readBlock(mode, buffer[:size], offset)
+	if err != nil {
 		return entry{}, false, err
 	}
 	index := findFloor(len(data)/entrySize, key, func(i int) Key { return decodeKey(data[i*entrySize:]) })

@@ -20,11 +20,13 @@ type runWriter struct {
 func (d *storeDirectory) writeRun(produce func(*runWriter) error) ([]*run, error) {
 	created := &run{}
 	var err error
-	if created.salt, created.file, err = d.createSaltedFile(runNameFormat); err != nil {
+	created.salt, created.file, err = d.createSaltedFile(runNameFormat)
+	if err != nil {
 		return nil, err
 	}
 	writer := &runWriter{directory: d, run: created}
-	if err = produce(writer); err == nil {
+	err = produce(writer)
+	if err == nil {
 		err = writer.finishRun()
 	}
 	if err != nil || created.entryCount == 0 {

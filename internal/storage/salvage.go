@@ -91,7 +91,8 @@ func (s *salvager) salvageJournal(known []segment) error {
 	for _, next := range frames {
 		err = errors.Join(err, s.directory.writeAt(file, next.data, int64(next.start-created.base)))
 	}
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
 		return err
 	}
 	return s.salvageSegment(created)
@@ -110,7 +111,8 @@ func (s *salvager) salvageSegment(found segment) error {
 	if err := s.indexValidRecords(&found); err != nil || !isWritten(found) && len(source.unreadableOffsets) == 0 {
 		return err
 	}
-	if found.file, _, err = s.directory.openFile(found.getName(), 0); err != nil {
+	found.file, _, err = s.directory.openFile(found.getName(), 0)
+	if err != nil {
 		return err
 	}
 	s.manifest.segments = append(s.manifest.segments, found)

@@ -86,7 +86,8 @@ func (s *Store) ReadRecords(positions []Position, visit func(key Key, value []by
 		if position >= durable {
 			return fmt.Errorf("storage: position %d is not below the durable end %d", position, durable)
 		}
-		if reader.position = position; !reader.isBuffered(headerSize) {
+		reader.position = position
+		if !reader.isBuffered(headerSize) {
 			current = s.manifest.Load()
 			reader.reset(current.findSegment(position, durable), position, computeReadSize(positions))
 		}

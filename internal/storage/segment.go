@@ -120,7 +120,8 @@ func (r *segmentReader) readNext() (record, error) {
 
 // readNextValid is readNext that searches past damage, and returns the range that it skipped.
 func (r *segmentReader) readNextValid() (result record, skipped hole, err error) {
-	if result, err = r.readNext(); !errors.Is(err, ErrCorrupt) {
+	result, err = r.readNext()
+	if !errors.Is(err, ErrCorrupt) {
 		return result, hole{}, err
 	}
 	for start := r.position; r.position+headerSize <= r.segment.end; r.position++ {

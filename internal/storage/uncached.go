@@ -24,7 +24,8 @@ type uncachedFile struct {
 func (OSFS) OpenUncached(path string) (File, error) {
 	file, err := openPath(path, os.O_RDONLY|syscall.O_DIRECT)
 	if errors.Is(err, syscall.EINVAL) {
-		if file, err = openPath(path, os.O_RDONLY); err != nil {
+		file, err = openPath(path, os.O_RDONLY)
+		if err != nil {
 			return nil, err
 		}
 		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.

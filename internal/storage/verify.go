@@ -88,7 +88,8 @@ func (s *Store) verifyJournal(current *manifest, file File) error {
 		// The read may have seen a later frame without its predecessor.
 		frames = slices.DeleteFunc(frames, func(f frame) bool { return f.start >= durable })
 		var joined extent
-		if joined, err = joinFrames(frames, current.getActiveSegment().salt, alignToSector(writtenEnd)); err == nil && joined.getEnd() < durable {
+		joined, err = joinFrames(frames, current.getActiveSegment().salt, alignToSector(writtenEnd))
+		if err == nil && joined.getEnd() < durable {
 			err = newCorruptionError("%s ends at position %d, expected %d", current.journal.getName(), joined.getEnd(), durable)
 		}
 	}

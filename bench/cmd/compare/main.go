@@ -22,7 +22,8 @@ func main() {
 		Short: "Alternate qcmesh and its references on the same CPUs, and print their ratios",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if cpuCount := runtime.NumCPU(); options.LoadCPUs == "" {
+			cpuCount := runtime.NumCPU()
+			if options.LoadCPUs == "" {
 				options.Servers.CPUs = fmt.Sprintf("0-%d", max(cpuCount/2-1, 0))
 				options.LoadCPUs = fmt.Sprintf("%d-%d", cpuCount/2, cpuCount-1)
 			}

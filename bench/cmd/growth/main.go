@@ -95,7 +95,8 @@ func (t *figureTable) printRows() {
 	for _, row := range *t {
 		fmt.Fprint(output, row.name)
 		for _, samples := range row.samples {
-			if slices.Sort(samples); len(samples) > 0 {
+			slices.Sort(samples)
+			if len(samples) > 0 {
 				fmt.Fprintf(output, "\t%.1f (%.1f to %.1f)", samples[len(samples)/2], samples[0], samples[len(samples)-1])
 			}
 		}

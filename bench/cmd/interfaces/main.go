@@ -20,7 +20,8 @@ func main() {
 		Short: "Time each API protocol and each kind of request on a temporary mesh, and check every answer",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Rows, err = regexp.Compile(rowPattern); err != nil {
+			options.Rows, err = regexp.Compile(rowPattern)
+			if err != nil {
 				return err
 			}
 			return interfaces.RunBenchmark(command.Context(), options, os.Stdout)

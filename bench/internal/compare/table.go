@@ -113,7 +113,8 @@ func (s samples) writeRatioRow(table io.Writer, t target, reference series) {
 	var ratios []float64
 	metCount := 0
 	for round, value := range s[t.series] {
-		if ratios = append(ratios, value/s[reference][round]); !t.measure.isBetter(t.ratio, ratios[round]) {
+		ratios = append(ratios, value/s[reference][round])
+		if !t.measure.isBetter(t.ratio, ratios[round]) {
 			metCount++
 		}
 	}

@@ -116,7 +116,8 @@ func spreadOverConnections(count int, connect connectFunc) connectFunc {
 	return func(b *benchmark, ctx context.Context) (_ verifyFunc, err error) {
 		connections := make([]verifyFunc, count)
 		for index := range connections {
-			if connections[index], err = connect(b, ctx); err != nil {
+			connections[index], err = connect(b, ctx)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -48,7 +48,8 @@ func repeatUntilStored(verify verifyFunc) verifyFunc {
 	}
 	return func(signed *certificate.Certificate) (result *certificate.Result, err error) {
 		for start := time.Now(); time.Since(start) < timeout; time.Sleep(pollInterval) {
-			if result, err = verify(signed); err != nil || !slices.ContainsFunc(result.Signers, isPending) {
+			result, err = verify(signed)
+			if err != nil || !slices.ContainsFunc(result.Signers, isPending) {
 				break
 			}
 		}

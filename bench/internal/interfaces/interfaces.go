@@ -106,10 +106,12 @@ func RunBenchmark(ctx context.Context, options Options, output io.Writer) (err e
 }
 
 func (b *benchmark) runParts(ctx context.Context) (err error) {
-	if b.clientConfig, err = client.LoadConfig(meshdirectory.GetClientDirectory(b.mesh.Directory)); err != nil {
+	b.clientConfig, err = client.LoadConfig(meshdirectory.GetClientDirectory(b.mesh.Directory))
+	if err != nil {
 		return err
 	}
-	if b.admin, err = admin.Open(b.mesh.Directory); err != nil {
+	b.admin, err = admin.Open(b.mesh.Directory)
+	if err != nil {
 		return err
 	}
 	defer b.admin.Close()

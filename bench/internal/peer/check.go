@@ -14,7 +14,8 @@ func checkAnswers(recorded *history.History) error {
 	acceptedDigests := make(map[certificate.Key]history.DigestID, len(recorded.Operations))
 	undecidedKeys := make(map[certificate.Key]bool)
 	for _, operation := range recorded.Operations {
-		if key := recorded.GetKey(operation.Committee, operation.Round); operation.IsAccepted() {
+		key := recorded.GetKey(operation.Committee, operation.Round)
+		if operation.IsAccepted() {
 			acceptedDigests[key] = operation.Digest
 		} else if !operation.IsDecided() {
 			undecidedKeys[key] = true

@@ -114,7 +114,8 @@ func sendWorkload(ctx context.Context, group *harness.Group, addresses []string,
 	clients := make([]*client, max(config.ClientCount/len(addresses), 1)*len(addresses))
 	for index := range clients {
 		var err error
-		if clients[index], err = dialVerifier(clientCtx, addresses[index%len(addresses)]); err != nil {
+		clients[index], err = dialVerifier(clientCtx, addresses[index%len(addresses)])
+		if err != nil {
 			return err
 		}
 	}

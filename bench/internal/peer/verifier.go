@@ -77,7 +77,8 @@ func ServeVerifier(ctx context.Context, configPath, address string) error {
 		return fmt.Errorf("%s: %w", configPath, err)
 	}
 	v := &verifier{mesh: config.Mesh, unchecked: make(chan *request, queueCapacity), unstored: make(chan *request, queueCapacity)}
-	if v.committees, err = expandCommittees(&config.Population); err != nil {
+	v.committees, err = expandCommittees(&config.Population)
+	if err != nil {
 		return err
 	}
 	etcd, err := connectEtcd(config.EtcdAddress)

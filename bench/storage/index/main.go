@@ -64,7 +64,8 @@ func runBenchmark(c config) (err error) {
 	if c.recordCount < 1 || c.reportInterval < 1 || c.batchSize < 1 {
 		return errors.New("-records, -report and -batch must be at least 1")
 	}
-	if c.directory, err = os.MkdirTemp(c.directory, "index"); err != nil {
+	c.directory, err = os.MkdirTemp(c.directory, "index")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(c.directory)

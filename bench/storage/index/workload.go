@@ -118,7 +118,8 @@ func (w *workload) servePeers() error {
 		product, canScan := w.store.(*storage.Store)
 		for from := w.scanned; canScan && from < w.synced; {
 			var err error
-			if _, from, err = product.ScanSummaries(nil, from, w.synced, 1024); err != nil {
+			_, from, err = product.ScanSummaries(nil, from, w.synced, 1024)
+			if err != nil {
 				return err
 			}
 		}
@@ -178,15 +179,18 @@ func (w *workload) readOldKeys() error {
 }
 
 func (w *workload) runPhases() (err error) {
-	if w.store, err = openStore(w.config, func(end storage.Position) { w.durable <- end }); err != nil {
+	w.store, err = openStore(w.config, func(end storage.Position) { w.durable <- end })
+	if err != nil {
 		return err
 	}
 	for err == nil && w.count < w.recordCount {
-		if err = w.runInterval(); err == nil && w.design != "none" {
+		err = w.runInterval()
+		if err == nil && w.design != "none" {
 			err = w.readOldKeys()
 		}
 	}
-	if err = errors.Join(err, w.store.Close()); err != nil || w.design != "runs" {
+	err = errors.Join(err, w.store.Close())
+	if err != nil || w.design != "runs" {
 		return err
 	}
 	start := time.Now()

@@ -126,7 +126,8 @@ func (c *Coder) Bool(value *bool) {
 	if *value {
 		encoded = 1
 	}
-	if Uint(c, &encoded); encoded > 1 {
+	Uint(c, &encoded)
+	if encoded > 1 {
 		c.Fail("Boolean has value %d", encoded)
 	}
 	if c.decoding {
@@ -166,7 +167,8 @@ func (c *Coder) Bytes(value *[]byte) {
 // String codes a string with its length.
 func (c *Coder) String(value *string) {
 	length := len(*value)
-	if Uint(c, &length); !c.decoding {
+	Uint(c, &length)
+	if !c.decoding {
 		c.buffer = append(c.buffer, *value...)
 	} else if field := c.consume(length); *value != string(field) { // an equal string needs no allocation
 		*value = string(field)
@@ -188,7 +190,8 @@ func Slice[T any](c *Coder, values *[]T, codeElement func(*T, *Coder)) {
 		c.Fail("%d elements, but %d bytes remain", count, len(c.buffer))
 		return
 	}
-	if *values = (*values)[:0]; cap(*values) < count {
+	*values = (*values)[:0]
+	if cap(*values) < count {
 		*values = make([]T, 0, min(count, maxPreallocatedElements))
 	}
 	for index := 0; index < count && c.err == nil; index++ {

@@ -23,7 +23,8 @@ var (
 // that two spellings of one host compare equal.
 func NormalizeHost(host string) (string, error) {
 	if address, err := netip.ParseAddr(host); err == nil {
-		if address = address.Unmap(); address.IsUnspecified() || address.IsMulticast() || address.Zone() != "" {
+		address = address.Unmap()
+		if address.IsUnspecified() || address.IsMulticast() || address.Zone() != "" {
 			return "", fmt.Errorf("host %q is invalid, expected a unicast IP address without a zone", host)
 		}
 		return address.String(), nil

@@ -22,7 +22,8 @@ func Read(path string) ([]byte, error) {
 	file := os.Stdin
 	if path != StandardInput {
 		var err error
-		if file, err = os.Open(path); err != nil {
+		file, err = os.Open(path)
+		if err != nil {
 			return nil, err
 		}
 		defer file.Close()

@@ -61,7 +61,8 @@ func (r *Relations) computeWeight(candidates bitset.Set) int {
 func (r *Relations) isClique(members bitset.Set) bool {
 	for members != 0 {
 		first := members.First()
-		if members &= members - 1; members&^r.related[first] != 0 {
+		members &= members - 1
+		if members&^r.related[first] != 0 {
 			return false
 		}
 	}

@@ -42,7 +42,8 @@ func (v *Vector) Code(c *codec.Coder) {
 	for count > 0 && v[count-1] == 0 {
 		count--
 	}
-	if codec.Uint(c, &count); count > len(v) {
+	codec.Uint(c, &count)
+	if count > len(v) {
 		c.Fail("vector has %d elements, at most %d are allowed", count, len(v))
 		return
 	}

@@ -63,7 +63,8 @@ func (m *Committee) validateFields() error {
 // resolveMembers fills nodes with the distinct signers that members names.
 func (c *change) resolveMembers(nodes []lineage.Node, members []string) (err error) {
 	for index, id := range members {
-		if nodes[index], err = c.lineage.resolveReference("members", index, id); err != nil {
+		nodes[index], err = c.lineage.resolveReference("members", index, id)
+		if err != nil {
 			return err
 		}
 		if _, isSigner := c.lineage.getPublicKey(nodes[index]); !isSigner {

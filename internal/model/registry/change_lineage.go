@@ -40,7 +40,8 @@ func (c *lineageChange) prepare(base *lineage.Graph, declarations []Declaration,
 	nodes := make([]lineage.Node, len(declarations))
 	for index := range declarations {
 		var err error
-		if nodes[index], err = c.declareNode(&declarations[index]); err != nil {
+		nodes[index], err = c.declareNode(&declarations[index])
+		if err != nil {
 			return &ItemError{Kind: KindLineage, Index: index, Err: err}
 		}
 	}

@@ -61,7 +61,8 @@ func (e *compactedEpochs) encodeOpenRange() {
 	block.encoded = binary.AppendUvarint(block.encoded, e.open.count)
 	added, base := e.open.definition.unpack(), e.lastEncoded.definition.unpack()
 	block.encoded, e.lastEncoded = added.appendDelta(block.encoded, &base), e.open
-	if block.rangeCount++; block.rangeCount == maxBlockRanges {
+	block.rangeCount++
+	if block.rangeCount == maxBlockRanges {
 		block.encoded = bytes.Clone(block.encoded) // frees the spare capacity
 	}
 }
@@ -73,7 +74,8 @@ func (b *compactedBlock) getRanges() iter.Seq2[numberRange, *definition] {
 		var d definition
 		for reader := varintReader(b.encoded); len(reader) > 0; {
 			numbers = numberRange{first: numbers.getLast() + uint64(reader.readSigned()), count: reader.readUnsigned()}
-			if d.applyDelta(&reader); !yield(numbers, &d) {
+			d.applyDelta(&reader)
+			if !yield(numbers, &d) {
 				return
 			}
 		}

@@ -90,7 +90,8 @@ type Entry struct {
 // Code implements codec.Value.
 func (e *Entry) Code(c *codec.Coder) {
 	version := entryFormatVersion
-	if codec.Uint(c, &version); version != entryFormatVersion {
+	codec.Uint(c, &version)
+	if version != entryFormatVersion {
 		c.Fail("registry entry has format version %d, expected %d", version, entryFormatVersion)
 	}
 	codec.Slice(c, &e.Updates, func(signed *authority.Signed, c *codec.Coder) { c.Bytes(signed) })
@@ -149,7 +150,8 @@ func (d *Declaration) Code(c *codec.Coder) {
 	c.String(&d.ID)
 	codeStrings(c, &d.Parents)
 	hasPublicKey := d.HasPublicKey()
-	if c.Bool(&hasPublicKey); hasPublicKey {
+	c.Bool(&hasPublicKey)
+	if hasPublicKey {
 		c.Array(d.PublicKey[:])
 	}
 }

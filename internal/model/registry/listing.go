@@ -84,7 +84,8 @@ func (p *Placement) Code(c *codec.Coder) {
 	c.String(&p.Committee)
 	codec.Uint(c, &p.Epoch)
 	stripes := newGroupSet(p.Stripes...)
-	if stripes.Code(c); c.IsDecoding() {
+	stripes.Code(c)
+	if c.IsDecoding() {
 		p.Stripes = stripes.listGroups()
 	}
 }

@@ -33,10 +33,12 @@ type snapshot State
 func (p *snapshot) Code(c *codec.Coder) {
 	s := (*State)(p)
 	version, genesisHead := snapshotFormatVersion, s.genesisHead
-	if codec.Uint(c, &version); version != snapshotFormatVersion {
+	codec.Uint(c, &version)
+	if version != snapshotFormatVersion {
 		c.Fail("format version is %d, expected %d", version, snapshotFormatVersion)
 	}
-	if c.Array(genesisHead[:]); genesisHead != s.genesisHead {
+	c.Array(genesisHead[:])
+	if genesisHead != s.genesisHead {
 		c.Fail("genesis hash is %x, expected %x", genesisHead, s.genesisHead)
 	}
 	codec.Slice(c, &s.entries, func(entry *entrySummary, c *codec.Coder) {
@@ -73,7 +75,8 @@ func codePointers[T any](c *codec.Coder, values *[]*T, codeValue func(*T)) {
 func (s *State) codeEvidence(c *codec.Coder) {
 	codePointers(c, &s.evidence, func(logged *LoggedEvidence) {
 		codec.Evidence(&logged.Evidence, c)
-		if c.Bool(&logged.Stored); c.IsDecoding() {
+		c.Bool(&logged.Stored)
+		if c.IsDecoding() {
 			setMapEntry(&s.evidenceBySigner, logged.PublicKey, logged)
 		}
 	})
@@ -81,7 +84,8 @@ func (s *State) codeEvidence(c *codec.Coder) {
 
 func (s *State) codeRevocations(c *codec.Coder) {
 	names := s.revocations
-	if codeStrings(c, &names); c.IsDecoding() {
+	codeStrings(c, &names)
+	if c.IsDecoding() {
 		for _, name := range names {
 			s.addRevocation(name)
 		}
@@ -96,12 +100,14 @@ func (s *State) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
 	if hasEvidence {
 		logged = barrier.evidence
 	}
-	if c.Bool(&hasEvidence); hasEvidence {
+	c.Bool(&hasEvidence)
+	if hasEvidence {
 		c.Array(logged.PublicKey[:])
 		barrier.evidence = s.FindEvidence(logged.PublicKey)
 	}
 	codec.Slice(c, &barrier.edges, func(edge *lineage.Edge, c *codec.Coder) {
-		if edge.Code(c); c.IsDecoding() {
+		edge.Code(c)
+		if c.IsDecoding() {
 			setMapEntry(&s.isEdgePending, *edge, true)
 		}
 	})
@@ -123,7 +129,8 @@ func (g *group) Code(c *codec.Coder) {
 
 // codeOwnedBytes is Coder.Bytes for a value that must not keep the snapshot in memory.
 func codeOwnedBytes(c *codec.Coder, value *[]byte) {
-	if c.Bytes(value); c.IsDecoding() {
+	c.Bytes(value)
+	if c.IsDecoding() {
 		*value = bytes.Clone(*value)
 	}
 }

@@ -9,7 +9,8 @@ import (
 func (t *epochTable) Code(c *codec.Coder) {
 	codec.Uint(c, &t.count)
 	codec.Slice(c, &t.committees, func(committee *committeeRecord, c *codec.Coder) {
-		if c.String(&committee.name); c.IsDecoding() {
+		c.String(&committee.name)
+		if c.IsDecoding() {
 			setMapEntry(&t.byName, committee.name, committeeIndex(len(t.byName)))
 		}
 		codeIntegers(c, &committee.rowIDs)
@@ -17,7 +18,8 @@ func (t *epochTable) Code(c *codec.Coder) {
 	})
 	// Growing a large table by appends would leave several times its size in garbage.
 	rowCount := len(t.rows)
-	if codec.Uint(c, &rowCount); c.IsDecoding() {
+	codec.Uint(c, &rowCount)
+	if c.IsDecoding() {
 		t.rows = make([]epochRow, 0, min(rowCount, int(t.count)))
 	}
 	rows := rowCoder{previous: epochRow{closure: unique.Make(closure{})}, definitions: make([]packedDefinition, len(t.committees))}
@@ -42,14 +44,16 @@ func (r *rowCoder) codeRow(row *epochRow, c *codec.Coder) {
 	row.stripes.Code(c)
 
 	hasOwnDefinition := row.definition != r.definitions[row.committee]
-	if c.Bool(&hasOwnDefinition); hasOwnDefinition {
+	c.Bool(&hasOwnDefinition)
+	if hasOwnDefinition {
 		c.String((*string)(&row.definition))
 		r.definitions[row.committee] = row.definition
 	}
 	row.definition = r.definitions[row.committee]
 
 	hasOwnClosure := row.closure != r.previous.closure
-	if c.Bool(&hasOwnClosure); hasOwnClosure {
+	c.Bool(&hasOwnClosure)
+	if hasOwnClosure {
 		own := row.closure.Value()
 		own.logged.Code(c)
 		own.stored.Code(c)
@@ -75,7 +79,8 @@ func (e *compactedEpochs) Code(c *codec.Coder) {
 
 func (r *closedRounds) Code(c *codec.Coder) {
 	for _, prefix := range [...]*roundPrefix{&r.sealed, &r.pruned} {
-		if c.Bool(&prefix.hasRounds); c.IsDecoding() {
+		c.Bool(&prefix.hasRounds)
+		if c.IsDecoding() {
 			prefix.last = 0
 		}
 		if prefix.hasRounds {

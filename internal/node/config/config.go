@@ -153,16 +153,19 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 		FingerprintKey: [FingerprintKeyBytes]byte(settings.FingerprintKey),
 		DataDirectory:  GetDataDirectory(meshDirectory, id),
 	}
-	if config.AnchorPath, err = resolveAnchorPath(directory, config.DataDirectory, settings.AnchorPath); err != nil {
+	config.AnchorPath, err = resolveAnchorPath(directory, config.DataDirectory, settings.AnchorPath)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, SettingsFile), err)
 	}
-	if config.SignedAddressBook, err = ReadAddressBook(directory, config.Genesis.Anchor, &config.AddressBook); err != nil {
+	config.SignedAddressBook, err = ReadAddressBook(directory, config.Genesis.Anchor, &config.AddressBook)
+	if err != nil {
 		return nil, err
 	}
 	if err := config.loadReceivedAddressBook(); err != nil {
 		return nil, err
 	}
-	if config.Credentials, err = identity.LoadCredentials(directory); err != nil {
+	config.Credentials, err = identity.LoadCredentials(directory)
+	if err != nil {
 		return nil, err
 	}
 	config.Credentials.RequireMesh(FormatMeshURI(config.Genesis))
@@ -201,7 +204,8 @@ func ReadSettings(directory string, settings interface{ Validate() error }) erro
 	}
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(settings); err == nil {
+	err = decoder.Decode(settings)
+	if err == nil {
 		err = settings.Validate()
 	}
 	if err != nil {

@@ -77,7 +77,8 @@ func (n *network) newLink(peer host.Peer) *link {
 func (n *network) send(to host.Peer, message wire.Encoded) {
 	target := n.links[to]
 	if target == nil {
-		if target = n.dial(to); target == nil {
+		target = n.dial(to)
+		if target == nil {
 			return
 		}
 	}

@@ -85,7 +85,8 @@ func (l *Loop) isBehind() bool {
 func (l *Loop) runCPUWork() (hasRun bool) {
 	w := &l.workers
 	for index := 0; index < len(w.pending); index++ { // done may add more
-		if item := w.pending[index]; l.isBehind() {
+		item := w.pending[index]
+		if l.isBehind() {
 			l.startWorker(item)
 		} else {
 			w.workDuration += item.measureWork()

@@ -62,7 +62,8 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 		if err != nil {
 			return nil, err
 		}
-		if signer.Chain, err = a.mesh.Genesis.Anchor.Extend(nil, signer.PrivateKey, authority.GetPublicKey(signer.PrivateKey), authority.GetPublicKey(key)); err != nil {
+		signer.Chain, err = a.mesh.Genesis.Anchor.Extend(nil, signer.PrivateKey, authority.GetPublicKey(signer.PrivateKey), authority.GetPublicKey(key))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -92,7 +93,8 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 	}
 	nextRecoveryKey := recoveryKey
 	if options.NextRecoveryKeyPath != "" {
-		if nextRecoveryKey, err = a.mesh.LoadOrCreateRecoveryKey(options.NextRecoveryKeyPath); err != nil {
+		nextRecoveryKey, err = a.mesh.LoadOrCreateRecoveryKey(options.NextRecoveryKeyPath)
+		if err != nil {
 			return nil, err
 		}
 	}

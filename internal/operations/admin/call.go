@@ -91,7 +91,8 @@ func (o *Observer) waitForNodes(ctx context.Context, nodes []topology.NodeID, ch
 				remaining, failure = append(remaining, result.node), fmt.Errorf("%s: %w", result.node, result.err)
 			}
 		}
-		if nodes = remaining; failure == nil {
+		nodes = remaining
+		if failure == nil {
 			return nil
 		}
 		select {

@@ -87,7 +87,8 @@ func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposu
 	accused := new(qcmeshv1.ListEvidenceResponse)
 	if query.AllAccused {
 		var err error
-		if accused, err = a.FetchEvidence(ctx); err != nil {
+		accused, err = a.FetchEvidence(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

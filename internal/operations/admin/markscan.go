@@ -33,7 +33,8 @@ func (a *Admin) scanGroups(ctx context.Context, groups []topology.GroupID, reque
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
-				if scanCounts[group]++; scanCounts[group] == majority {
+				scanCounts[group]++
+				if scanCounts[group] == majority {
 					cancel()
 				}
 			})
@@ -53,7 +54,8 @@ func (a *Admin) scanOwner(ctx context.Context, owner topology.NodeID, request *q
 			return err
 		}
 		visit(page)
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			return nil
 		}
 	}

@@ -127,7 +127,8 @@ func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 		startIndex = max(startIndex, marker.logSize)
 	}
 	for _, owner := range a.listOwners(topology.RegistryGroup) {
-		if err = a.copyLoggedUpdates(ctx, owner, index, startIndex); err == nil {
+		err = a.copyLoggedUpdates(ctx, owner, index, startIndex)
+		if err == nil {
 			break
 		}
 	}

@@ -33,7 +33,8 @@ func (a *Admin) replayJournal(ctx context.Context, state *registry.State, journa
 		if err := a.collectReceivedUpdates(ctx, state.Size()); err != nil {
 			return err
 		}
-		if journal, err = a.readJournal(); err != nil {
+		journal, err = a.readJournal()
+		if err != nil {
 			return err
 		}
 	}

@@ -53,7 +53,8 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	}
 	statuses := a.fetchStatuses(ctx, a.listNodes())
 	result := &RestoreResult{SealedEpochs: []EpochName{}}
-	if result.Groups, err = a.selectRestoreGroups(statuses, options); err != nil {
+	result.Groups, err = a.selectRestoreGroups(statuses, options)
+	if err != nil {
 		return nil, err
 	}
 	if err := a.checkRestoreParticipants(statuses, result.Groups, options.Replaced); err != nil {

@@ -46,10 +46,13 @@ func (a *Admin) PruneSupersededEpochs(ctx context.Context, options RetentionOpti
 	}
 	if options.DryRun || options.ExportDirectory == "" {
 		err = prune()
-	} else if err = atomicfile.MakeDirectory(options.ExportDirectory, 0o700); err == nil {
-		// A run that overlaps the previous one waits, and then has nothing to export again.
-		err = atomicfile.WithDirectoryLock(options.ExportDirectory, prune)
+		return result, err
 	}
+	if err := atomicfile.MakeDirectory(options.ExportDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	// A run that overlaps the previous one waits, and then has nothing to export again.
+	err = atomicfile.WithDirectoryLock(options.ExportDirectory, prune)
 	return result, err
 }
 
@@ -73,7 +76,8 @@ func (a *Admin) pruneSupersededEpochs(ctx context.Context, options RetentionOpti
 			}
 			return a.syncRegistry(ctx, state)
 		}
-		if result.Export, err = a.exportAcceptances(ctx, state, result.Epochs, options.ExportDirectory, seal); err != nil {
+		result.Export, err = a.exportAcceptances(ctx, state, result.Epochs, options.ExportDirectory, seal)
+		if err != nil {
 			return nil, fmt.Errorf("export the acceptances (nothing was pruned; it is safe to run the command again): %w", err)
 		}
 	}

@@ -193,7 +193,8 @@ func listHosts(names []string, addresses []net.IP) []string {
 // readTemplate returns the certificate in directory, and a template for the same subject and hosts.
 func (ca *CA) readTemplate(directory string) (leaf, template *x509.Certificate, err error) {
 	path := filepath.Join(directory, identity.CertificateFile)
-	if leaf, err = identity.ReadLeaf(path); err != nil {
+	leaf, err = identity.ReadLeaf(path)
+	if err != nil {
 		return nil, nil, err
 	}
 	if ca.trust.CheckMember(leaf, ca.MeshURI) != nil {

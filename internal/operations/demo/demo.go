@@ -60,11 +60,13 @@ func Run(ctx context.Context, executable string, output io.Writer) ([]Step, erro
 		return nil, err
 	}
 	r := &runner{mesh: mesh, endpoints: config.Endpoints, output: output}
-	if r.authority, err = admin.Open(mesh.Directory); err != nil {
+	r.authority, err = admin.Open(mesh.Directory)
+	if err != nil {
 		return nil, err
 	}
 	defer r.authority.Close()
-	if r.client, err = client.New(config); err != nil {
+	r.client, err = client.New(config)
+	if err != nil {
 		return nil, err
 	}
 	defer r.client.Close()

@@ -98,7 +98,8 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 		requested.FirstNode = pending.FirstNode
 		return nil
 	}
-	if m.AddressBook.Nodes, err = m.placeAddedNodes(requested); err != nil {
+	m.AddressBook.Nodes, err = m.placeAddedNodes(requested)
+	if err != nil {
 		return err
 	}
 	if pending.FirstNode == requested.FirstNode {
@@ -129,7 +130,8 @@ func (m *Mesh) placeAddedNodes(requested *addition) ([]topology.Address, error) 
 	hosts := listHosts(m.AddressBook.Nodes)
 	if len(requested.Hosts) > 0 {
 		var err error
-		if hosts, err = resolveNewHosts(requested.Hosts, hosts); err != nil {
+		hosts, err = resolveNewHosts(requested.Hosts, hosts)
+		if err != nil {
 			return nil, err
 		}
 	}

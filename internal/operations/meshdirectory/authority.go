@@ -68,7 +68,8 @@ func loadOrCreateKey(path string) (ed25519.PrivateKey, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	if _, key, err = ed25519.GenerateKey(nil); err != nil {
+	_, key, err = ed25519.GenerateKey(nil)
+	if err != nil {
 		return nil, err
 	}
 	if err := ca.WritePrivateKey(path, key); err != nil {
@@ -95,7 +96,8 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) 
 			if err := adoptNextKey(); err != nil {
 				return err
 			}
-			if key, err = loadOrCreateKey(nextPath); err != nil {
+			key, err = loadOrCreateKey(nextPath)
+			if err != nil {
 				return err
 			}
 		}

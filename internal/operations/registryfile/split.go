@@ -86,7 +86,8 @@ func (s *splitter) addLineage(declarations []registry.Declaration, declared *lin
 			}
 		}
 		isAdded[declaration.ID] = true
-		if delete(isOpen, declaration.ID); len(isOpen) == 0 {
+		delete(isOpen, declaration.ID)
+		if len(isOpen) == 0 {
 			s.addDeclarations(declaration)
 			s.addDeclarations(deferredKeys...)
 			deferredKeys = nil

@@ -30,7 +30,8 @@ func StartTemporaryMesh(ctx context.Context, executable string, options meshdire
 }
 
 func (m *TemporaryMesh) initAndStart(ctx context.Context, options meshdirectory.Options) (err error) {
-	if m.Directory, err = os.MkdirTemp(options.Directory, "qcmesh-"); err != nil {
+	m.Directory, err = os.MkdirTemp(options.Directory, "qcmesh-")
+	if err != nil {
 		return err
 	}
 	options.Directory, options.BasePort = m.Directory, m.ports.BasePort

@@ -64,7 +64,8 @@ func (*LookupReply) getKind() kind { return kindLookupReply }
 // Code implements codec.Value.
 func (m *LookupReply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
-	if codec.Uint(c, &m.Replicas); m.Replicas < 1 || m.Replicas > topology.MaxReplicas {
+	codec.Uint(c, &m.Replicas)
+	if m.Replicas < 1 || m.Replicas > topology.MaxReplicas {
 		c.Fail("replicas is %d, expected 1 to %d", m.Replicas, topology.MaxReplicas)
 	}
 	codec.Uint(c, &m.AddressBookVersion)

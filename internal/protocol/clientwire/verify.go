@@ -35,7 +35,8 @@ type Response struct {
 // Code implements codec.Value.
 func (r *Response) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
-	if c.String(&r.Rejection); r.Rejection == "" {
+	c.String(&r.Rejection)
+	if r.Rejection == "" {
 		codec.Result(r.Result, c)
 		c.Bool(&r.IsForwarded)
 		codec.Uint(c, &r.Load)

@@ -66,7 +66,8 @@ func (c *Collector) startAudit(a *attempt, deciding quorum.Slots) {
 	c.byID[a.id] = a
 	frame := c.encode(&clientwire.AuditRequest{ID: a.id, Checkpoint: g.audit.checkpoint, Acceptances: g.audit.acceptances})
 	for slot := range deciding.All() {
-		if a.awaited[slot] = g.getVoteLink(c, slot, true); a.awaited[slot] == nil {
+		a.awaited[slot] = g.getVoteLink(c, slot, true)
+		if a.awaited[slot] == nil {
 			c.failAttempt(a)
 			return
 		}

@@ -104,7 +104,8 @@ func (c *Collector) combineVotes(a *attempt, deciding quorum.Slots) (*certificat
 		slot := findLongestLog(a.votes, rest)
 		if c.decodeSigners(result, &a.votes[slot], len(a.call.Certificate.Signatures)) {
 			for position := range result.Signers {
-				if signer := &result.Signers[position]; quarantined.Has(position) {
+				signer := &result.Signers[position]
+				if quarantined.Has(position) {
 					signer.Status, signer.SharedAncestor = certificate.SignerStatusQuarantined, ""
 				}
 			}

@@ -177,7 +177,8 @@ func (c *Collector) endLookup(l *lookup, failure outcome) {
 		if !call.isWaiting {
 			continue
 		}
-		if call.isWaiting = false; hasFailed {
+		call.isWaiting = false
+		if hasFailed {
 			c.conclude(call, failure.clone())
 		} else {
 			c.route(call)

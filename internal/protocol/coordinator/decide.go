@@ -167,7 +167,8 @@ func (c *Coordinator) addReply(o *operation, slot int, m *wire.MergeReply) {
 	a := &o.attempt
 	if a.tally.Add(slot, &m.Vector) {
 		a.conflicting[slot] = reported.GetConflicting()
-		if a.endorsed &^= bitset.Only(slot); m.Endorsed {
+		a.endorsed &^= bitset.Only(slot)
+		if m.Endorsed {
 			a.endorsed |= bitset.Only(slot)
 		}
 	}
@@ -275,8 +276,11 @@ func (c *Coordinator) describeSigners(o *operation, facts *verdict.Facts, decisi
 		var signer certificate.SignerResult
 		if memberIndex := int(o.members[index]); memberIndex < 0 {
 			signer.PublicKey, signer.Status = o.Certificate.Signatures[index].PublicKey, certificate.SignerStatusNotMember
-		} else if signer = facts.DescribeMember(memberIndex, decision); int(o.chosen[memberIndex]) != index {
-			signer.Status, signer.SharedAncestor = certificate.SignerStatusDuplicate, ""
+		} else {
+			signer = facts.DescribeMember(memberIndex, decision)
+			if int(o.chosen[memberIndex]) != index {
+				signer.Status, signer.SharedAncestor = certificate.SignerStatusDuplicate, ""
+			}
 		}
 		result.Signers = append(result.Signers, signer)
 	}

@@ -159,12 +159,14 @@ func (r *requestQueue) enqueue(o *operation) {
 func (r *requestQueue) dequeue() *operation {
 	q := r.turns[r.turn]
 	o := q.head
-	if q.head, o.next = o.next, nil; q.head != nil {
+	q.head, o.next = o.next, nil
+	if q.head != nil {
 		r.turns = append(r.turns, q)
 	} else {
 		q.tail = nil
 	}
-	if r.turn++; 2*r.turn >= len(r.turns) {
+	r.turn++
+	if 2*r.turn >= len(r.turns) {
 		r.turns, r.turn = append(r.turns[:0], r.turns[r.turn:]...), 0
 	}
 	r.queuedCount--

@@ -127,7 +127,8 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	if unlogged := (facts.Conflicting | facts.Unlogged) & facts.Valid &^ o.epoch.Accused; unlogged != 0 {
 		o.Voter.SendProofs(c.listProofs(o, unlogged))
 	}
-	if o.pending = facts.GetPending() & o.present; c.isAwaitingEvidence(o, o.pending) {
+	o.pending = facts.GetPending() & o.present
+	if c.isAwaitingEvidence(o, o.pending) {
 		o.stage = stageEvidence
 		c.clearInFlight(o)
 		return

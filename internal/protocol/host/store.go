@@ -68,7 +68,8 @@ func (h *Host) CheckFormat() {
 
 // SaveFormat stamps a store that has no format yet.
 func (h *Host) SaveFormat() {
-	if version := formatVersion; h.Get(formatKey) == nil {
+	if h.Get(formatKey) == nil {
+		version := formatVersion
 		h.Put(formatKey, 0, &version)
 	}
 }

@@ -59,7 +59,8 @@ func (l *Log) applyEntry(entry []byte) {
 // takeEntries returns the longest prefix of entries that fits in maxBytes.
 func takeEntries(entries [][]byte, maxBytes int) [][]byte {
 	for index, entry := range entries {
-		if maxBytes -= len(entry); maxBytes < 0 {
+		maxBytes -= len(entry)
+		if maxBytes < 0 {
 			return entries[:index]
 		}
 	}
@@ -107,7 +108,8 @@ func readStoredEntries(store host.Store, start, end uint64, maxBytes int) ([][]b
 		if err != nil {
 			return nil, fmt.Errorf("read registry log entry %d: %w", index, err)
 		}
-		if maxBytes -= len(entry); maxBytes < 0 {
+		maxBytes -= len(entry)
+		if maxBytes < 0 {
 			break
 		}
 		entries = append(entries, entry)

@@ -223,7 +223,8 @@ func (l *Log) pushEntries() {
 
 func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 	state := l.host.Registry
-	if slot := l.host.Layout.Slot(from.Node); l.host.Layout.Group(from.Node) == l.host.Group {
+	if l.host.Layout.Group(from.Node) == l.host.Group {
+		slot := l.host.Layout.Slot(from.Node)
 		l.gossip.ownerSizes[slot] = max(l.gossip.ownerSizes[slot], m.Latest.Size)
 	}
 	if l.splitView != nil || !l.Observe(from, &m.Start) {

@@ -116,7 +116,8 @@ func (l *Log) DeferMessage(from host.Peer, message wire.Message, encoded wire.En
 	if isFromEntries {
 		isNeeded = l.needsCheckForEntry
 	}
-	if proofs = l.selectUnchecked(proofs, isNeeded); len(proofs) == 0 {
+	proofs = l.selectUnchecked(proofs, isNeeded)
+	if len(proofs) == 0 {
 		return false
 	}
 	if l.proofs.checker.queuedCount < maxQueuedProofs {

@@ -46,7 +46,8 @@ type submitter struct {
 
 // takeOwnership makes this node responsible for getting proof into the log.
 func (l *Log) takeOwnership(proof *pendingProof) {
-	if s := &l.proofs.sender; proof.ownElement == nil {
+	s := &l.proofs.sender
+	if proof.ownElement == nil {
 		proof.ownElement, proof.lastSend = s.own.PushBack(proof), l.host.Now
 		s.unsubmitted = append(s.unsubmitted, proof)
 	}
@@ -144,7 +145,8 @@ func (l *Log) handleProofs(from host.Peer, m *wire.Proofs) {
 			added.lastProof = proof
 		}
 	}
-	if s := &l.proofs.sender; added.lastProof != nil {
+	s := &l.proofs.sender
+	if added.lastProof != nil {
 		s.submitters = append(slices.DeleteFunc(s.submitters, func(known submitter) bool { return known.peer == from }), added)
 	}
 }

@@ -110,7 +110,8 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		if err == nil && len(chain) > len(l.host.Registry.GetAuthorityChain()) {
 			status = registry.UpdateNew
 		}
-		if w.newUpdate = nil; status == registry.UpdateNew {
+		w.newUpdate = nil
+		if status == registry.UpdateNew {
 			w.newUpdate = signed
 		}
 		return status == registry.UpdateStored, err

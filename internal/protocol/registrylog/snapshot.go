@@ -133,7 +133,8 @@ func (l *Log) authenticateSnapshot(header *SnapshotHeader, data []byte) (*regist
 
 func (l *Log) takeSnapshotIfDue(entryByteCount int) {
 	s, state := &l.snapshots, l.host.Registry
-	if s.entryByteCount += entryByteCount; s.entryByteCount*snapshotRatio < s.lastByteCount {
+	s.entryByteCount += entryByteCount
+	if s.entryByteCount*snapshotRatio < s.lastByteCount {
 		return
 	}
 	s.unsaved = state.AppendSnapshot(make([]byte, 0, s.lastByteCount+s.entryByteCount))

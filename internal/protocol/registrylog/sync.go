@@ -89,7 +89,8 @@ func (l *Log) driveSync() {
 }
 
 func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
-	if h := l.host; l.isAcceptor() {
+	h := l.host
+	if l.isAcceptor() {
 		h.SendWhenDurable(from, &wire.SyncReply{
 			Dependency: h.DependOn(h.Registry.Size()), ID: m.ID, Vector: *h.Vector, HasValue: l.getAcceptor().HasValue(),
 			RestoreID: *h.RestoreID,

@@ -56,7 +56,8 @@ type source struct {
 
 // updateScanned moves scanned to the first record that may not be joined yet.
 func (s *source) updateScanned() {
-	if s.scanned = s.next; len(s.unchecked) > 0 {
+	s.scanned = s.next
+	if len(s.unchecked) > 0 {
 		s.scanned.Position = s.unchecked[0].Position
 	}
 	for _, request := range s.fetches {
@@ -260,7 +261,8 @@ func removeStored(store host.Store, job *pacing.Pacer, summaries []storage.Summa
 		job.CountStep()
 		// After an error, the join repeats the lookup and reports it.
 		if isStored, err := store.HasStored(summary.Key, summary.Fingerprint); err != nil || !isStored {
-			if differing = append(differing, summary); warmsCache {
+			differing = append(differing, summary)
+			if warmsCache {
 				_, _ = store.GetCopy(summary.Key)
 			}
 		}
@@ -279,7 +281,8 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 		following := &m.Records[min(index+2, len(m.Records)-1)]
 		r.host.Store.Prefetch(following.Key)
 		prefetch.Slice(following.Value)
-		if r.host.Decode(stored.Key, stored.Value, &copied); r.host.Err() == nil {
+		r.host.Decode(stored.Key, stored.Value, &copied)
+		if r.host.Err() == nil {
 			r.joinCopiedRecord(stored.Key, &copied)
 		}
 	}

@@ -36,7 +36,8 @@ func (r *Replica) loadRecord(key storage.Key) *record.Record {
 }
 
 func (r *Replica) decodeRecord(key storage.Key, value []byte) *record.Record {
-	if r.scratch.Reset(); value != nil {
+	r.scratch.Reset()
+	if value != nil {
 		r.host.Decode(key, value, &r.scratch)
 	}
 	return &r.scratch
@@ -79,7 +80,8 @@ func (r *Replica) startLoadBatch(batch []load) {
 			batch[index].value, err = h.Store.GetCopy(batch[index].key)
 		}
 	}, func() {
-		if r.loader.workerCount--; err != nil {
+		r.loader.workerCount--
+		if err != nil {
 			h.Fail(fmt.Errorf("read a record: %w", err))
 		}
 		for _, loaded := range batch {

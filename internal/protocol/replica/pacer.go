@@ -26,7 +26,8 @@ type pacer struct {
 
 // observeReply takes the time from a request's first transmission to its reply.
 func (p *pacer) observeReply(latency time.Duration) {
-	if p.latency = latency; latency > maxCopyLatency {
+	p.latency = latency
+	if latency > maxCopyLatency {
 		p.extraCount /= 2
 	} else {
 		p.extraCount = min(p.extraCount+minFetchCount, maxFetchCount-minFetchCount)

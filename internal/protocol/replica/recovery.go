@@ -89,7 +89,8 @@ func (r *Replica) driveRecovery() {
 		r.startAttempt()
 	}
 	if !a.isFencing {
-		if a.peers, a.requiredCount, a.isFencing = r.choosePeerSet(); a.isFencing {
+		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
+		if a.isFencing {
 			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)
 		}
 	}

@@ -30,7 +30,8 @@ type reporter struct {
 }
 
 func (r *Replica) getWitnessGroup() (group topology.GroupID, exists bool) {
-	if group = r.findNextGroup(); int(group) >= r.host.GetGroupCount() {
+	group = r.findNextGroup()
+	if int(group) >= r.host.GetGroupCount() {
 		group = 0
 	}
 	return group, group != r.host.Group

@@ -85,7 +85,8 @@ func (d document) parseEvidenceMessages() ([]*qcmeshv1.Evidence, []*certificate.
 		if isList {
 			prefix = fmt.Sprintf("evidence[%d].", index)
 		}
-		if proofs[index], err = EvidenceFromProto(element); err != nil {
+		proofs[index], err = EvidenceFromProto(element)
+		if err != nil {
 			return nil, nil, d.locateFieldError(prefix, err)
 		}
 	}

@@ -55,7 +55,8 @@ func (c *Credentials) SignMessage(message []byte) (certificate.SignatureBytes, c
 	key, keyPair := c.delegatedKey.Load(), c.keyPair.Load()
 	if key == nil || !key.keyPair.Leaf.Equal(keyPair.Leaf) {
 		var err error
-		if key, err = newDelegatedKey(keyPair); err != nil {
+		key, err = newDelegatedKey(keyPair)
+		if err != nil {
 			return certificate.SignatureBytes{}, certificate.Delegation{}, err
 		}
 		c.delegatedKey.Store(key)

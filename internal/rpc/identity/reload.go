@@ -114,7 +114,8 @@ func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
 	now := time.Now()
 	for _, certificate := range append([]*x509.Certificate{leaf}, trust.listIssuersByName(leaf)...) {
 		// The messages omit the current time, so that an unchanged fault has an unchanged text.
-		if name := certificate.Subject.CommonName; now.Before(certificate.NotBefore) {
+		name := certificate.Subject.CommonName
+		if now.Before(certificate.NotBefore) {
 			return fmt.Errorf("by this machine's clock, the certificate of %q is not valid until %s", name, formatTime(certificate.NotBefore))
 		} else if now.After(certificate.NotAfter) {
 			return fmt.Errorf("by this machine's clock, the certificate of %q expired at %s", name, formatTime(certificate.NotAfter))

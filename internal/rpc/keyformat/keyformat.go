@@ -69,7 +69,8 @@ func ReadSignature(path string) (certificate.SignatureBytes, error) {
 func readFile[T any](path string, parse func(content []byte, text string) (T, error)) (value T, err error) {
 	file := os.Stdin
 	if path != textfile.StandardInput {
-		if file, err = os.Open(path); err != nil {
+		file, err = os.Open(path)
+		if err != nil {
 			return value, err
 		}
 		defer file.Close()

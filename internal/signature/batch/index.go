@@ -51,7 +51,8 @@ func (x *keyIndex) findSlots(jobs []job) {
 		buckets[i] = x.locateBucket(jobs[i].PublicKey)
 	}
 	for i := range jobs {
-		if first[i] = *buckets[i]; first[i] != 0 {
+		first[i] = *buckets[i]
+		if first[i] != 0 {
 			second[i] = x.entries[first[i]-1].next
 		}
 	}

@@ -121,7 +121,8 @@ func generateSubroutine(name string) {
 	var limb, topCarry vector
 	for i := limbCount - 1; i >= 0; i-- {
 		odd := computeColumn(2*i + 1)
-		if carry := emit(build.VPSRLQ, operand.U8(highHalfBits), odd); limb == nil {
+		carry := emit(build.VPSRLQ, operand.U8(highHalfBits), odd)
+		if limb == nil {
 			topCarry = carry
 		} else {
 			target.move(accumulateTerm(limb, carry), out[i+1])

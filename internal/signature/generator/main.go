@@ -65,7 +65,8 @@ func main() {
 	flags := avo.NewFlags(flagSet)
 	_ = flagSet.Parse(os.Args[1:]) // exits on an error
 	var found bool
-	if target, found = map[string]instructionSet{"ifma": ifma, "avx2": avx2}[*name]; !found {
+	target, found = map[string]instructionSet{"ifma": ifma, "avx2": avx2}[*name]
+	if !found {
 		log.Fatalf("-target is %q, expected ifma or avx2", *name)
 	}
 	build.Package("github.com/wilhaven/qcmesh/internal/signature/generator/layout")

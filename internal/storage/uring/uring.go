@@ -106,7 +106,8 @@ func (r *Ring) mapQueues() (err error) {
 	}
 	const protection = unix.PROT_READ | unix.PROT_WRITE
 	size := max(r.submissions.array+4, r.completions.entries+r.completionCount*completionSize)
-	if r.queues, err = unix.Mmap(r.descriptor, offsetQueues, int(size), protection, unix.MAP_SHARED); err == nil {
+	r.queues, err = unix.Mmap(r.descriptor, offsetQueues, int(size), protection, unix.MAP_SHARED)
+	if err == nil {
 		r.entry, err = unix.Mmap(r.descriptor, offsetEntries, int(unsafe.Sizeof(submission{})), protection, unix.MAP_SHARED)
 	}
 	return os.NewSyscallError("mmap", err)

@@ -55,10 +55,12 @@ type Findings struct {
 
 // AddViolation counts a breach of rule, and keeps its message as an example.
 func (f *Findings) AddViolation(rule Rule, format string, arguments ...any) {
-	if f.ViolationCount++; f.ViolationsByRule == nil {
+	f.ViolationCount++
+	if f.ViolationsByRule == nil {
 		f.ViolationsByRule = make(map[Rule]int)
 	}
-	if f.ViolationsByRule[rule]++; f.ViolationsByRule[rule] <= maxExamplesPerRule {
+	f.ViolationsByRule[rule]++
+	if f.ViolationsByRule[rule] <= maxExamplesPerRule {
 		f.Violations = append(f.Violations, Violation{rule, fmt.Sprintf(format, arguments...)})
 	}
 }

@@ -33,7 +33,8 @@ func (r *Run) RecordListing(ctx context.Context, endpoint string) error {
 				listing.Evidence = append(listing.Evidence, history.ListedEvidence{Evidence: *proof, Stored: stored})
 			}
 		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			break
 		}
 	}

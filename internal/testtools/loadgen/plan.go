@@ -133,7 +133,8 @@ func (p *planner) planSchedule(start, duration time.Duration, extras []request) 
 		if draw := p.random.Float64(); draw < recheckShare {
 			earlier := subject - uint32(p.random.IntN(min(index, recheckWindow)+1))
 			recheck := p.newQuorumRequest(history.KindRecheck, offset, earlier)
-			if recheck.direct = draw < p.config.DirectShare; draw < p.config.DirectShare/2 {
+			recheck.direct = draw < p.config.DirectShare
+			if draw < p.config.DirectShare/2 {
 				recheck = recheck.keepOneSignature()
 			}
 			requests = append(requests, recheck)

@@ -105,7 +105,8 @@ func (p *population) chooseIndependentSigners() []int {
 	var members, roots []int
 	for len(members) < memberCount {
 		index := p.assignedCount
-		if p.assignedCount++; index >= len(p.honestSigners) {
+		p.assignedCount++
+		if index >= len(p.honestSigners) {
 			index = p.random.IntN(len(p.honestSigners))
 		}
 		if root := index % len(p.hosts); !slices.Contains(roots, root) {

@@ -44,13 +44,16 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	clientConfig.Coordinated = config.Coordinated
 	run := &Run{progress: progress, administrator: administrator, endpoints: clientConfig.Endpoints}
 	fmt.Fprintf(progress, "Signing %d certificates\n", config.countPerShard(config.Rate, config.WarmUp+config.Duration))
-	if run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config); err != nil {
+	run.Workload, err = newWorkloadWithSecret(administrator.Mesh(), administrator.DeriveSecret("load signers"), config)
+	if err != nil {
 		return nil, err
 	}
-	if run.control, err = client.New(clientConfig); err != nil {
+	run.control, err = client.New(clientConfig)
+	if err != nil {
 		return nil, err
 	}
-	if err = run.registerPopulation(ctx); err == nil {
+	err = run.registerPopulation(ctx)
+	if err == nil {
 		err = run.connectClients(ctx, administrator.CA())
 	}
 	if err != nil {
@@ -105,7 +108,8 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 	var response *qcmeshv1.GetTopologyResponse
 	for ; response == nil || response.NextPlacementOffset < response.EpochCount; request.PlacementOffset = response.NextPlacementOffset {
 		var err error
-		if response, err = r.control.Service(endpoint).GetTopology(ctx, request); err != nil {
+		response, err = r.control.Service(endpoint).GetTopology(ctx, request)
+		if err != nil {
 			return err
 		}
 		for _, placement := range response.Placements {

@@ -106,7 +106,8 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 func (r *Run) tryEndpoints(ctx context.Context, attempt func(ctx context.Context, endpoint string) error) (err error) {
 	const attemptCount = 3
 	for _, node := range rand.Perm(len(r.endpoints))[:min(attemptCount, len(r.endpoints))] {
-		if err = attempt(ctx, r.endpoints[node]); err == nil {
+		err = attempt(ctx, r.endpoints[node])
+		if err == nil {
 			break
 		}
 	}

@@ -136,7 +136,8 @@ func (p *process) proposeUpdate(update *registry.Update) *error {
 	p.runEvent(func() {
 		p.verifier.Log.ApplyUpdate(signed, func(err error) {
 			checker.observeLog(p)
-			if result = err; err == nil && !slices.Contains(checker.stored.updates, update) {
+			result = err
+			if err == nil && !slices.Contains(checker.stored.updates, update) {
 				reportViolation("the barrier", "%s confirmed %+v, which is not stored", p, update)
 			}
 		})

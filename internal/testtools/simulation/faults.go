@@ -108,7 +108,8 @@ func (m *mesh) stopFaults() {
 		s.removeCuts()
 	}
 	for _, p := range m.processes {
-		if p.store.isReadFailing = false; p.isRunning() {
+		p.store.isReadFailing = false
+		if p.isRunning() {
 			p.unblockSync()
 		}
 	}

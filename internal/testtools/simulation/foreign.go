@@ -55,7 +55,8 @@ func (m *mesh) requireRejection(id topology.NodeID, isOtherMesh bool, content im
 		config.Host.Genesis.Anchor, config.AddressBook, config.FingerprintKey = otherAuthority.Anchor(), otherAddressBook, record.FingerprintKey{1}
 	}
 	v := protocol.New(config, p.getTime())
-	if v.Flush(); !errors.Is(v.Err(), host.ErrForeignStore) || p.store.end != content.end {
+	v.Flush()
+	if !errors.Is(v.Err(), host.ErrForeignStore) || p.store.end != content.end {
 		reportViolation("the store's identity", "%s wrote %d bytes to a foreign disk, and has the error %v", id, p.store.end-content.end, v.Err())
 	}
 	return v.Err().Error()

@@ -81,7 +81,8 @@ func (k *checker) updateFacts() {
 		if k.getHistory(evidence.Key).equivocators&signer == 0 {
 			reportViolation("evidence", "signer %d is accused, but signed one digest for %s", signer.First(), evidence.Key)
 		}
-		if k.logged.accused |= signer; evidence.Stored {
+		k.logged.accused |= signer
+		if evidence.Stored {
 			k.stored.accused |= signer
 		}
 	}

@@ -146,7 +146,8 @@ func (m *mesh) runFor(duration time.Duration) {
 	end := m.now + duration
 	for len(m.events) > 0 && m.events[0].time <= end {
 		next := heap.Pop(&m.events).(*event)
-		if m.eventCount++; m.eventCount > maxEventCount {
+		m.eventCount++
+		if m.eventCount > maxEventCount {
 			reportViolation("progress", "more than %d events by %v", maxEventCount, m.now)
 		}
 		m.now = next.time

@@ -84,7 +84,8 @@ func (m *mesh) checkCopiesRecovered() error {
 func (m *mesh) orderRestores(groupCount int) *registry.Update {
 	update, id := new(registry.Update), m.restores.chooseID()
 	for group := range topology.GroupID(groupCount) {
-		if restore := (registry.Restore{ID: id, Group: group}); !m.isRetired(group) {
+		restore := (registry.Restore{ID: id, Group: group})
+		if !m.isRetired(group) {
 			update.Restores = append(update.Restores, restore)
 			m.orderRestore(restore)
 		}

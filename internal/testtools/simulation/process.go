@@ -155,7 +155,8 @@ func (p *process) pause(duration time.Duration) {
 	p.isPaused = true
 	p.schedule(duration, func() {
 		backlog := p.backlog
-		if p.isPaused, p.backlog = false, nil; len(backlog) == 0 {
+		p.isPaused, p.backlog = false, nil
+		if len(backlog) == 0 {
 			return
 		}
 		p.runEvent(func() {
@@ -264,7 +265,8 @@ func (p *process) Offload(_ host.WorkKind, work, done func()) {
 			p.failingOffloadCount++
 		}
 		finish := func() {
-			if p.offloadCount--; isFailing {
+			p.offloadCount--
+			if isFailing {
 				p.failingOffloadCount--
 			}
 			done()

@@ -57,7 +57,8 @@ func (m *mesh) runSchedule() {
 	m.addServices()
 	isStartHealthy := m.drawBool(0.95)
 	for range 1 + m.random.IntN(2) {
-		if c := w.addCommittee(); isStartHealthy {
+		c := w.addCommittee()
+		if isStartHealthy {
 			m.waitUntilSettled()
 			m.applyUpdate(c.update)
 		}

@@ -65,7 +65,8 @@ func (s *store) GetRelocationEnd() storage.Position { return s.relocationEnd }
 // every reply calls it, and such a loop has no other effect to observe.
 func (s *store) GetEnd() storage.Position {
 	p := s.process
-	if p.stepCount++; p.stepCount > maxStepsPerEvent {
+	p.stepCount++
+	if p.stepCount > maxStepsPerEvent {
 		reportViolation("progress", "%s does not finish one event", p)
 	}
 	return s.end
@@ -151,7 +152,8 @@ func (s *store) Commit() {
 	s.isSyncing = true
 	synced := s.image
 	p.schedule(p.mesh.drawDuration(p.mesh.maxSyncDelay), func() {
-		if s.isSyncing = false; !s.isSyncBlocked && synced.end > p.disk.end {
+		s.isSyncing = false
+		if !s.isSyncBlocked && synced.end > p.disk.end {
 			s.makeDurable(synced)
 		}
 		s.Commit()
