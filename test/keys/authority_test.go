@@ -64,10 +64,15 @@ func TestLostAuthorityKeyIsReplacedUnderLoad(t *testing.T) {
 	mesh.RunCommand(exitError, "authority", "enroll", "--recovery-key", nextPath).RequireText("already has the recovery key")
 	secondCopy := copyAdminDirectory(t, mesh)
 	mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", getAdminPath(mesh, "authority-key.pem")).RequireText("the recovery key has the public key")
+	abandonedKey := readFile(t, getAdminPath(mesh, "authority-key.next.pem"))
 
 	meshtest.RequireNoError(t, os.Remove(getAdminPath(mesh, "authority-key.pem")))
 	mesh.RunCommand(exitError, "topology", "activate").RequireText("authority rotate")
 	mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", recoveryPath, "--next-recovery-key", nextPath).RequireText("Generation: 2")
+	meshtest.RequireEqual(t, "reuse of a failed rotation's key", string(readFile(t, getAdminPath(mesh, "authority-key.pem"))) == string(abandonedKey), false)
+	// A crash between the address book and the rename leaves the key under this name.
+	meshtest.RequireNoError(t, os.Rename(getAdminPath(mesh, "authority-key.pem"), getAdminPath(mesh, "authority-key.next.pem")))
+	mesh.RegisterCommittee("before-rename")
 	for _, node := range meshtest.ListOwners(0, 1) {
 		requireOldKeyRejected(t, firstCopy, node)
 		requireOldKeyRejected(t, secondCopy, node)
@@ -110,6 +115,27 @@ func TestOldKeyStaysDisabledAfterEveryDiskIsRolledBack(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "revocation count", len(state.Revocations()), 0)
 	meshtest.RequireEqual(t, "generation in the log", len(state.GetAuthorityChain()), 2)
+	requireOldKeyRejected(t, oldCopy, 0)
+}
+
+func TestLostKeyIsReplacedWhileTheMeshWaitsForARestore(t *testing.T) {
+	t.Parallel()
+	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	committee, recoveryPath, oldCopy := mesh.RegisterCommittee("eur"), enrollRecoveryKey(t, mesh), copyAdminDirectory(t, mesh)
+	mesh.KillNodes(nodes...)
+	for _, node := range nodes {
+		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, node)))
+	}
+	meshtest.RequireNoError(t, mesh.Start(nodes...))
+	observer := mesh.OpenAdmin()
+	meshtest.WaitUntil(t, func() error {
+		_, err := observer.Restore(t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
+		return err
+	})
+	meshtest.RequireNoError(t, os.Remove(getAdminPath(mesh, "authority-key.pem")))
+	mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", recoveryPath, "--timeout", "2s").RequireText("a restore")
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 	requireOldKeyRejected(t, oldCopy, 0)
 }
 

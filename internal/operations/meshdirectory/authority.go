@@ -87,19 +87,23 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) 
 		return errors.Join(os.Rename(nextPath, filepath.Join(directory, authorityKeyFile)), atomicfile.SyncDirectory(directory))
 	}
 	return atomicfile.WithDirectoryLock(directory, func() error {
-		key, err := loadOrCreateKey(nextPath)
+		// A concurrent rotation may have written an address book since m was loaded.
+		current, err := LoadMeshWithoutKeys(m.Directory)
 		if err != nil {
 			return err
 		}
-		// After a crash before the rename, the address book already names this key.
-		if authority.GetPublicKey(key) == m.Genesis.Anchor.GetAuthorityKey(m.Authority.Chain) {
-			if err := adoptNextKey(); err != nil {
-				return err
-			}
-			key, err = loadOrCreateKey(nextPath)
-			if err != nil {
-				return err
-			}
+		// After a crash before the rename, the address book already names the next key. Any
+		// other one is from a failed command, and may have been stolen with the directory since.
+		finishPrevious := func() error { return os.Remove(nextPath) }
+		if current.isAuthorityKeyFile(nextPath) {
+			finishPrevious = adoptNextKey
+		}
+		if err := finishPrevious(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		key, err := loadOrCreateKey(nextPath)
+		if err != nil {
+			return err
 		}
 		chain, err := m.Genesis.Anchor.Extend(m.Authority.Chain, recoveryKey, authority.GetPublicKey(key), authority.GetPublicKey(nextRecoveryKey))
 		if err != nil {
@@ -110,6 +114,11 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) 
 		}
 		return adoptNextKey()
 	})
+}
+
+func (m *Mesh) isAuthorityKeyFile(path string) bool {
+	key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+	return err == nil && authority.GetPublicKey(key) == m.Genesis.Anchor.GetAuthorityKey(m.Authority.Chain)
 }
 
 // BeginGeneration writes the first address book of signer's generation, and makes signer the authority.

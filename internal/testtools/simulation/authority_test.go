@@ -121,3 +121,18 @@ func TestStolenFirstKeyCannotEnrollAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeWithTheLosingEnrollmentStops(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		p := s.nodes[4].getProcess()
+		s.dropPackets(hasType[*wire.AddressBook])
+		losing := extendAuthority(meshAuthority, "authority", "authority", "other recovery")
+		p.installAddressBook(s.signBookAs(losing, topology.GetFirstVersion(1)))
+		err := catchViolation(func() { s.logGeneration(enrolledAuthority) })
+		if !errors.Is(p.verifier.Err(), authority.ErrConflict) {
+			s.t.Fatalf("%s has error %v, expected a conflict; the simulation reported %v", p, p.verifier.Err(), err)
+		}
+		s.nodes[4].crash()
+		s.nodes[4].restartFrom(emptyImage)
+	})
+}
