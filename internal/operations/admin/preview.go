@@ -13,7 +13,7 @@ func (a *Admin) PreviewUpdate(ctx context.Context, update *registry.Update) (eff
 	if err != nil {
 		return nil, nil, err
 	}
-	_, warnings, err = registryfile.PlanAfterReview(state, update, func(planned *registryfile.Effects) error {
+	_, warnings, err = registryfile.Plan(state, update, func(planned *registryfile.Effects) error {
 		effects = planned
 		return nil
 	})

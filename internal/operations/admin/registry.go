@@ -108,7 +108,7 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 	if err := a.mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
 		return nil, fmt.Errorf("the admin directory is out of date; use its newest copy, or finish an interrupted `qcmesh authority enroll`: %w", err)
 	}
-	parts, warnings, err := registryfile.PlanAfterReview(state, update, review)
+	parts, warnings, err := registryfile.Plan(state, update, review)
 	if err != nil {
 		return nil, err
 	}

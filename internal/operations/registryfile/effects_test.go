@@ -29,7 +29,7 @@ func TestEffectsFlagOnlyTheWeightThatAnUpdateRemoves(t *testing.T) {
 		"epoch 2: 3 to 3, loss false":   {Lineage: []registry.Declaration{{ID: "vendor"}, {ID: "hsm", Parents: []string{"vendor"}}}},
 	} {
 		var actual string
-		_, _, err := PlanAfterReview(log.State, &update, func(effects *Effects) error {
+		_, _, err := Plan(log.State, &update, func(effects *Effects) error {
 			for _, change := range effects.Committees {
 				before := "new"
 				if change.WeightBefore != nil {

@@ -124,7 +124,7 @@ func TestMistakeNamesFileLineAndField(t *testing.T) {
 		var parts []*registry.Update
 		file, err := Parse("registry.jsonl", strings.NewReader(exampleText+"\n"+mistake.line+"\n"+exampleText))
 		if err == nil {
-			parts, _, err = Plan(registrytest.NewLog(t, 1).State, &file.Update)
+			parts, _, err = Plan(registrytest.NewLog(t, 1).State, &file.Update, nil)
 			err = file.LocateError(err)
 		}
 		if err == nil || parts != nil || !strings.HasPrefix(err.Error(), "registry.jsonl:7: ") || !strings.Contains(err.Error(), mistake.expected) {
@@ -167,7 +167,7 @@ func FuzzParse(f *testing.F) {
 			if len(data) < maxParentCount { // Write splits a longer list of parents
 				checkParse(t, formatUpdate(t, &file.Update), &file.Update)
 			}
-			_, _, err = Plan(log.State, &file.Update)
+			_, _, err = Plan(log.State, &file.Update, nil)
 			err = file.LocateError(err)
 		}
 		if err == nil {

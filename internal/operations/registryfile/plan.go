@@ -18,13 +18,9 @@ import (
 //
 // There is a warning for each committee epoch that cannot reach its threshold,
 // if update defines it or adds to its members' ancestry.
-func Plan(state *registry.State, update *registry.Update) (parts []*registry.Update, warnings []string, err error) {
-	return PlanAfterReview(state, update, nil)
-}
-
-// PlanAfterReview is Plan that also calls review, unless it is nil, with the effects
-// of a valid update. It fails if review does.
-func PlanAfterReview(state *registry.State, update *registry.Update, review func(*Effects) error) (parts []*registry.Update, warnings []string, err error) {
+//
+// If review is not nil, Plan calls it with the effects of a valid update, and fails if it does.
+func Plan(state *registry.State, update *registry.Update, review func(*Effects) error) (parts []*registry.Update, warnings []string, err error) {
 	preview, err := state.PreviewUpdate(update)
 	if err != nil {
 		return nil, nil, err

@@ -16,7 +16,7 @@ import (
 
 func planUpdate(t testing.TB, log *registrytest.Log, update *registry.Update) ([]*registry.Update, []string) {
 	t.Helper()
-	parts, warnings, err := Plan(log.State, update)
+	parts, warnings, err := Plan(log.State, update, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
