@@ -34,16 +34,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	busyTickInterval = 25 * time.Millisecond
-	// requestTickInterval is the resolution of the coordinator's resends and deadlines.
-	requestTickInterval = 100 * time.Millisecond
-	idleTickInterval    = 250 * time.Millisecond
-
-	maxDeferredMessages = 4096
-	deferralTimeout     = 2 * time.Second
-)
-
 // Config holds everything that one start of a verifier needs.
 type Config struct {
 	Host           host.Config
@@ -65,7 +55,8 @@ type Verifier struct {
 	keyGeneration topology.KeyGeneration
 	decoder       wire.Decoder
 	lastTick      time.Time
-	// deferred has the messages whose dependency is still being pulled.
+	// deferred has the messages that depend on registry entries which this node is still
+	// pulling. deferredSize is the size of the registry log when they were last retried.
 	deferred     []deferredMessage
 	deferredSize uint64
 	// handleMessage is the method value of HandleMessage, which is allocated once.
@@ -113,7 +104,8 @@ func (v *Verifier) StartBatch(now time.Time) {
 	v.Replica.CheckMachine()
 }
 
-// HandleDurable raises the anchor, and then releases what waited for positions up to end.
+// HandleDurable reports that the write-ahead log is durable up to end. It writes that
+// position to the anchor, and only then sends the replies that waited for it.
 func (v *Verifier) HandleDurable(end storage.Position) {
 	v.Replica.HandleDurable(end)
 	v.Host.HandleDurable(end)

@@ -83,8 +83,8 @@ func signBatch(signer attestation.Signer, votes []unsignedVote) error {
 	return err
 }
 
-// finishSigning leaves the vote to sendDurableVotes, so its signature is not released
-// before the acceptance is durable.
+// finishSigning adds the signature to a vote and queues it for sendDurableVotes, so that
+// no signature leaves the node before the acceptance is durable.
 func (c *Coordinator) finishSigning(vote *unsignedVote, isSigned bool) {
 	switch o := vote.operation; {
 	case o.attempt.id != vote.id: // the operation has timed out

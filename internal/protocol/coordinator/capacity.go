@@ -7,18 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
 
-const (
-	// The mean times to a majority that the two limits maintain. They are long
-	// enough for full batches, and far below RequestTimeout.
-	softTargetLatency  = 200 * time.Millisecond
-	hardTargetLatency  = 600 * time.Millisecond
-	adjustmentInterval = 200 * time.Millisecond
-	minLimit           = 64
-	maxSoftLimit       = admission.MaxCertificates * 15 / 16
-	// The bounds on one adjustment. A single stall must not close the node.
-	minAdjustment, maxAdjustment = 0.5, 4
-)
-
 // capacity estimates how many open requests a node decides in time.
 // The latency includes every queue between the owners, so the estimate holds
 // whether CPU, disk or network is the bottleneck.
@@ -35,8 +23,8 @@ type capacity struct {
 	peakOpenCount int
 }
 
-// addSample records a request that reached a majority. One that did not is no
-// sample, because fewer requests would not end an outage.
+// addSample records the latency of a request that reached a majority. A request that timed
+// out is not sampled, because lower limits would not end an outage.
 func (c *capacity) addSample(latency time.Duration, openCount int) {
 	c.latencySum += latency
 	c.sampleCount++
@@ -53,6 +41,7 @@ func (c *capacity) adjustLimits(now time.Time, openCount int) {
 	}
 }
 
+// scaleLimit returns limit moved toward the value at which the mean latency is targetLatency.
 func (c *capacity) scaleLimit(limit int, targetLatency time.Duration) int {
 	factor := float64(maxAdjustment)
 	if c.latencySum > 0 {

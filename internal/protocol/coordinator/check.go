@@ -12,23 +12,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
-// Below minSplitBatchSize, a second worker would cost more than it saves.
-const (
-	minSplitBatchSize = 8
-	maxBatchSize      = 64
-	pipelineDepth     = 2
-	// maxPipelineDelayCount bounds the requests that wait although a worker is free.
-	maxPipelineDelayCount = 4 * maxBatchSize
-)
-
-const (
-	// checksPerTurn ends a batch at this many signature checks per waiting client. A batch
-	// cannot be interrupted, so this bounds how long one client delays another.
-	checksPerTurn = 128
-	// checksPerProof is the cost of a proof, whose two signatures are checked singly.
-	checksPerProof = 16
-)
-
 // checked is the outcome of a certificate's signature checks.
 type checked struct {
 	// members has, for each signature, the signer's member index or -1.
@@ -59,7 +42,7 @@ func (c *Coordinator) newBatch() *batch {
 				prefetch.Value(following[0].Request)
 				prefetch.Slice(following[0].statements.Signatures)
 			}
-			c.beginMerging(o)
+			c.dispatchOperation(o)
 		}
 		clear(b.operations)
 		b.operations = b.operations[:0]
@@ -68,12 +51,13 @@ func (c *Coordinator) newBatch() *batch {
 	return b
 }
 
-// getMinBatchSize returns the queue length from which checks start. It is
-// 1/pipelineDepth of what is in flight. By Little's law this delays a request by
-// at most that fraction of the latency, and it bounds the packets and wake-ups per
-// round trip. Without load nothing waits.
+// getMinBatchSize returns the queue length from which signature checks start. Larger
+// batches need fewer packets and wake-ups, so requests accumulate until they number
+// 1/pipelineDepth of those in flight. By Little's law, that delays a request by at most
+// the same fraction of the latency. With nothing in flight, a request starts at once.
 func (c *Coordinator) getMinBatchSize() int {
-	// Only a merging operation can time out, and those in flight may have later deadlines.
+	// A queued operation has no timeout of its own, and the operations in flight may have
+	// later deadlines. Checks therefore start in time for the earliest queued deadline.
 	if c.host.IsDue(c.queue.earliestDeadline.Add(-resendInterval)) {
 		return 0
 	}
@@ -88,10 +72,10 @@ func (c *Coordinator) startChecks() {
 	for len(c.batches) > 0 && c.queue.queuedCount > 0 {
 		size := min(max(c.queue.queuedCount/len(c.batches), minSplitBatchSize), maxBatchSize, c.queue.queuedCount)
 		b := popLast(&c.batches)
-		for checkCount := checksPerTurn * c.queue.countTurns(); checkCount > 0 && len(b.operations) < size; {
-			o := c.dequeueInTime()
+		for checkCount := checksPerQueue * c.queue.countWaitingQueues(); checkCount > 0 && len(b.operations) < size; {
+			o := c.dequeueOrShed()
 			if o == nil {
-				continue // more than a batch remains
+				continue // The operation was shed, which happens only while more than a batch is queued.
 			}
 			checkCount -= len(o.Certificate.Signatures) + checksPerProof*len(o.Repair.Proofs)
 			o.accused, o.isInFlight = o.epoch.Accused, true
@@ -102,9 +86,10 @@ func (c *Coordinator) startChecks() {
 	}
 }
 
-// check runs off the event loop, and reads only the immutable fields of an
-// epoch. It checks every member's signature, also past the threshold, because
-// each may become evidence. A member with evidence can never count again.
+// check verifies the signatures of the batch's operations. It may run off the event loop,
+// so it reads only the immutable fields of an epoch. It does not stop at the threshold,
+// because any signature may become evidence. It skips the members that are already
+// accused, because they can never count again.
 func (b *batch) check(mesh string, verifier SignatureVerifier) {
 	b.checks, b.messages = b.checks[:0], b.messages[:0]
 	for position, o := range b.operations {
@@ -164,7 +149,8 @@ func (o *operation) needsCheck(signatureIndex int) bool {
 	return o.members[signatureIndex] >= 0 && !o.accused.Has(int(o.members[signatureIndex]))
 }
 
-// collectStatements consumes the operation's checks and returns the rest.
+// collectStatements fills o.checked from the leading elements of checks, which belong
+// to o, and returns the elements of the following operations.
 func (o *operation) collectStatements(checks []signature.Check) []signature.Check {
 	var valid bitset.Set
 	for index := range o.Certificate.Signatures {

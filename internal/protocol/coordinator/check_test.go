@@ -20,7 +20,7 @@ func TestQueuedRequestStartsBeforeItsDeadline(t *testing.T) {
 	c := New(h, nil, nil, Config{WorkerCount: 2})
 	addRequests := func(count int, deadline time.Time) {
 		for range count {
-			permit, _ := c.queue.acquire(storage.Key{Round: uint64(c.queue.openCount)}, c.queue.getClient("client"), 1)
+			permit, _ := c.queue.acquire(storage.Key{Round: uint64(c.queue.openCount)}, c.queue.getOrAddClient("client"), 1)
 			c.queue.enqueue(&operation{Request: new(Request), epoch: new(registry.Epoch), permit: permit, deadline: deadline})
 		}
 		c.startChecks()

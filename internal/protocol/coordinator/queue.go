@@ -7,12 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// Bounds on the open requests for one key. Beyond one, the answer is an immediate hold.
-const (
-	maxPerKey          = 128
-	maxPerKeyAndClient = 32
-)
-
 // limit names the bound that a request exceeded.
 type limit uint8
 
@@ -24,10 +18,10 @@ const (
 
 // requestQueue admits requests under the policy, and orders their signature checks.
 //
-// Each client has a queue, and the queues take turns. A request for a key that
-// already has an open request goes to one shared queue instead, so a sprayed
-// key gets a single turn however many clients spray it, and does not delay the
-// other keys of those clients.
+// Each client has a queue, and the queues are served in round robin. A request for a key
+// that already has an open request is a repeat, and goes to one queue that all clients
+// share. A flood of requests for one key therefore gets the share of a single client,
+// however many clients send it, and does not delay the other keys of those clients.
 type requestQueue struct {
 	policy                 *admission.Policy
 	capacity               capacity
@@ -36,9 +30,9 @@ type requestQueue struct {
 	keys                   map[storage.Key]int
 	repeats                map[keyAndClient]int
 	repeatQueue            queue
-	// turns is the ring of queues that are not empty; turn indexes the next one.
-	turns []*queue
-	turn  int
+	// schedule[nextIndex:] has the queues that are not empty, in the order of their service.
+	schedule  []*queue
+	nextIndex int
 	// earliestDeadline is at most the deadline of every queued operation.
 	earliestDeadline time.Time
 }
@@ -69,8 +63,9 @@ func newRequestQueue(policy *admission.Policy) requestQueue {
 	}
 }
 
-// getClient never removes an entry: there is one per identity that the CA issued.
-func (r *requestQueue) getClient(identity string) *client {
+// getOrAddClient returns the state of identity. Entries are never removed: their number
+// is bounded by the identities that the CA has issued.
+func (r *requestQueue) getOrAddClient(identity string) *client {
 	sender := r.clients[identity]
 	if sender == nil {
 		sender = &client{account: r.policy.GetAccount(identity)}
@@ -79,9 +74,12 @@ func (r *requestQueue) getClient(identity string) *client {
 	return sender
 }
 
+// acquire returns a permit for one request of sender for key, or the limit that it exceeds.
 func (r *requestQueue) acquire(key storage.Key, sender *client, rank priority) (p permit, exceeded limit) {
 	account := sender.account
-	// In the upper half of the hard limit, which takes several clients, low priorities meet it first.
+	// The hard limit for this request lies between half of the node's and all of it, by
+	// priority. Owners near their limits thus hold the same requests. One client alone
+	// never reaches that range, because its fair share is half.
 	hardLimit := r.capacity.hardLimit
 	if lowered := interpolate(hardLimit/2, hardLimit, rank); r.openCount > lowered {
 		hardLimit = lowered
@@ -117,8 +115,8 @@ func (r *requestQueue) adjustLimits(now time.Time) {
 	r.policy.SetCongestionLimit(r.capacity.softLimit)
 }
 
-// countTurns returns the number of queues that are not empty.
-func (r *requestQueue) countTurns() int { return len(r.turns) - r.turn }
+// countWaitingQueues returns the number of queues that are not empty.
+func (r *requestQueue) countWaitingQueues() int { return len(r.schedule) - r.nextIndex }
 
 func (r *requestQueue) release(p permit) {
 	r.openCount--
@@ -144,7 +142,7 @@ func (r *requestQueue) enqueue(o *operation) {
 	}
 	if q.head == nil {
 		q.head = o
-		r.turns = append(r.turns, q)
+		r.schedule = append(r.schedule, q)
 	} else {
 		q.tail.next = o
 	}
@@ -157,17 +155,17 @@ func (r *requestQueue) enqueue(o *operation) {
 
 // dequeue returns the next operation. queuedCount must be positive.
 func (r *requestQueue) dequeue() *operation {
-	q := r.turns[r.turn]
+	q := r.schedule[r.nextIndex]
 	o := q.head
 	q.head, o.next = o.next, nil
 	if q.head != nil {
-		r.turns = append(r.turns, q)
+		r.schedule = append(r.schedule, q)
 	} else {
 		q.tail = nil
 	}
-	r.turn++
-	if 2*r.turn >= len(r.turns) {
-		r.turns, r.turn = append(r.turns[:0], r.turns[r.turn:]...), 0
+	r.nextIndex++
+	if 2*r.nextIndex >= len(r.schedule) {
+		r.schedule, r.nextIndex = append(r.schedule[:0], r.schedule[r.nextIndex:]...), 0
 	}
 	r.queuedCount--
 	return o

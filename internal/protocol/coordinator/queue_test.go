@@ -13,7 +13,7 @@ func newTestQueue() requestQueue { return newRequestQueue(admission.NewPolicy(ad
 
 // admitRequest returns the queued operation, or nil if the request is held.
 func admitRequest(a *requestQueue, round int, client string) *operation {
-	permit, exceeded := a.acquire(storage.Key{Round: uint64(round)}, a.getClient(client), 1)
+	permit, exceeded := a.acquire(storage.Key{Round: uint64(round)}, a.getOrAddClient(client), 1)
 	if exceeded != limitNone {
 		return nil
 	}
@@ -29,7 +29,7 @@ func dequeueAll(a *requestQueue) (order []*operation) {
 	return order
 }
 
-func TestSprayedKeyDelaysOtherKeysByOneTurn(t *testing.T) {
+func TestFloodedKeyDelaysOtherKeysByOneRequest(t *testing.T) {
 	a := newTestQueue()
 	for index := range 5000 {
 		admitRequest(&a, 0, fmt.Sprint("client-", index%100))
@@ -59,7 +59,7 @@ func TestOneClientCannotFillKey(t *testing.T) {
 	}
 }
 
-func TestGreedyClientsLeaveCapacityAndTurns(t *testing.T) {
+func TestGreedyClientsLeaveCapacityAndSignatureChecks(t *testing.T) {
 	const greedyCount = 8
 	a := newTestQueue()
 	for round := range 10 * admission.MaxCertificates {
@@ -74,7 +74,7 @@ func TestGreedyClientsLeaveCapacityAndTurns(t *testing.T) {
 	}
 }
 
-func TestClientsThatArriveInTurnLeaveCapacity(t *testing.T) {
+func TestClientsThatArriveSequentiallyLeaveCapacity(t *testing.T) {
 	a, round := newTestQueue(), 1
 	for index := range 100 {
 		for admitRequest(&a, round, fmt.Sprint("greedy-", index)) != nil {
@@ -103,7 +103,7 @@ func TestReleaseFreesAllState(t *testing.T) {
 	for _, o := range dequeueAll(&a) {
 		a.release(o.permit)
 	}
-	if a.openCount != 0 || len(a.keys) != 0 || len(a.repeats) != 0 || len(a.turns) != 0 {
+	if a.openCount != 0 || len(a.keys) != 0 || len(a.repeats) != 0 || len(a.schedule) != 0 {
 		t.Errorf("admission without requests has state %+v", a)
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
 
-// quota stops one signer from filling the disks with keys that are never accepted.
+// quota limits, per signer, the rate of new records that no acceptance needs. Without
+// it, one signer could fill the disks with certificates below the threshold.
 type quota map[certificate.PublicKey]*rate.Limiter
 
 // needsQuota reports whether the certificate would be stored without being accepted.
@@ -21,11 +22,12 @@ func (c *Coordinator) needsQuota(o *operation) bool {
 	return o.epoch.IsSealed(facts.Round) || verdict.Evaluate(&facts).Counted.Count() < o.epoch.Threshold
 }
 
-// applyQuota reports whether the operation may continue with stored, its key's record.
-// The quota applies only to a new key, since a known one may yield evidence.
+// applyQuota consumes quota if o needs it, and reports whether o may continue. stored is
+// the record of its key. A key with statements is exempt, because one more may be evidence.
 //
-// A seal makes its refusal final whatever is stored, and services re-check sealed keys in
-// bulk after a restore. Beyond the quota, such a certificate is refused and not recorded.
+// A certificate for a sealed key always continues: the seal makes its refusal final
+// whatever is stored, and services check sealed keys in bulk after a restore. Beyond the
+// quota, such a certificate is refused without being recorded.
 func (c *Coordinator) applyQuota(o *operation, stored *record.Record) (mayContinue bool) {
 	switch {
 	case len(stored.Sets) > 0 || !c.needsQuota(o):
@@ -37,7 +39,7 @@ func (c *Coordinator) applyQuota(o *operation, stored *record.Record) (mayContin
 	return c.consumeQuota(o)
 }
 
-// consumeQuota charges the certificate's signers. One with allowance left admits all of it.
+// consumeQuota takes a token from each signer of o, and reports whether any had one.
 func (c *Coordinator) consumeQuota(o *operation) (isAdmitted bool) {
 	for index := range o.statements.Members.All() {
 		signer := o.epoch.Members[index].PublicKey

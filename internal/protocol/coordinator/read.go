@@ -16,12 +16,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	maxOpenReads     = 1024
-	allOwnersTimeout = 100 * time.Millisecond
-	// readerAccountName is no identity's name. All reads of unknown epochs count for it.
-	readerAccountName = "(reads)"
-)
+// readerAccountName names the account for all reads of unknown epochs. No identity has this name.
+const readerAccountName = "(reads)"
 
 // ErrUnknownCommittee reports a read of a committee epoch that is not registered.
 var ErrUnknownCommittee = errors.New("committee epoch is not registered")

@@ -7,20 +7,15 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
 
-// Under overload, a request is held once it has waited for its signature checks for a time
-// between these two. Unlike the limits of capacity.go, that needs no time to adapt. The
-// answer also comes before a Go client takes its coordinator for failed, at 500 ms.
-const minQueueTime, maxQueueTime = 250 * time.Millisecond, 400 * time.Millisecond
-
-// priority orders the requests that an overloaded node holds, lowest first. It is uniform
-// from 0 to 1, and equal at all owners that are asked for one vote. If each owner held 70%
-// at random, only 16% of the requests would get three votes.
+// priority selects the requests that an overloaded node holds, lowest first. It is uniform
+// from 0 to 1, and equal at all owners that are asked for one vote, so they hold the same
+// requests. If each of five owners held 70% at random, only 16% would get three votes.
 type priority float32
 
 // computePriority gives each attempt for a key another priority, so that no key starves.
 func (r *Request) computePriority(now time.Time) priority {
 	attempt := r.AttemptID
-	if r.Voter == nil {
+	if r.VoteResponder == nil {
 		attempt = uint64(now.UnixNano())
 	}
 	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing spreads consecutive numbers evenly.
@@ -31,10 +26,10 @@ func interpolate[T int | time.Duration](low, high T, p priority) T {
 	return low + T(priority(high-low)*p)
 }
 
-// dequeueInTime returns the next operation. If that has waited too long behind a backlog
-// of several clients, it holds the operation instead and returns nil.
-func (c *Coordinator) dequeueInTime() *operation {
-	isOverloaded := c.queue.queuedCount > maxPipelineDelayCount && c.queue.countTurns() > 1
+// dequeueOrShed returns the next operation. If that operation has waited too long in a
+// backlog of several queues, dequeueOrShed holds it instead and returns nil.
+func (c *Coordinator) dequeueOrShed() *operation {
+	isOverloaded := c.queue.queuedCount > maxPipelineDelayCount && c.queue.countWaitingQueues() > 1
 	o := c.queue.dequeue()
 	if !isOverloaded || o.getAge(c.host.Now) < interpolate(minQueueTime, maxQueueTime, o.priority) {
 		return o
@@ -54,8 +49,9 @@ func (o *operation) getAge(now time.Time) time.Duration {
 	return RequestTimeout - o.WaitTime - o.deadline.Sub(now)
 }
 
-// shedRequest holds a request that exceeded a limit. A hold for a sprayed key is
-// charged at its real cost only, so that it does not delay the client's other keys.
+// shedRequest holds a request that exceeded a limit. Exceeding the client's limit costs
+// CostShed, which slows that client's connections. Exceeding the key's limit costs only
+// the reply, so that a flooded key does not delay the client's other keys.
 func (c *Coordinator) shedRequest(request *Request, account *admission.Account, exceeded limit) {
 	request.IsOverClientLimit = exceeded == limitClient
 	if request.IsOverClientLimit {

@@ -14,7 +14,7 @@ import (
 // holdRecorder notes the round of a request that is held.
 type holdRecorder struct {
 	Responder
-	Voter
+	VoteResponder
 	round uint64
 	held  map[uint64]bool
 }
@@ -28,13 +28,13 @@ func listHeldRounds(now time.Time, clientCount int, age time.Duration) map[uint6
 	c, held := New(&host.Host{Now: now}, nil, nil, Config{}), make(map[uint64]bool)
 	for round := range uint64(backlogLength) {
 		recorder := holdRecorder{round: round, held: held}
-		request := &Request{Certificate: certificate.Certificate{Key: certificate.Key{Round: round}}, Responder: recorder, Voter: recorder, AttemptID: 7}
+		request := &Request{Certificate: certificate.Certificate{Key: certificate.Key{Round: round}}, Responder: recorder, VoteResponder: recorder, AttemptID: 7}
 		rank := request.computePriority(now)
-		permit, _ := c.queue.acquire(storage.Key{Round: round}, c.queue.getClient(fmt.Sprint("client-", int(round)%clientCount)), rank)
+		permit, _ := c.queue.acquire(storage.Key{Round: round}, c.queue.getOrAddClient(fmt.Sprint("client-", int(round)%clientCount)), rank)
 		c.queue.enqueue(&operation{Request: request, epoch: new(registry.Epoch), permit: permit, priority: rank, deadline: now.Add(RequestTimeout - age)})
 	}
 	for c.queue.queuedCount > 0 {
-		c.dequeueInTime()
+		c.dequeueOrShed()
 	}
 	return held
 }

@@ -14,17 +14,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	// maxLogWait is how long a vote waits for the registry entries that the client
-	// saw at another owner. The client may be wrong, so the owner then votes anyway.
-	maxLogWait = 200 * time.Millisecond
-	// minAnnounceInterval bounds the peer messages that such requests cause.
-	minAnnounceInterval = 25 * time.Millisecond
-)
-
-// Voter receives the replies to a request for this owner's vote, on the event loop.
-// The values are valid only during the call.
-type Voter interface {
+// VoteResponder receives the replies to a request for this owner's vote, on the event
+// loop. The values are valid only during the call.
+type VoteResponder interface {
 	// SendProofs may precede the vote.
 	SendProofs(proofs []certificate.Evidence)
 	// SendVote ends the request, in place of Responder.Respond.
@@ -35,10 +27,10 @@ type Voter interface {
 type voteStage uint8
 
 const (
-	stageRegistryLog voteStage = iota
-	stageRecord
-	stageEvidence
-	stageSync
+	stageRegistryLog voteStage = iota // the entries that the collector saw at another owner
+	stageRecord                       // a disk read of the key's record
+	stageEvidence                     // new evidence against a signer to be stored
+	stageSync                         // the commit of the record, and the signature for a receipt
 )
 
 // voting is the part of an operation that only a request for a vote has.
@@ -50,8 +42,8 @@ type voting struct {
 	vote    clientwire.Vote
 }
 
-// unsyncedVote waits until the log is durable up to position. It is void once the
-// operation has another id.
+// unsyncedVote waits until the write-ahead log is durable up to position. If the operation
+// times out first, its attempt ID no longer equals id, and the vote is dropped.
 type unsyncedVote struct {
 	operation *operation
 	id        wire.RequestID
@@ -103,8 +95,9 @@ func (c *Coordinator) loadAndVote(o *operation) {
 	c.loadRecordLater(o, c.castVote)
 }
 
-// castVote joins the certificate into stored and evaluates it. If that meets new
-// evidence, the client gets the proofs at once, and the vote once they are stored.
+// castVote joins the certificate into stored, evaluates it, and queues the vote. If a
+// signer has evidence that is not in the registry log, the collector gets the proofs at
+// once, and castVote runs again when they are stored.
 func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	switch {
 	case !c.replica.IsServing():
@@ -125,7 +118,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 		panic(fmt.Sprintf("%s: the vote is %s, but endorsement is %t", o.Certificate.Key, decision.Verdict, merged.Endorsed))
 	}
 	if unlogged := (facts.Conflicting | facts.Unlogged) & facts.Valid &^ o.epoch.Accused; unlogged != 0 {
-		o.Voter.SendProofs(c.listProofs(o, unlogged))
+		o.VoteResponder.SendProofs(c.listProofs(o, unlogged))
 	}
 	o.pending = facts.GetPending() & o.present
 	if c.isAwaitingEvidence(o, o.pending) {
@@ -138,7 +131,8 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	c.queueVote(o)
 }
 
-// listProofs prefers a conflict on the operation's key to another proof.
+// listProofs returns one proof against each of members. It prefers a conflict on the
+// operation's own key, with which other owners can refuse while the registry group is down.
 func (c *Coordinator) listProofs(o *operation, members bitset.Set) []certificate.Evidence {
 	conflicting := members & o.conflicts.GetConflicting()
 	return append(c.log.ListConflictProofs(o.epoch, o.Certificate.Round, &o.conflicts, conflicting),
@@ -146,7 +140,7 @@ func (c *Coordinator) listProofs(o *operation, members bitset.Set) []certificate
 }
 
 func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision verdict.Decision, marks []certificate.Digest) {
-	h, signers := c.host, c.describeSigners(o, facts, decision)
+	h, signers := c.host, c.fillSigners(o, facts, decision)
 	o.vote = clientwire.Vote{
 		Verdict: decision.Verdict, Reason: decision.Reason, Threshold: o.epoch.Threshold,
 		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()), RestoreID: h.Registry.GetRestoreID(h.Group),
@@ -156,7 +150,8 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 	if decision.Verdict == certificate.VerdictRefuse {
 		o.vote.Marks, o.vote.HistoryIncomplete = marks, o.epoch.MayLackHistory(o.Certificate.Round)
 	}
-	// The collector derives this from the marks too. The owner's metrics need it here.
+	// The collector derives ReasonQuorumLost from the marks of all deciding votes. The
+	// owner derives it too, because its metrics count votes by reason.
 	if decision.Reason == certificate.ReasonBelowThreshold && slices.Contains(marks, o.Certificate.HeadDigest) {
 		o.vote.Reason = certificate.ReasonQuorumLost
 	}
@@ -181,7 +176,7 @@ func (c *Coordinator) sendDurableVotes() {
 		default:
 			c.sampleLatency(o)
 			c.releaseOperation(o)
-			o.Voter.SendVote(&o.vote)
+			o.VoteResponder.SendVote(&o.vote)
 			c.recycleOperation(o)
 		}
 	}

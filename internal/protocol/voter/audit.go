@@ -12,8 +12,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// handleAudit reports which of a client's memories this owner shares. A client may
-// lie, so a difference changes nothing here.
+// handleAudit reports whether this owner has the registry checkpoint and the acceptances
+// that a client remembers. A client may lie, so a missing one changes nothing at this node.
 func (v *Voter) handleAudit(session Session, m *clientwire.AuditRequest) {
 	account := v.admitRead(session, m.ID)
 	if account == nil {

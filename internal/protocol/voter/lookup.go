@@ -11,7 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
-// These bound a page to about 50 KB, and its time on the event loop.
+// maxPageStripes and maxPagePlacements bound a page of placements to about 50 KB, and
+// with that its time on the event loop.
 const (
 	maxPageStripes    = 32 << 10
 	maxPagePlacements = 2048
@@ -20,11 +21,12 @@ const (
 // costPerPageEntry is the CPU time to list and encode one node or placement.
 const costPerPageEntry = time.Microsecond
 
-// maxDebt is the pause beyond which an identity's lookups and audits are held.
+// maxDebt is the CPU debt of an identity beyond which its lookups and audits are held.
 const maxDebt = 10 * time.Millisecond
 
-// admitRead returns the account of the session's own identity, or holds the request with id
-// and returns nil. One read can have thousands of requests, and a pause only delays the next.
+// admitRead charges a lookup or an audit to the session's own identity, and returns that
+// account. If the account is too far in debt, it holds the request with id and returns nil.
+// Pausing the connection would not suffice: one socket read can bring thousands of requests.
 func (v *Voter) admitRead(session Session, id clientwire.RequestID) *admission.Account {
 	client, _ := session.Authorize("") // the caller has checked the error
 	account := v.coordinator.Policy.GetAccount(client)

@@ -1,5 +1,6 @@
-// Package voter serves the vote protocol of package clientwire at a verifier:
-// requests for its vote (voter.go), audits (audit.go) and lookups (lookup.go).
+// Package voter decodes and authorizes the requests of clientwire's vote protocol at a
+// verifier. It passes a request for a vote to package coordinator, which casts the vote
+// (voter.go). It answers audits (audit.go) and lookups (lookup.go) itself.
 package voter
 
 import (
@@ -33,8 +34,8 @@ type Voter struct {
 	coordinator *coordinator.Coordinator
 
 	// These are reused, so that a request allocates nothing.
-	decoder     clientwire.Decoder
-	idleBallots reuse.FreeList[ballot]
+	decoder   clientwire.Decoder
+	idleVotes reuse.FreeList[openVote]
 }
 
 // New returns the voter of one start of a verifier.
@@ -88,13 +89,14 @@ func (v *Voter) handleVoteRequest(session Session, m *clientwire.VoteRequest) {
 		session.Send(&clientwire.Abstention{ID: m.ID, Rejection: err.Error()})
 		return
 	}
-	b := v.idleBallots.Take()
-	spareSignatures := b.Certificate.Signatures
-	*b = ballot{voter: v, session: session, id: m.ID}
-	b.Request = coordinator.Request{Certificate: m.Certificate, Repair: m.Repair, IncludeReceipt: m.IncludeReceipt, Client: client, Responder: b, Voter: b}
-	b.AttemptID = uint64(m.ID)
-	m.Certificate.Signatures, m.Repair.Proofs = spareSignatures, nil // the decoder must not overwrite the ballot's
-	v.coordinator.Verify(&b.Request)
+	open := v.idleVotes.Take()
+	spareSignatures := open.Certificate.Signatures
+	*open = openVote{voter: v, session: session, id: m.ID}
+	open.Request = coordinator.Request{Certificate: m.Certificate, Repair: m.Repair, IncludeReceipt: m.IncludeReceipt, Client: client, Responder: open, VoteResponder: open}
+	open.AttemptID = uint64(m.ID)
+	// The decoder reuses m, so m gives up the slices that the request now owns.
+	m.Certificate.Signatures, m.Repair.Proofs = spareSignatures, nil
+	v.coordinator.Verify(&open.Request)
 }
 
 func validateRequest(m *clientwire.VoteRequest) error {
@@ -104,40 +106,42 @@ func validateRequest(m *clientwire.VoteRequest) error {
 	return m.Certificate.Validate()
 }
 
-// ballot is an open request for a vote. It implements coordinator.Responder and coordinator.Voter.
-type ballot struct {
+// openVote is an unanswered request for a vote. It implements coordinator.Responder and
+// coordinator.VoteResponder.
+type openVote struct {
 	coordinator.Request
 	voter   *Voter
 	session Session
 	id      clientwire.RequestID
 }
 
-// Tick does periodic work.
-func (v *Voter) Tick() { v.idleBallots.TrimIfDue(v.host.Now) }
+// Tick releases the memory that a burst of requests has left idle.
+func (v *Voter) Tick() { v.idleVotes.TrimIfDue(v.host.Now) }
 
-func (b *ballot) finish(reply clientwire.Message) {
-	b.session.Send(reply)
-	b.session, b.Repair.Proofs = nil, nil
-	b.voter.idleBallots.Add(b)
+func (open *openVote) finish(reply clientwire.Message) {
+	open.session.Send(reply)
+	open.session, open.Repair.Proofs = nil, nil
+	open.voter.idleVotes.Add(open)
 }
 
-func (b *ballot) SendProofs(proofs []certificate.Evidence) {
-	b.session.Send(&clientwire.Proofs{ID: b.id, Evidence: proofs})
+func (open *openVote) SendProofs(proofs []certificate.Evidence) {
+	open.session.Send(&clientwire.Proofs{ID: open.id, Evidence: proofs})
 }
 
-func (b *ballot) SendVote(vote *clientwire.Vote) {
-	vote.ID, vote.Load = b.id, b.GetLoad()
-	b.finish(vote)
+func (open *openVote) SendVote(vote *clientwire.Vote) {
+	vote.ID, vote.Load = open.id, open.GetLoad()
+	open.finish(vote)
 }
 
-func (b *ballot) Respond(hold *certificate.Result) {
-	b.finish(&clientwire.Abstention{ID: b.id, Load: b.GetLoad(), Reason: hold.Reason})
+func (open *openVote) Respond(hold *certificate.Result) {
+	open.finish(&clientwire.Abstention{ID: open.id, Load: open.GetLoad(), Reason: hold.Reason})
 }
 
-func (b *ballot) Redirect(group topology.GroupID, _ time.Time) {
-	if group == b.voter.host.Group {
-		b.finish(&clientwire.Abstention{ID: b.id, Reason: certificate.ReasonNoMajority})
+// Redirect abstains. The collector asks every owner itself, so an owner forwards nothing.
+func (open *openVote) Redirect(group topology.GroupID, _ time.Time) {
+	if group == open.voter.host.Group {
+		open.finish(&clientwire.Abstention{ID: open.id, Reason: certificate.ReasonNoMajority})
 	} else {
-		b.finish(&clientwire.Abstention{ID: b.id, IsMisrouted: true})
+		open.finish(&clientwire.Abstention{ID: open.id, IsMisrouted: true})
 	}
 }

@@ -1,0 +1,114 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// attempt is one merge at the key's owners.
+type attempt struct {
+	id wire.RequestID
+	// version is the epoch's version when the attempt started.
+	version  uint64
+	unlogged bitset.Set
+	nextSend time.Time
+	tally    quorum.Tally
+	endorsed quorum.Slots
+	// conflicting has, by slot, the conflicts that each owner holds durably.
+	conflicting [topology.MaxReplicas]bitset.Set
+}
+
+// startWithinQuota starts the first attempt of o, or holds o if its signers have no quota left.
+func (c *Coordinator) startWithinQuota(o *operation, stored *record.Record) {
+	if c.applyQuota(o, stored) {
+		c.startAttempt(o)
+	} else {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+	}
+}
+
+// startAttempt merges o at the owners under a new ID, so that earlier replies no longer count.
+func (c *Coordinator) startAttempt(o *operation) {
+	if o.attempt.id != 0 {
+		delete(c.byRequestID, o.attempt.id)
+	}
+	o.attempt = attempt{id: c.host.NewRequestID(), version: o.epoch.Version, unlogged: c.log.GetUnlogged(o.epoch)}
+	c.byRequestID[o.attempt.id] = o
+	c.sendAttempt(o)
+}
+
+// sendAttempt sends the current attempt to the owners that have not answered it. This
+// node is one of them, and receives its message through the host's loopback queue.
+func (c *Coordinator) sendAttempt(o *operation) {
+	h, a := c.host, &o.attempt
+	a.nextSend = h.Now.Add(resendInterval)
+	c.merge = wire.Merge{
+		Dependency: h.DependOn(a.version),
+		ID:         a.id,
+		Key:        o.permit.key,
+		Statements: o.getMergedStatements(),
+		Unlogged:   a.unlogged,
+		Conflicts:  o.conflicts.Sets,
+		Client:     o.Client,
+	}
+	h.Broadcast(h.Group, a.tally.GetValid(), &c.merge)
+}
+
+// handleMergeReply applies m to each operation that it answers. An owner endorses
+// consecutive request IDs with one reply.
+func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
+	if c.host.Layout.Group(from.Node) != c.host.Group {
+		return
+	}
+	slot := c.host.Layout.Slot(from.Node)
+	answered := c.answered[:0]
+	for offset := range wire.RequestID(m.RepeatCount) + 1 {
+		if o := c.byRequestID[m.ID+offset]; o != nil {
+			answered = append(answered, o)
+		}
+	}
+	for index, o := range answered {
+		c.prefetchAnswered(answered[index+1:])
+		c.addReply(o, slot, m)
+	}
+	c.answered = answered
+}
+
+// prefetchAnswered starts to load the memory of the operations that get a reply next.
+func (c *Coordinator) prefetchAnswered(following []*operation) {
+	if len(following) < 2 {
+		return
+	}
+	prefetch.Value(following[1])
+	if o := following[0]; o.attempt.endorsed.Count()+1 >= c.host.Layout.Majority() {
+		prefetch.Value(o.Request)
+		prefetch.Slice(o.epoch.Members)
+	}
+}
+
+func (c *Coordinator) addReply(o *operation, slot int, m *wire.MergeReply) {
+	c.log.JoinProofs(c.host.Layout.Owner(c.host.Group, slot), m.Proofs)
+	reported := record.Record{Sets: m.Conflicts}
+	if len(m.Conflicts) > 0 && o.conflicts.Join(&record.Record{Sets: reported.CopyStatements(bitset.Every)}) {
+		c.log.SubmitConflicts(o.epoch, o.Certificate.Round, &o.conflicts)
+	}
+	o.marks, o.isMarked = append(o.marks, m.Marks...), o.isMarked || m.Endorsed
+
+	a := &o.attempt
+	if a.tally.Add(slot, &m.Vector) {
+		a.conflicting[slot] = reported.GetConflicting()
+		a.endorsed &^= bitset.Only(slot)
+		if m.Endorsed {
+			a.endorsed |= bitset.Only(slot)
+		}
+	}
+	c.decide(o)
+}

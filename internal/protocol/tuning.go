@@ -1,0 +1,23 @@
+package protocol
+
+import "time"
+
+// The intervals between ticks. A node ticks only as often as its pending timeouts need,
+// so that an idle one uses little CPU.
+const (
+	// busyTickInterval applies during a recovery and while the registry log has work. It
+	// is a quarter of their resend intervals.
+	busyTickInterval = 25 * time.Millisecond
+	// requestTickInterval is the resolution of the coordinator's resends and deadlines.
+	requestTickInterval = 100 * time.Millisecond
+	// idleTickInterval suffices for the replica's progress reports.
+	idleTickInterval = 250 * time.Millisecond
+)
+
+// Bounds on the messages that wait for registry entries. A message beyond either is
+// dropped, which its sender treats as any other loss.
+const (
+	maxDeferredMessages = 4096
+	// deferralTimeout exceeds the timeout of the request that a message may belong to.
+	deferralTimeout = 2 * time.Second
+)
