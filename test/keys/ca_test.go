@@ -189,7 +189,7 @@ func TestExternalCATakesOverUnderLoad(t *testing.T) {
 	mesh.RunCommand(exitError, "identity", "renew").RequireText("identity request")
 
 	mesh.KillNodes(2)
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-2")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-2").RequireText("request.pem")
 	mesh.RunCommand(exitError, "node", "--id", "node-2").RequireText("identity install")
 	install(config.GetNodeDirectory(mesh.Directory, 2))
 	mesh.StartNodes(2)

@@ -115,7 +115,7 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	if err != nil {
 		return nil, err
 	}
-	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: warnings}, nil
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
 }
 
 // ReplaceNode prepares node id to start on host with an empty disk, and
@@ -139,7 +139,15 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 		return nil, err
 	}
 	warnings := a.publishChange(ctx)
-	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: warnings}, nil
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
+}
+
+// listSigningWarnings says so if the new directories of ids have no certificates yet.
+func (a *Admin) listSigningWarnings(ids []topology.NodeID) []string {
+	if len(ids) == 0 || !a.mesh.CA.IsExternal() {
+		return nil
+	}
+	return []string{"first have the CA sign the request.pem in each new directory, and run `qcmesh identity install`"}
 }
 
 // fetchStatusesForChange fails if a node has a newer address book than the admin

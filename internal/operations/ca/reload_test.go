@@ -58,6 +58,13 @@ func TestExpiredCertificateInUseIsReported(t *testing.T) {
 	require.ErrorContains(t, requireValue(identity.LoadCredentials(directory)).Check().InUse, "expired at")
 }
 
+func TestCredentialsExpireWithTheirCA(t *testing.T) {
+	ca := requireValue(New())
+	if actual, expected := issueCredentials(ca.WithValidity(2*caValidity), "node-0").NotAfter(), ca.certificate.NotAfter; !actual.Equal(expected) {
+		t.Errorf("NotAfter is %v, expected %v", actual, expected)
+	}
+}
+
 func TestRenewalNeverNarrowsTheValidityPeriod(t *testing.T) {
 	ca := requireValue(New())
 	// To a machine whose clock is a year behind, the certificate lasts two more years.

@@ -117,8 +117,12 @@ func (c *Credentials) GetLeaf() *x509.Certificate { return c.getKeyPair().Leaf }
 // Identity returns the certificate's subject.
 func (c *Credentials) Identity() Identity { return c.identity }
 
-// NotAfter returns the expiry time of the current certificate.
-func (c *Credentials) NotAfter() time.Time { return c.getKeyPair().Leaf.NotAfter }
+// NotAfter returns the expiry time of the current certificate, or of its CA's if that is earlier.
+func (c *Credentials) NotAfter() time.Time {
+	leaf := c.getKeyPair().Leaf
+	chain := append(c.GetTrust().listIssuersByName(leaf), leaf)
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
 
 // ServerConfig returns a new configuration that requires a client certificate from one of
 // the mesh's current CAs. The caller checks its role and revocation, and must not clone it.
