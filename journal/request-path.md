@@ -70,6 +70,22 @@ and a spinning thread. It now waits so only if a packet is expected during the c
 
 The floor is 10: two for each of five owners. The rest is anti-entropy, ticks, and the segment write that empties the journal.
 
+## Result
+
+5abcb26 against bbf142f on the quiet machine, in three alternating rounds of 2 or 3 s. Cells have CPU µs per certificate, and p99 in ms.
+
+| Load | bbf142f | Coordinated | Direct votes |
+|---|---|---|---|
+| 5 nodes, 333/s; the reference cost 699 to 773 | 2,401 to 2,565; 2.3 to 2.6 | | 1,929 to 2,160; 2.1 to 2.3 |
+| 15 nodes, 20,000/s | 790 to 795; 6.3 to 9.2 | 344 to 346; 6.3 to 7.1 | 837 to 844; 8.2 to 9.4 |
+| 600 nodes on 28 cores, 40,000/s | 570 to 596; 159 to 402 | 634 to 641; 146 to 190 | |
+
+Five nodes on 16 vCPUs sustained 230,000/s in neither version: bbf142f achieved 91,000 to 126,000/s at 114 to 147 µs, and coordinated mode 120,000 to 123,000/s at 120 to 122 µs.
+Direct votes achieved 32,000 to 34,000/s of 130,000 offered, at 450 µs. These rates include the 3 s timeout of the unanswered requests. The highest sustained rates were not searched.
+
+**Open.** Direct votes at 20,000/s cost more than the 570 µs of one thread, so the loop probably still offloads too early there.
+The 600 nodes take a tenth more CPU than before; the removed batching rule is a candidate.
+
 ## Idle connections
 
 | Change | Live heap per connection |
