@@ -18,16 +18,17 @@ const (
 )
 
 const (
-	// No identity's name has parentheses.
+	// backgroundAccountName names the account of all background work. No identity's name has parentheses.
 	backgroundAccountName = "(background)"
-	// A longer slice has waited for the disk or for a CPU, which it need not pay for.
+	// maxBackgroundSlice bounds the charge for one slice of background work. A longer slice has
+	// mostly waited for the disk or for a CPU.
 	maxBackgroundSlice = 10 * time.Millisecond
 	// minBackgroundPause lets the requests that arrived during a slice run before the next.
 	minBackgroundPause = 200 * time.Microsecond
 )
 
-// Estimates of CPU time, rounded up. Signature checks have none, because identities
-// take turns at them.
+// Estimates of CPU time, rounded up. Signature checks have none, because the coordinator
+// already divides them among the identities in round robin.
 const (
 	// CostCall is an HTTP request and its response, without their bytes.
 	CostCall = 300 * time.Microsecond

@@ -54,9 +54,9 @@ type pool struct {
 	denialCount atomic.Uint64
 }
 
-// getShare is the fair-share rule: the amount up to which an identity may hold no more
-// than remains free of limit. With it, n greedy identities settle at 1/(n+1) of the
-// limit each, and always leave room for another.
+// getShare is the fair-share rule: an identity may hold half of what the others leave of
+// limit, so at least as much as it holds remains free. With it, n greedy identities settle
+// at 1/(n+1) of the limit each, and always leave room for another.
 func getShare(limit, heldByOthers int64) int64 { return (limit - heldByOthers + 1) / 2 }
 
 func (p *pool) getShare(resource Resource, heldByOthers int64) int64 {
@@ -103,9 +103,9 @@ func (a *Account) add(resource Resource, amount int64) (held, used int64) {
 // GetHeld returns the amount of resource that the identity holds.
 func (a *Account) GetHeld(resource Resource) int { return int(a.held[resource].Load()) }
 
-// GetCertificateShare returns the identity's share of limit undecided certificates.
-// Such a limit follows the latency, so it can be below what others already hold. An
-// identity then still gets an equal part, or it would pay for their excess.
+// GetCertificateShare returns the identity's share of limit undecided certificates. That
+// limit adapts to the latency, so it can fall below what other identities already hold. The
+// share is therefore at least an equal part, or this identity would be held for their excess.
 func (a *Account) GetCertificateShare(limit int) int {
 	p := &a.policy.pools[Certificates]
 	share := getShare(int64(limit), p.used.Load()-a.held[Certificates].Load())

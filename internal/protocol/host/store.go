@@ -119,11 +119,11 @@ func (h *Host) Put(key storage.Key, fingerprint uint64, value codec.Value) {
 	h.progressEnd = h.Store.GetEnd()
 }
 
-// PutUnreported writes a value without advancing GetProgressEnd. It is for
-// state derived from other nodes' reports: reporting those writes in turn would
-// keep an idle mesh writing forever.
+// PutUnreported writes a value without advancing GetProgressEnd. It is for state
+// derived from other nodes' reports. If those writes were reported too, each report
+// would cause another, and an idle mesh would write forever.
 func (h *Host) PutUnreported(key storage.Key, fingerprint uint64, value codec.Value) {
-	// After a failed read the caller's value may lack what the disk holds.
+	// A failed node writes nothing: after a failed read, value may lack part of what the disk holds.
 	if h.err == nil {
 		h.encoded = h.coder.Append(h.encoded[:0], value)
 		h.Store.Put(key, fingerprint, h.encoded)

@@ -10,10 +10,11 @@ import (
 
 var acceptorKey = storage.Key{Space: host.SpaceAcceptor}
 
-// getAcceptor returns the register of the next entry. One register is enough:
-// an acceptor that has an entry answers proposals for it with the log. The
-// promise carries over, because it also covers every later index.
-func (l *Log) getAcceptor() *wire.AcceptorState {
+// advanceAcceptor moves the Paxos register to the next entry of the log, if the log has
+// grown, and returns it. One register is enough: an acceptor that has an entry answers
+// proposals for it with the log. The promise carries over, because it also covers every
+// later index.
+func (l *Log) advanceAcceptor() *wire.AcceptorState {
 	if size := l.host.Registry.Size(); l.acceptor.Index != size {
 		l.acceptor = wire.AcceptorState{Index: size, Promised: l.acceptor.Promised}
 	}
@@ -21,14 +22,14 @@ func (l *Log) getAcceptor() *wire.AcceptorState {
 }
 
 // GetAcceptorState returns the register for a recovering peer.
-func (l *Log) GetAcceptorState() wire.AcceptorState { return *l.getAcceptor() }
+func (l *Log) GetAcceptorState() wire.AcceptorState { return *l.advanceAcceptor() }
 
 // JoinAcceptorState joins other into the register. The promise and the accepted
 // pair are joined separately: the peer with the highest promise may not be the
 // one that knows the value which this node accepted before it lost its disk.
 // A promise counts even from a peer with a shorter log.
 func (l *Log) JoinAcceptorState(other *wire.AcceptorState) {
-	state := l.getAcceptor()
+	state := l.advanceAcceptor()
 	promised, accepted := state.Promised, state.Accepted
 	if promised.IsBefore(other.Promised) {
 		state.Promised = other.Promised
@@ -46,7 +47,7 @@ func (l *Log) handleProposal(from host.Peer, m *wire.Proposal) {
 	if !l.isAcceptor() {
 		return
 	}
-	state := l.getAcceptor()
+	state := l.advanceAcceptor()
 	if m.Checkpoint.Size < state.Index {
 		h.Send(from, l.buildGossip())
 		return
@@ -60,9 +61,9 @@ func (l *Log) handleProposal(from host.Peer, m *wire.Proposal) {
 		l.JoinAcceptorState(&granted)
 		l.proposer.preferredSlot, l.proposer.idleSince = int(m.Ballot.Slot)%h.Layout.Replicas, h.Now
 	}
-	vote := &wire.Vote{ID: m.ID, Vector: *h.Vector, State: *state}
+	reply := &wire.ProposalReply{ID: m.ID, Vector: *h.Vector, State: *state}
 	if isPhase2 {
-		vote.State.Value = nil
+		reply.State.Value = nil
 	}
-	h.SendWhenDurable(from, vote)
+	h.SendWhenDurable(from, reply)
 }

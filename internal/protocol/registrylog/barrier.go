@@ -13,8 +13,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-const maxBarrierResendInterval = time.Second
-
 // entryBarriers is a registry owner's progress on the pending facts of one entry.
 // They need the same confirmations, so they share one tally per group. Every
 // registry owner tracks every barrier, so any of them can finish it, and each
@@ -57,10 +55,10 @@ func (e *entryBarriers) addBarrier(pending *registry.Barrier) {
 		barrier.waitingGroupCount++
 	}
 	e.barriers = append(e.barriers, barrier)
-	e.countIfComplete(barrier)
+	e.recordIfComplete(barrier)
 }
 
-func (e *entryBarriers) countIfComplete(barrier *barrierState) {
+func (e *entryBarriers) recordIfComplete(barrier *barrierState) {
 	if barrier.waitingGroupCount == 0 {
 		e.completeCount++
 	}
@@ -74,7 +72,7 @@ func (e *entryBarriers) removeMarked(state *registry.State) {
 	isMarked := func(barrier *barrierState) bool { return !state.IsBarrierPending(barrier.id) }
 	e.barriers, e.completeCount = slices.DeleteFunc(e.barriers, isMarked), 0
 	for _, barrier := range e.barriers {
-		e.countIfComplete(barrier)
+		e.recordIfComplete(barrier)
 	}
 	for index := range e.waiting {
 		e.waiting[index].barriers = slices.DeleteFunc(e.waiting[index].barriers, isMarked)
@@ -82,9 +80,9 @@ func (e *entryBarriers) removeMarked(state *registry.State) {
 	e.waiting = slices.DeleteFunc(e.waiting, func(waiting groupTally) bool { return len(waiting.barriers) == 0 })
 }
 
-// hasDueMarker reports whether a complete barrier justifies an entry. For one
-// resend interval it waits for the other barriers of its entry: a request
-// usually needs them all, and each entry costs every node an fsync.
+// hasDueMarker reports whether a complete barrier justifies a log entry for its marker. The
+// marker first waits up to resendInterval for the other barriers of the same entry, because
+// a request usually needs them all, and each entry costs every node an fsync.
 func (l *Log) hasDueMarker() bool {
 	for _, entry := range l.barriers {
 		if entry.completeCount > 0 {
@@ -152,7 +150,8 @@ func (l *Log) driveBarriers() {
 				direct[slot] = entry.addUnconfirmedGroups(direct[slot], slot)
 			}
 		}
-		// The newest entry is the one that gossip is least likely to have delivered.
+		// The request is preceded by the newest entry that it covers, which is the one that
+		// gossip is least likely to have delivered.
 		entry.isSent, startIndex = true, entry.size-1
 		entry.nextSend = h.Now.Add(min(resendInterval+h.Now.Sub(entry.since)/4, maxBarrierResendInterval))
 	}
@@ -200,11 +199,11 @@ func (l *Log) handleBarrier(from host.Peer) {
 
 func (l *Log) handleBarrierReply(from host.Peer, m *wire.BarrierReply) {
 	confirmation := wire.Confirmation{Node: from.Node, Reply: *m}
-	l.countConfirmation(confirmation)
+	l.addConfirmation(confirmation)
 	l.queueConfirmation(confirmation)
 }
 
-func (l *Log) countConfirmation(confirmation wire.Confirmation) {
+func (l *Log) addConfirmation(confirmation wire.Confirmation) {
 	layout := l.host.Layout
 	group := layout.Group(confirmation.Node)
 	for _, entry := range l.barriers {
@@ -224,7 +223,7 @@ func (l *Log) countConfirmation(confirmation wire.Confirmation) {
 func (e *entryBarriers) endWait(index int) {
 	for _, barrier := range e.waiting[index].barriers {
 		barrier.waitingGroupCount--
-		e.countIfComplete(barrier)
+		e.recordIfComplete(barrier)
 	}
 	e.waiting = slices.Delete(e.waiting, index, index+1)
 }

@@ -10,12 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// The newest entries stay in memory, where pushes and most pulls find them.
-const (
-	maxRecentEntryCount = 8
-	maxRecentBytes      = 1 << 20
-)
-
 // storedEntry is a log entry as a stored value.
 type storedEntry []byte
 

@@ -10,10 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// suspicionTimeout lets a suspected split view end once the other node has stopped.
-// It is several heartbeats, each of which can show the difference again.
-const suspicionTimeout = 5 * heartbeatInterval
-
 // forkState is what a node knows of registry logs that differ from its own.
 //
 // A restore of the registry group continues the longest surviving log, and so

@@ -3,7 +3,7 @@
 // only the entries after the last snapshot of the derived state (snapshot.go).
 //
 // The owners of the registry group choose each entry by Multi-Paxos
-// (acceptor.go, proposer.go), and gossip carries it to all nodes (gossip.go).
+// (acceptor.go, proposer.go), and gossip carries it to all nodes (gossip.go, pull.go).
 // Gossip alone gives no real-time guarantee, so a fact that lowers a weight is
 // only pending until a majority of every affected group holds it; then a marker
 // makes it stored (barrier.go, relay.go). New proofs of equivocation spread ahead
@@ -93,8 +93,8 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 		}
 	case *wire.Proposal:
 		l.handleProposal(from, m)
-	case *wire.Vote:
-		l.handleVote(from, m)
+	case *wire.ProposalReply:
+		l.handleProposalReply(from, m)
 	case *wire.Sync:
 		l.handleSync(from, m)
 	case *wire.SyncReply:
@@ -156,8 +156,8 @@ func (l *Log) Tick() {
 	l.expireWaiters()
 }
 
-// IsBusy reports whether a short timeout is running.
+// IsBusy reports whether a resend or a deadline is pending, so that Tick must run more often.
 func (l *Log) IsBusy() bool {
 	return len(l.waiters) > 0 || l.hasProofWork() || l.gossip.nextSource != nil ||
-		l.isAcceptor() && (len(l.barriers) > 0 || l.proposer.request != nil || l.getAcceptor().HasValue())
+		l.isAcceptor() && (len(l.barriers) > 0 || l.proposer.request != nil || l.advanceAcceptor().HasValue())
 }

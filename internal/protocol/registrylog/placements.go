@@ -25,7 +25,8 @@ func getPlacementKey(entryIndex uint64) storage.Key {
 	return storage.Key{Space: host.SpacePlacements, Round: entryIndex}
 }
 
-// unsavedValue waits because a node writes nothing until it knows that the store is its own.
+// unsavedValue is a write that the replay of the log has postponed, because a node writes
+// nothing until it knows that the store is its own.
 type unsavedValue struct {
 	key     storage.Key
 	encoded rawValue
@@ -36,7 +37,8 @@ type rawValue []byte
 
 func (v rawValue) Code(c *codec.Coder) { c.Array(v) }
 
-// recordPlacements follows the entry that assigned the epoch IDs from firstID on.
+// recordPlacements queues for saving the placements of the epochs from firstID on, which the
+// last entry registered.
 func (l *Log) recordPlacements(firstID uint32) {
 	state, record := l.host.Registry, placementRecord{firstID: firstID}
 	for _, placement := range state.GetPlacements(firstID) {

@@ -11,16 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-const (
-	// maxQueuedProofs is the queue length from which messages with new proofs are dropped.
-	maxQueuedProofs = 1 << 16
-	// maxChecksPerBatch bounds the callbacks of one event.
-	maxChecksPerBatch = 256
-	// maxProofsPerOffload takes about 1.5 ms, for which a node with one thread
-	// reads no connection.
-	maxProofsPerOffload = 32
-)
-
 // proofChecker verifies proofs off the event loop, one batch at a time and in the
 // order of arrival. A proof arrives from several peers, and that order lets the
 // first copy's result serve all of them. See journal/proof-verification.md.
@@ -152,7 +142,7 @@ func (l *Log) listProofs(message wire.Message) (proofs []certificate.Evidence, i
 				proofs = append(proofs, listEntryProofs(entry)...)
 			}
 		}
-	case *wire.Vote:
+	case *wire.ProposalReply:
 		// The proposer may have adopted its value from another acceptor.
 		if request := l.proposer.request; request != nil && request.ID == m.ID {
 			proofs = listEntryProofs(request.Value)

@@ -74,7 +74,7 @@ func (l *Log) loadProofs() {
 	}
 	for index, err := range l.verifyInParallel(proofs) {
 		if err == nil {
-			l.takeOwnership(l.addProof(&proofs[index]))
+			l.startSubmitting(l.addProof(&proofs[index]))
 		}
 	}
 }
@@ -103,14 +103,14 @@ func (l *Log) addProof(evidence *certificate.Evidence) *pendingProof {
 	return proof
 }
 
-// SubmitConflicts turns the conflict slots of the record at round into evidence.
+// SubmitConflicts submits a proof for each member that has two statements in r, the record at round.
 func (l *Log) SubmitConflicts(epoch *registry.Epoch, round uint64, r *record.Record) {
 	for _, evidence := range l.ListConflictProofs(epoch, round, r, r.GetConflicting()&^epoch.Accused) {
 		l.SubmitProof(&evidence)
 	}
 }
 
-// ListConflictProofs returns the proofs against members, whose slots in r are conflicts.
+// ListConflictProofs returns the proofs against members, each of which has two statements in r.
 func (l *Log) ListConflictProofs(epoch *registry.Epoch, round uint64, r *record.Record, members bitset.Set) []certificate.Evidence {
 	var proofs []certificate.Evidence
 	key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: round}
@@ -142,7 +142,7 @@ func (l *Log) SubmitProof(evidence *certificate.Evidence) {
 	l.checkLater([]certificate.Evidence{*evidence}, l.isNewSigner, l.finishSubmission)
 }
 
-// finishSubmission follows the check of the oldest unverified proof.
+// finishSubmission applies the result of the check of the oldest unverified proof.
 func (l *Log) finishSubmission() {
 	pool := &l.proofs
 	proof := pool.unverified[0]
@@ -160,14 +160,14 @@ func (l *Log) finishSubmission() {
 	}
 }
 
-// reportProof takes ownership of the verified proof against evidence's signer, if
-// the pool has one and the log has none.
+// reportProof logs an equivocation and starts to submit the verified proof against evidence's
+// signer, if the pool has one and the registry log has none.
 func (l *Log) reportProof(evidence *certificate.Evidence) {
 	proof := l.proofs.bySigner[evidence.PublicKey]
 	if proof == nil || proof.ownElement != nil || l.host.Registry.FindEvidence(evidence.PublicKey) != nil {
 		return
 	}
-	l.takeOwnership(proof)
+	l.startSubmitting(proof)
 	l.host.Logger.Warn("signer equivocated", "publicKey", evidence.PublicKey.String(),
 		"committee", evidence.Committee, "epoch", evidence.Epoch, "round", evidence.Round)
 }
@@ -192,8 +192,8 @@ func (l *Log) JoinProofs(source topology.NodeID, proofs []certificate.Evidence) 
 	}
 }
 
-// isProofVerified compares the whole proof. A match on the signer alone would let
-// an invalid one take effect at some nodes and not at others.
+// isProofVerified reports whether exactly this proof has passed its check. A match on the
+// signer alone would let an invalid proof take effect at some nodes and not at others.
 func (l *Log) isProofVerified(evidence *certificate.Evidence) bool {
 	if err, isChecked := l.proofs.checker.results[*evidence]; isChecked {
 		return err == nil
@@ -211,7 +211,7 @@ func (l *Log) reconcileProofs() {
 		}
 		proof := l.addProof(&evidence.Evidence)
 		pool.unlogged.Remove(proof.unloggedElement)
-		pool.sender.releaseOwnership(proof)
+		pool.sender.stopSubmitting(proof)
 		proof.inLog, proof.unloggedElement = evidence, nil
 		pool.logged = append(pool.logged, proof)
 	}
@@ -221,70 +221,4 @@ func (l *Log) reconcileProofs() {
 		pool.logged[0], pool.logged = nil, pool.logged[1:]
 	}
 	pool.sender.removeServedSubmitters()
-}
-
-func (l *Log) isQuarantined(signer certificate.PublicKey) bool {
-	logged := l.host.Registry.FindEvidence(signer)
-	return logged != nil && logged.Stored
-}
-
-// ListVerifiedProofs returns up to limit verified proofs whose signer has none in the log.
-func (l *Log) ListVerifiedProofs(limit int) []certificate.Evidence {
-	var proofs []certificate.Evidence
-	for element := l.proofs.unlogged.Front(); element != nil && len(proofs) < limit; element = element.Next() {
-		proofs = append(proofs, element.Value.(*pendingProof).evidence)
-	}
-	return proofs
-}
-
-// ListUnloggedProofs returns every proof that this node applies and that the log
-// lacks. It includes the unverified ones, so it is for a node that will check them.
-func (l *Log) ListUnloggedProofs() []certificate.Evidence {
-	proofs := l.ListVerifiedProofs(l.proofs.unlogged.Len())
-	for _, proof := range l.proofs.unverified {
-		if l.isNewSigner(&proof.evidence) {
-			proofs = append(proofs, proof.evidence)
-		}
-	}
-	return proofs
-}
-
-// GetUnlogged returns the members of epoch with a proof that is not in the log.
-func (l *Log) GetUnlogged(epoch *registry.Epoch) bitset.Set {
-	var members bitset.Set
-	if l.proofs.unlogged.Len() > 0 || len(l.proofs.unverified) > 0 {
-		for index := range epoch.Members {
-			if l.proofs.findProof(epoch.Members[index].PublicKey) != nil {
-				members |= bitset.Only(index)
-			}
-		}
-	}
-	return members &^ epoch.Accused
-}
-
-// ListMemberProofs returns the proofs against members, a subset of GetUnlogged(epoch).
-func (l *Log) ListMemberProofs(epoch *registry.Epoch, members bitset.Set) []certificate.Evidence {
-	var proofs []certificate.Evidence
-	for index := range members.All() {
-		proofs = append(proofs, l.proofs.findProof(epoch.Members[index].PublicKey).evidence)
-	}
-	return proofs
-}
-
-// GetPendingSince returns when this node learned of the pending proof against signer.
-func (l *Log) GetPendingSince(signer certificate.PublicKey) time.Time {
-	if proof := l.proofs.findProof(signer); proof != nil {
-		return proof.since
-	}
-	return l.host.Now // logged in the current batch of events
-}
-
-// CountProofs returns the numbers of signers with pending and with stored evidence.
-func (l *Log) CountProofs() (pendingCount, storedCount int) {
-	for _, proof := range l.proofs.logged {
-		if !proof.isStored() {
-			pendingCount++
-		}
-	}
-	return pendingCount + l.proofs.unlogged.Len(), l.proofs.reconciledCount - pendingCount
 }

@@ -112,7 +112,7 @@ func TestMessagesWaitForTheCheckOfTheirProofs(t *testing.T) {
 	entry := codec.Append(nil, &registry.Entry{Evidence: proofs})
 	for _, message := range []wire.Message{
 		&wire.Proofs{Evidence: proofs}, &wire.MergeReply{Proofs: proofs}, &wire.FenceReply{Proofs: proofs},
-		&wire.LogEntries{Entries: [][]byte{entry}}, &wire.Vote{ID: 1},
+		&wire.LogEntries{Entries: [][]byte{entry}}, &wire.ProposalReply{ID: 1},
 	} {
 		n, handledCount := newProofNode(t), 0
 		n.proposer.request = &wire.Proposal{ID: 1, Value: entry}

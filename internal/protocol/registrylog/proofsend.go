@@ -11,12 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-const (
-	proofResendInterval = 250 * time.Millisecond
-	maxProofsPerMessage = 256
-)
-
-// proofSender sends each verified proof once, and repeats one message's worth at a time.
+// proofSender sends each verified proof once. It repeats at most maxProofsPerMessage of
+// them at a time, so that thousands of pending proofs cannot flood the network.
 type proofSender struct {
 	// own has the unlogged proofs that this node must get into the log, in the
 	// order of their last transmission to the registry group.
@@ -37,15 +33,15 @@ type sendState struct {
 	submitterCount int
 }
 
-// submitter was among the first to send a proof to this registry owner. A request
-// probably waits there, so it gets new entries directly until lastProof is stored.
+// submitter is a node that was among the first to send a proof to this registry owner. A
+// request probably waits there, so it gets new entries directly until lastProof is stored.
 type submitter struct {
 	peer      host.Peer
 	lastProof *pendingProof
 }
 
-// takeOwnership makes this node responsible for getting proof into the log.
-func (l *Log) takeOwnership(proof *pendingProof) {
+// startSubmitting makes this node responsible for getting proof into the log.
+func (l *Log) startSubmitting(proof *pendingProof) {
 	s := &l.proofs.sender
 	if proof.ownElement == nil {
 		proof.ownElement, proof.lastSend = s.own.PushBack(proof), l.host.Now
@@ -53,8 +49,8 @@ func (l *Log) takeOwnership(proof *pendingProof) {
 	}
 }
 
-// releaseOwnership follows the log entry of proof.
-func (s *proofSender) releaseOwnership(proof *pendingProof) {
+// stopSubmitting ends the resends of proof, once the log has evidence against its signer.
+func (s *proofSender) stopSubmitting(proof *pendingProof) {
 	if proof.ownElement != nil {
 		s.own.Remove(proof.ownElement)
 		proof.ownElement = nil

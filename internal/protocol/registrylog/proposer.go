@@ -11,21 +11,15 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-const (
-	resendInterval = 100 * time.Millisecond
-	// takeoverStep exceeds resendInterval, so a slow proposer is not preempted.
-	takeoverStep         = 150 * time.Millisecond
-	maxPreemptionBackoff = 200 * time.Millisecond
-)
-
 type proposerState struct {
 	// request is the outstanding phase, or nil.
 	request *wire.Proposal
 	tally   quorum.Tally
 	// highest is the highest accepted pair in the phase 1 votes.
 	highest wire.AcceptorState
-	// prepared has passed phase 1 at an earlier index, and has proposed no value
-	// for the next entry, except in request. It is zero if there is no such ballot.
+	// prepared is a ballot that passed phase 1 at an earlier index, so the next entry can
+	// start with phase 2. No value has been proposed with it for that entry, except in
+	// request. It is zero if there is no such ballot.
 	prepared wire.Ballot
 	// nextSend is the time of the next resend, or the end of a backoff.
 	nextSend  time.Time
@@ -57,18 +51,20 @@ func (l *Log) driveProposer() {
 	case !h.IsDue(p.nextSend):
 	case p.request != nil:
 		l.sendProposal()
-	case !l.shouldPropose():
-	case p.prepared != wire.Ballot{} && p.prepared == l.getAcceptor().Promised:
+	case !l.pollForWork():
+	case p.prepared != wire.Ballot{} && p.prepared == l.advanceAcceptor().Promised:
 		// The acceptors that promised had accepted nothing beyond that earlier index.
 		l.startPhase(p.prepared, l.buildEntry())
 	default:
-		p.lastRound = max(p.lastRound, l.getAcceptor().Promised.Round) + 1
+		p.lastRound = max(p.lastRound, l.advanceAcceptor().Promised.Round) + 1
 		p.highest = wire.AcceptorState{}
 		l.startPhase(wire.Ballot{Round: p.lastRound, Slot: uint8(h.Slot), Incarnation: h.Vector[h.Slot]}, nil)
 	}
 }
 
-func (l *Log) shouldPropose() bool {
+// pollForWork reports whether this node should propose now. It also starts the takeover
+// delay when it first finds work that the preferred proposer knows of too.
+func (l *Log) pollForWork() bool {
 	p := &l.proposer
 	// Only this node knows of its updates and completed barriers.
 	if l.findNewUpdate() != nil || l.hasDueMarker() {
@@ -76,7 +72,7 @@ func (l *Log) shouldPropose() bool {
 	}
 	// Every acceptor knows of new proofs and of a proposal left unfinished.
 	hadWork := p.hasWork
-	p.hasWork = l.getAcceptor().HasValue() || l.proofs.unlogged.Len() > 0
+	p.hasWork = l.advanceAcceptor().HasValue() || l.proofs.unlogged.Len() > 0
 	if !hadWork {
 		p.idleSince = l.host.Now
 	}
@@ -97,7 +93,7 @@ func (l *Log) sendProposal() {
 	l.host.Broadcast(topology.RegistryGroup, l.proposer.tally.GetValid(), l.proposer.request)
 }
 
-func (l *Log) handleVote(from host.Peer, m *wire.Vote) {
+func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 	h, p := l.host, &l.proposer
 	request := p.request
 	if request == nil || m.ID != request.ID || request.Checkpoint.Size != h.Registry.Size() {

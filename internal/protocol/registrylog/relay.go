@@ -7,15 +7,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// maxRelayLag is how many entries a registry owner may lack and still be used as
-// a relay. Mistaking a slow one for a failed one doubles the requester's packets.
-const maxRelayLag = 2
-
-// relayState is a registry owner's part in another owner's barriers. It asks the
-// owners at its own slot and forwards their replies unchanged, so to the
-// requester a slow relay looks like one slow owner in each group.
+// relayState is a registry owner's work as a relay. The registry owner that runs a barrier,
+// the requester, must hear from a majority of every affected group. To share that work, each
+// other registry owner asks the owners at its own slot, and forwards their replies unchanged.
+// To the requester, a slow relay therefore looks like one slow owner in each group.
 //
-// Each Relay gets at most one reply. Confirmations therefore collect for a round
+// Each wire.Relay gets at most one reply. Confirmations therefore collect for a round
 // trip, and the requester receives a few packets instead of one per group.
 type relayState struct {
 	requester   host.Peer
@@ -24,8 +21,8 @@ type relayState struct {
 	confirmations []wire.Confirmation
 }
 
-// canRelay reports whether slot is another registry owner that appears to run.
-// Each one pushes every new entry to all the others.
+// canRelay reports whether the registry owner at slot is another node and appears to run.
+// A running one pushes every new entry to this node, so its known log size stays current.
 func (l *Log) canRelay(slot int) bool {
 	return slot != l.host.Slot && l.gossip.ownerSizes[slot]+maxRelayLag >= l.host.Registry.Size()
 }
@@ -53,7 +50,7 @@ func (l *Log) forwardConfirmations() {
 
 func (l *Log) handleRelayReply(from host.Peer, m *wire.RelayReply) {
 	for _, confirmation := range m.Confirmations {
-		l.countConfirmation(confirmation)
+		l.addConfirmation(confirmation)
 	}
 	if slices.ContainsFunc(l.barriers, func(entry *entryBarriers) bool { return len(entry.waiting) > 0 }) {
 		l.host.Send(from, &wire.Relay{Dependency: l.host.DependOn(0)})

@@ -11,13 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
-const (
-	storeTimeout = 10 * time.Second
-	// MaxWaiters bounds the open syncs, updates and imports together.
-	MaxWaiters = 1024
-	// maxSignedUpdateBytes allows for the envelope and the signature around an update.
-	maxSignedUpdateBytes = registry.MaxUpdateBytes + authority.MaxOverheadBytes
-)
+// maxSignedUpdateBytes allows for the envelope and the signature around an update.
+const maxSignedUpdateBytes = registry.MaxUpdateBytes + authority.MaxOverheadBytes
 
 // waiter is a caller that waits for a condition on the log.
 type waiter struct {

@@ -12,17 +12,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	// A snapshot is due when the entries since the last one have 1/snapshotRatio of
-	// its size. Snapshots therefore cost a constant factor of the log, and a start
-	// replays little. All nodes take them at the same log sizes.
-	snapshotRatio = 4
-	// A node writes one chunk per commit, so that no request waits for a whole snapshot.
-	snapshotChunkBytes = 256 << 10
-)
+// snapshotChunkBytes is what a node writes per commit, so that no request waits for a whole
+// snapshot. The keys of stored chunks depend on it, so it is part of the disk format.
+const snapshotChunkBytes = 256 << 10
 
-// A snapshot is stored as a header at round 0, and as chunks in one of two slots.
-// The header is written last, so a crash leaves the snapshot in the other slot intact.
+// A snapshot is stored as a header at round 0, and as chunks in one of two key ranges, its area.
+// The header is written last, so a crash leaves the snapshot in the other area intact.
 var snapshotHeaderKey = storage.Key{Space: host.SpaceSnapshot}
 
 // SnapshotHeader describes a stored snapshot of the registry. The zero value means none.
@@ -31,7 +26,7 @@ type SnapshotHeader struct {
 	ByteCount  int
 	// Digest is the SHA-256 of the snapshot.
 	Digest [sha256.Size]byte
-	slot   uint8
+	area   uint8
 }
 
 // Code implements codec.Value.
@@ -39,11 +34,11 @@ func (s *SnapshotHeader) Code(c *codec.Coder) {
 	s.Checkpoint.Code(c)
 	codec.Uint(c, &s.ByteCount)
 	c.Array(s.Digest[:])
-	codec.Uint(c, &s.slot)
+	codec.Uint(c, &s.area)
 }
 
 func (s *SnapshotHeader) getChunkKey(offset int) storage.Key {
-	return storage.Key{Space: host.SpaceSnapshot, Round: uint64(s.slot+1)<<32 | uint64(offset/snapshotChunkBytes)}
+	return storage.Key{Space: host.SpaceSnapshot, Round: uint64(s.area+1)<<32 | uint64(offset/snapshotChunkBytes)}
 }
 
 // Read returns the snapshot from offset on, up to the end of the chunk that reaches
@@ -148,7 +143,7 @@ func (l *Log) saveSnapshot() {
 	if s.unsaved == nil || h.GetDurableEnd() < s.chunkEnd {
 		return
 	}
-	header := SnapshotHeader{Checkpoint: s.unsavedCheckpoint, ByteCount: len(s.unsaved), slot: 1 - s.saved.slot}
+	header := SnapshotHeader{Checkpoint: s.unsavedCheckpoint, ByteCount: len(s.unsaved), area: 1 - s.saved.area}
 	end := min(s.writtenByteCount+snapshotChunkBytes, len(s.unsaved))
 	chunk := s.unsaved[s.writtenByteCount:end]
 	h.PutUnreported(header.getChunkKey(s.writtenByteCount), 0, rawValue(chunk))

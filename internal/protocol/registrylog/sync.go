@@ -10,15 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-const (
-	syncTimeout = time.Second
-	// Rounds start once per syncInterval on average, in bursts of maxSyncBurst.
-	// That bounds the load that requests for unregistered committees can put on
-	// the registry group, and does not delay the pages of one listing.
-	syncInterval = 50 * time.Millisecond
-	maxSyncBurst = 32
-)
-
 // syncState coalesces majority reads of the log's size into numbered rounds.
 type syncState struct {
 	requestedRound, startedRound, finishedRound uint64
@@ -92,7 +83,7 @@ func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
 	h := l.host
 	if l.isAcceptor() {
 		h.SendWhenDurable(from, &wire.SyncReply{
-			Dependency: h.DependOn(h.Registry.Size()), ID: m.ID, Vector: *h.Vector, HasValue: l.getAcceptor().HasValue(),
+			Dependency: h.DependOn(h.Registry.Size()), ID: m.ID, Vector: *h.Vector, HasValue: l.advanceAcceptor().HasValue(),
 			RestoreID: *h.RestoreID,
 		})
 	}

@@ -4,23 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
-	"github.com/wilhaven/qcmesh/internal/base/reuse"
 	"github.com/wilhaven/qcmesh/internal/model/record"
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
-)
-
-const (
-	// antiEntropyDelay lets merges in flight arrive before records are compared.
-	antiEntropyDelay = 100 * time.Millisecond
-	// A peer reads one fetch while the previous one crosses the network.
-	maxOpenFetches   = 2
-	prefetchDistance = 8
-	// Keys that another copy fetches are postponed in runs, of this fraction of a fetch.
-	postponedRunsPerFetch = 16
 )
 
 // source is the progress of a copy from one peer's log. Recovery and
@@ -33,9 +20,9 @@ const (
 type source struct {
 	isCopying bool
 	startTime time.Time
-	// scanned becomes the stored cursor only on reaching target. Before that it
-	// may have passed a record whose replacement lies ahead, which the peer
-	// could lose by a rollback.
+	// scanned is the position up to which the peer's log is joined. It is saved as the
+	// cursor only on reaching target. A scan skips a record that has a later version, so
+	// an earlier cursor would miss that record if a rollback took the later version.
 	scanned, target wire.Cursor
 	// unchecked are the summaries between scanned and next that have been
 	// neither matched nor requested, in log order.
@@ -51,7 +38,7 @@ type source struct {
 	// The next scan runs while the previous one's records are fetched.
 	scan    copyRequest
 	fetches [maxOpenFetches]copyRequest
-	pacer   pacer
+	window  copyWindow
 }
 
 // updateScanned moves scanned to the first record that may not be joined yet.
@@ -79,12 +66,6 @@ type copyRequest struct {
 	// keys are those of a fetch, which other copies do not request meanwhile.
 	keys map[keyHash]struct{}
 }
-
-// keyHash stands for a key in a map, where it is several times faster. A collision
-// only postpones a comparison.
-type keyHash uint64
-
-func hashKey(key storage.Key) keyHash { return keyHash(key.Round ^ uint64(key.Space)<<32) }
 
 func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
 	cursor := r.state.Cursors[slot]
@@ -140,9 +121,9 @@ func (r *Replica) advanceFetch(slot int, s *source, request *copyRequest) {
 // advanceScan requests more summaries, or ends the copy once all are joined.
 func (r *Replica) advanceScan(slot int, s *source) {
 	switch {
-	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= s.pacer.getScanCount():
+	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= s.window.getScanCount():
 	case s.next.Boot != s.target.Boot || s.next.Position < s.target.Position:
-		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.pacer.getScanCount())}
+		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.window.getScanCount())}
 		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: r.host.Now}
 		r.sendCopyRequest(slot, &s.scan)
 	case !s.hasOpenFetch() && len(s.unchecked) == 0:
@@ -151,55 +132,9 @@ func (r *Replica) advanceScan(slot int, s *source) {
 	}
 }
 
-func (r *Replica) isFetching(key storage.Key) bool {
-	for slot := range r.host.Layout.Replicas {
-		for index := range maxOpenFetches {
-			if _, found := r.sources[slot].fetches[index].keys[hashKey(key)]; found {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// takeDifferingSummaries consumes s.unchecked until it has a full fetch. A key
-// that another copy is fetching stays there, to be compared after that fetch.
-func (r *Replica) takeDifferingSummaries(s *source) []storage.Summary {
-	limit := s.pacer.getFetchCount()
-	if r.host.Active {
-		limit = minFetchCount // requests wait while a fetch is joined
-	}
-	var differing []storage.Summary
-	kept, rest := s.unchecked[:0], s.unchecked
-	for len(rest) > 0 && len(differing) < limit {
-		r.host.Store.Prefetch(rest[min(prefetchDistance, len(rest)-1)].Key)
-		count := 1
-		switch {
-		case !r.needsRecord(rest[0]):
-		case r.isFetching(rest[0].Key):
-			// The logs have a similar order, so that fetch probably has the next keys too.
-			count = min(limit/postponedRunsPerFetch, len(rest))
-			kept = append(kept, rest[:count]...)
-		default:
-			differing = append(differing, rest[0])
-		}
-		rest = rest[count:]
-	}
-	s.unchecked = append(kept, rest...)
-	return differing
-}
-
-// needsRecord repeats the comparison of removeStored for what was stored since.
-func (r *Replica) needsRecord(summary storage.Summary) bool {
-	if epoch := r.host.FindEpoch(summary.Key); epoch != nil && epoch.IsPruned(summary.Key.Round) {
-		return false
-	}
-	return !r.host.Store.HasStoredRecently(summary.Key, summary.Fingerprint)
-}
-
 func (r *Replica) sendCopyRequest(slot int, request *copyRequest) {
 	h := r.host
-	request.resendAt = h.Now.Add(r.sources[slot].pacer.getResendInterval())
+	request.resendAt = h.Now.Add(r.sources[slot].window.getResendInterval())
 	h.Send(h.GetOwner(h.Group, slot), request.message)
 }
 
@@ -225,49 +160,9 @@ func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now 
 		return false
 	}
 	request.message, request.keys = nil, nil
-	s.pacer.observeReply(now.Sub(request.sentAt))
+	s.window.observeReply(now.Sub(request.sentAt))
 	s.target.Position = max(s.target.Position, header.RelocationEnd)
 	return true
-}
-
-// handleScanReply drops the summaries that match a stored record. It does so off
-// the event loop, because looking up an old key reads the disk. Records only
-// grow, so a match stays joined.
-func (r *Replica) handleScanReply(slot int, m *wire.ScanReply) {
-	h, s := r.host, &r.sources[slot]
-	if !s.acceptReply(&s.scan, &m.CopyHeader, h.Now) {
-		return
-	}
-	s.isComparing = true
-	reply, isActive, policy := *m, h.Active, r.getCopyPacing()
-	reply.Summaries, s.spare = append(reuse.Trim(s.spare[:0], len(m.Summaries)), m.Summaries...), nil
-	h.Environment.Offload(host.WorkCopy, func() {
-		reply.Summaries = removeStored(h.Store, policy.StartJob(), reply.Summaries, isActive)
-	}, func() {
-		if s.scan.id == reply.ID {
-			s.isComparing, s.isBlocked, s.spare = false, false, reply.Summaries
-			s.unchecked = append(s.unchecked, reply.Summaries...)
-			s.next = wire.Cursor{Boot: s.target.Boot, Position: reply.Next}
-		}
-	})
-}
-
-// removeStored filters summaries in place. If warmsCache is set, it also reads the
-// records that differ, so that their join will not wait for the disk.
-func removeStored(store host.Store, job *pacing.Pacer, summaries []storage.Summary, warmsCache bool) []storage.Summary {
-	differing := summaries[:0]
-	for index, summary := range summaries {
-		store.Prefetch(summaries[min(index+prefetchDistance, len(summaries)-1)].Key)
-		job.CountStep()
-		// After an error, the join repeats the lookup and reports it.
-		if isStored, err := store.HasStored(summary.Key, summary.Fingerprint); err != nil || !isStored {
-			differing = append(differing, summary)
-			if warmsCache {
-				_, _ = store.GetCopy(summary.Key)
-			}
-		}
-	}
-	return differing
 }
 
 func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {

@@ -9,10 +9,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// handleSuperseded stops this process on an active peer's message. The disk stays
-// usable. A restart can fence the other copy only if W peers reach this one at the
-// node's address, and then they do not reach the other, so two copies
-// cannot alternate.
+// handleSuperseded stops this process when an active peer reports that it is fenced. If the
+// peer is recovering, its disk is unchecked, so this node only recovers again.
+//
+// A stopped process leaves its disk usable. Its restart can fence the other copy only if a
+// majority of the peers reaches it at the node's address. Those peers then cannot reach the
+// other copy, so two copies cannot keep superseding each other.
 func (r *Replica) handleSuperseded(from host.Peer, m *wire.Superseded) {
 	switch h := r.host; {
 	case !h.Active || m.Vector[h.Slot] <= h.Vector[h.Slot]:

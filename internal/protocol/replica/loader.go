@@ -9,13 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	// Beyond maxQueuedLoads, a request that needs the disk is dropped.
-	maxQueuedLoads   = 8192
-	maxLoadBatchSize = 16
-	maxLoadWorkers   = 16
-)
-
 // loader reads records off the event loop, so that a request for an old key
 // never delays the new keys by a disk read.
 type loader struct {

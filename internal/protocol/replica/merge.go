@@ -19,8 +19,9 @@ import (
 func (r *Replica) saveRecord(epoch *registry.Epoch, key storage.Key, stored *record.Record, changed bool) []record.StatementSet {
 	conflicts := stored.CopyStatements(stored.GetConflicting() &^ epoch.Accused)
 	if len(conflicts) > 0 {
-		// The proofs go first, so that no crash leaves a conflict slot without
-		// one. That invalidates the store's buffer.
+		// The proofs are written before the record, so that no crash leaves a conflict without
+		// its proof. That write reuses the store's buffer, which stored aliases, so stored
+		// gets its own copy first.
 		stored.Sets = stored.CopyStatements(bitset.Every)
 		r.log.SubmitConflicts(epoch, key.Round, stored)
 	}
@@ -118,7 +119,8 @@ func (r *Replica) joinMerge(epoch *registry.Epoch, m *wire.Merge, stored *record
 	unlogged := r.log.GetUnlogged(epoch)
 	reply.Proofs = r.log.ListMemberProofs(epoch, unlogged&m.Statements.Members&^m.Unlogged)
 
-	// A coordinator that lacks an entry about this epoch will merge again.
+	// The owner endorses only if the sender knew every registry entry about this epoch that
+	// the owner has. A coordinator that was behind pulls them, and merges again.
 	reply.Endorsed = m.Checkpoint.Size == epoch.Version && verdict.Evaluate(&verdict.Facts{
 		Epoch:       epoch,
 		Relations:   r.host.Registry.Resolve(epoch),
@@ -166,8 +168,8 @@ func (r *Replica) handleRead(from host.Peer, m *wire.Read) {
 func (r *Replica) joinCopiedRecord(key storage.Key, copied *record.Record) {
 	switch epoch, stored := r.host.FindEpoch(key), r.loadRecord(key); {
 	case epoch == nil:
-		// Corruption took the epoch from the peer's registry log. The cursor will
-		// pass this record, so no later copy would bring it.
+		// Corruption has erased the epoch from the peer's registry log. The record is kept
+		// anyway, because the cursor will pass it and no later copy would bring it.
 		if stored.Join(copied) {
 			r.host.Put(key, stored.ComputeFingerprint(&r.fingerprintKey), stored)
 		}

@@ -1,13 +1,16 @@
-// Package replica is a verifier's role as one owner of its group's keys: it
-// merges statements (merge.go, loader.go), recovers on every start
-// (recovery.go), copies records from its peers (copier.go, source.go), and
-// detects rollbacks: through witnesses (witness.go, witnessquery.go), through its
-// anchor (anchor.go), and of its own memory (resume.go).
+// Package replica is a verifier's role as one owner of its group's keys. It has four jobs:
+//
+//   - Join a certificate's statements into the stored record, for a vote or for a
+//     coordinator (merge.go, loader.go).
+//   - Recover on every start (recovery.go, peerset.go, reserve.go, restore.go), and stop a
+//     process that is not the node's current one (fenced.go, stray.go, adoption.go).
+//   - Copy records from its peers, in recovery and as anti-entropy (copier.go, source.go).
+//   - Detect rollbacks: through witnesses (witness.go, witnessquery.go), through its
+//     anchor (anchor.go), and of its own memory (resume.go).
 package replica
 
 import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -16,14 +19,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// maxBootCount bounds the history of starts. A peer whose cursor names an older
-// start compares the whole log again.
-const maxBootCount = 32
-
 var stateKey = storage.Key{Space: host.SpaceReplica}
 
-// state is a replica's stored metadata. It shares the log with the records, so
-// an old disk has cursors that are equally old.
+// state is a replica's stored metadata. It is in the same write-ahead log as the records,
+// so a rollback of the disk also rolls back the cursors, and the lost records are copied again.
 type state struct {
 	wire.GroupState
 	// Progress is the last incarnation that was active on this disk and, while
@@ -87,7 +86,8 @@ func New(h *host.Host, log *registrylog.Log, fingerprintKey record.FingerprintKe
 		s.Recovering, s.Progress.Position = true, start
 	}
 	if h.Store.GetOrigin() != storage.OriginFormatted {
-		// Records may be missing anywhere, so no cursor into or out of this log holds.
+		// The store is new or salvaged, so records may be missing anywhere. Neither this
+		// node's cursors into its peers' logs nor their cursors into this log remain valid.
 		s.KnownStale, s.Boots = true, nil
 		clear(s.Cursors[:])
 	}
@@ -176,31 +176,5 @@ func (r *Replica) Tick() {
 	r.probeOwnAddress()
 }
 
-// IsBusy reports whether a short timeout is running.
+// IsBusy reports whether a recovery is running, whose resends need frequent ticks.
 func (r *Replica) IsBusy() bool { return r.state.Recovering }
-
-// Status describes a replica to operators.
-type Status struct {
-	// WaitingFor is empty if the node is serving.
-	WaitingFor string
-	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish.
-	NeedsRestore bool
-	Incarnation  quorum.Incarnation
-	Boot         wire.BootID
-	KnownStale   bool
-	RestoreID    uint64
-}
-
-// GetStatus returns the replica's current status.
-func (r *Replica) GetStatus() Status {
-	status := Status{Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.state.KnownStale, RestoreID: r.state.RestoreID}
-	switch {
-	case r.log.GetSplitView() != nil:
-		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()
-	case r.state.Recovering:
-		status.WaitingFor, status.NeedsRestore = r.describeRecovery()
-	case r.isRestoreUnsealed():
-		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
-	}
-	return status
-}

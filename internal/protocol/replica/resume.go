@@ -10,9 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// reconnectionQueryTimeout covers links to witnesses that are broken but not yet closed.
-const reconnectionQueryTimeout = time.Second
-
 // resumeDetector finds out that this process was resumed from a memory snapshot. Such
 // a process runs no recovery, so it would vote without what it acknowledged after the
 // snapshot. Three things outlast a snapshot: the machine's generation, an anchor on
@@ -48,27 +45,31 @@ func (r *Replica) CheckMachine() {
 	}
 }
 
-// HandleConnection must be called before the first message on a new connection. A
-// resumed process has lost its connections, so each end may be one.
+// HandleConnection must be called before the first message on a new connection. A resumed
+// process has lost its connections, so either end of a new one may have been resumed. This
+// node therefore tells the peer what it has observed, and asks its own witnesses.
 func (r *Replica) HandleConnection(peer host.Peer) {
 	h := r.host
 	if r.findObservation(peer.Node) >= 0 {
 		r.sendObservations(peer, 0)
 	}
-	// The pause between two queries lets reports out while a peer reconnects without end.
+	// A query suspends this node's reports. The pause between two queries lets reports
+	// through while a peer keeps reconnecting.
 	if d := &r.resume; h.Active && h.Layout.Group(peer.Node) == h.Group && h.IsDue(d.reconnectionDeadline.Add(reconnectionQueryTimeout)) {
 		d.reconnection, d.reconnectionDeadline = openQuery{id: h.NewRequestID()}, h.Now.Add(reconnectionQueryTimeout)
 		r.sendResumeQueries()
 	}
 }
 
-// isAwaitingWitnesses delays reports: a new one could exceed the report that reveals a snapshot.
+// isAwaitingWitnesses reports whether this node's reports must wait for the answers of its
+// witnesses. A new report could overwrite the higher one that reveals a memory snapshot.
 func (r *Replica) isAwaitingWitnesses() bool {
 	d := &r.resume
 	return !r.host.IsDue(d.reconnectionDeadline) && d.reconnection.answered.Count() < r.host.Layout.Majority()
 }
 
-// sendResumeQueries runs once per report interval.
+// sendResumeQueries repeats the open queries that can reveal a memory snapshot. It runs
+// once per reportInterval.
 func (r *Replica) sendResumeQueries() {
 	h, d := r.host, &r.resume
 	if !h.Active {
@@ -88,8 +89,9 @@ func (r *Replica) sendResumeQueries() {
 	}
 }
 
-// isAwaitingPeerReports keeps a stale node from recovering before its witnesses could
-// show that its active peers were resumed with it. Witnesses that are down delay it only briefly.
+// isAwaitingPeerReports reports whether a stale node must still wait for its witnesses
+// before it recovers. Its active peers may have been resumed together with it, which only
+// the witnesses can show. Witnesses that are down delay it until peerReportsDeadline.
 func (r *Replica) isAwaitingPeerReports() bool {
 	_, _, lacksWitnesses := r.findMissingWitnesses()
 	return r.state.KnownStale && lacksWitnesses && !r.host.IsDue(r.recovery.peerReportsDeadline)
@@ -114,8 +116,9 @@ func (r *Replica) sendObservationsToPeers() {
 	}
 }
 
-// checkObservedProgress compares the highest report that others have from this active node,
-// after the join of m, with the highest that it remembers. A delayed m gives no false alarm.
+// checkObservedProgress stops this active node if another node has a report from it that
+// is higher than any it remembers sending. The caller has joined m into the observations.
+// A delayed m has only lower reports, so it cannot cause a false alarm.
 func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	h := r.host
 	if query := &r.resume.reconnection; m.ID == query.id {
@@ -131,9 +134,11 @@ func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	}
 }
 
-// confirmLostSuccessor reports whether the group has forgotten successor too. Otherwise
-// successor is another copy of this node, which a restart of this one would supersede.
-// W peers hold such a copy's fence, so any W - 1 peers include one of them.
+// confirmLostSuccessor counts m, and reports whether the group has forgotten successor, a
+// reported incarnation of this node that is above its own. In that case the whole group was
+// resumed. Otherwise successor is another running copy of this node, which a restart of this
+// one would supersede. A majority of the owners has fenced this node for such a copy, so
+// any Majority() - 1 peers include one that shows the fence.
 func (r *Replica) confirmLostSuccessor(successor quorum.Incarnation, from host.Peer, m *wire.WitnessReply) bool {
 	h, d := r.host, &r.resume
 	if successor > d.successor {

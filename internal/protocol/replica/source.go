@@ -12,9 +12,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// scanStepCount is the number of records that a scan reads without a pause.
-const scanStepCount = 256
-
 // resolveCursor returns the position up to which this log equals the log that a
 // peer read to obtain cursor.
 func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {

@@ -8,10 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// addressProbeInterval exceeds a normal recovery, which then opens no connection
-// to its own address.
-const addressProbeInterval = time.Second
-
 // addressCheck detects that this process is a stray copy: one that does not
 // listen at its node's address in the address book.
 //

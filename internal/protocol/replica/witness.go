@@ -11,22 +11,16 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const (
-	// reportInterval bounds the rollback that witnesses can miss.
-	reportInterval = 250 * time.Millisecond
-	// An unchanged report is repeated to one peer and one witness at a time.
-	repeatInterval = time.Second
-)
-
-// reporter sends this node's progress to its peers and to its witnesses, the
-// owners of the next group that is not retired. Witnesses remember it when the whole group is
-// restored from a backup; peers also use it to start anti-entropy.
+// reporter sends this node's progress to its peers and to its witnesses, which are the
+// owners of the next group that is not retired. Witnesses still have a report after this
+// whole group is restored from a backup. Peers also use it to start anti-entropy.
 type reporter struct {
 	reportedEnd storage.Position
 	// witnessGroup received the last report.
 	witnessGroup           topology.GroupID
 	nextReport, nextRepeat time.Time
-	turn                   int
+	// reportCount selects the recipients of each report, in round robin.
+	reportCount int
 }
 
 func (r *Replica) getWitnessGroup() (group topology.GroupID, exists bool) {
@@ -59,10 +53,10 @@ func (r *Replica) sendReports() {
 	}
 	reporter.reportedEnd, reporter.nextRepeat = h.GetProgressEnd(), h.Now.Add(repeatInterval)
 	reporter.witnessGroup = witnessGroup
-	reporter.turn++
+	reporter.reportCount++
 	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.boot, Position: reporter.reportedEnd}}
-	// Recipients are chosen round-robin. A cold start queries a majority of the witnesses,
-	// so a majority must get each change; without witnesses every peer does.
+	// A cold start queries a majority of the witnesses, so each changed report goes to a
+	// majority of them. In a mesh of one group, which has no witnesses, it goes to every peer.
 	replicas, peerCount, witnessCount := h.Layout.Replicas, 1, 1
 	switch {
 	case !hasWitnesses && hasChanged:
@@ -73,10 +67,10 @@ func (r *Replica) sendReports() {
 		witnessCount = h.Layout.Majority()
 	}
 	for offset := range min(peerCount, replicas-1) {
-		h.SendWhenDurable(h.GetOwner(h.Group, (h.Slot+1+(reporter.turn+offset)%(replicas-1))%replicas), report)
+		h.SendWhenDurable(h.GetOwner(h.Group, (h.Slot+1+(reporter.reportCount+offset)%(replicas-1))%replicas), report)
 	}
 	for offset := range witnessCount {
-		h.SendWhenDurable(h.GetOwner(witnessGroup, (reporter.turn+replicas-offset)%replicas), report)
+		h.SendWhenDurable(h.GetOwner(witnessGroup, (reporter.reportCount+replicas-offset)%replicas), report)
 	}
 }
 

@@ -10,11 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// addedGroupTimeout is how long a cold start waits for a next group that is in the
-// address book but not in the registry log. That group may never have run, or this
-// disk may be older than its activation.
-const addedGroupTimeout = time.Second
-
 // witnessAnswers is what one recovery attempt has heard from witnesses. The last group
 // reports to group 0 until another group is activated, so two groups may have reports.
 // The address book has those of retired witnesses.
@@ -47,7 +42,8 @@ func (r *Replica) findMissingWitnesses() (group topology.GroupID, answered quoru
 	next, majority := w.next, h.Layout.Majority()
 	isNextActive := int(next) < max(h.GetGroupCount(), w.groupCount)
 	isNextAdded := int(h.Layout.Owner(next, 0)) < len(r.log.GetAddressBook().Nodes)
-	// An owner's report to the next group is later than all of its reports to group 0.
+	// An owner's report to the next group is later than all of its reports to group 0. Once
+	// the next group has one from every owner, group 0 has nothing newer and is not needed.
 	hasLeftFirst := isNextActive && w.reportedToNext.Count() == h.Layout.Replicas
 	wasLastGroup := h.Group != 0 && int(next) >= h.Genesis.GroupCount
 	switch {
@@ -99,11 +95,11 @@ func (r *Replica) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
 	if r.host.Active {
 		r.checkObservedProgress(from, m)
 	} else if r.state.Recovering && m.ID == r.recovery.id {
-		r.countWitness(from, m)
+		r.recordWitnessAnswer(from, m)
 	}
 }
 
-func (r *Replica) countWitness(from host.Peer, m *wire.WitnessReply) {
+func (r *Replica) recordWitnessAnswer(from host.Peer, m *wire.WitnessReply) {
 	r.recovery.witnesses = r.getWitnessAnswers()
 	layout, w := r.host.Layout, &r.recovery.witnesses
 	w.groupCount = max(w.groupCount, int(m.GroupCount))

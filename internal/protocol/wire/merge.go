@@ -63,7 +63,7 @@ type MergeReply struct {
 	Vector      quorum.Vector
 	// Endorsed also implies a mark for the merged digest.
 	Endorsed bool
-	// Conflicts prove each conflict slot whose member has no logged evidence.
+	// Conflicts has both statements of each member in conflict who has no logged evidence.
 	Conflicts []record.StatementSet
 	// Marks are the marked digests, except the one that Endorsed implies.
 	Marks []certificate.Digest

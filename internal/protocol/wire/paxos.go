@@ -65,17 +65,17 @@ func (m *Proposal) Code(c *codec.Coder) {
 	c.Bytes(&m.Value)
 }
 
-// Vote is an acceptor's state after a Proposal, which it granted if
+// ProposalReply is an acceptor's state after a Proposal, which it granted if
 // State.Promised is the proposal's ballot. Phase 2 omits State.Value.
-type Vote struct {
+type ProposalReply struct {
 	ID     RequestID
 	Vector quorum.Vector
 	State  AcceptorState
 }
 
-func (*Vote) Kind() Kind { return kindVote }
+func (*ProposalReply) Kind() Kind { return kindProposalReply }
 
-func (m *Vote) Code(c *codec.Coder) {
+func (m *ProposalReply) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	m.Vector.Code(c)
 	m.State.Code(c)

@@ -49,7 +49,7 @@ const (
 	kindProofs
 	kindAddressBook
 	kindProposal
-	kindVote
+	kindProposalReply
 	kindSync
 	kindSyncReply
 	kindBarrier
@@ -62,38 +62,38 @@ const (
 )
 
 var constructors = [...]func() Message{
-	kindMerge:        construct[Merge],
-	kindMergeReply:   construct[MergeReply],
-	kindRead:         construct[Read],
-	kindReadReply:    construct[ReadReply],
-	kindReserve:      construct[Reserve],
-	kindReserveReply: construct[ReserveReply],
-	kindFence:        construct[Fence],
-	kindFenceReply:   construct[FenceReply],
-	kindWitnessQuery: construct[WitnessQuery],
-	kindWitnessReply: construct[WitnessReply],
-	kindReport:       construct[Report],
-	kindSuperseded:   construct[Superseded],
-	kindScan:         construct[Scan],
-	kindScanReply:    construct[ScanReply],
-	kindFetch:        construct[Fetch],
-	kindFetchReply:   construct[FetchReply],
-	kindGossip:       construct[Gossip],
-	kindLogPull:      construct[LogPull],
-	kindLogEntries:   construct[LogEntries],
-	kindProofs:       construct[Proofs],
-	kindAddressBook:  construct[AddressBook],
-	kindProposal:     construct[Proposal],
-	kindVote:         construct[Vote],
-	kindSync:         construct[Sync],
-	kindSyncReply:    construct[SyncReply],
-	kindBarrier:      construct[Barrier],
-	kindBarrierReply: construct[BarrierReply],
-	kindRelay:        construct[Relay],
-	kindRelayReply:   construct[RelayReply],
-	kindFork:         construct[Fork],
-	kindAddressProbe: construct[AddressProbe],
-	kindAddressInUse: construct[AddressInUse],
+	kindMerge:         construct[Merge],
+	kindMergeReply:    construct[MergeReply],
+	kindRead:          construct[Read],
+	kindReadReply:     construct[ReadReply],
+	kindReserve:       construct[Reserve],
+	kindReserveReply:  construct[ReserveReply],
+	kindFence:         construct[Fence],
+	kindFenceReply:    construct[FenceReply],
+	kindWitnessQuery:  construct[WitnessQuery],
+	kindWitnessReply:  construct[WitnessReply],
+	kindReport:        construct[Report],
+	kindSuperseded:    construct[Superseded],
+	kindScan:          construct[Scan],
+	kindScanReply:     construct[ScanReply],
+	kindFetch:         construct[Fetch],
+	kindFetchReply:    construct[FetchReply],
+	kindGossip:        construct[Gossip],
+	kindLogPull:       construct[LogPull],
+	kindLogEntries:    construct[LogEntries],
+	kindProofs:        construct[Proofs],
+	kindAddressBook:   construct[AddressBook],
+	kindProposal:      construct[Proposal],
+	kindProposalReply: construct[ProposalReply],
+	kindSync:          construct[Sync],
+	kindSyncReply:     construct[SyncReply],
+	kindBarrier:       construct[Barrier],
+	kindBarrierReply:  construct[BarrierReply],
+	kindRelay:         construct[Relay],
+	kindRelayReply:    construct[RelayReply],
+	kindFork:          construct[Fork],
+	kindAddressProbe:  construct[AddressProbe],
+	kindAddressInUse:  construct[AddressInUse],
 }
 
 func construct[T any, P interface {

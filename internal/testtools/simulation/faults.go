@@ -47,7 +47,7 @@ var faultKinds = []func(*faultGenerator, *process){
 
 // triggerMessages are the messages after which a fault is most dangerous.
 var triggerMessages = []wire.Message{
-	new(wire.Merge), new(wire.MergeReply), new(wire.Proposal), new(wire.Vote), new(wire.BarrierReply), new(wire.LogEntries),
+	new(wire.Merge), new(wire.MergeReply), new(wire.Proposal), new(wire.ProposalReply), new(wire.BarrierReply), new(wire.LogEntries),
 	new(wire.ReserveReply), new(wire.Fence), new(wire.FenceReply), new(wire.ScanReply),
 }
 
@@ -248,7 +248,7 @@ func (g *faultGenerator) filterLinks(*process) {
 	kinds := drawElement(g.random,
 		g.random.Uint64()&g.random.Uint64()&g.random.Uint64(),
 		buildKindMask(new(wire.Merge), new(wire.MergeReply), new(wire.Report)),
-		buildKindMask(new(wire.Proposal), new(wire.Vote)),
+		buildKindMask(new(wire.Proposal), new(wire.ProposalReply)),
 		buildKindMask(new(wire.Reserve), new(wire.Fence)),
 		buildKindMask(new(wire.LogEntries)),
 	)

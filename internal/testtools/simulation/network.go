@@ -148,7 +148,7 @@ func (n *network) observeDelivery(p *packet, receiver *process) {
 		m.markIf(obsoleteFence, !p.from.isRunning())
 	case *wire.FenceReply:
 		m.markIf(copiedVote, message.Acceptor.HasValue())
-	case *wire.Vote:
+	case *wire.ProposalReply:
 		m.markIf(preemptedProposer, int(message.State.Promised.Slot) != receiver.verifier.Slot)
 	case *wire.ScanReply:
 		m.markIf(copyAfterRelocation, message.RelocationEnd > message.Next)
@@ -163,7 +163,7 @@ func findAcknowledgementVector(message wire.Message) *quorum.Vector {
 		return &reply.Vector
 	case *wire.ReadReply:
 		return &reply.Vector
-	case *wire.Vote:
+	case *wire.ProposalReply:
 		return &reply.Vector
 	case *wire.SyncReply:
 		return &reply.Vector

@@ -84,8 +84,8 @@ func TestPreemptedBallotProposesNoSecondValue(t *testing.T) {
 		// A and B accept A's value. C, which has promised its own ballot, rejects it.
 		s.dropPackets(hasType[*wire.Proposal], matchSender(b, c))
 		s.proposeValue(c.getProcess(), "second")
-		voteOfB := s.dropPackets(hasType[*wire.Vote], matchSender(b))
-		rejection := s.holdPackets(hasType[*wire.Vote], matchSender(c))
+		voteOfB := s.dropPackets(hasType[*wire.ProposalReply], matchSender(b))
+		rejection := s.holdPackets(hasType[*wire.ProposalReply], matchSender(c))
 		s.proposeValue(a.getProcess(), "first")
 		// These proofs change the entry that A would build.
 		a.getProcess().submit(certificateY)

@@ -32,7 +32,7 @@ func TestRecoveryKeepsValueAcceptedBelowHighestPromise(t *testing.T) {
 		s.dropPackets(hasType[*wire.Proposal], matchSender(c))
 		s.dropPackets(hasType[*wire.LogEntries])
 		// A and B accept a value, and C promises a higher ballot to itself.
-		finalVote := s.holdPackets(hasType[*wire.Vote], func(p *packet) bool { return p.message.(*wire.Vote).State.HasValue() })
+		finalVote := s.holdPackets(hasType[*wire.ProposalReply], func(p *packet) bool { return p.message.(*wire.ProposalReply).State.HasValue() })
 		s.proposeValue(a.getProcess(), "first")
 		s.proposeValue(c.getProcess(), "second")
 
@@ -52,7 +52,7 @@ func TestTwoCopiesOfProposerUseDifferentBallots(t *testing.T) {
 		phase2 := s.holdPackets(isPhase2)
 		s.proposeValue(first, "first")
 		s.proposeValue(second, "second")
-		votes := s.holdPackets(hasType[*wire.Vote])
+		votes := s.holdPackets(hasType[*wire.ProposalReply])
 		s.releasePackets(phase2)
 		s.releasePackets(votes)
 	})
@@ -66,7 +66,7 @@ func TestCopiedVoteDoesNotCountBelowPromise(t *testing.T) {
 		// Only A accepts its value. B then promises C's higher ballot, and copies the value.
 		phase2OfA := s.holdPackets(isPhase2, matchSender(a))
 		s.proposeValue(a.getProcess(), "first")
-		promiseToC := s.holdPackets(hasType[*wire.Vote], matchReceiver(c))
+		promiseToC := s.holdPackets(hasType[*wire.ProposalReply], matchReceiver(c))
 		s.proposeValue(c.getProcess(), "second")
 		laterPhase1 := s.dropPackets(hasType[*wire.Proposal], matchSender(c))
 		b.restartProcess()

@@ -20,10 +20,10 @@ var mutants = []mutant{
 		{"model/quorum/quorum.go", "t.incarnations[slot] >= t.fenced[slot]", "true"},
 	}},
 	{"acceptor states joined by highest promise", []edit{
-		{"protocol/replica/recovery.go", "r.log.JoinAcceptorState(&m.Acceptor)", "r.log.AdoptHighestPromise(&m.Acceptor)"},
+		{"protocol/replica/reserve.go", "r.log.JoinAcceptorState(&m.Acceptor)", "r.log.AdoptHighestPromise(&m.Acceptor)"},
 		{"protocol/registrylog/acceptor.go", "func (l *Log) handleProposal(", `
 func (l *Log) AdoptHighestPromise(other *wire.AcceptorState) {
-	if state := l.getAcceptor(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {
+	if state := l.advanceAcceptor(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {
 		*state = *other
 		l.host.Put(acceptorKey, 0, state)
 	}
@@ -42,7 +42,7 @@ func (l *Log) handleProposal(`},
 	}},
 	{"a promise that covers one entry only", []edit{
 		{"protocol/registrylog/acceptor.go", ", Promised: l.acceptor.Promised", ""},
-		{"protocol/registrylog/proposer.go", "p.prepared == l.getAcceptor().Promised", "!p.prepared.IsBefore(l.getAcceptor().Promised)"},
+		{"protocol/registrylog/proposer.go", "p.prepared == l.advanceAcceptor().Promised", "!p.prepared.IsBefore(l.advanceAcceptor().Promised)"},
 	}},
 	{"recovery that ignores the promise of a shorter log", []edit{
 		{"protocol/registrylog/acceptor.go", "if promised.IsBefore(", "if other.Index == state.Index && promised.IsBefore("},
@@ -51,7 +51,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/registrylog/proposer.go", "p.prepared = wire.Ballot{}", ""},
 	}},
 	{"no check that a peer's incarnation is unchanged since the reservation", []edit{
-		{"protocol/replica/recovery.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
+		{"protocol/replica/reserve.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
 	}},
 	{"no barrier", []edit{
 		{"protocol/registrylog/barrier.go", "range pending.Groups", "range pending.Groups[:0]"},
@@ -73,7 +73,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/replica/merge.go", " || to != run.to", ""},
 	}},
 	{"fencing at the reservation", []edit{
-		{"protocol/replica/recovery.go", "r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)",
+		{"protocol/replica/reserve.go", "r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)",
 			"r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation); r.raiseIncarnation(&r.state.Fenced[slot], m.Incarnation)"},
 	}},
 	{"a refusal on conflicts that a minority holds", []edit{
@@ -89,13 +89,13 @@ func (l *Log) handleProposal(`},
 		{"protocol/replica/copier.go", "max(s.target.Position, header.RelocationEnd)", "s.target.Position + 0"},
 	}},
 	{"a copy that skips records of unknown epochs", []edit{
-		{"protocol/replica/copier.go", "epoch != nil && epoch.IsPruned(", "epoch == nil || epoch.IsPruned("},
+		{"protocol/replica/compare.go", "epoch != nil && epoch.IsPruned(", "epoch == nil || epoch.IsPruned("},
 	}},
 	{"a copy that skips keys that another copy fetches", []edit{
-		{"protocol/replica/copier.go", "append(s.unchecked, reply.Summaries...)", "reply.Summaries"},
+		{"protocol/replica/compare.go", "append(s.unchecked, reply.Summaries...)", "reply.Summaries"},
 	}},
 	{"a copy that drops the keys after one that another copy fetches", []edit{
-		{"protocol/replica/copier.go", "append(kept, rest[:count]...)", "append(kept, rest[0])"},
+		{"protocol/replica/compare.go", "append(kept, rest[:count]...)", "append(kept, rest[0])"},
 	}},
 	{"a copy that ends during its last fetch", []edit{
 		{"protocol/replica/copier.go", "case !s.hasOpenFetch() && ", "case "},

@@ -3,7 +3,7 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"a submitted proof that applies only after its check", []edit{
-			{"protocol/registrylog/proofs.go", " || len(l.proofs.unverified) > 0", ""},
+			{"protocol/registrylog/proofquery.go", " || len(l.proofs.unverified) > 0", ""},
 		}},
 		mutant{"a submitted proof that is not saved", []edit{
 			{"protocol/registrylog/proofs.go", "l.writeProof(proof)", ""},

@@ -3,7 +3,7 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"reservations for a copy at any address", []edit{
-			{"protocol/replica/recovery.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
+			{"protocol/replica/reserve.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
 		}},
 		mutant{"witness replies for a copy at any address", []edit{
 			{"protocol/replica/witnessquery.go", "from = getAddressedPeer(from)", ""},
