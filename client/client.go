@@ -212,6 +212,7 @@ func (c *Client) Service(endpoint string) qcmeshv1connect.VerifierServiceClient 
 }
 
 // Close closes the connections. Open calls end with an error or their last hold.
+// Just after a verdict, it waits up to 250 ms for the owners that have not voted yet.
 func (c *Client) Close() error {
 	c.router.Close()
 	c.http.CloseIdleConnections()

@@ -203,6 +203,7 @@ func (c *Collector) succeed(a *attempt, result *certificate.Result, load clientw
 	if a.flow != nil {
 		c.adjustWindow(a.flow, load)
 	}
+	c.lastResultAt = c.now
 	c.endAttempt(a, outcome{result: result})
 }
 

@@ -111,6 +111,7 @@ type Collector struct {
 	// verifiedProofs spares the calls that share a new equivocator a second check.
 	verifiedProofs map[certificate.Evidence]struct{}
 	finished       []*Call
+	lastResultAt   time.Time
 	signatureCheck *SignatureCheck
 
 	// These are reused, so that a call allocates little more than its result.

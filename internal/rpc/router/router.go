@@ -118,9 +118,18 @@ func (r *Router) Cancel(call *collector.Call, cause error) {
 	r.endEvent()
 }
 
-// Close fails the open calls and closes the connections.
+// Close fails the open calls, lets decided certificates reach their slower owners,
+// and closes the connections.
 func (r *Router) Close() {
 	r.beginEvent().Close()
 	r.endEvent()
+	for r.isDraining() {
+		time.Sleep(time.Millisecond)
+	}
 	r.cancel()
+}
+
+func (r *Router) isDraining() bool {
+	defer r.endEvent()
+	return r.beginEvent().IsDraining()
 }
