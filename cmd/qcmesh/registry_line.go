@@ -9,8 +9,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/keyformat"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
-	"github.com/wilhaven/qcmesh/internal/rpc/keyformat"
 )
 
 // keyDeclaration is the optional registry line of a command that prints a public key.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/rpc/keyformat"
+	"github.com/wilhaven/qcmesh/internal/operations/keyformat"
 	"github.com/wilhaven/qcmesh/internal/signature"
 )
 

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/csv"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -42,6 +43,10 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	requireWeights(map[uint64]int{1: 8, 2: 4, 3: 5, lastRound: 4}, "--all", "--signer=usd/signer-00,usd/signer-01,usd/signer-10")
 	mesh.RunCommand(exitError, "evidence", "exposure").RequireText("--signer SIGNERS or --all")
 	mesh.RunCommand(exitError, "evidence", "exposure", "--all", "--csv", "--json").RequireText("at most one")
+
+	auditorDirectory := t.TempDir()
+	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(auditorDirectory, "client"))
+	meshtest.RunCommand(t, exitSuccess, "evidence", "exposure", "--all", "--directory", auditorDirectory).RequireText("3 possibly accepted releases carry any of 3 signers")
 
 	pruned := []registry.Range{{Committee: committee.Name, Epoch: committee.Epoch, ThroughRound: 2}}
 	mesh.ApplyUpdate(&registry.Update{Seals: pruned, Prunes: pruned})

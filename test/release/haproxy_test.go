@@ -25,7 +25,8 @@ func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	defer socket.Close()
 	runScript(t, directory, buildPipeline(t, mesh, "deployment.md", "servers.cfg"), "jq", "haproxy")
-	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-n", "100", "-f", getRepositoryPath(t, "deploy/haproxy.cfg"), "-f", "servers.cfg")
+	// With -dW, a warning about the configuration is an error.
+	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-dW", "-f", getRepositoryPath(t, "deploy/haproxy.cfg"), "-f", "servers.cfg")
 
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
