@@ -174,7 +174,10 @@ func (c *Collector) handleAttemptTimeout(a *attempt) {
 		c.checkCoordinator(a)
 	case c.isDue(a.call.Deadline):
 		// The caller's deadline says nothing about the group, so the flow stays as it is.
-		a.call.record(a.getFailure())
+		// Votes that were merely outstanding explain less than the hold of an earlier attempt.
+		if a.call.result == nil || rankFailure(a.failure) > rankUnreachable {
+			a.call.record(a.getFailure())
+		}
 		c.finish(a.call, context.DeadlineExceeded)
 	default:
 		c.failAttempt(a)
