@@ -193,7 +193,7 @@ func (c *Collector) failAttempt(a *attempt) {
 		c.adjustWindow(f, clientwire.LoadShed)
 	case rank < rankSpecific && a.voted.Count() < f.group.layout.Majority():
 		c.pauseFlow(f, failure.clone())
-		c.refreshIfDue(true) // the owners may have been replaced
+		c.refreshAfterFailure()
 	}
 	c.endAttempt(a, failure)
 }

@@ -25,6 +25,16 @@ func (c *Collector) chooseRefreshLinks() []*Link {
 	return []*Link{links[c.Random.IntN(len(links))]}
 }
 
+// chooseOtherLink returns one link that is not a recent one, if any is known. The recent
+// verifiers may all answer with an old address book, as a retired group that still runs does.
+func (c *Collector) chooseOtherLink() []*Link {
+	recent := c.listRecentLinks()
+	if links := c.addRandomLinks(recent, len(recent)+1); len(links) > len(recent) {
+		return links[len(recent):]
+	}
+	return c.chooseRefreshLinks()
+}
+
 // listRecentLinks returns the recent links that are still usable.
 func (c *Collector) listRecentLinks() (links []*Link) {
 	for _, link := range c.lookups.recentLinks {

@@ -76,10 +76,16 @@ func (d *Directory) buildPageRequest() clientwire.Lookup {
 
 // refreshIfDue reads new placements and addresses in the background, so that the
 // first call after a rollover needs no lookup of its own.
-func (c *Collector) refreshIfDue(isOutdated bool) {
+func (c *Collector) refreshIfDue(isOutdated bool) { c.startRefresh(isOutdated, c.chooseRefreshLinks) }
+
+// refreshAfterFailure reads the addresses, because the owners may have been replaced.
+func (c *Collector) refreshAfterFailure() { c.startRefresh(true, c.chooseOtherLink) }
+
+// startRefresh does nothing if a read of pages is open or not due.
+func (c *Collector) startRefresh(isOutdated bool, chooseLinks func() []*Link) {
 	isReading := slices.ContainsFunc(c.lookups.open, func(l *lookup) bool { return l.request.Key.Committee == "" })
 	if !isReading && !c.isClosed && c.Directory.claimRefresh(c.now, isOutdated) {
-		c.startLookup(&lookup{request: c.Directory.buildPageRequest()}, c.chooseRefreshLinks())
+		c.startLookup(&lookup{request: c.Directory.buildPageRequest()}, chooseLinks())
 	}
 }
 

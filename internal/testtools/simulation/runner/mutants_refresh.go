@@ -1,0 +1,7 @@
+package main
+
+func init() {
+	progressMutants = append(progressMutants, mutant{"a client that asks only recent verifiers for moved owners", []edit{
+		{"protocol/collector/lookup.go", "c.startRefresh(true, c.chooseOtherLink)", "c.startRefresh(true, c.chooseRefreshLinks)"},
+	}})
+}
