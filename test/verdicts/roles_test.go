@@ -85,7 +85,7 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		}
 	})
 	t.Run("forwarding", func(t *testing.T) {
-		forwarder := router.New(router.Config{TLS: clientConfig, Directory: collector.NewDirectory(mesh.endpoints, 0)})
+		forwarder := router.New(router.Config{TLS: clientConfig, Roots: router.NewRoots(clientConfig.RootCAs, nil), Directory: collector.NewDirectory(mesh.endpoints, 0)})
 		defer forwarder.Close()
 		signed, done := meshtest.SignFirst(committee, 1), make(chan error, 1)
 		forwarder.Start(&collector.Call{
