@@ -84,7 +84,18 @@ linters:
             - github.com/wilhaven/qcmesh/internal/model
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
         rpc:
-          files: ["${base-path}/internal/rpc/**", "!$test", "!**/transporttest/**"]
+          files: ["${base-path}/internal/rpc/**", "!$test", "!**/router/**", "!**/transporttest/**"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/wilhaven/qcmesh/certificate
+            - github.com/wilhaven/qcmesh/internal/base
+            - github.com/wilhaven/qcmesh/internal/model
+            - github.com/wilhaven/qcmesh/internal/rpc
+            - github.com/wilhaven/qcmesh/internal/signature$
+            - github.com/wilhaven/qcmesh/proto/
+        router:
+          files: ["${base-path}/internal/rpc/router/**", "!$test"]
           list-mode: lax
           deny: *module
           allow:
@@ -94,7 +105,7 @@ linters:
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
             - github.com/wilhaven/qcmesh/internal/protocol/collector
             - github.com/wilhaven/qcmesh/internal/rpc
-            - github.com/wilhaven/qcmesh/proto/
+            - github.com/wilhaven/qcmesh/receipt
         public:
           files: ["${base-path}/client/**", "${base-path}/receipt/**", "!$test"]
           list-mode: lax

@@ -2,5 +2,6 @@
 // conversion of API messages, and the drivers that send calls to verifiers.
 //
 // Package client links these packages, so they may import only each other, base, model, package
-// certificate, the protobuf code, and the collector and clientwire packages of protocol.
+// certificate, the root of signature and the protobuf code. Package router, the highest of them,
+// also imports package receipt, and the collector and clientwire packages of protocol.
 package rpc

@@ -1,4 +1,7 @@
-// Package anchor keeps a node's durable progress in a small file outside its data
+// Package anchor has a node's two local references for detecting a rollback: the anchor
+// file and the hypervisor's GenerationCounter.
+//
+// The anchor file keeps a node's durable progress outside its data
 // directory. The file is mapped into memory, so an update is no system call and
 // survives the process. The kernel writes it back when it chooses to.
 //
