@@ -28,7 +28,7 @@ func (*backend) CheckCaller(context.Context) error { return nil }
 
 // Submit retries holds until verifyTimeout, and then responds with the last one.
 func (b *backend) Submit(request *api.Request) {
-	deadline := time.Now().Add(verifyTimeout - request.Slot.WaitTime)
+	deadline := time.Now().Add(verifyTimeout - request.Permit.WaitTime)
 	submit := b.mesh.Submit
 	if request.IncludeReceipt {
 		submit = b.mesh.SubmitWithReceipt
@@ -45,5 +45,5 @@ func (b *backend) Submit(request *api.Request) {
 			request.Respond(new(certificate.NewHold(certificate.ReasonNoMajority)))
 		}
 	})
-	request.Slot.Release() // calls for a failed group must not delay the others
+	request.Permit.Release() // calls for a failed group must not delay the others
 }

@@ -59,7 +59,7 @@ func (c *committeeCollector) updateCount() error {
 		isDone, err = callLoop(context.Background(), c.server, func(v *protocol.Verifier, done func(bool, error)) {
 			isComplete := false
 			for deadline := time.Now().Add(committeeStepDuration); !isComplete && time.Now().Before(deadline); {
-				isComplete = counter.CountNext(v.Registry)
+				isComplete = counter.ExamineNext(v.Registry)
 			}
 			done(isComplete, nil)
 		})

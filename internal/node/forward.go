@@ -26,7 +26,9 @@ func (s *server) newForwarder() *forwarder {
 	})}
 }
 
-// Redirect collects the votes of group. The owners never pass the request on.
+// Redirect implements coordinator.Responder. This node cannot decide the request itself, so it
+// collects the votes of group for the caller. An owner never forwards a request for its vote,
+// so no request takes a further hop.
 func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	s, f := v.server, v.server.forwarder
 	if book := s.loop.GetAddressBook(); book != f.addressBook {
@@ -40,8 +42,8 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 		v.Respond(new(certificate.NewHold(certificate.ReasonOverloaded)))
 		return
 	}
-	if v.releaseSlot != nil {
-		v.releaseSlot() // calls for a failed group must not delay the others
+	if v.releasePermit != nil {
+		v.releasePermit() // calls for a failed group must not delay the others
 	}
 	f.Start(&collector.Call{
 		Certificate: &v.Certificate, Client: v.Client, Stripes: topology.Stripes{group}, Deadline: arrival.Add(collector.AttemptTimeout),

@@ -42,7 +42,8 @@ func (l *protocolListener) acceptConnections() {
 	}
 }
 
-// dispatchConnection also leaves a failed handshake to http.Server, which reports it.
+// dispatchConnection completes the handshake of conn, and passes it to the event loop or to
+// http.Server. A failed handshake goes to http.Server too, which logs it.
 func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, api.ReadTimeout)
 	defer cancel()

@@ -91,7 +91,8 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 }
 
 // readPage returns the marks in up to limit records from start. A position is valid within one
-// boot only, because the node may restart on another disk, so any other start repeats the scan.
+// boot only, because the node may restart on another disk. A cursor from another boot therefore
+// restarts the scan at position 0.
 func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksResponse, error) {
 	var from storage.Position
 	if start.Boot == m.end.Boot {

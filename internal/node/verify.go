@@ -12,22 +12,24 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
-// sink is where one protocol sends results. No method blocks.
+// sink encodes results for one of the protocols of the API port. No method blocks.
 type sink interface {
 	// deliverOnLoop gets a result that is valid only during the call.
 	deliverOnLoop(v *verification, result *certificate.Result)
+	// deliver gets the result of a forwarded request, on any goroutine.
 	deliver(id clientwire.RequestID, result *certificate.Result)
 }
 
-// verification is a request of any protocol, and its coordinator.Responder.
+// verification is a request for a verdict, as opposed to a vote, in any protocol. It is its
+// own coordinator.Responder.
 type verification struct {
 	coordinator.Request
 	server     *server
 	sink       sink
 	id         clientwire.RequestID
 	receivedAt time.Time
-	// releaseSlot is set for a request over HTTP.
-	releaseSlot func()
+	// releasePermit is set for a request over HTTP.
+	releasePermit func()
 }
 
 var idleVerifications = sync.Pool{New: func() any { return new(verification) }}
@@ -56,7 +58,7 @@ func (b httpBackend) CheckCaller(ctx context.Context) error {
 func (b httpBackend) Submit(request *api.Request) {
 	v := b.server.newVerification(request.Caller.Name, httpSink{request}, time.Now())
 	v.Certificate, v.IncludeReceipt = *request.Certificate, request.IncludeReceipt
-	v.WaitTime, v.releaseSlot = request.Slot.WaitTime, request.Slot.Release
+	v.WaitTime, v.releasePermit = request.Permit.WaitTime, request.Permit.Release
 	b.server.loop.Verify(&v.Request)
 }
 

@@ -6,12 +6,6 @@ import (
 	"time"
 )
 
-const (
-	pageSize = 256 << 10
-	// Beyond maxRetainedPageCount, written pages are reused before their retention time ends.
-	maxRetainedPageCount = 64
-)
-
 // extent is a contiguous piece of the log in memory. It splits no record.
 type extent struct {
 	start Position
@@ -31,7 +25,7 @@ type page struct {
 type logBuffer struct {
 	lastPosition Position // Start of the last record.
 	end          Position // End of the last record.
-	cut          Position // end at the start of the last commit.
+	cut          Position // end when the last commit started. The next commit takes the records after it.
 	batchEnd     Position // end at the last padBatch.
 	pages        []page
 	retention    time.Duration
@@ -45,10 +39,11 @@ func (b *logBuffer) skipPadding(end Position) Position {
 	return end
 }
 
-// getUncutSize returns the size of the records after cut.
+// getUncutSize returns the size of the records that no commit has taken yet.
 func (b *logBuffer) getUncutSize() Position { return b.end - min(b.skipPadding(b.cut), b.end) }
 
-// addRecord may evict the records up to writtenEnd.
+// addRecord appends a record and returns its index entry. To make room it may evict the
+// records up to writtenEnd, which the segments have.
 func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, writtenEnd Position) entry {
 	position := b.skipPadding(b.end)
 	// The spare sector is room for padding.
@@ -121,8 +116,8 @@ func (b *logBuffer) appendExtents(extents []extent, start, end Position) []exten
 	return extents
 }
 
-// seal completes the extent's records that belong to next. They are part of the batch that starts
-// at batchStart. batchEnd is 0 if next does not end that batch.
+// seal sets the flags and checksums of the extent's records that belong to next. They are part of
+// the batch that starts at batchStart. batchEnd is 0 if next does not end that batch.
 func (e extent) seal(salt uint64, next commit, batchStart, batchEnd Position) {
 	for position := max(e.start, next.start); position < min(e.getEnd(), next.end); {
 		rest := e.data[position-e.start:]

@@ -13,13 +13,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage/aio"
 )
 
-// A submission that took more than maxSubmitDuration has waited for the disk. The writer goroutine
-// then commits for submitBackoffFactor times as long, so such waits take at most 1% of the loop's time.
-const (
-	maxSubmitDuration   = 5 * time.Millisecond
-	submitBackoffFactor = 100
-)
-
 // writerOwner says who may use the logWriter.
 type writerOwner uint8
 
@@ -116,7 +109,8 @@ func (c *Committer) recordSubmitDuration(duration time.Duration) {
 // one that Options.OnFailure reports.
 func (c *Committer) Collect() (durable Position, err error) {
 	s := c.store
-	// An ordinary system call would wake the runtime's monitor thread. EAGAIN means that it was unreadable already.
+	// The system call is raw because an ordinary one would wake the runtime's monitor thread.
+	// The only possible error, EAGAIN, means that the descriptor was unreadable already.
 	var counter uint64
 	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(c.descriptor), uintptr(unsafe.Pointer(&counter)), unsafe.Sizeof(counter))
 	if c.isInFlight && c.writes.PollCompletion() {
@@ -130,7 +124,7 @@ func (c *Committer) Collect() (durable Position, err error) {
 	return s.reportedEnd, s.failure
 }
 
-// finishCommit takes the result of the write in flight.
+// finishCommit handles the result of the write in flight, which wrote count bytes or failed with err.
 func (c *Committer) finishCommit(count int, err error) {
 	s, w := c.store, c.store.writer
 	c.isInFlight = false
@@ -150,7 +144,8 @@ func (c *Committer) finishCommit(count int, err error) {
 	} else {
 		s.writerSignal.notify()
 	}
-	// The writer goroutine must repeat an unfinished frame before Submit starts the next.
+	// If the frame is not durable, the writer goroutine must repeat it. Setting isWriterWaiting
+	// keeps Submit from starting the next frame before that.
 	s.writerOwner, s.isWriterWaiting = ownerNone, s.isWriterWaiting || !isDurable
 	s.mutex.Unlock()
 	s.progress.Broadcast()

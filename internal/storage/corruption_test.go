@@ -67,7 +67,7 @@ func buildClosedStore(t testing.TB, batchCount int) (*memoryFS, *workload, []Sum
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
 	store := openMemoryStore(t, fileSystem)
 	require.NoError(t, load.writeBatches(store, batchCount, 10))
-	require.NoError(t, store.sealLog())
+	require.NoError(t, store.rotateAndFlush())
 	require.NoError(t, load.writeBatches(store, 2, 2))
 	summaries, err := store.scanRange(0, store.GetEnd(), 100)
 	require.NoError(t, err)

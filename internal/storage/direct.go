@@ -16,7 +16,7 @@ import (
 const maxDirectSize = 64 << 10
 
 // directFile collects writes, and passes them to the device in one request that is durable when it
-// completes. With io_uring no thread waits for it, so Go's scheduler has none to replace.
+// completes. With io_uring no thread blocks meanwhile, so Go's scheduler need not start another.
 // See journal/direct-commit.md.
 //
 // It must not extend the file: before Linux 6.7, ext4 could complete such a write before the new

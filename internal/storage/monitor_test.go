@@ -57,7 +57,7 @@ func TestChangedFileFailsTheStore(t *testing.T) {
 			thresholds.monitorInterval = testInterval
 			store := openStore(t, directory, nil, &thresholds)
 			load.writeSingleCommits(store, 2)
-			require.NoError(t, store.sealLog())
+			require.NoError(t, store.rotateAndFlush())
 			paths, err := filepath.Glob(filepath.Join(directory, scenario.pattern))
 			require.NoError(t, err)
 			require.NoError(t, scenario.apply(paths[0]))
@@ -133,7 +133,7 @@ func TestIdleStoreEvictsTheCachesOfABurst(t *testing.T) {
 	for round := range uint64(recordCount) {
 		store.Put(Key{Round: round}, 1, make([]byte, 500))
 	}
-	require.NoError(t, store.sealLog())
+	require.NoError(t, store.rotateAndFlush())
 	store.mutex.Lock()
 	store.buffer.retention, store.recent.retention = 0, 0
 	store.mutex.Unlock()

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 )
@@ -27,63 +25,6 @@ type Options struct {
 	Pacing pacing.Policy
 
 	limits *limits // Set by tests only.
-}
-
-// limits are the thresholds for background work.
-type limits struct {
-	segmentSize Position
-	// A commit with less than maxJournalCommitSize bytes goes to the journal while that has room.
-	// See journal/commit-journal.md.
-	maxJournalCommitSize Position
-	// The journal starts with one journalStepSize, and grows by such steps with the log.
-	journalStepSize, maxJournalSize int64
-	// The index is flushed at maxFlushEntryCount entries or maxReplaySize bytes of log, and from
-	// minFlushEntryCount entries if the last flush was at least flushInterval ago.
-	minFlushEntryCount, maxFlushEntryCount uint64
-	maxReplaySize                          Position
-	flushInterval                          time.Duration
-	// How long flushed entries and durable values stay in memory.
-	entryRetention, valueRetention time.Duration
-	// Open verifies all of a store with at most this much log.
-	maxVerifiedSize Position
-	// A running store verifies one file per scrubInterval. Zero disables that.
-	scrubInterval time.Duration
-	// A running store checks once per monitorInterval that its files are still in the directory. Zero disables that.
-	monitorInterval time.Duration
-	// A read that fails with a media error is repeated after each of readRetryDelays.
-	readRetryDelays []time.Duration
-}
-
-var defaultLimits = limits{
-	segmentSize:          64 << 20,
-	journalStepSize:      256 << 10,
-	maxJournalSize:       1 << 20,
-	maxJournalCommitSize: maxDirectSize - frameHeaderSize - checksumSize,
-	minFlushEntryCount:   16 << 10,
-	maxFlushEntryCount:   128 << 10,
-	maxReplaySize:        64 << 20,
-	flushInterval:        2 * time.Second,
-	valueRetention:       3 * time.Second,
-	entryRetention:       3 * time.Second,
-	maxVerifiedSize:      256 << 20,
-	scrubInterval:        time.Minute,
-	monitorInterval:      2 * time.Second,
-	readRetryDelays:      []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second},
-}
-
-// drawLimits returns defaultLimits with randomly lowered thresholds. The owners of a group have
-// the same records. With equal thresholds they would all rotate and flush at the same moment,
-// and no majority would be free of that work.
-func drawLimits() *limits {
-	drawn := defaultLimits
-	drawn.segmentSize -= rand.N(drawn.segmentSize / 4)
-	drawn.journalStepSize -= rand.N(drawn.journalStepSize/sectorSize/4) * sectorSize
-	drawn.minFlushEntryCount -= rand.N(drawn.minFlushEntryCount / 4)
-	drawn.maxFlushEntryCount -= rand.N(drawn.maxFlushEntryCount / 4)
-	drawn.maxReplaySize -= rand.N(drawn.maxReplaySize / 4)
-	drawn.flushInterval -= rand.N(drawn.flushInterval / 4)
-	drawn.scrubInterval -= rand.N(drawn.scrubInterval / 4)
-	return &drawn
 }
 
 // Format creates an empty store with OriginFormatted, and directory if it is missing.

@@ -2,13 +2,6 @@ package storage
 
 import "slices"
 
-const (
-	// Pruning rewrites a segment if less than maxLivePercent of it is live.
-	maxLivePercent = 80
-	// relocationBatchSize bounds the bytes that relocation adds to one commit.
-	relocationBatchSize = 256 << 10
-)
-
 // Prune drops keys. Get and GetFingerprint report them as absent from now on; scans may return their
 // records until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
 func (s *Store) Prune(keys KeySet) {
@@ -52,8 +45,9 @@ func (s *Store) commitThrough(end Position) error {
 	return s.waitUntil(func() bool { return s.getDurable() >= end })
 }
 
-// sealLog returns once every earlier Put is in a sealed segment and in a run.
-func (s *Store) sealLog() error {
+// rotateAndFlush returns once every earlier Put is in a segment that is no longer the
+// active one, and is indexed by a run.
+func (s *Store) rotateAndFlush() error {
 	s.mutex.Lock()
 	s.rotationRequested = true
 	s.mutex.Unlock()
@@ -78,8 +72,8 @@ func (s *Store) pruneIfRequested() error {
 	pruned := s.getPruned()
 	s.mutex.Unlock()
 
-	// Sealing first makes the Puts before Prune durable before any effect of Prune is.
-	if err := s.sealLog(); err != nil {
+	// The rotation comes first, so that the Puts before Prune are durable before any effect of Prune is.
+	if err := s.rotateAndFlush(); err != nil {
 		return err
 	}
 	if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
@@ -98,7 +92,7 @@ func (s *Store) pruneIfRequested() error {
 			return err
 		}
 	}
-	// The index goes last, because its copy needs the space that the segments freed.
+	// The index is rewritten last, because its new runs need the disk space that the segments freed.
 	if err := s.replaceRuns(s.manifest.Load().runs); err != nil {
 		return err
 	}
@@ -173,7 +167,8 @@ func (s *Store) removeSegment(target segment) error {
 // relocateRecord appends source again if it is the latest record of its key. It returns the end
 // of the key's latest record, or 0 if the key is pruned.
 func (s *Store) relocateRecord(source record, block *blockBuffer) (Position, error) {
-	// A range that is not in the manifest yet would be forgotten in a crash, so its records stay.
+	// Only the manifest's pruned ranges apply here. A crash would forget a newer range, and
+	// its records must then still exist.
 	key, pruned := source.getKey(), s.manifest.Load().pruned
 	for {
 		before := s.recent.window.Load()

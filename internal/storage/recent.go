@@ -52,7 +52,8 @@ func (w *window) findSequence(position Position, limit uint64) uint64 {
 	}))
 }
 
-// slot is an entry's sequence number above a tag from its key's hash, so a newer slot is greater.
+// slot is an element of a hashTable. Its high bits are an entry's sequence number, so a newer
+// slot is greater, and its low tagBitCount bits come from the hash of the entry's key.
 type slot uint64
 
 func newSlot(sequence, hash uint64) slot { return slot(sequence<<tagBitCount | hash>>(64-tagBitCount)) }

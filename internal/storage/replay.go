@@ -71,7 +71,8 @@ func (r *recovery) replayActiveSegment() error {
 	if r.manifest.version == unjournaledFormatVersion {
 		paddedEnd = min(paddedEnd, source.end)
 	} else {
-		// A torn write can spare the last record and not its padding. A repair would rewrite the record's sector.
+		// A torn write can leave the last record intact and damage its padding. Rewriting the
+		// padding would put the record's sector at risk, so the damage becomes a hole.
 		reader.reset(source, end, sectorSize)
 		if err := reader.skipPadding(); err != nil {
 			return err
@@ -88,9 +89,9 @@ func (r *recovery) replayActiveSegment() error {
 	return active.file.Sync()
 }
 
-// checkTornBatch accepts the damage at the reader's position as a crash during the last write, in
-// which any subset of the sectors may have reached the disk. A batch is written only after the one
-// before it is durable, so a later batch proves corruption instead.
+// checkTornBatch returns nil if the damage at the reader's position can come from a crash during the
+// last write, in which any subset of the sectors may have reached the disk. A batch is written only
+// after the one before it is durable, so a later batch proves corruption instead.
 func checkTornBatch(reader *segmentReader) error {
 	damageStart := reader.position
 	for {

@@ -15,8 +15,8 @@ type salvager struct {
 	sorter entrySorter
 }
 
-// salvageStore changes no byte of any segment. Damaged ranges become holes, so the surviving
-// records keep their positions.
+// salvageStore rebuilds a corrupt store from the records that verify. It changes no byte of any
+// segment: damaged ranges become holes, so the surviving records keep their positions.
 func (r *recovery) salvageStore() error {
 	if r.manifest.version != formatVersion {
 		if err := r.files.checkOneLog(); err != nil {
@@ -119,7 +119,8 @@ func (s *salvager) salvageSegment(found segment) error {
 	return nil
 }
 
-// indexValidRecords also sets the holes and the end of target.
+// indexValidRecords adds every record of target that verifies to the index, and sets the holes
+// and the end of target.
 func (s *salvager) indexValidRecords(target *segment) error {
 	reader := newSegmentReader(*target, target.base)
 	target.end = target.base

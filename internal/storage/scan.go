@@ -7,13 +7,6 @@ import (
 	"sync"
 )
 
-const (
-	// ReadRecords reads through gaps of up to maxCoalescedGap bytes between two positions.
-	maxCoalescedGap = 8 << 10
-	// recordSizeEstimate sizes a read before the record's length is known.
-	recordSizeEstimate = 1 << 10
-)
-
 // ScanSummaries returns up to limit summaries of the records that start in [from, to), in log
 // order, and the position to continue from, which is to once the scan is finished. to must be
 // durable. from and to must each be 0, a record's position, an end of the log or an earlier next.

@@ -281,8 +281,8 @@ func (s *Store) Close() error {
 
 	s.writer.direct.Close() // Sync has reported the outcome of every write.
 
-	// With the durable end in the manifest, damage to the last batch is not mistaken for a torn write.
-	// That batch has the records of all frames.
+	// The writer's last batch has the records of all frames, so the journal can go. The manifest
+	// also gets the durable end, so that Open does not mistake damage to that batch for a torn write.
 	emptied := s.writer.journal
 	err := s.updateManifest(func(next *manifest) { next.journal = journal{} })
 	if err == nil {

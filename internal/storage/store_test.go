@@ -139,7 +139,7 @@ func TestScanBetweenAnyTwoBoundaries(t *testing.T) {
 			require.NoError(t, store.commitAndWait())
 		}
 	}
-	require.NoError(t, store.sealLog())
+	require.NoError(t, store.rotateAndFlush())
 	for _, source := range []string{"memory", "disk"} {
 		for i, from := range boundaries {
 			for _, to := range boundaries[i:] {
@@ -216,7 +216,7 @@ func TestPruneRemovesSegmentsBeforeItCopiesTheIndex(t *testing.T) {
 	for round := range uint64(100) {
 		load.putValue(store, Key{Space: 1, Round: round}, 200)
 	}
-	require.NoError(t, store.sealLog())
+	require.NoError(t, store.rotateAndFlush())
 	hasFreeSpace := false
 	fileSystem.mutex.Lock()
 	fileSystem.hook = func(operation, name string) error {

@@ -80,7 +80,7 @@ func (w *logWriter) fitsJournal() bool {
 		s.buffer.end < w.active.base+s.options.limits.segmentSize && !s.rotationRequested
 }
 
-// cutCommit takes the records since the last cut. It requires Store.mutex.
+// cutCommit starts a commit with the records that no earlier one has taken. It requires Store.mutex.
 func (w *logWriter) cutCommit() commit {
 	s := w.store
 	next := commit{start: s.buffer.end - s.buffer.getUncutSize(), end: s.buffer.end, sequence: s.recent.next}
@@ -157,7 +157,8 @@ func (w *logWriter) cutBatch(next commit) {
 		return
 	}
 	if next.start == next.end {
-		// The last record is in a frame, so it is sealed already, and readers may be copying it.
+		// The batch has no new record, so its last one is in a frame and has its checksums, but
+		// lacks batchEndFlag. Readers may be copying that record, so it changes under the mutex.
 		sealRecord(s.buffer.getLastRecord(), batchEndFlag, w.active.salt, s.buffer.lastPosition)
 	}
 	s.buffer.padBatch()
@@ -236,7 +237,8 @@ func (w *logWriter) requestFlushIfDue(end Position, sequence uint64) {
 	}
 }
 
-// rotateSegment lists the new segment before its first write, so that Open notices its loss.
+// rotateSegment starts a new active segment at base. The manifest lists it before its first
+// write, so that Open notices if the file is lost.
 func (w *logWriter) rotateSegment(base Position) error {
 	created, err := w.store.directory.createSegment(base)
 	if err != nil {

@@ -1,4 +1,5 @@
-// Package quorum counts the replies of a group's owners under the discard rule.
+// Package quorum counts the replies of a group's owners. It applies the discard rule: a
+// reply does not count if another reply shows that its sender has restarted since.
 //
 // An owner that restarts from an old disk forgets what it acknowledged. Before
 // it votes again it takes a new incarnation and fences the old one at enough

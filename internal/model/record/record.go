@@ -1,12 +1,13 @@
 // Package record is the replicated state of one decision key: a grow-only set
 // of authentic statements and acceptance marks.
 //
-// Each committee member has one slot, which only moves up:
+// Each committee member has one of three states in a record, and only moves up:
 //
 //	empty < statement (one digest) < conflict (two digests)
 //
 // A conflict is final, so a record's size is bounded whatever is submitted.
-// Statements are grouped by digest, because nearly every record has one digest:
+// Statements are grouped by digest, because nearly every record has one digest.
+// The encoding has the statement sets, and then the marks:
 //
 //	count | { 32-byte digest | member bitmask | 64 bytes per member }
 //	count | { 32-byte digest | member bitmask | Unix milliseconds | client }
@@ -97,7 +98,7 @@ func (r *Record) Code(c *codec.Coder) {
 // Reset empties the record and keeps its capacity.
 func (r *Record) Reset() { r.Sets, r.Marks = r.Sets[:0], r.Marks[:0] }
 
-// GetConflicting returns the members whose slot is a conflict.
+// GetConflicting returns the members that have signed two digests.
 func (r *Record) GetConflicting() bitset.Set {
 	var seen, conflicting bitset.Set
 	for index := range r.Sets {
@@ -107,7 +108,8 @@ func (r *Record) GetConflicting() bitset.Set {
 	return conflicting
 }
 
-// JoinSet joins authentic statements into the slots and reports whether any changed.
+// JoinSet adds authentic statements, except those of members already in conflict, and
+// reports whether the record changed.
 func (r *Record) JoinSet(set *StatementSet) bool {
 	added := set.Members &^ r.GetConflicting()
 	index, found := slices.BinarySearchFunc(r.Sets, &set.Digest, func(s StatementSet, digest *certificate.Digest) int {
@@ -173,7 +175,7 @@ func (r *Record) CopyStatements(members bitset.Set) []StatementSet {
 	return sets
 }
 
-// GetStatements returns the zero to two statements in a member's slot.
+// GetStatements returns the zero to two statements of a member.
 func (r *Record) GetStatements(memberIndex int) []certificate.Statement {
 	var statements []certificate.Statement
 	for index := range r.Sets {

@@ -69,9 +69,9 @@ func (s *State) addRevocation(name string) {
 // selectEpochsBelow selects the epochs that have a member which descends from the
 // child of one of edges.
 //
-// It includes epochs whose relations stay the same. They may stay the same only
-// because of an earlier edge that is still pending, and the new edge must not
-// count as stored while a coordinator can be unaware of both.
+// It also selects the epochs whose relations the edges do not change. Their members may be
+// related only through an earlier edge that is still pending. The new edge must not count
+// as stored while an owner of such an epoch can still lack both edges.
 func (s *State) selectEpochsBelow(edges []lineage.Edge) signerSelection {
 	if len(edges) == 0 {
 		return s.selectSigners(nil)
@@ -96,7 +96,7 @@ func (s *State) registerEpoch(committee *Committee, memberNodes []lineage.Node) 
 	row := s.epochs.addRow(added)
 	s.currentIDs = nil
 	if committee.Restored {
-		// No barrier is needed: whoever knows the epoch knows that it is sealed.
+		// The seal needs no barrier, because it is in the same entry as the registration.
 		sealed := closedRounds{sealed: allRounds}
 		s.setClosure(row, closure{logged: sealed, stored: sealed, restoredGroups: row.stripes})
 	}
@@ -115,7 +115,8 @@ func (s *State) addDefinition(committee committeeIndex, d definition) packedDefi
 	return added
 }
 
-// applyRange applies a seal or a prune. The epoch has a row, because a change has no stored fact.
+// applyRange applies a seal or a prune. The epoch has a row: a change omits the facts that
+// are already stored, and a compacted epoch has every seal and prune stored.
 func (s *State) applyRange(barrier *pendingBarrier, target Range, added closedRounds) {
 	row, _, _ := s.epochs.findEpoch(epochKey{target.Committee, target.Epoch})
 	if next := row.closure.Value(); next.logged.join(added) != next.logged {

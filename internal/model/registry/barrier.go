@@ -29,8 +29,9 @@ type pendingBarrier struct {
 
 	// The remaining fields collect the affected epochs until openBarrier.
 	groups groupSet
-	// needsMarker is also set if only compacted epochs are affected. Markers name barriers
-	// by count, so this rule is part of the log format.
+	// needsMarker is also set if only compacted epochs are affected, although no group must
+	// confirm then. A marker names its barrier by a sequence number, so every node must open
+	// the same barriers, and this rule is part of the log format.
 	needsMarker bool
 }
 

@@ -11,8 +11,8 @@ type DisabledEpochCounter struct {
 	isDisabled map[packedDefinition]bool
 }
 
-// CountNext examines one epoch, and reports whether Count is complete.
-func (c *DisabledEpochCounter) CountNext(s *State) (isDone bool) {
+// ExamineNext examines one epoch, and reports whether Count is complete.
+func (c *DisabledEpochCounter) ExamineNext(s *State) (isDone bool) {
 	index, _ := s.epochs.findRowIndex(c.nextID)
 	if index == len(s.epochs.rows) {
 		return true

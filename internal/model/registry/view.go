@@ -7,8 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 )
 
-// The cache has room for an old and a new epoch of every committee, and for
-// spareViewCount others.
+// spareViewCount is the room in the viewCache beyond an old and a new epoch of every committee.
 const spareViewCount = 4096
 
 // viewCache holds the Epoch values that requests use. They are views, built on

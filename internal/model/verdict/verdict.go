@@ -1,6 +1,6 @@
 // Package verdict is the decision rule: a pure function with no I/O, clock or
-// dependence on the order in which facts arrived. Coordinators decide with it
-// and owners endorse with it.
+// dependence on the order in which facts arrived. An owner uses it to vote or to
+// endorse, and a coordinator to decide.
 package verdict
 
 import (

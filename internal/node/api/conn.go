@@ -38,7 +38,8 @@ func (c *MeteredConn) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// waitForWrite stops the input of a client that does not read, which would queue replies.
+// waitForWrite blocks while a write does. It thus stops reading from a client that does not read
+// its replies, which would otherwise accumulate.
 func (c *MeteredConn) waitForWrite() {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()

@@ -38,10 +38,10 @@ func (c *Callers) GetCaller(name string) *Caller {
 // Caller is one identity's use of the HTTP API. It is safe for concurrent use.
 type Caller struct {
 	*admission.Account
-	// These have the requests that wait for the identity's own earlier ones to end.
-	slots, reads, streamMemory waitQueue
-	// slotCount is guarded by the mutex of slots.
-	slotCount int
+	// These queues have the requests that wait for the identity's own earlier ones to end.
+	permits, reads, streamMemory waitQueue
+	// permitCount is guarded by the mutex of permits.
+	permitCount int
 }
 
 type callerKey struct{}
@@ -49,8 +49,8 @@ type callerKey struct{}
 // GetCaller returns the caller of a request that passed through Caller.Serve.
 func GetCaller(ctx context.Context) *Caller { return ctx.Value(callerKey{}).(*Caller) }
 
-// Serve passes a request to next within the caller's shares. It reads the body of a call
-// first, up to maxBodyBytes, so that a request waits for its turn before it is parsed.
+// Serve passes a request to next within the caller's shares. It buffers the body of a call, up to
+// maxBodyBytes, and parses it only after every wait, so that an excess request costs little CPU.
 func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request, maxBodyBytes int) {
 	receivedAt, isStream := time.Now(), isStreamProcedure(r.URL.Path)
 	delay := c.Charge(receivedAt, admission.CostCall)
@@ -92,9 +92,9 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 		c.reject(w, r, admission.Memory)
 		return
 	case r.URL.Path == qcmeshv1connect.VerifierServiceVerifyProcedure:
-		slot := c.acquireSlot(ctx, delay)
-		defer slot.Release()
-		ctx = context.WithValue(ctx, slotKey{}, slot)
+		permit := c.acquirePermit(ctx, delay)
+		defer permit.Release()
+		ctx = context.WithValue(ctx, permitKey{}, permit)
 	default:
 		release, isAcquired := c.acquireRead(ctx, r.URL.Path)
 		if !isAcquired {

@@ -130,7 +130,7 @@ func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int
 	}
 	select {
 	case unanswered <- memoryBytes:
-		request.Slot = caller.acquireSlot(ctx, 0)
+		request.Permit = caller.acquirePermit(ctx, 0)
 		return true
 	case <-ctx.Done():
 		caller.releaseStreamMemory(memoryBytes)

@@ -12,7 +12,7 @@ import (
 
 // Backend decides certificates. It is safe for concurrent use.
 type Backend interface {
-	// Submit starts to decide request. Within 2 s, less request.Slot.WaitTime, the
+	// Submit starts to decide request. Within 2 s, less request.Permit.WaitTime, the
 	// backend calls either request.Respond or request.Fail, once.
 	Submit(request *Request)
 	// CheckCaller runs before each request of the stream whose context is ctx. An
@@ -26,7 +26,7 @@ type Request struct {
 	// IncludeReceipt asks for an acceptance with its receipt.
 	IncludeReceipt bool
 	Caller         *Caller
-	Slot           Slot
+	Permit         Permit
 
 	id         uint64
 	deliveries chan<- delivery
@@ -34,13 +34,13 @@ type Request struct {
 
 // Respond takes ownership of result. It does not block.
 func (r *Request) Respond(result *certificate.Result) {
-	r.Slot.Release()
+	r.Permit.Release()
 	r.deliveries <- delivery{id: r.id, result: result}
 }
 
 // Fail answers with an error. It does not block.
 func (r *Request) Fail(code connect.Code, err error) {
-	r.Slot.Release()
+	r.Permit.Release()
 	r.deliveries <- delivery{id: r.id, err: connect.NewError(code, err)}
 }
 
@@ -67,7 +67,7 @@ func (v Verifier) Verify(ctx context.Context, request *qcmeshv1.VerifyRequest) (
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	submitted.Slot = ctx.Value(slotKey{}).(Slot)
+	submitted.Permit = ctx.Value(permitKey{}).(Permit)
 	v.Backend.Submit(submitted)
 	select {
 	case <-ctx.Done():

@@ -1,13 +1,12 @@
 package eventloop
 
 import (
+	"context"
 	"sync"
 
+	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
-
-// maxInboxEvents is the backlog at which other goroutines wait for the loop.
-const maxInboxEvents = 2048
 
 // event is a request from another goroutine, or a function to run.
 type event struct {
@@ -62,4 +61,36 @@ func (i *inbox) close() {
 	defer i.mutex.Unlock()
 	i.isClosed = true
 	i.hasSpace.Broadcast()
+}
+
+func (l *Loop) post(run func()) { l.inbox.add(event{run: run}) }
+
+// Verify hands request to the coordinator. It blocks while the loop is behind, so never call it on the loop.
+func (l *Loop) Verify(request *coordinator.Request) { l.inbox.addBounded(event{request: request}) }
+
+// Submit runs handle on the loop. It blocks like Verify.
+func (l *Loop) Submit(handle func(v *protocol.Verifier)) {
+	l.inbox.addBounded(event{run: func() { handle(l.verifier) }})
+}
+
+// waitForPass returns once the loop has read its connections.
+func (l *Loop) waitForPass(ctx context.Context) error {
+	_, err := Call(ctx, l, func(_ *protocol.Verifier, done func(struct{}, error)) { done(struct{}{}, nil) })
+	return err
+}
+
+// Call runs start on the loop, and waits until it calls done or ctx ends.
+func Call[T any](ctx context.Context, l *Loop, start func(v *protocol.Verifier, done func(T, error))) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	finished := make(chan outcome, 1)
+	l.Submit(func(v *protocol.Verifier) { start(v, func(value T, err error) { finished <- outcome{value, err} }) })
+	select {
+	case result := <-finished:
+		return result.value, result.err
+	case <-ctx.Done():
+		return *new(T), ctx.Err()
+	}
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-const anchorCheckInterval = time.Second
-
 // machine implements host.Machine for one start of the verifier.
 type machine struct {
 	anchor.GenerationCounter

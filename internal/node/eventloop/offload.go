@@ -7,14 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
-// The loop is behind while it has worked for maxBusyDuration without a wait, or if
-// CPU work took more than maxInlineShare of the last loadInterval.
-const (
-	maxBusyDuration = 4 * time.Millisecond
-	loadInterval    = 50 * time.Millisecond
-	maxInlineShare  = 0.4
-)
-
 type offload struct{ work, done func() }
 
 // workers holds the work that the verifier has offloaded.
@@ -31,7 +23,8 @@ type workers struct {
 	workDuration  time.Duration
 	intervalStart time.Time
 	isLoadHigh    bool
-	// readCount is the socket reads since intervalStart, and readInterval their mean distance before it.
+	// readCount is the number of socket reads since intervalStart. readInterval is the mean
+	// time between two reads in the previous interval.
 	readCount    int
 	readInterval time.Duration
 }

@@ -8,19 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
-// A closed link is redialed after an eighth of the time for which the peer has been
-// unreachable, within these bounds, plus up to 50% of jitter. So the delay lengthens
-// a short outage very little, and a long one costs few dials and DNS queries.
-const (
-	minRedialDelay = 100 * time.Millisecond
-	maxRedialDelay = 2 * time.Second
-	outageFraction = 8
-
-	// reportDelay keeps the restart of a peer, or of a whole mesh, out of the log.
-	reportDelay          = 2 * time.Second
-	outageRepeatInterval = 5 * time.Minute
-)
-
 // outage is a period in which no dialed link to a peer has worked.
 type outage struct {
 	start, redialAt time.Time

@@ -8,9 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// maxCommitWait is the longest commit for which the loop waits without reading its connections.
-const maxCommitWait = 2 * time.Millisecond
-
 // committingStore is a host.Store whose commits the loop submits and collects itself.
 type committingStore struct {
 	*storage.Store
@@ -50,8 +47,9 @@ func (s *committingStore) Commit() {
 	}
 }
 
-// waitForFastCommit waits for the commit in flight if the disk has been fast, and a packet is expected
-// meanwhile. No request could be committed sooner, so all that arrive share one wake-up.
+// waitForFastCommit blocks until the commit in flight ends, if recent commits were fast and a packet
+// is likely to arrive meanwhile. readInterval is the mean time between packets. Their requests could
+// not be committed any sooner, and this way they share one wake-up of the loop.
 func (s *committingStore) waitForFastCommit(readInterval time.Duration) {
 	if s.isClosed || s.submittedAt.IsZero() || s.meanLatency > maxCommitWait*3/4 || s.meanLatency < readInterval {
 		return

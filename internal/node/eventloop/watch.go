@@ -10,12 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol"
 )
 
-const (
-	watchInterval = time.Second
-	// maxLoggedSigners bounds one line about quarantines. `qcmesh evidence list` has all.
-	maxLoggedSigners = 100
-)
-
 // watcher logs quarantines, and the loss and return of the group's majority. The loop owns it.
 type watcher struct {
 	loop *Loop
@@ -23,9 +17,9 @@ type watcher struct {
 	verifier      *protocol.Verifier
 	evidenceCount int
 	pending       []*registry.LoggedEvidence
-	// silentCounts has, by slot, the number of checks since an owner's last message.
-	silentCounts   [topology.MaxReplicas]int
-	isMajorityLost bool
+	// missedCheckCounts has, by slot, the number of checks since an owner's last message.
+	missedCheckCounts [topology.MaxReplicas]int
+	isMajorityLost    bool
 }
 
 // Watch logs a fallback from io_uring, and then changes of the verifier's state until ctx ends. Start it before Run.
@@ -78,14 +72,14 @@ func (w *watcher) logQuarantines() {
 func (w *watcher) logMajority() {
 	v := w.loop.verifier
 	// An idle owner reports to one of its peers each second, in round robin.
-	maxSilentCount := 2 * v.Layout.Replicas
+	maxMissedCheckCount := 2 * v.Layout.Replicas
 	var unresponsive []string
 	for slot := range v.Layout.Replicas {
-		w.silentCounts[slot]++
+		w.missedCheckCounts[slot]++
 		if hasReceived := &w.loop.network.hasReceived[slot]; *hasReceived || slot == v.Slot {
-			w.silentCounts[slot], *hasReceived = 0, false
+			w.missedCheckCounts[slot], *hasReceived = 0, false
 		}
-		if w.silentCounts[slot] > maxSilentCount {
+		if w.missedCheckCounts[slot] > maxMissedCheckCount {
 			unresponsive = append(unresponsive, v.Layout.Owner(v.Group, slot).String())
 		}
 	}

@@ -21,8 +21,8 @@ type source struct {
 	isCopying bool
 	startTime time.Time
 	// scanned is the position up to which the peer's log is joined. It is saved as the
-	// cursor only on reaching target. A scan skips a record that has a later version, so
-	// an earlier cursor would miss that record if a rollback took the later version.
+	// cursor only on reaching target. Pruning may have moved a record from before scanned
+	// to a position ahead of it, and a rollback of the peer would move that record back.
 	scanned, target wire.Cursor
 	// unchecked are the summaries between scanned and next that have been
 	// neither matched nor requested, in log order.

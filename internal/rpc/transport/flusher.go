@@ -8,9 +8,9 @@ import (
 // connectionsPerFlusher is the queue length that justifies another goroutine.
 const connectionsPerFlusher = 128
 
-// flushQueue serves ScheduleFlush for the whole process. One goroutine visits
-// the connections in turn, so the busier it is, the more frames each system call
-// carries. A goroutine per flush would wake a thread for almost every frame.
+// flushQueue serves ScheduleFlush for the whole process. One goroutine flushes the queued
+// connections in order, so the busier it is, the more frames each system call carries.
+// A goroutine per flush would wake a thread for almost every frame.
 var flushQueue struct {
 	sync.Mutex
 	connections  []*Conn

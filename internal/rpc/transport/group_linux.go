@@ -46,7 +46,7 @@ func (s *sharedPoller) runPoller(poller *Poller) {
 	}
 }
 
-// retirePoller fails if a connection waits for its adoption.
+// retirePoller detaches the poller, unless a new connection is waiting for it.
 func (s *sharedPoller) retirePoller() (isRetired bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

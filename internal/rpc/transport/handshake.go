@@ -13,79 +13,80 @@ import (
 // maxHandshakeBytes bounds the memory of an unauthenticated connection. A client sends about 3 KiB.
 const maxHandshakeBytes = 16 << 10
 
-// HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections.
-// A handshake takes a turn for each computation, and has none while it waits for the other end.
+// HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections. A
+// handshake needs a permit while it computes, and returns it while it waits for the other end.
 type HandshakeLimiter struct {
 	// AfterHandshake, if set, gets the connection under TLS when its handshake has ended or failed.
 	AfterHandshake func(net.Conn)
 
-	turns *semaphore.Weighted
-	// entry admits one new handshake to the queue for turns, so those that have started finish first.
-	entry      *semaphore.Weighted
-	beforeTurn func(context.Context) error
+	permits *semaphore.Weighted
+	// entry lets only one new handshake at a time wait for a permit, so that those which have
+	// started finish first.
+	entry             *semaphore.Weighted
+	beforeComputation func(context.Context) error
 }
 
-// NewHandshakeLimiter returns a limiter that uses at most half of the threads. Each turn
-// starts with beforeTurn, which waits until more urgent work has run.
-func NewHandshakeLimiter(beforeTurn func(context.Context) error) *HandshakeLimiter {
-	return &HandshakeLimiter{turns: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), entry: semaphore.NewWeighted(1), beforeTurn: beforeTurn}
+// NewHandshakeLimiter returns a limiter that uses at most half of the threads. A handshake calls
+// beforeComputation each time it gets a permit. That function waits until more urgent work has run.
+func NewHandshakeLimiter(beforeComputation func(context.Context) error) *HandshakeLimiter {
+	return &HandshakeLimiter{permits: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))), entry: semaphore.NewWeighted(1), beforeComputation: beforeComputation}
 }
 
 // Handshake runs the handshake of a connection from Listen.
 func (l *HandshakeLimiter) Handshake(ctx context.Context, conn *tls.Conn) error {
-	return l.runHandshake(conn, &handshakeTurn{ctx: ctx, limiter: l})
+	return l.runHandshake(conn, &limitedHandshake{ctx: ctx, limiter: l})
 }
 
 // HandshakeWithPriority is Handshake ahead of all that have not started. After a restart
 // every client dials at once, and none can be served until the node has reached its peers.
 func (l *HandshakeLimiter) HandshakeWithPriority(ctx context.Context, conn *tls.Conn) error {
-	return l.runHandshake(conn, &handshakeTurn{ctx: ctx, limiter: l, hasEntered: true})
+	return l.runHandshake(conn, &limitedHandshake{ctx: ctx, limiter: l, hasEntered: true})
 }
 
-// waitForEntry returns when a new handshake would get its first turn.
+// waitForEntry returns when a new handshake would get its first permit.
 func (l *HandshakeLimiter) waitForEntry(ctx context.Context) error {
-	turn := &handshakeTurn{ctx: ctx, limiter: l}
-	defer turn.release()
-	if err := turn.acquire(); err != nil {
+	handshake := &limitedHandshake{ctx: ctx, limiter: l}
+	defer handshake.release()
+	if err := handshake.acquire(); err != nil {
 		return err
 	}
-	return l.beforeTurn(ctx)
+	return l.beforeComputation(ctx)
 }
 
-func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, turn *handshakeTurn) error {
+func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, handshake *limitedHandshake) error {
 	s := conn.NetConn().(*socket)
-	s.turn = turn
+	s.handshake = handshake
 	defer func() {
-		s.turn.release()
-		s.turn = nil
+		s.handshake.release()
+		s.handshake = nil
 		if l.AfterHandshake != nil {
 			l.AfterHandshake(s)
 		}
 	}()
-	return conn.HandshakeContext(turn.ctx)
+	return conn.HandshakeContext(handshake.ctx)
 }
 
-// handshakeTurn is one handshake's claim on a limiter.
-type handshakeTurn struct {
+// limitedHandshake is the state of one handshake under a limiter.
+type limitedHandshake struct {
 	ctx                context.Context
 	limiter            *HandshakeLimiter
 	hasEntered, isHeld bool
 	receivedBytes      int
 }
 
-// read returns with a turn, unless it fails.
-func (t *handshakeTurn) read(conn net.Conn, buffer []byte) (int, error) {
-	t.release()
-	if t.receivedBytes >= maxHandshakeBytes {
-		return 0, fmt.Errorf("the TLS handshake is incomplete after %d bytes, expected at most %d", t.receivedBytes, maxHandshakeBytes)
+// read returns the permit while it waits for input. Unless it fails, it holds one again afterwards.
+func (h *limitedHandshake) read(conn net.Conn, buffer []byte) (int, error) {
+	h.release()
+	if h.receivedBytes >= maxHandshakeBytes {
+		return 0, fmt.Errorf("the TLS handshake is incomplete after %d bytes, expected at most %d", h.receivedBytes, maxHandshakeBytes)
 	}
 	count, err := conn.Read(buffer)
-	t.receivedBytes += count
+	h.receivedBytes += count
 	if err == nil {
-		err = t.acquire()
+		err = h.acquire()
 	}
 	if err == nil {
-		err = t.limiter.beforeTurn(t.ctx)
+		err = h.limiter.beforeComputation(h.ctx)
 	}
 	if err != nil {
 		return 0, err
@@ -93,21 +94,21 @@ func (t *handshakeTurn) read(conn net.Conn, buffer []byte) (int, error) {
 	return count, nil
 }
 
-func (t *handshakeTurn) acquire() error {
-	if !t.hasEntered {
-		if err := t.limiter.entry.Acquire(t.ctx, 1); err != nil {
+func (h *limitedHandshake) acquire() error {
+	if !h.hasEntered {
+		if err := h.limiter.entry.Acquire(h.ctx, 1); err != nil {
 			return err
 		}
-		defer t.limiter.entry.Release(1)
+		defer h.limiter.entry.Release(1)
 	}
-	err := t.limiter.turns.Acquire(t.ctx, 1)
-	t.hasEntered, t.isHeld = true, err == nil
+	err := h.limiter.permits.Acquire(h.ctx, 1)
+	h.hasEntered, h.isHeld = true, err == nil
 	return err
 }
 
-func (t *handshakeTurn) release() {
-	if t.isHeld {
-		t.isHeld = false
-		t.limiter.turns.Release(1)
+func (h *limitedHandshake) release() {
+	if h.isHeld {
+		h.isHeld = false
+		h.limiter.permits.Release(1)
 	}
 }

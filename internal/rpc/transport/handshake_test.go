@@ -15,14 +15,14 @@ import (
 func TestPriorityHandshakeOvertakesThoseThatHaveNotStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		type priorityKey struct{}
-		var turnHasPriority []bool
+		var permitHasPriority []bool
 		gate := make(chan struct{})
 		limiter := NewHandshakeLimiter(func(ctx context.Context) error {
 			<-gate
-			turnHasPriority = append(turnHasPriority, ctx.Value(priorityKey{}) != nil)
+			permitHasPriority = append(permitHasPriority, ctx.Value(priorityKey{}) != nil)
 			return context.Canceled
 		})
-		limiter.turns = semaphore.NewWeighted(1)
+		limiter.permits = semaphore.NewWeighted(1)
 
 		var handshakes sync.WaitGroup
 		start := func(ctx context.Context, handshake func(context.Context, *tls.Conn) error) {
@@ -37,9 +37,9 @@ func TestPriorityHandshakeOvertakesThoseThatHaveNotStarted(t *testing.T) {
 		start(context.WithValue(t.Context(), priorityKey{}, true), limiter.HandshakeWithPriority)
 		close(gate)
 		handshakes.Wait()
-		// One handshake has the turn, and one has entered the queue for it.
-		if index := slices.Index(turnHasPriority, true); index != 2 {
-			t.Errorf("the priority handshake got turn %d, expected turn 2", index)
+		// One handshake has the permit, and one has entered the queue for it.
+		if index := slices.Index(permitHasPriority, true); index != 2 {
+			t.Errorf("the priority handshake got permit %d, expected permit 2", index)
 		}
 	})
 }

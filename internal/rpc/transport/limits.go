@@ -24,7 +24,7 @@ func (c *Conn) transmitQueue(carrier carrier) error {
 	return nil
 }
 
-// reportQueue requires flushMutex.
+// reportQueue tells limits how many bytes wait for the receiver. It requires flushMutex.
 func (c *Conn) reportQueue(waitingBytes int) (isAllowed bool) {
 	if c.limits == nil || waitingBytes == c.reportedBytes {
 		return true

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// acknowledgementTimeout replaces a connection that TCP would retry with
-	// exponential backoff, long after a partition has healed.
+	// acknowledgementTimeout closes a connection whose data stays unacknowledged, so that it is
+	// dialed again. TCP's exponential backoff would stall it long after a partition has healed.
 	acknowledgementTimeout = 5 * time.Second
 
 	closedDescriptor = -1
@@ -94,7 +94,7 @@ func (s *polledSocket) readOnce() error {
 	if err := s.conn.getError(); err != nil {
 		return err
 	}
-	buffer := s.poller.getReadBuffer(s.conn.protocol)
+	buffer := s.poller.prepareReadBuffer(s.conn.protocol)
 	count, errno := transferBytes(unix.SYS_RECVFROM, s.descriptor, buffer, 0)
 	switch {
 	case errno == unix.EAGAIN:

@@ -118,8 +118,8 @@ func (p *Poller) Poll(deadline time.Time) {
 	p.attachArrivals()
 }
 
-// armTimer leaves a timer that is early as it is, which saves a system call per request.
-// A Go timer would wake the monitor thread and start a goroutine.
+// armTimer makes the timerfd fire at deadline or before. It keeps an earlier setting, which saves
+// a system call per request. A Go timer would wake the monitor thread and start a goroutine.
 func (p *Poller) armTimer(deadline time.Time) {
 	if deadline.IsZero() || !p.timerDeadline.IsZero() && !deadline.Before(p.timerDeadline) {
 		return
@@ -131,7 +131,7 @@ func (p *Poller) armTimer(deadline time.Time) {
 	}
 }
 
-// adoptConn closes c without a call of its handler if the poller is closed.
+// adoptConn queues c for the next Poll. If the poller is closed, it closes c and does not call its handler.
 func (p *Poller) adoptConn(c *Conn) {
 	p.mutex.Lock()
 	isClosed := p.isClosed
@@ -170,7 +170,7 @@ func (p *Poller) runBeforeFrames() {
 	}
 }
 
-func (p *Poller) getReadBuffer(protocol *Protocol) []byte {
+func (p *Poller) prepareReadBuffer(protocol *Protocol) []byte {
 	const defaultMaxReadBytes = 32 << 10
 	size := cmp.Or(protocol.MaxReadBytes, defaultMaxReadBytes)
 	p.ciphertext = slices.Grow(p.ciphertext[:0], size)

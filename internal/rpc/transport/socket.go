@@ -20,7 +20,8 @@ func (noInputError) Error() string   { return "no input is buffered" }
 func (noInputError) Timeout() bool   { return false }
 func (noInputError) Temporary() bool { return true }
 
-// carrier moves the ciphertext of a socket that is framing. No method blocks.
+// carrier moves ciphertext between a socket's buffers and the kernel, once the handshake is over.
+// It uses epoll (polledSocket) or goroutines (blockingCarrier). No method blocks.
 type carrier interface {
 	// transmit starts to send the socket's queue, and returns how many bytes must wait.
 	transmit() (waitingBytes int)
@@ -35,8 +36,8 @@ type socket struct {
 	net.Conn
 	// isFraming is atomic, because tls.Conn.Close may write an alert from any goroutine.
 	isFraming atomic.Bool
-	// turn is set during HandshakeLimiter.Handshake.
-	turn *handshakeTurn
+	// handshake is set during HandshakeLimiter.Handshake.
+	handshake *limitedHandshake
 	// input is the ciphertext that Read has yet to return. The reader owns it.
 	input []byte
 
@@ -59,8 +60,8 @@ func (s *socket) startFraming(next carrier) error {
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	switch {
-	case s.turn != nil:
-		return s.turn.read(s.Conn, buffer)
+	case s.handshake != nil:
+		return s.handshake.read(s.Conn, buffer)
 	case !s.isFraming.Load():
 		return s.Conn.Read(buffer)
 	case len(s.input) == 0:

@@ -37,7 +37,7 @@ func (f bufferField) moveIfEmpty(conn *tls.Conn, replacement bytes.Buffer) bytes
 	return replacement
 }
 
-// readBuffers is the memory that a reader lends to each of its connections in turn.
+// readBuffers is the memory that a reader lends to the connection that it is reading.
 type readBuffers struct {
 	plaintext []byte
 	// records is empty. A connection keeps its memory while it has an incomplete record.

@@ -31,7 +31,8 @@ type waiter struct {
 	eventCount int
 
 	hasOneThread, isGateOpen, mustPark, hasParked bool
-	// unparkedAt ends the last time in Go's scheduler, and busySince the last wait for an event.
+	// unparkedAt is when the goroutine last returned from parking. busySince is when it last
+	// finished any wait, WaitForDescriptor included.
 	unparkedAt, busySince time.Time
 }
 
@@ -70,8 +71,9 @@ func (w *waiter) waitForEvents() []unix.EpollEvent {
 	return w.events[:w.eventCount]
 }
 
-// yield keeps the other goroutines from starving. The monitor thread, which preempts and also
-// polls the network, sleeps until an ordinary system call.
+// yield lets other goroutines run while the Poller is too busy to park. Go's monitor thread would
+// normally preempt the Poller and poll the network for them, but it sleeps until an ordinary
+// system call, and the Poller makes only raw ones.
 func (w *waiter) yield() {
 	if w.hasOneThread {
 		w.mustPark = true
@@ -83,8 +85,9 @@ func (w *waiter) yield() {
 	}
 }
 
-// prepareToPark relies only on events that arrive while the gate is open. The kernel
-// does not always signal those that the set had before.
+// prepareToPark fetches the pending events, and returns false if the goroutine should park. It
+// fetches again after opening the gate, because the kernel does not always signal through the
+// gate the events that the set had before.
 func (w *waiter) prepareToPark(uintptr) (isDone bool) {
 	if !w.mustPark && w.fetchEvents() {
 		return true

@@ -11,41 +11,41 @@ import (
 
 func newTestCallers() *Callers { return &Callers{Policy: admission.NewPolicy(admission.Config{})} }
 
-func requireSlotWait(t *testing.T, caller *Caller, expected time.Duration) Slot {
+func requirePermitWait(t *testing.T, caller *Caller, expected time.Duration) Permit {
 	t.Helper()
-	slot := caller.acquireSlot(t.Context(), 0)
-	if slot.WaitTime != expected {
-		t.Fatalf("a call of identity %q waited %v, expected %v", caller.Name, slot.WaitTime, expected)
+	permit := caller.acquirePermit(t.Context(), 0)
+	if permit.WaitTime != expected {
+		t.Fatalf("a call of identity %q waited %v, expected %v", caller.Name, permit.WaitTime, expected)
 	}
-	return slot
+	return permit
 }
 
-func TestCallWaitsForASlotUpToTheMaximum(t *testing.T) {
+func TestCallWaitsForAPermitUpToTheMaximum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		callers := newTestCallers()
 		busy := callers.GetCaller("busy")
-		var slot Slot
-		for range maxSlotCount {
-			slot = requireSlotWait(t, busy, 0)
+		var permit Permit
+		for range maxPermitCount {
+			permit = requirePermitWait(t, busy, 0)
 		}
-		requireSlotWait(t, callers.GetCaller("other"), 0)
-		time.AfterFunc(time.Millisecond, slot.Release)
-		requireSlotWait(t, busy, time.Millisecond)
-		slot.Release()
-		requireSlotWait(t, busy, maxSlotWait).Release()
-		requireSlotWait(t, busy, maxSlotWait)
+		requirePermitWait(t, callers.GetCaller("other"), 0)
+		time.AfterFunc(time.Millisecond, permit.Release)
+		requirePermitWait(t, busy, time.Millisecond)
+		permit.Release()
+		requirePermitWait(t, busy, maxPermitWait).Release()
+		requirePermitWait(t, busy, maxPermitWait)
 	})
 }
 
-func TestSlotsFollowTheCongestionLimit(t *testing.T) {
+func TestPermitsFollowTheCongestionLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		callers := newTestCallers()
 		callers.Policy.SetCongestionLimit(100)
 		callers.GetCaller("busy").Acquire(admission.Certificates, 1) // as the coordinator does
 		for range 50 {
-			requireSlotWait(t, callers.GetCaller("busy"), 0)
+			requirePermitWait(t, callers.GetCaller("busy"), 0)
 		}
-		requireSlotWait(t, callers.GetCaller("busy"), maxSlotWait)
+		requirePermitWait(t, callers.GetCaller("busy"), maxPermitWait)
 	})
 }
 

@@ -10,38 +10,39 @@ import (
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
-// gRPC and JSON clients get no congestion signal, so the server keeps their window for
-// them. Certificates beyond it wait, which is far cheaper than a hold and a retry. After
-// maxSlotWait they proceed to admission anyway.
+// A Go client limits its own open requests by the congestion signal in its responses. gRPC and
+// JSON have no such signal, so the server applies that window itself, up to maxPermitCount.
+// Certificates beyond it wait, which is far cheaper than a hold and a retry. After
+// maxPermitWait they proceed to admission anyway.
 const (
-	maxSlotCount = 1024
-	maxSlotWait  = time.Second
+	maxPermitCount = 1024
+	maxPermitWait  = time.Second
 )
 
-type slotKey struct{}
+type permitKey struct{}
 
-// Slot is a certificate's position in its identity's window.
-type Slot struct {
+// Permit lets one certificate be open within its identity's window.
+type Permit struct {
 	WaitTime time.Duration
 	// Release may be called more than once.
 	Release func()
 }
 
-// acquireSlot is for a request that has already waited for waitTime.
-func (c *Caller) acquireSlot(ctx context.Context, waitTime time.Duration) Slot {
+// acquirePermit waits for room in the window. The request has already waited for waitTime.
+func (c *Caller) acquirePermit(ctx context.Context, waitTime time.Duration) Permit {
 	start := time.Now()
-	isAcquired := c.slots.acquire(ctx, maxSlotWait-waitTime, func() bool {
-		isFree := c.slotCount < min(max(c.GetWindow(), 1), maxSlotCount)
+	isAcquired := c.permits.acquire(ctx, maxPermitWait-waitTime, func() bool {
+		isFree := c.permitCount < min(max(c.GetWindow(), 1), maxPermitCount)
 		if isFree {
-			c.slotCount++
+			c.permitCount++
 		}
 		return isFree
 	})
-	slot := Slot{WaitTime: min(waitTime+time.Since(start), maxSlotWait), Release: func() {}}
+	permit := Permit{WaitTime: min(waitTime+time.Since(start), maxPermitWait), Release: func() {}}
 	if isAcquired {
-		slot.Release = sync.OnceFunc(func() { c.slots.release(func() { c.slotCount-- }) })
+		permit.Release = sync.OnceFunc(func() { c.permits.release(func() { c.permitCount-- }) })
 	}
-	return slot
+	return permit
 }
 
 // getReadUnits weighs a call other than Verify by the size of its largest response. A lone
@@ -56,12 +57,13 @@ func getReadUnits(path string) int {
 	return 1
 }
 
-// acquireRead waits for the turn of a call other than Verify.
+// acquireRead waits until the identity may run a call other than Verify.
 func (c *Caller) acquireRead(ctx context.Context, path string) (release func(), isAcquired bool) {
 	if path == qcmeshv1connect.VerifierServiceGetRecordProcedure || path == qcmeshv1connect.VerifierServiceListEvidenceProcedure {
 		c.RecordActivity(time.Now())
 	}
-	// Small shares must admit large reads too, or a few slow readers would block all of them.
+	// An identity's only read takes no more than its share. Otherwise a few slow readers
+	// could shrink every share below the size of a large read.
 	var units int
 	isAcquired = c.reads.acquire(ctx, ReadTimeout, func() bool {
 		units = getReadUnits(path)
@@ -78,7 +80,7 @@ func (c *Caller) acquireRead(ctx context.Context, path string) (release func(), 
 func (c *Caller) acquireStreamMemory(ctx context.Context, byteCount int) (isAcquired bool) {
 	// The timeout repeats the attempt, since calls and other identities free memory too.
 	for !isAcquired && ctx.Err() == nil {
-		isAcquired = c.streamMemory.acquire(ctx, maxSlotWait, func() bool { return c.Acquire(admission.Memory, byteCount) })
+		isAcquired = c.streamMemory.acquire(ctx, maxPermitWait, func() bool { return c.Acquire(admission.Memory, byteCount) })
 	}
 	return isAcquired
 }

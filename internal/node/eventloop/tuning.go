@@ -1,0 +1,49 @@
+package eventloop
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+)
+
+// The loop is behind while it has worked for maxBusyDuration without a wait, or if CPU work
+// took more than maxInlineShare of the last loadInterval. Below these, waking another thread
+// costs more than it saves. journal/request-path.md has the measurements.
+const (
+	maxBusyDuration = 4 * time.Millisecond
+	loadInterval    = 50 * time.Millisecond
+	maxInlineShare  = 0.4
+)
+
+const (
+	// maxCommitWait is the longest commit for which the loop waits without reading its
+	// connections, and so the most that a stalled disk adds to a request that needs no disk.
+	maxCommitWait = 2 * time.Millisecond
+	// maxInboxEvents is the backlog at which other goroutines wait for the loop.
+	maxInboxEvents = 2048
+	// reopenDelay lets the open requests of a failed verifier time out.
+	reopenDelay = coordinator.RequestTimeout + 100*time.Millisecond
+	// anchorCheckInterval keeps the system calls that notice a deleted anchor off most passes.
+	anchorCheckInterval = time.Second
+)
+
+// A closed link is redialed after 1/outageFraction of the time for which the peer has been
+// unreachable, within these bounds, plus up to 50% of jitter. So the delay lengthens
+// a short outage very little, and a long one costs few dials and DNS queries.
+const (
+	minRedialDelay = 100 * time.Millisecond
+	maxRedialDelay = 2 * time.Second
+	outageFraction = 8
+)
+
+// The process log.
+const (
+	// reportDelay keeps the restart of a peer, or of a whole mesh, out of the log.
+	reportDelay = 2 * time.Second
+	// outageRepeatInterval separates the lines about one unreachable peer.
+	outageRepeatInterval = 5 * time.Minute
+	// watchInterval separates the checks for new quarantines and for a lost majority.
+	watchInterval = time.Second
+	// maxLoggedSigners bounds one line about quarantines. `qcmesh evidence list` has all.
+	maxLoggedSigners = 100
+)

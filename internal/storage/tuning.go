@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// limits are the thresholds for background work.
+type limits struct {
+	segmentSize Position
+	// A commit with less than maxJournalCommitSize bytes goes to the journal while that has room.
+	// See journal/commit-journal.md.
+	maxJournalCommitSize Position
+	// The journal starts with one journalStepSize, and grows by such steps with the log.
+	journalStepSize, maxJournalSize int64
+	// The index is flushed at maxFlushEntryCount entries or maxReplaySize bytes of log, and from
+	// minFlushEntryCount entries if the last flush was at least flushInterval ago.
+	minFlushEntryCount, maxFlushEntryCount uint64
+	maxReplaySize                          Position
+	flushInterval                          time.Duration
+	// How long flushed entries and durable values stay in memory.
+	entryRetention, valueRetention time.Duration
+	// Open verifies all of a store with at most this much log.
+	maxVerifiedSize Position
+	// A running store verifies one file per scrubInterval. Zero disables that.
+	scrubInterval time.Duration
+	// A running store checks once per monitorInterval that its files are still in the directory. Zero disables that.
+	monitorInterval time.Duration
+	// A read that fails with a media error is repeated after each of readRetryDelays.
+	readRetryDelays []time.Duration
+}
+
+var defaultLimits = limits{
+	segmentSize:          64 << 20,
+	journalStepSize:      256 << 10,
+	maxJournalSize:       1 << 20,
+	maxJournalCommitSize: maxDirectSize - frameHeaderSize - checksumSize,
+	minFlushEntryCount:   16 << 10,
+	maxFlushEntryCount:   128 << 10,
+	maxReplaySize:        64 << 20,
+	flushInterval:        2 * time.Second,
+	valueRetention:       3 * time.Second,
+	entryRetention:       3 * time.Second,
+	maxVerifiedSize:      256 << 20,
+	scrubInterval:        time.Minute,
+	monitorInterval:      2 * time.Second,
+	readRetryDelays:      []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second},
+}
+
+// drawLimits returns defaultLimits with randomly lowered thresholds. The owners of a group have
+// the same records. With equal thresholds they would all rotate and flush at the same moment,
+// and no majority would be free of that work.
+func drawLimits() *limits {
+	drawn := defaultLimits
+	drawn.segmentSize -= rand.N(drawn.segmentSize / 4)
+	drawn.journalStepSize -= rand.N(drawn.journalStepSize/sectorSize/4) * sectorSize
+	drawn.minFlushEntryCount -= rand.N(drawn.minFlushEntryCount / 4)
+	drawn.maxFlushEntryCount -= rand.N(drawn.maxFlushEntryCount / 4)
+	drawn.maxReplaySize -= rand.N(drawn.maxReplaySize / 4)
+	drawn.flushInterval -= rand.N(drawn.flushInterval / 4)
+	drawn.scrubInterval -= rand.N(drawn.scrubInterval / 4)
+	return &drawn
+}
+
+// A submission that took more than maxSubmitDuration has waited for the disk. The writer goroutine
+// then commits for submitBackoffFactor times as long, so such waits take at most 1% of the loop's time.
+const (
+	maxSubmitDuration   = 5 * time.Millisecond
+	submitBackoffFactor = 100
+)
+
+const (
+	// Pruning rewrites a segment if less than maxLivePercent of it is live.
+	maxLivePercent = 80
+	// relocationBatchSize bounds the bytes that relocation adds to one commit.
+	relocationBatchSize = 256 << 10
+)
+
+const (
+	// pageSize is the unit in which the log buffer grows and is evicted.
+	pageSize = 256 << 10
+	// Beyond maxRetainedPageCount, written pages are reused before their retention time ends.
+	maxRetainedPageCount = 64
+)
+
+const (
+	// ReadRecords reads through gaps of up to maxCoalescedGap bytes between two positions.
+	maxCoalescedGap = 8 << 10
+	// recordSizeEstimate sizes a read before the record's length is known.
+	recordSizeEstimate = 1 << 10
+)
