@@ -30,7 +30,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
@@ -80,12 +80,12 @@ func LoadConfig(directory string) (Config, error) {
 	if err := endpoint.ValidateList(config.Endpoints); err != nil && len(config.Endpoints) > 0 {
 		return config, fmt.Errorf("%s: %w", path, err)
 	}
-	credentials, err := identity.LoadCredentials(directory)
+	tlsCredentials, err := credentials.LoadCredentials(directory)
 	if err != nil {
 		return config, err
 	}
-	config.TLS = credentials.ClientConfig()
-	config.loadedCAs, config.roots = config.TLS.RootCAs, router.NewRoots(config.TLS.RootCAs, credentials.LoadRoots)
+	config.TLS = tlsCredentials.ClientConfig()
+	config.loadedCAs, config.roots = config.TLS.RootCAs, router.NewRoots(config.TLS.RootCAs, tlsCredentials.LoadRoots)
 	return config, nil
 }
 

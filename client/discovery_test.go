@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -90,9 +90,9 @@ func (acceptingSession) HandleClose(error) {}
 // startImpostor serves with the key in nodeDirectory. Unlike a real node, it does not
 // exit when that key is revoked.
 func startImpostor(t *testing.T, nodeDirectory string) (endpoint string, requestCount *atomic.Int64) {
-	credentials, err := identity.LoadCredentials(nodeDirectory)
+	tlsCredentials, err := credentials.LoadCredentials(nodeDirectory)
 	meshtest.RequireNoError(t, err)
-	config := credentials.ServerConfig()
+	config := tlsCredentials.ServerConfig()
 	config.NextProtos = []string{clientwire.VerifyProtocol}
 	listener, err := transport.Listen(t.Context(), "127.0.0.1:0")
 	meshtest.RequireNoError(t, err)

@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/receipt"
 )
@@ -41,7 +41,7 @@ type draft struct {
 	certificate.Receipt
 	// issuers and subjects have the CA and the identity of each vote's certificate.
 	issuers  []*ca.CA
-	subjects []identity.Identity
+	subjects []credentials.Identity
 }
 
 func newDraft(issuer *ca.CA, replicas int, nodes ...topology.NodeID) *draft {
@@ -59,7 +59,7 @@ func newDraft(issuer *ca.CA, replicas int, nodes ...topology.NodeID) *draft {
 		for slot := range replicas {
 			vote.Owners = append(vote.Owners, certificate.OwnerState{Incarnation: 1<<32 + uint64(slot)})
 		}
-		d.Votes, d.issuers, d.subjects = append(d.Votes, vote), append(d.issuers, issuer), append(d.subjects, identity.FromName(node.String()))
+		d.Votes, d.issuers, d.subjects = append(d.Votes, vote), append(d.issuers, issuer), append(d.subjects, credentials.FromName(node.String()))
 	}
 	return d
 }
@@ -74,10 +74,10 @@ func (d *draft) signVotes(t *testing.T) *certificate.Receipt {
 		}
 		leaves[vote.LeafIndex] = attestation.HashLeaf(&d.Acceptance, vote)
 		tree := attestation.BuildTree(leaves)
-		credentials, err := d.issuers[index].NewCredentials(d.subjects[index])
+		tlsCredentials, err := d.issuers[index].NewCredentials(d.subjects[index])
 		meshtest.RequireNoError(t, err)
 		vote.Path = tree.AppendPath(nil, vote.LeafIndex)
-		vote.Signature, vote.Delegation, err = credentials.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), vote.LeafCount))
+		vote.Signature, vote.Delegation, err = tlsCredentials.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), vote.LeafCount))
 		meshtest.RequireNoError(t, err)
 	}
 	return &d.Receipt

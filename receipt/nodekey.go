@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // maxNodeKeys bounds a checker's cache to about 10 MB.
@@ -84,7 +84,7 @@ func verifyDelegation(d *certificate.Delegation, signedAt time.Time, authorities
 	if err != nil {
 		return nil, fmt.Errorf("the certificate's issuer %.100q is not a trusted CA, so the receipt may be from another mesh: %w", leaf.Issuer.CommonName, err)
 	}
-	if err := identity.CheckChains(chains, ""); err != nil {
+	if err := credentials.CheckChains(chains, ""); err != nil {
 		return nil, err
 	}
 	for _, issuer := range chains[0][1:] {
@@ -108,14 +108,14 @@ func verifyDelegation(d *certificate.Delegation, signedAt time.Time, authorities
 }
 
 func (k *nodeKey) readSubject(leaf *x509.Certificate) error {
-	subject, err := identity.FromCertificate(leaf)
+	subject, err := credentials.FromCertificate(leaf)
 	if err != nil {
 		return err
 	}
 	var nodeErr, replicasErr error
-	k.generation, k.meshURI = subject.KeyGeneration, identity.GetMeshURI(leaf)
+	k.generation, k.meshURI = subject.KeyGeneration, credentials.GetMeshURI(leaf)
 	k.node, nodeErr = topology.ParseNodeID(subject.Name)
-	k.replicas, replicasErr = identity.GetReplicas(leaf)
+	k.replicas, replicasErr = credentials.GetReplicas(leaf)
 	return errors.Join(nodeErr, replicasErr)
 }
 

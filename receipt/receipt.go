@@ -18,7 +18,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // minUncertifiedVotes is the majority of the default group of five. Fewer nodes must
@@ -53,7 +53,7 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 
 // LoadChecker is NewChecker for a PEM file with one or more CA certificates.
 func LoadChecker(caPath string) (*Checker, error) {
-	trust, err := identity.ReadTrust(caPath)
+	trust, err := credentials.ReadTrust(caPath)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certifica
 		return nil, fmt.Errorf("the certificate is that of %s", key.node)
 	case key.generation != topology.KeyGeneration(vote.KeyGeneration):
 		return nil, fmt.Errorf("keyGeneration is %d, but the certificate states %d", vote.KeyGeneration, key.generation)
-	case key.meshURI != "" && key.meshURI != identity.FormatMeshURI(acceptance.GenesisHash):
+	case key.meshURI != "" && key.meshURI != credentials.FormatMeshURI(acceptance.GenesisHash):
 		return nil, fmt.Errorf("genesisHash is %x, but the certificate is for %s", acceptance.GenesisHash[:], key.meshURI)
 	case key.replicas != 0 && key.replicas != acceptance.Replicas:
 		return nil, fmt.Errorf("replicas is %d, but the certificate states %d", acceptance.Replicas, key.replicas)

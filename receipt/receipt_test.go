@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	"github.com/wilhaven/qcmesh/receipt"
@@ -54,8 +54,8 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 		{"two groups", newDraft(issuer, 5, 3, 4, 5), "is in group 1"},
 		{"two keys of one node", func() *draft { d := newDraft(issuer, 5, 0, 1, 1); replaceKey(d, 2); return d }(), "node-1 has two votes"},
 		{"one node signs for another", changeMajority(func(d *draft) { d.subjects[1] = d.subjects[0] }), "the certificate is that of node-5"},
-		{"client signs", changeMajority(func(d *draft) { d.subjects[1] = identity.FromName("client") }), "vote of node-7"},
-		{"administrator signs", changeMajority(func(d *draft) { d.subjects[1] = identity.FromName("administrator") }), "vote of node-7"},
+		{"client signs", changeMajority(func(d *draft) { d.subjects[1] = credentials.FromName("client") }), "vote of node-7"},
+		{"administrator signs", changeMajority(func(d *draft) { d.subjects[1] = credentials.FromName("administrator") }), "vote of node-7"},
 		{"another mesh", changeMajority(func(d *draft) { d.issuers[2] = foreignCA }), "may be from another mesh"},
 		{"certificate had expired", changeMajority(func(d *draft) { d.issuers[0] = issuer.WithValidity(-time.Hour) }), "the certificate is valid from"},
 		{"zero time", changeMajority(func(d *draft) { d.Votes[0].Time = time.Time{} }), "the certificate is valid from"},
@@ -108,7 +108,7 @@ func TestCachedCertificateStillExpires(t *testing.T) {
 func TestWrongFilesGiveErrorsThatNameTheCause(t *testing.T) {
 	issuer, _ := newCA(t)
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, issuer.Issue(directory, identity.FromName("node-0")))
+	meshtest.RequireNoError(t, issuer.Issue(directory, credentials.FromName("node-0")))
 	_, err := receipt.LoadChecker(filepath.Join(directory, "cert.pem"))
 	require.ErrorContains(t, err, `"node-0" is not a CA's`)
 	for content, expectedError := range map[string]string{

@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 func newKeygenCommand(global *globalOptions) *cobra.Command {
@@ -58,7 +58,7 @@ func describeExistingKey(path string, err error) error {
 	if !outputfile.HasContent(path) {
 		return err
 	}
-	key, readErr := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+	key, readErr := credentials.ReadPrivateKey[ed25519.PrivateKey](path)
 	if readErr != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 type signOptions struct {
@@ -121,7 +121,7 @@ func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Cer
 // addSignatures replaces any earlier signature by the same key.
 func addSignatures(signed *certificate.Certificate, mesh string, keyPaths []string) error {
 	for _, path := range keyPaths {
-		key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+		key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path)
 		if err != nil {
 			return err
 		}

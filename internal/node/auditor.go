@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
@@ -22,11 +22,11 @@ var auditorProcedures = []string{
 }
 
 // checkRole returns nil if caller has one of roles, or is an auditor whose request only reads.
-func checkRole(caller identity.Identity, r *http.Request, roles []identity.Role) error {
+func checkRole(caller credentials.Identity, r *http.Request, roles []credentials.Role) error {
 	switch {
 	case slices.Contains(roles, caller.Role):
 		return nil
-	case caller.Role != identity.RoleAuditor:
+	case caller.Role != credentials.RoleAuditor:
 		return fmt.Errorf("identity %q has role %v, expected one of %v", caller.Name, caller.Role, roles)
 	case slices.Contains(auditorProcedures, r.URL.Path) || strings.HasPrefix(r.URL.Path, "/grpc."):
 		return nil
@@ -35,18 +35,18 @@ func checkRole(caller identity.Identity, r *http.Request, roles []identity.Role)
 }
 
 // checkSubmitter returns nil if the caller of a framed protocol may submit certificates.
-func (s *server) checkSubmitter(caller identity.Identity) error {
-	if caller.Role == identity.RoleAuditor {
+func (s *server) checkSubmitter(caller credentials.Identity) error {
+	if caller.Role == credentials.RoleAuditor {
 		return newReadOnlyError(caller)
 	}
 	return s.loop.CheckCaller(caller)
 }
 
-func newReadOnlyError(caller identity.Identity) error {
+func newReadOnlyError(caller credentials.Identity) error {
 	return fmt.Errorf("identity %q has the read-only role %v", caller.Name, caller.Role)
 }
 
 // mayAudit reports whether caller may see which other client asked, and when.
-func mayAudit(caller identity.Identity) bool {
-	return caller.Role == identity.RoleAdministrator || caller.Role == identity.RoleAuditor
+func mayAudit(caller credentials.Identity) bool {
+	return caller.Role == credentials.RoleAdministrator || caller.Role == credentials.RoleAuditor
 }

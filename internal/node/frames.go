@@ -10,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
@@ -34,7 +34,7 @@ var framedProtocols = map[string]*transport.Protocol{
 // framedConnection is what the sessions of both framed protocols share. Their methods run on the event loop.
 type framedConnection struct {
 	server *server
-	caller identity.Identity
+	caller credentials.Identity
 	// notAfter is the expiry time of the caller's certificate.
 	notAfter time.Time
 	tls      *tls.Conn

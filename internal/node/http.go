@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // callTimeout exceeds every timeout of the state machines. It ends a call whose
@@ -25,7 +25,7 @@ const callTimeout = 15 * time.Second
 func (s *server) limitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, maxBodyBytes := getCredential(r.Context()), clientwire.MaxRequestBytes
-		if caller.Role == identity.RoleAdministrator {
+		if caller.Role == credentials.RoleAdministrator {
 			maxBodyBytes = maxAdminRequestBytes
 		}
 		s.httpCallers.GetCaller(caller.Name).Serve(next, w, r, maxBodyBytes)
@@ -33,7 +33,7 @@ func (s *server) limitRequests(next http.Handler) http.Handler {
 }
 
 // authorize passes on the requests of valid identities with one of roles, and the reads of auditors.
-func (s *server) authorize(next http.Handler, roles ...identity.Role) http.Handler {
+func (s *server) authorize(next http.Handler, roles ...credentials.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := getCredential(r.Context())
 		if time.Now().After(caller.replaceAt) {

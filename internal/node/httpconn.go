@@ -11,7 +11,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
@@ -36,7 +36,7 @@ type httpConnection struct {
 
 // credential is the client certificate of one HTTP connection.
 type credential struct {
-	identity.Identity
+	credentials.Identity
 	leaf *x509.Certificate
 	// replaceAt is when responses start to ask the client for a new connection.
 	replaceAt time.Time
@@ -62,16 +62,16 @@ func (s *server) checkCredential(c *credential) error {
 	if c.err != nil {
 		return c.err
 	}
-	return errors.Join(s.loop.CheckCaller(c.Identity), identity.CheckExpiry(c.leaf, time.Now()))
+	return errors.Join(s.loop.CheckCaller(c.Identity), credentials.CheckExpiry(c.leaf, time.Now()))
 }
 
 // admitHTTPConnection returns conn for net/http, or closes it and returns nil if it
 // exceeds its identity's shares. conn must have completed its handshake.
 func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 	leaf := conn.ConnectionState().PeerCertificates[0]
-	caller, err := identity.FromCertificate(leaf)
+	caller, err := credentials.FromCertificate(leaf)
 	account, costPerByte := s.policy.GetAccount(caller.Name), admission.CostParsedByte
-	if caller.Role == identity.RoleAdministrator {
+	if caller.Role == credentials.RoleAdministrator {
 		costPerByte = admission.CostCopiedByte // registry updates are large, and opaque to the API
 	}
 	admitted := &httpConnection{

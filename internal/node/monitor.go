@@ -9,7 +9,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -21,9 +21,9 @@ type monitor struct {
 	logger *slog.Logger
 
 	// The values at the previous check.
-	condition           identity.Condition
+	condition           credentials.Condition
 	notAfter            time.Time
-	trust               *identity.Trust
+	trust               *credentials.Trust
 	noMajorityHoldCount uint64
 	isHolding           bool
 }
@@ -44,15 +44,15 @@ func (s *server) runMonitor(ctx context.Context) {
 }
 
 func (m *monitor) logCertificateChanges() {
-	credentials := m.server.config.Credentials
-	condition, notAfter := credentials.Check(), credentials.NotAfter()
+	tlsCredentials := m.server.config.Credentials
+	condition, notAfter := tlsCredentials.Check(), tlsCredentials.NotAfter()
 	isNew := func(err, previous error) bool { return err != nil && fmt.Sprint(err) != fmt.Sprint(previous) }
 	switch {
 	case isNew(condition.InUse, m.condition.InUse):
 		m.logger.Error("the TLS certificate in use is unusable, so no client or peer can connect", "error", condition.InUse)
 	case condition.InUse == nil && isNew(condition.Files, m.condition.Files):
 		m.logger.Error("kept the previous TLS certificate, because the files are unusable; repair them before a restart", "error", condition.Files)
-	case condition == identity.Condition{} && (m.condition != identity.Condition{} || !notAfter.Equal(m.notAfter)):
+	case condition == credentials.Condition{} && (m.condition != credentials.Condition{} || !notAfter.Equal(m.notAfter)):
 		m.logger.Info("loaded a usable TLS certificate", "notAfter", notAfter)
 	}
 	m.condition, m.notAfter = condition, notAfter
@@ -80,7 +80,7 @@ func requireOwnHosts(config *config.Node) {
 }
 
 // describeCredentials adds condition to status. A node to which nobody can connect is not ready.
-func describeCredentials(status *qcmeshv1.GetStatusResponse, condition identity.Condition) {
+func describeCredentials(status *qcmeshv1.GetStatusResponse, condition credentials.Condition) {
 	if condition.Files != nil {
 		status.CertificateFileError = condition.Files.Error()
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 func decodeWithPanic(f *framedConnection) (err error) {
@@ -16,7 +16,7 @@ func decodeWithPanic(f *framedConnection) (err error) {
 func TestPanicOnAFrameIsLoggedAndClosesTheConnection(t *testing.T) {
 	var log strings.Builder
 	s := &server{logger: slog.New(slog.NewJSONHandler(&log, nil))}
-	if decodeWithPanic(&framedConnection{server: s, caller: identity.Identity{Name: "bank-7"}}) == nil {
+	if decodeWithPanic(&framedConnection{server: s, caller: credentials.Identity{Name: "bank-7"}}) == nil {
 		t.Error("decodeWithPanic returned nil, expected an error that closes the connection")
 	}
 	for _, fragment := range []string{"test cause", "bank-7", "decodeWithPanic"} {

@@ -29,7 +29,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/signature/batch"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -166,12 +166,12 @@ func ignoreServerClosed(err error) error {
 // newAPIServer serves gRPC and Connect JSON.
 func (s *server) newAPIServer() *http.Server {
 	mux := http.NewServeMux()
-	mux.Handle("/", s.authorize(api.NewHandler(s, qcmeshv1connect.AdminServiceName), identity.RoleClient, identity.RoleAdministrator, identity.RoleNode))
+	mux.Handle("/", s.authorize(api.NewHandler(s, qcmeshv1connect.AdminServiceName), credentials.RoleClient, credentials.RoleAdministrator, credentials.RoleNode))
 	path, handler := qcmeshv1connect.NewAdminServiceHandler(s, api.HandlerOptions, api.LimitMessages(maxAdminRequestBytes))
-	mux.Handle(path, s.authorize(handler, identity.RoleAdministrator))
-	mux.Handle("/debug/pprof/", s.authorize(http.HandlerFunc(pprof.Index), identity.RoleAdministrator))
-	mux.Handle("/debug/pprof/profile", s.authorize(http.HandlerFunc(pprof.Profile), identity.RoleAdministrator))
-	mux.Handle("/debug/pprof/trace", s.authorize(http.HandlerFunc(pprof.Trace), identity.RoleAdministrator))
+	mux.Handle(path, s.authorize(handler, credentials.RoleAdministrator))
+	mux.Handle("/debug/pprof/", s.authorize(http.HandlerFunc(pprof.Index), credentials.RoleAdministrator))
+	mux.Handle("/debug/pprof/profile", s.authorize(http.HandlerFunc(pprof.Profile), credentials.RoleAdministrator))
+	mux.Handle("/debug/pprof/trace", s.authorize(http.HandlerFunc(pprof.Trace), credentials.RoleAdministrator))
 
 	httpServer := api.NewServer(s.limitRequests(mux))
 	httpServer.Protocols.SetUnencryptedHTTP2(true) // protocolListener terminates TLS

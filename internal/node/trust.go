@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // handshakeGracePeriod outlasts every handshake that began before a CA was retired.
@@ -32,7 +32,7 @@ func (s *server) closeUntrustedConnections() {
 }
 
 // listUntrusted returns the authenticated connections whose certificate no CA of trust has issued.
-func (t *connectionTable) listUntrusted(trust *identity.Trust) []*trackedConnection {
+func (t *connectionTable) listUntrusted(trust *credentials.Trust) []*trackedConnection {
 	t.mutex.Lock()
 	all := make([]*trackedConnection, 0, len(t.byConn))
 	for _, tracked := range t.byConn {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // voteCoders are shared by all vote sessions, on the event loop.
@@ -39,10 +39,10 @@ func (s voteSession) Authorize(onBehalfOf string) (string, error) {
 	if err := s.server.checkSubmitter(s.caller); err != nil || onBehalfOf == "" {
 		return s.caller.Name, err
 	}
-	if s.caller.Role != identity.RoleNode {
+	if s.caller.Role != credentials.RoleNode {
 		return "", fmt.Errorf("identity %q is not a node, so it cannot ask for another", s.caller.Name)
 	}
-	if identity.FromName(onBehalfOf).Role == identity.RoleNode {
+	if credentials.FromName(onBehalfOf).Role == credentials.RoleNode {
 		return onBehalfOf, nil
 	}
 	// A node that started from an old disk may not know the revocation yet.

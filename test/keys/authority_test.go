@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -31,9 +31,9 @@ func requireOldKeyRejected(t *testing.T, oldDirectory string, node topology.Node
 	t.Helper()
 	old, err := meshdirectory.LoadMesh(oldDirectory)
 	meshtest.RequireNoError(t, err)
-	credentials, err := identity.LoadCredentials(meshdirectory.GetAdminDirectory(oldDirectory))
+	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(oldDirectory))
 	meshtest.RequireNoError(t, err)
-	httpClient, url := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig()}}, "https://"+old.AddressBook.Nodes[node].API
+	httpClient, url := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsCredentials.ClientConfig()}}, "https://"+old.AddressBook.Nodes[node].API
 	defer httpClient.CloseIdleConnections()
 	var status *qcmeshv1.GetStatusResponse
 	meshtest.WaitUntil(t, func() (err error) {

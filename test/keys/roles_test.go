@@ -11,7 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -75,7 +75,7 @@ func TestClientOfTheFirstReleaseWithAnAuditorsNameStaysAClient(t *testing.T) {
 	t.Parallel()
 	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
 	clientDirectory, committee := meshdirectory.GetClientDirectory(directory), mesh.RegisterCommittee("eur")
-	meshtest.RequireNoError(t, mesh.OpenAdmin().CA().Issue(clientDirectory, identity.Identity{Role: identity.RoleClient, Name: "auditor/old"}))
+	meshtest.RequireNoError(t, mesh.OpenAdmin().CA().Issue(clientDirectory, credentials.Identity{Role: credentials.RoleClient, Name: "auditor/old"}))
 	writeFile(t, filepath.Join(clientDirectory, "config.json"), readFile(t, filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), "config.json")))
 	mesh.RunCommand(exitSuccess, "identity", "renew", clientDirectory)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
@@ -95,7 +95,7 @@ func TestCompromisedVerifierIsReplaced(t *testing.T) {
 	for _, name := range []string{"ca.pem", "cert.pem", "key.pem"} {
 		writeFile(t, filepath.Join(stolenDirectory, name), readFile(t, filepath.Join(config.GetNodeDirectory(mesh.Directory, 2), name)))
 	}
-	stolen, err := identity.LoadCredentials(stolenDirectory)
+	stolen, err := credentials.LoadCredentials(stolenDirectory)
 	meshtest.RequireNoError(t, err)
 	_, endpoints := mesh.OpenClient()
 	meshtest.RequireNoError(t, requestStatus(endpoints[0], stolen.ClientConfig()))

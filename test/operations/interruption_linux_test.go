@@ -14,7 +14,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -107,7 +107,7 @@ func TestKeygenAndSignLeaveNoPartialFile(t *testing.T) {
 		if _, err := os.Stat(path); err != nil {
 			meshtest.RunCommand(t, exitSuccess, "keygen", "--output", path)
 		}
-		_, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+		_, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path)
 		meshtest.RequireNoError(t, err)
 	})
 	keyPath := generateKeyFile(t)

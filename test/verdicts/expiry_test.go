@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
@@ -31,7 +31,7 @@ type expiringClient struct {
 func newExpiringClient(t *testing.T, mesh *meshtest.Mesh) *expiringClient {
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
-	shortLived, err := mesh.OpenAdmin().CA().WithValidity(shortValidity).NewCredentials(identity.FromName("client"))
+	shortLived, err := mesh.OpenAdmin().CA().WithValidity(shortValidity).NewCredentials(credentials.FromName("client"))
 	meshtest.RequireNoError(t, err)
 	c, getRenewed := &expiringClient{config: config, notAfter: shortLived.NotAfter()}, config.TLS.GetClientCertificate
 	config.TLS.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {

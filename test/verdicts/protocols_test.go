@@ -11,14 +11,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
+	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -27,7 +27,7 @@ const servicePath = "/qcmesh.v1.VerifierService/"
 
 func loadTLSConfig(t *testing.T, directory string) *tls.Config {
 	t.Helper()
-	loaded, err := identity.LoadCredentials(directory)
+	loaded, err := credentials.LoadCredentials(directory)
 	meshtest.RequireNoError(t, err)
 	return loaded.ClientConfig()
 }
@@ -43,7 +43,7 @@ func connectGoClient(t *testing.T, mesh *testMesh, node topology.NodeID) verifyF
 }
 
 func dialGRPC(t *testing.T, mesh *testMesh, node topology.NodeID) *grpc.ClientConn {
-	security := credentials.NewTLS(loadTLSConfig(t, mesh.getClientDirectory()))
+	security := grpccredentials.NewTLS(loadTLSConfig(t, mesh.getClientDirectory()))
 	conn, err := grpc.NewClient(mesh.endpoints[node], grpc.WithTransportCredentials(security))
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })

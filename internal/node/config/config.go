@@ -17,7 +17,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 const (
@@ -126,7 +126,7 @@ type Node struct {
 	DataDirectory  string
 	// AnchorPath is empty for the default; see GetAnchorPath.
 	AnchorPath  string
-	Credentials *identity.Credentials
+	Credentials *credentials.Credentials
 }
 
 // Load reads the directory of node id, and nothing else.
@@ -164,7 +164,7 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 	if err := config.loadReceivedAddressBook(); err != nil {
 		return nil, err
 	}
-	config.Credentials, err = identity.LoadCredentials(directory)
+	config.Credentials, err = credentials.LoadCredentials(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -216,5 +216,5 @@ func ReadSettings(directory string, settings interface{ Validate() error }) erro
 
 // FormatMeshURI returns the URI by which a certificate names the mesh of genesis.
 func FormatMeshURI(genesis registry.Genesis) string {
-	return identity.FormatMeshURI(registry.NewState(genesis).Checkpoint().Head)
+	return credentials.FormatMeshURI(registry.NewState(genesis).Checkpoint().Head)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
@@ -170,7 +170,7 @@ func (n *network) serve(conn *tls.Conn) error {
 	if err != nil {
 		return err
 	}
-	if peer.Role != identity.RoleNode {
+	if peer.Role != credentials.RoleNode {
 		return fmt.Errorf("identity %q does not have the node role", peer.Name)
 	}
 	node, err := topology.ParseNodeID(peer.Name)
@@ -207,7 +207,7 @@ func (k *link) HandleIdle() {
 func (k *link) handleMessages(messages *wire.Queue) {
 	v := k.network.loop.verifier
 	// The connection's timer misses a step of the wall clock.
-	if identity.CheckExpiry(k.leaf, v.Now) != nil {
+	if credentials.CheckExpiry(k.leaf, v.Now) != nil {
 		k.conn.Close()
 		return
 	}

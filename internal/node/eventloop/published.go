@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -17,7 +17,7 @@ type publishedState struct {
 	addressBook atomic.Pointer[topology.AddressBook]
 	store       atomic.Pointer[storage.Store]
 	revoked     sync.Map // identity name to struct{}
-	nodeKeys    identity.NodeRevocations
+	nodeKeys    credentials.NodeRevocations
 	// revokedCount is the number of the registry's revocations in revoked.
 	revokedCount int
 }
@@ -57,22 +57,22 @@ func (l *Loop) CheckRevocation(name string) error {
 
 // CheckCaller returns an error if the caller is revoked: a node by its key, and
 // any other identity by its name.
-func (l *Loop) CheckCaller(caller identity.Identity) error {
-	if caller.Role == identity.RoleNode {
+func (l *Loop) CheckCaller(caller credentials.Identity) error {
+	if caller.Role == credentials.RoleNode {
 		return l.published.nodeKeys.CheckNode(caller)
 	}
 	return l.CheckRevocation(caller.Name)
 }
 
 // GetNodeRevocations returns the revoked node keys, which the loop keeps current.
-func (l *Loop) GetNodeRevocations() *identity.NodeRevocations { return &l.published.nodeKeys }
+func (l *Loop) GetNodeRevocations() *credentials.NodeRevocations { return &l.published.nodeKeys }
 
 // GetPeerIdentity returns the identity at the other end of a TLS connection.
-func GetPeerIdentity(state *tls.ConnectionState) (identity.Identity, error) {
+func GetPeerIdentity(state *tls.ConnectionState) (credentials.Identity, error) {
 	if state == nil || len(state.PeerCertificates) == 0 {
-		return identity.Identity{}, errors.New("the connection has no TLS certificate")
+		return credentials.Identity{}, errors.New("the connection has no TLS certificate")
 	}
-	return identity.FromCertificate(state.PeerCertificates[0])
+	return credentials.FromCertificate(state.PeerCertificates[0])
 }
 
 // Stats is a snapshot of the loop's counters.

@@ -15,7 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
@@ -43,7 +43,7 @@ type Observer struct {
 type Admin struct {
 	Observer
 	mesh     *meshdirectory.Mesh
-	identity identity.Identity
+	identity credentials.Identity
 	// isReader is set if there is no admin directory, and so no key and no journal.
 	isReader bool
 }
@@ -58,12 +58,12 @@ func openWith(loadMesh func(string) (*meshdirectory.Mesh, error), meshDirectory 
 	if err != nil {
 		return nil, err
 	}
-	credentials, err := identity.LoadCredentials(meshdirectory.GetAdminDirectory(meshDirectory))
+	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(meshDirectory))
 	if err != nil {
 		return nil, fmt.Errorf("%w; run `qcmesh identity issue administrator/NAME --output DIR`, and copy its cert.pem and key.pem to the admin directory", err)
 	}
 	admin := newAdmin(mesh)
-	admin.useCredentials(credentials)
+	admin.useCredentials(tlsCredentials)
 	return admin, nil
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // Authority describes the mesh's keys after a change.
@@ -53,7 +53,7 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 	}
 	if len(enrolled) > 0 {
 		expected := enrolled[len(enrolled)-1].RecoveryKey
-		if key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path); err != nil || authority.GetPublicKey(key) != expected {
+		if key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path); err != nil || authority.GetPublicKey(key) != expected {
 			return nil, fmt.Errorf("the mesh already has the recovery key %s, which only `qcmesh authority rotate --next-recovery-key` can replace", expected)
 		}
 	}
@@ -84,7 +84,7 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 	if len(a.mesh.Authority.Chain) == 0 {
 		return nil, errors.New("this admin directory knows of no recovery key; run `qcmesh authority enroll` or, if another copy has done so, " + meshdirectory.StaleAdminAdvice)
 	}
-	recoveryKey, err := identity.ReadPrivateKey[ed25519.PrivateKey](options.RecoveryKeyPath)
+	recoveryKey, err := credentials.ReadPrivateKey[ed25519.PrivateKey](options.RecoveryKeyPath)
 	if err != nil {
 		return nil, err
 	}

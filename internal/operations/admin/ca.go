@@ -8,7 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -33,11 +33,11 @@ func (a *Admin) ActivateCA(ctx context.Context, skipNodes bool) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := next.NewCredentials(identity.FromName("ca-activation"))
+	tlsCredentials, err := next.NewCredentials(credentials.FromName("ca-activation"))
 	if err != nil {
 		return err
 	}
-	a.useCredentials(credentials)
+	a.useCredentials(tlsCredentials)
 	if !skipNodes {
 		if err := a.waitForAnswers(ctx); err != nil {
 			return fmt.Errorf("every node must run with the new ca.pem, unless you pass --force: %w", err)
@@ -51,7 +51,7 @@ func (a *Admin) ActivateCA(ctx context.Context, skipNodes bool) error {
 func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
 	trust := a.mesh.CA.GetNewestTrust()
 	for _, directory := range a.mesh.ListIdentityDirectories() {
-		leaf, err := identity.ReadLeaf(filepath.Join(directory, identity.CertificateFile))
+		leaf, err := credentials.ReadLeaf(filepath.Join(directory, credentials.CertificateFile))
 		if err != nil {
 			return err
 		}
@@ -60,11 +60,11 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
 				directory, leaf.Issuer.CommonName)
 		}
 	}
-	credentials, err := identity.LoadCredentials(meshdirectory.GetAdminDirectory(a.mesh.Directory))
+	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(a.mesh.Directory))
 	if err != nil {
 		return err
 	}
-	config := credentials.ClientConfig()
+	config := tlsCredentials.ClientConfig()
 	config.RootCAs = trust.Pool
 	a.http = newHTTPClient(rejectRevokedServers(config, a.addresses))
 	if !skipNodes {
@@ -94,7 +94,7 @@ func (a *Admin) RequestCertificates(directories []string) ([]SigningRequest, err
 		if err != nil {
 			return nil, err
 		}
-		requests[index] = SigningRequest{Name: name, Path: filepath.Join(directory, identity.RequestFile)}
+		requests[index] = SigningRequest{Name: name, Path: filepath.Join(directory, credentials.RequestFile)}
 	}
 	return requests, nil
 }

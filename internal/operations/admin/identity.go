@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // IssuedIdentity describes a certificate that the CA has just signed.
@@ -22,7 +22,7 @@ type IssuedIdentity struct {
 
 // IssueIdentity writes a client directory for name. It contacts no node.
 func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*IssuedIdentity, error) {
-	if identity.FromName(name).Role == identity.RoleNode {
+	if credentials.FromName(name).Role == credentials.RoleNode {
 		return nil, fmt.Errorf("identity name %q is reserved for a node; use `qcmesh topology add` or `qcmesh topology replace`", name)
 	}
 	revoked, err := a.listJournalRevocations()
@@ -38,13 +38,13 @@ func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*
 		return nil, err
 	}
 	if mesh.CA.IsExternal() {
-		return &IssuedIdentity{Name: name, Directory: directory, RequestPath: filepath.Join(directory, identity.RequestFile)}, nil
+		return &IssuedIdentity{Name: name, Directory: directory, RequestPath: filepath.Join(directory, credentials.RequestFile)}, nil
 	}
-	credentials, err := identity.LoadCredentials(directory)
+	tlsCredentials, err := credentials.LoadCredentials(directory)
 	if err != nil {
 		return nil, err
 	}
-	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: credentials.NotAfter()}, nil
+	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: tlsCredentials.NotAfter()}, nil
 }
 
 // RenewIdentities renews the certificates in directories or, if there are none,
@@ -68,18 +68,18 @@ func (a *Admin) RenewIdentities(directories []string, validity time.Duration) ([
 // node, its current keys. That costs the node's group an owner until the node is
 // replaced, so it requires allowNode.
 func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool) (warnings []string, err error) {
-	switch role := identity.FromName(name).Role; {
+	switch role := credentials.FromName(name).Role; {
 	case name == a.identity.Name:
 		return nil, fmt.Errorf("identity %q is the one in use; issue administrator/NAME and copy its cert.pem and key.pem to the admin directory first", name)
-	case role == identity.RoleNode && !allowNode:
+	case role == credentials.RoleNode && !allowNode:
 		return nil, fmt.Errorf("revoking %s stops it until `qcmesh topology replace %[1]s`; check `qcmesh status --safe-to-stop %[1]s`, and pass --force to proceed", name)
-	case role == identity.RoleNode:
+	case role == credentials.RoleNode:
 		id, err := a.ParseNodeID(name)
 		if err != nil {
 			return nil, err
 		}
 		return a.revokeNode(ctx, id)
-	case role != identity.RoleAdministrator && !a.mesh.HasIssuedClient(name):
+	case role != credentials.RoleAdministrator && !a.mesh.HasIssuedClient(name):
 		warnings = append(warnings, fmt.Sprintf("this admin directory never issued the identity %q; check the spelling", name))
 	}
 	if _, err := a.Apply(ctx, &registry.Update{Revocations: []string{name}}); err != nil {

@@ -5,13 +5,13 @@ import (
 	"fmt"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // rejectRevokedServers returns a copy of config that also rejects the node keys
 // which addresses revoke.
 func rejectRevokedServers(config *tls.Config, addresses []topology.Address) *tls.Config {
-	revocations := new(identity.NodeRevocations)
+	revocations := new(credentials.NodeRevocations)
 	for index, address := range addresses {
 		revocations.RevokeBelow(topology.NodeID(index).String(), address.Keys.MinGeneration)
 	}
@@ -19,7 +19,7 @@ func rejectRevokedServers(config *tls.Config, addresses []topology.Address) *tls
 }
 
 // discardRevokedReplies replaces the reply of each revoked node with an error
-// that wraps identity.ErrRevoked. A revoked node may not know that it is, so the
+// that wraps credentials.ErrRevoked. A revoked node may not know that it is, so the
 // address book and the replies of all nodes count.
 func (o *Observer) discardRevokedReplies(replies []statusReply) {
 	reported := map[string]topology.KeyState{}
@@ -40,10 +40,10 @@ func (o *Observer) discardRevokedReplies(replies []statusReply) {
 			replies[index] = statusReply{node: status.node, err: errRetired}
 		case isRevoked && keys.AwaitsReplacement:
 			replies[index] = statusReply{node: status.node, err: fmt.Errorf(
-				"its key is %w; run `qcmesh topology replace %s`", identity.ErrRevoked, status.node)}
+				"its key is %w; run `qcmesh topology replace %s`", credentials.ErrRevoked, status.node)}
 		case isRevoked && status.err == nil:
 			replies[index] = statusReply{node: status.node, err: fmt.Errorf(
-				"its key is %w; start the directory that `qcmesh topology replace` wrote", identity.ErrRevoked)}
+				"its key is %w; start the directory that `qcmesh topology replace` wrote", credentials.ErrRevoked)}
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // OpenReader is Open for operations that sign nothing. Without an admin directory it uses the
@@ -26,6 +26,6 @@ func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Ad
 }
 
 // useCredentials makes later calls with credentials.
-func (a *Admin) useCredentials(credentials *identity.Credentials) {
-	a.identity, a.http = credentials.Identity(), newHTTPClient(rejectRevokedServers(credentials.ClientConfig(), a.addresses))
+func (a *Admin) useCredentials(tlsCredentials *credentials.Credentials) {
+	a.identity, a.http = tlsCredentials.Identity(), newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), a.addresses))
 }

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -126,7 +126,7 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 		address, response := o.addresses[owner.node], owner.response
 		node := NodeStatus{
 			ID: owner.node.String(), Endpoint: address.API, Site: address.Site,
-			Revoked: errors.Is(owner.err, identity.ErrRevoked), PeerProtocol: getPeerProtocol(owner),
+			Revoked: errors.Is(owner.err, credentials.ErrRevoked), PeerProtocol: getPeerProtocol(owner),
 			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(),
 			RegistrySize: response.GetCheckpoint().GetSize(), Version: response.GetVersion(),
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),

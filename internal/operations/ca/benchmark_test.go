@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // replaceKey returns template's certificate for key, signed by issuer or, if
@@ -48,9 +48,9 @@ func BenchmarkHandshake(b *testing.B) {
 		},
 	} {
 		root := replaceKey(*ca.certificate, generate(), nil)
-		issue := func(name string) *identity.Credentials {
+		issue := func(name string) *credentials.Credentials {
 			keyPair := replaceKey(*issueCredentials(ca, name).GetLeaf(), generate(), root)
-			return requireValue(identity.NewCredentials(identity.NewTrust(root.Leaf), keyPair.Leaf, keyPair.PrivateKey))
+			return requireValue(credentials.NewCredentials(credentials.NewTrust(root.Leaf), keyPair.Leaf, keyPair.PrivateKey))
 		}
 		for _, exchange := range []tls.CurveID{tls.X25519MLKEM768, tls.X25519} {
 			b.Run(keyType+"/"+exchange.String(), func(b *testing.B) {

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 const (
@@ -47,7 +47,7 @@ type Profile struct {
 // CA is the certificate authority of one mesh. It is safe for concurrent use.
 type CA struct {
 	Profile
-	trust *identity.Trust
+	trust *credentials.Trust
 	// certificate and key are nil if keyErr is not.
 	certificate *x509.Certificate
 	key         *ecdsa.PrivateKey
@@ -63,7 +63,7 @@ func New() (*CA, error) {
 	}
 	template := &x509.Certificate{
 		// A unique subject lets one trust store hold several CAs.
-		Subject:               pkix.Name{CommonName: identity.OwnCAPrefix + rand.Text()},
+		Subject:               pkix.Name{CommonName: credentials.OwnCAPrefix + rand.Text()},
 		NotBefore:             time.Now().Add(-maxClockSkew),
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
@@ -75,7 +75,7 @@ func New() (*CA, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &CA{trust: identity.NewTrust(certificate), certificate: certificate, key: key, validity: DefaultValidity}, nil
+	return &CA{trust: credentials.NewTrust(certificate), certificate: certificate, key: key, validity: DefaultValidity}, nil
 }
 
 // Load reads the files that Save wrote. Without a usable key it succeeds, so that
@@ -83,22 +83,22 @@ func New() (*CA, error) {
 func Load(directory string) (*CA, error) { return loadWithKey(directory, caKeyFile) }
 
 func loadWithKey(directory, keyFile string) (*CA, error) {
-	trust, err := identity.ReadTrust(filepath.Join(directory, identity.CAFile))
+	trust, err := credentials.ReadTrust(filepath.Join(directory, credentials.CAFile))
 	if err != nil {
 		return nil, err
 	}
 	ca, path := &CA{trust: trust, validity: DefaultValidity}, filepath.Join(directory, keyFile)
-	key, err := identity.ReadPrivateKey[*ecdsa.PrivateKey](path)
+	key, err := credentials.ReadPrivateKey[*ecdsa.PrivateKey](path)
 	if err == nil {
 		index := slices.IndexFunc(trust.Certificates, func(certificate *x509.Certificate) bool { return key.PublicKey.Equal(certificate.PublicKey) })
 		if index >= 0 {
 			ca.certificate, ca.key = trust.Certificates[index], key
 			return ca, nil
 		}
-		err = fmt.Errorf("%s does not match %s, so one of them is from another mesh; every node's directory has the right %[2]s", path, identity.CAFile)
+		err = fmt.Errorf("%s does not match %s, so one of them is from another mesh; every node's directory has the right %[2]s", path, credentials.CAFile)
 	}
 	ca.keyErr = fmt.Errorf("%w; take the CA's key from a backup of this admin directory, or replace it with `qcmesh ca add`", err)
-	if errors.Is(err, fs.ErrNotExist) && !identity.IsOwnCA(trust.Certificates[0]) {
+	if errors.Is(err, fs.ErrNotExist) && !credentials.IsOwnCA(trust.Certificates[0]) {
 		ca.keyErr = ErrExternal
 	}
 	return ca, nil
@@ -113,7 +113,7 @@ func (ca *CA) Save(directory string) error {
 }
 
 // GetTrust returns the CAs that the mesh's identities should trust.
-func (ca *CA) GetTrust() *identity.Trust { return ca.trust }
+func (ca *CA) GetTrust() *credentials.Trust { return ca.trust }
 
 // IsExternal reports whether Issue writes signing requests instead of certificates.
 func (ca *CA) IsExternal() bool { return errors.Is(ca.keyErr, ErrExternal) }
@@ -142,7 +142,7 @@ func (ca *CA) WithReplicas(replicas int) *CA {
 
 // NewCredentials issues a key and a certificate in memory. A node's certificate
 // is also a server certificate for hosts.
-func (ca *CA) NewCredentials(subject identity.Identity, hosts ...string) (*identity.Credentials, error) {
+func (ca *CA) NewCredentials(subject credentials.Identity, hosts ...string) (*credentials.Credentials, error) {
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}
@@ -154,21 +154,21 @@ func (ca *CA) NewCredentials(subject identity.Identity, hosts ...string) (*ident
 	if err != nil {
 		return nil, err
 	}
-	return identity.NewCredentials(ca.trust, leaf, key)
+	return credentials.NewCredentials(ca.trust, leaf, key)
 }
 
-func (ca *CA) buildTemplate(subject identity.Identity, hosts []string) *x509.Certificate {
+func (ca *CA) buildTemplate(subject credentials.Identity, hosts []string) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:               subject.BuildSubject(),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
 	}
-	if subject.Role == identity.RoleNode {
+	if subject.Role == credentials.RoleNode {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		hosts = slices.Concat(hosts, ca.ExtraHosts)
 		if ca.Replicas != 0 {
-			template.URIs = append(template.URIs, buildURI(identity.FormatReplicasURI(ca.Replicas)))
+			template.URIs = append(template.URIs, buildURI(credentials.FormatReplicasURI(ca.Replicas)))
 		}
 	}
 	for _, host := range hosts {
@@ -192,15 +192,15 @@ func listHosts(names []string, addresses []net.IP) []string {
 
 // readTemplate returns the certificate in directory, and a template for the same subject and hosts.
 func (ca *CA) readTemplate(directory string) (leaf, template *x509.Certificate, err error) {
-	path := filepath.Join(directory, identity.CertificateFile)
-	leaf, err = identity.ReadLeaf(path)
+	path := filepath.Join(directory, credentials.CertificateFile)
+	leaf, err = credentials.ReadLeaf(path)
 	if err != nil {
 		return nil, nil, err
 	}
 	if ca.trust.CheckMember(leaf, ca.MeshURI) != nil {
 		return nil, nil, fmt.Errorf("%s is not an identity that this mesh's CA issued", path)
 	}
-	subject, err := identity.FromCertificate(leaf)
+	subject, err := credentials.FromCertificate(leaf)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -231,7 +231,7 @@ func (ca *CA) writeLeaf(directory string, leaf *x509.Certificate) error {
 	if err := WriteTrust(directory, ca.trust); err != nil {
 		return err
 	}
-	if err := WriteCertificates(filepath.Join(directory, identity.CertificateFile), leaf); err != nil {
+	if err := WriteCertificates(filepath.Join(directory, credentials.CertificateFile), leaf); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(directory)

@@ -9,12 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // Issue writes a new identity to directory: ca.pem, then cert.pem or, for an external CA,
 // request.pem, and key.pem last, so that an interrupted call can be repeated. It never replaces a key.
-func (ca *CA) Issue(directory string, subject identity.Identity, hosts ...string) error {
+func (ca *CA) Issue(directory string, subject credentials.Identity, hosts ...string) error {
 	if err := cmp.Or(subject.Validate(), ca.CheckIssuable(), checkKeyAbsent(directory)); err != nil {
 		return err
 	}
@@ -38,11 +38,11 @@ func (ca *CA) Issue(directory string, subject identity.Identity, hosts ...string
 		if err != nil {
 			return err
 		}
-		if err := WriteCertificates(filepath.Join(directory, identity.CertificateFile), leaf); err != nil {
+		if err := WriteCertificates(filepath.Join(directory, credentials.CertificateFile), leaf); err != nil {
 			return err
 		}
 	}
-	return WritePrivateKey(filepath.Join(directory, identity.KeyFile), key)
+	return WritePrivateKey(filepath.Join(directory, credentials.KeyFile), key)
 }
 
 // CheckOutputDirectory fails if Issue would replace a key, or a certificate that is not this mesh's.
@@ -50,13 +50,13 @@ func (ca *CA) CheckOutputDirectory(directory string) error {
 	if err := checkKeyAbsent(directory); err != nil {
 		return err
 	}
-	path := filepath.Join(directory, identity.CAFile)
-	existing, err := identity.ReadTrust(path)
+	path := filepath.Join(directory, credentials.CAFile)
+	existing, err := credentials.ReadTrust(path)
 	if !errors.Is(err, fs.ErrNotExist) && (err != nil || !slices.ContainsFunc(existing.Certificates, ca.trust.Contains)) {
 		return fmt.Errorf("refusing to overwrite %s, which is not this mesh's CA", path)
 	}
-	path = filepath.Join(directory, identity.CertificateFile)
-	leaf, err := identity.ReadLeaf(path)
+	path = filepath.Join(directory, credentials.CertificateFile)
+	leaf, err := credentials.ReadLeaf(path)
 	if !errors.Is(err, fs.ErrNotExist) && (err != nil || ca.trust.CheckMember(leaf, ca.MeshURI) != nil) {
 		return fmt.Errorf("refusing to overwrite %s, which this mesh's CA did not issue", path)
 	}
@@ -64,7 +64,7 @@ func (ca *CA) CheckOutputDirectory(directory string) error {
 }
 
 func checkKeyAbsent(directory string) error {
-	path := filepath.Join(directory, identity.KeyFile)
+	path := filepath.Join(directory, credentials.KeyFile)
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: file exists, and a key is never overwritten", path)
 	}

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 const testHost = "127.0.0.1"
@@ -21,8 +21,8 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
-func issueCredentials(ca *CA, name string) *identity.Credentials {
-	return requireValue(ca.NewCredentials(identity.FromName(name), testHost))
+func issueCredentials(ca *CA, name string) *credentials.Credentials {
+	return requireValue(ca.NewCredentials(credentials.FromName(name), testHost))
 }
 
 // runHandshake returns the server's view of a handshake over listener.
@@ -47,10 +47,10 @@ func TestHandshake(t *testing.T) {
 	ca, otherCA := requireValue(New()), requireValue(New())
 	node, client := issueCredentials(ca, "node-0"), issueCredentials(ca, "bank-7")
 
-	for name, role := range map[string]identity.Role{"bank-7": identity.RoleClient, "node-01": identity.RoleClient, "node-1": identity.RoleNode, "administrator/2": identity.RoleAdministrator,
-		"auditor/risk": identity.RoleAuditor, "auditor": identity.RoleClient} {
+	for name, role := range map[string]credentials.Role{"bank-7": credentials.RoleClient, "node-01": credentials.RoleClient, "node-1": credentials.RoleNode, "administrator/2": credentials.RoleAdministrator,
+		"auditor/risk": credentials.RoleAuditor, "auditor": credentials.RoleClient} {
 		state := requireValue(runHandshake(listener, node.ServerConfig(), issueCredentials(ca, name).ClientConfig()))
-		if actual := requireValue(identity.FromCertificate(state.PeerCertificates[0])); actual != (identity.Identity{Role: role, Name: name}) {
+		if actual := requireValue(credentials.FromCertificate(state.PeerCertificates[0])); actual != (credentials.Identity{Role: role, Name: name}) {
 			t.Errorf("identity is %v, expected %s %s", actual, role, name)
 		}
 	}
@@ -63,7 +63,7 @@ func TestHandshake(t *testing.T) {
 		"expired client":               {node.ServerConfig(), issueCredentials(ca.WithValidity(-time.Minute), "bank-7").ClientConfig()},
 		"server of another mesh":       {issueCredentials(otherCA, "node-0").ServerConfig(), client.ClientConfig()},
 		"server with the client role":  {client.ServerConfig(), client.ClientConfig()},
-		"server for another host":      {requireValue(ca.NewCredentials(identity.FromName("node-0"), "other")).ServerConfig(), client.ClientConfig()},
+		"server for another host":      {requireValue(ca.NewCredentials(credentials.FromName("node-0"), "other")).ServerConfig(), client.ClientConfig()},
 	} {
 		if _, err := runHandshake(listener, configs[0], configs[1]); err == nil {
 			t.Errorf("%s: handshake succeeded", name)
@@ -73,7 +73,7 @@ func TestHandshake(t *testing.T) {
 
 func TestRolesHaveDisjointNames(t *testing.T) {
 	ca := requireValue(New())
-	for _, subject := range []identity.Identity{{Role: identity.RoleClient, Name: "node-3"}, {Role: identity.RoleClient, Name: "administrator"}, {Role: identity.RoleNode, Name: "bank-7"}, {Role: identity.RoleAdministrator, Name: "bank-7"}, {Role: identity.RoleClient, Name: "a\nb"}, {Role: 0, Name: "a"}} {
+	for _, subject := range []credentials.Identity{{Role: credentials.RoleClient, Name: "node-3"}, {Role: credentials.RoleClient, Name: "administrator"}, {Role: credentials.RoleNode, Name: "bank-7"}, {Role: credentials.RoleAdministrator, Name: "bank-7"}, {Role: credentials.RoleClient, Name: "a\nb"}, {Role: 0, Name: "a"}} {
 		if _, err := ca.NewCredentials(subject); err == nil {
 			t.Errorf("issued %v, expected an error", subject)
 		}
@@ -82,22 +82,22 @@ func TestRolesHaveDisjointNames(t *testing.T) {
 
 func TestCredentialsReloadOnlyUsableFiles(t *testing.T) {
 	ca, directory := requireValue(New()), t.TempDir()
-	if err := ca.WithValidity(-time.Minute).Issue(directory, identity.FromName("node-0"), testHost); err != nil {
+	if err := ca.WithValidity(-time.Minute).Issue(directory, credentials.FromName("node-0"), testHost); err != nil {
 		t.Fatal(err)
 	}
-	credentials := requireValue(identity.LoadCredentials(directory))
-	expired := credentials.NotAfter()
+	tlsCredentials := requireValue(credentials.LoadCredentials(directory))
+	expired := tlsCredentials.NotAfter()
 	if _, err := requireValue(New()).Renew(directory); err == nil {
 		t.Error("another CA renewed the certificate")
 	}
 	expected := requireValue(ca.Renew(directory)).NotAfter
-	if actual := credentials.NotAfter(); !actual.Equal(expected) || !actual.After(expired) {
+	if actual := tlsCredentials.NotAfter(); !actual.Equal(expected) || !actual.After(expired) {
 		t.Errorf("NotAfter is %v after a renewal, expected %v", actual, expected)
 	}
-	if err := os.Truncate(filepath.Join(directory, identity.CertificateFile), 100); err != nil {
+	if err := os.Truncate(filepath.Join(directory, credentials.CertificateFile), 100); err != nil {
 		t.Fatal(err)
 	}
-	if actual := credentials.NotAfter(); !actual.Equal(expected) {
+	if actual := tlsCredentials.NotAfter(); !actual.Equal(expected) {
 		t.Errorf("NotAfter is %v with a partly copied file, expected %v", actual, expected)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // WritePrivateKey writes key as PKCS #8 PEM, readable only by the current user.
@@ -30,6 +30,6 @@ func WriteCertificates(path string, certificates ...*x509.Certificate) error {
 }
 
 // WriteTrust is WriteCertificates for the ca.pem of directory.
-func WriteTrust(directory string, trust *identity.Trust) error {
-	return WriteCertificates(filepath.Join(directory, identity.CAFile), trust.Certificates...)
+func WriteTrust(directory string, trust *credentials.Trust) error {
+	return WriteCertificates(filepath.Join(directory, credentials.CAFile), trust.Certificates...)
 }

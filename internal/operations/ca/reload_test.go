@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // saveNode returns the directory of a new node-0 of ca.
 func saveNode(t *testing.T, ca *CA) string {
 	directory := t.TempDir()
-	require.NoError(t, ca.Issue(directory, identity.FromName("node-0"), testHost))
+	require.NoError(t, ca.Issue(directory, credentials.FromName("node-0"), testHost))
 	return directory
 }
 
@@ -34,28 +34,28 @@ func TestUnusableCertificateIsReportedAndNotAdopted(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			directory := saveNode(t, ca)
-			credentials := requireValue(identity.LoadCredentials(directory))
-			credentials.RequireHosts(testHost)
-			original, path := credentials.GetLeaf(), filepath.Join(directory, identity.CertificateFile)
+			tlsCredentials := requireValue(credentials.LoadCredentials(directory))
+			tlsCredentials.RequireHosts(testHost)
+			original, path := tlsCredentials.GetLeaf(), filepath.Join(directory, credentials.CertificateFile)
 			template, issuer := *original, ca
 			modify(&template, &issuer)
 			der := requireValue(x509.CreateCertificate(rand.Reader, &template, issuer.certificate, template.PublicKey, issuer.key))
 			require.NoError(t, WriteCertificates(path, &x509.Certificate{Raw: der}))
 
-			condition := credentials.Check()
+			condition := tlsCredentials.Check()
 			require.ErrorContains(t, condition.Files, expected)
-			if condition.InUse != nil || !credentials.GetLeaf().Equal(original) {
+			if condition.InUse != nil || !tlsCredentials.GetLeaf().Equal(original) {
 				t.Fatalf("the unusable certificate was adopted: %+v", condition)
 			}
 			require.NoError(t, WriteCertificates(path, original))
-			require.NoError(t, credentials.Check().Files)
+			require.NoError(t, tlsCredentials.Check().Files)
 		})
 	}
 }
 
 func TestExpiredCertificateInUseIsReported(t *testing.T) {
 	directory := saveNode(t, requireValue(New()).WithValidity(-time.Minute))
-	require.ErrorContains(t, requireValue(identity.LoadCredentials(directory)).Check().InUse, "expired at")
+	require.ErrorContains(t, requireValue(credentials.LoadCredentials(directory)).Check().InUse, "expired at")
 }
 
 func TestCredentialsExpireWithTheirCA(t *testing.T) {
@@ -71,7 +71,7 @@ func TestRenewalNeverNarrowsTheValidityPeriod(t *testing.T) {
 	directory := saveNode(t, ca.WithValidity(2*DefaultValidity))
 	// To a machine whose clock is a year ahead, the CA is a year old.
 	ca.certificate.NotBefore = ca.certificate.NotBefore.Add(-DefaultValidity)
-	original := requireValue(identity.ReadLeaf(filepath.Join(directory, identity.CertificateFile)))
+	original := requireValue(credentials.ReadLeaf(filepath.Join(directory, credentials.CertificateFile)))
 	renewed := requireValue(ca.Renew(directory))
 	if !renewed.NotBefore.Equal(ca.certificate.NotBefore) || !renewed.NotAfter.Equal(original.NotAfter) {
 		t.Errorf("validity is %v to %v, expected %v to %v", renewed.NotBefore, renewed.NotAfter, ca.certificate.NotBefore, original.NotAfter)
@@ -91,11 +91,11 @@ func TestEveryPEMFileIsReadAlike(t *testing.T) {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(source)))
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
-		_, err := identity.LoadCredentials(directory)
+		_, err := credentials.LoadCredentials(directory)
 		return err
 	}
 	const unrelated = "-----BEGIN EC PARAMETERS-----\nAAAA\n-----END EC PARAMETERS-----"
-	for _, name := range []string{identity.CAFile, identity.CertificateFile, identity.KeyFile} {
+	for _, name := range []string{credentials.CAFile, credentials.CertificateFile, credentials.KeyFile} {
 		clean := readText(source, name)
 		for _, content := range []string{
 			"\uFEFF" + clean, strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll("\n"+clean, "\n", "\n  "),
@@ -103,7 +103,7 @@ func TestEveryPEMFileIsReadAlike(t *testing.T) {
 		} {
 			require.NoError(t, loadWith(name, content))
 		}
-		if err := loadWith(name, clean+readText(other, name)); name == identity.CAFile {
+		if err := loadWith(name, clean+readText(other, name)); name == credentials.CAFile {
 			require.NoError(t, err) // as during a rotation
 		} else {
 			require.ErrorContains(t, err, "found 2")
@@ -111,9 +111,9 @@ func TestEveryPEMFileIsReadAlike(t *testing.T) {
 		require.ErrorContains(t, loadWith(name, clean[:100]+"\n"+clean), "block 1 is truncated")
 		require.ErrorContains(t, loadWith(name, unrelated), `found ["EC PARAMETERS"]`)
 	}
-	bundle := readText(source, identity.CAFile) + readText(source, identity.CertificateFile) + readText(source, identity.KeyFile)
-	require.NoError(t, loadWith(identity.CertificateFile, bundle))
-	require.NoError(t, loadWith(identity.KeyFile, bundle))
-	sec1 := requireValue(x509.MarshalECPrivateKey(requireValue(identity.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(source, identity.KeyFile)))))
-	require.NoError(t, loadWith(identity.KeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}))))
+	bundle := readText(source, credentials.CAFile) + readText(source, credentials.CertificateFile) + readText(source, credentials.KeyFile)
+	require.NoError(t, loadWith(credentials.CertificateFile, bundle))
+	require.NoError(t, loadWith(credentials.KeyFile, bundle))
+	sec1 := requireValue(x509.MarshalECPrivateKey(requireValue(credentials.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(source, credentials.KeyFile)))))
+	require.NoError(t, loadWith(credentials.KeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: sec1}))))
 }

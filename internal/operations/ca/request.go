@@ -14,7 +14,7 @@ import (
 	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 const requestBlockType = "CERTIFICATE REQUEST"
@@ -39,7 +39,7 @@ func (ca *CA) Request(directory string) (name string, err error) {
 	if err != nil {
 		return "", err
 	}
-	key, err := identity.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, identity.KeyFile))
+	key, err := credentials.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, credentials.KeyFile))
 	if err != nil {
 		return "", err
 	}
@@ -62,17 +62,17 @@ func (ca *CA) writeRequest(directory string, template *x509.Certificate, key *ec
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(directory, identity.RequestFile), pem.EncodeToMemory(&pem.Block{Type: requestBlockType, Bytes: der}), 0o644)
+	return atomicfile.Write(filepath.Join(directory, credentials.RequestFile), pem.EncodeToMemory(&pem.Block{Type: requestBlockType, Bytes: der}), 0o644)
 }
 
 // Install makes the certificate at path the cert.pem of directory, if it is
 // valid now and grants exactly the identity of that directory's request.pem.
 func (ca *CA) Install(path, directory string) (*x509.Certificate, error) {
-	request, err := identity.ReadPEM(filepath.Join(directory, identity.RequestFile), requestBlockType, x509.ParseCertificateRequest)
+	request, err := credentials.ReadPEM(filepath.Join(directory, credentials.RequestFile), requestBlockType, x509.ParseCertificateRequest)
 	if err != nil {
 		return nil, err
 	}
-	leaf, err := identity.ReadLeaf(path)
+	leaf, err := credentials.ReadLeaf(path)
 	if err != nil {
 		return nil, err
 	}
@@ -84,13 +84,13 @@ func (ca *CA) Install(path, directory string) (*x509.Certificate, error) {
 
 func (ca *CA) checkGranted(request *x509.CertificateRequest, leaf *x509.Certificate) error {
 	if !slices.Equal(leaf.RawSubjectPublicKeyInfo, request.RawSubjectPublicKeyInfo) {
-		return fmt.Errorf("it is for %q, and has another public key than %s", leaf.Subject.CommonName, identity.RequestFile)
+		return fmt.Errorf("it is for %q, and has another public key than %s", leaf.Subject.CommonName, credentials.RequestFile)
 	}
-	expected, err := identity.FromCertificate(&x509.Certificate{Subject: request.Subject})
+	expected, err := credentials.FromCertificate(&x509.Certificate{Subject: request.Subject})
 	if err != nil {
 		return err
 	}
-	if actual, err := identity.FromCertificate(leaf); err != nil || actual != expected {
+	if actual, err := credentials.FromCertificate(leaf); err != nil || actual != expected {
 		return fmt.Errorf("its subject is %q, expected the CN, OU and serialNumber of %q", leaf.Subject, request.Subject)
 	}
 	for _, uri := range request.URIs {

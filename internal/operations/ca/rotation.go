@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // A rotation has three steps, so that no process ever meets a certificate whose CA it
@@ -43,13 +43,13 @@ func Add(directory string) error {
 
 // AddExternal is Add for the CA in the file at path, which may also hold that CA's issuers.
 func AddExternal(directory, path string) error {
-	bundle, err := identity.ReadTrust(path)
+	bundle, err := credentials.ReadTrust(path)
 	if err != nil {
 		return err
 	}
 	for _, candidate := range bundle.Certificates {
 		if chain := listChain(bundle, candidate); len(chain) == len(bundle.Certificates) {
-			if identity.IsOwnCA(candidate) {
+			if credentials.IsOwnCA(candidate) {
 				return fmt.Errorf("%s holds a CA that qcmesh created, expected an external one", path)
 			}
 			return prependTrust(directory, chain)
@@ -58,23 +58,23 @@ func AddExternal(directory, path string) error {
 	return fmt.Errorf("%s has %d certificates that are not one chain, expected the issuing CA and its issuers", path, len(bundle.Certificates))
 }
 
-func listChain(trust *identity.Trust, certificate *x509.Certificate) []*x509.Certificate {
+func listChain(trust *credentials.Trust, certificate *x509.Certificate) []*x509.Certificate {
 	return append([]*x509.Certificate{certificate}, trust.ListIssuers(certificate)...)
 }
 
 func prependTrust(directory string, added []*x509.Certificate) error {
-	current, err := identity.ReadTrust(filepath.Join(directory, identity.CAFile))
+	current, err := credentials.ReadTrust(filepath.Join(directory, credentials.CAFile))
 	if err != nil {
 		return err
 	}
-	trust, historyPath := identity.NewTrust(slices.Concat(added, current.Certificates)...), filepath.Join(directory, HistoryFile)
-	history, err := identity.ReadTrust(historyPath)
+	trust, historyPath := credentials.NewTrust(slices.Concat(added, current.Certificates)...), filepath.Join(directory, HistoryFile)
+	history, err := credentials.ReadTrust(historyPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		history = trust
 	} else if err != nil {
 		return err
 	}
-	if err := WriteCertificates(historyPath, identity.NewTrust(slices.Concat(trust.Certificates, history.Certificates)...).Certificates...); err != nil {
+	if err := WriteCertificates(historyPath, credentials.NewTrust(slices.Concat(trust.Certificates, history.Certificates)...).Certificates...); err != nil {
 		return err
 	}
 	return errors.Join(WriteTrust(directory, trust), atomicfile.SyncDirectory(directory))
@@ -98,14 +98,14 @@ func Activate(directory string) error {
 }
 
 // GetNewestTrust returns the trust that Retire leaves: the newest CA and its issuers.
-func (ca *CA) GetNewestTrust() *identity.Trust {
-	return identity.NewTrust(listChain(ca.trust, ca.trust.Certificates[0])...)
+func (ca *CA) GetNewestTrust() *credentials.Trust {
+	return credentials.NewTrust(listChain(ca.trust, ca.trust.Certificates[0])...)
 }
 
 // Retire ends the trust in all but the newest CA, and deletes their keys.
 func (ca *CA) Retire(directory string) error {
 	trust := ca.GetNewestTrust()
-	if !identity.IsOwnCA(trust.Certificates[0]) {
+	if !credentials.IsOwnCA(trust.Certificates[0]) {
 		if err := errors.Join(removeIfPresent(filepath.Join(directory, caKeyFile)), removeIfPresent(filepath.Join(directory, nextKeyFile))); err != nil {
 			return err
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // Example describes the committee that InstallExample registered.
@@ -69,7 +69,7 @@ func (c *Committee) loadOrSaveKeys(directory string) error {
 		path := filepath.Join(directory, formatSignerName(index)+".pem")
 		err := ca.WritePrivateKey(path, key)
 		if errors.Is(err, fs.ErrExist) {
-			c.Keys[index], err = identity.ReadPrivateKey[ed25519.PrivateKey](path)
+			c.Keys[index], err = credentials.ReadPrivateKey[ed25519.PrivateKey](path)
 		}
 		if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 const (
@@ -27,7 +27,7 @@ func (m *Mesh) loadAuthorityKey() error {
 	var err error
 	for _, name := range []string{nextAuthorityKeyFile, authorityKeyFile} {
 		var key ed25519.PrivateKey
-		key, err = identity.ReadPrivateKey[ed25519.PrivateKey](filepath.Join(directory, name))
+		key, err = credentials.ReadPrivateKey[ed25519.PrivateKey](filepath.Join(directory, name))
 		if err == nil && authority.GetPublicKey(key) == expected {
 			m.Authority.PrivateKey = key
 			return nil
@@ -64,7 +64,7 @@ func isInside(directory, path string) bool {
 }
 
 func loadOrCreateKey(path string) (ed25519.PrivateKey, error) {
-	key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+	key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
@@ -117,7 +117,7 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) 
 }
 
 func (m *Mesh) isAuthorityKeyFile(path string) bool {
-	key, err := identity.ReadPrivateKey[ed25519.PrivateKey](path)
+	key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path)
 	return err == nil && authority.GetPublicKey(key) == m.Genesis.Anchor.GetAuthorityKey(m.Authority.Chain)
 }
 

@@ -11,12 +11,12 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // IssueClient writes a client directory for a new identity.
 func (m *Mesh) IssueClient(directory, name string) error {
-	if err := cmp.Or(identity.FromName(name).Validate(), m.CA.CheckIssuable()); err != nil {
+	if err := cmp.Or(credentials.FromName(name).Validate(), m.CA.CheckIssuable()); err != nil {
 		return err
 	}
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
@@ -29,11 +29,11 @@ func (m *Mesh) IssueClient(directory, name string) error {
 		if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
 			return err
 		}
-		if err := m.writeClientSettings(directory, identity.FromName(name).Role); err != nil {
+		if err := m.writeClientSettings(directory, credentials.FromName(name).Role); err != nil {
 			return err
 		}
 		// The key is the last file, so an interrupted call can be repeated.
-		if err := m.CA.Issue(directory, identity.FromName(name)); err != nil {
+		if err := m.CA.Issue(directory, credentials.FromName(name)); err != nil {
 			return err
 		}
 		return atomicfile.SyncDirectory(directory)

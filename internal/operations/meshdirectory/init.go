@@ -15,7 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // Defaults for the zero values of Options.
@@ -174,7 +174,7 @@ func generateMesh(options Options) (*Mesh, error) {
 
 func (m *Mesh) writeInitialFiles() error {
 	adminDirectory := GetAdminDirectory(m.Directory)
-	if err := m.CA.Issue(adminDirectory, identity.FromName(identity.RoleAdministrator.String())); err != nil {
+	if err := m.CA.Issue(adminDirectory, credentials.FromName(credentials.RoleAdministrator.String())); err != nil {
 		return err
 	}
 	return errors.Join(
@@ -182,7 +182,7 @@ func (m *Mesh) writeInitialFiles() error {
 		ca.WritePrivateKey(filepath.Join(adminDirectory, authorityKeyFile), m.Authority.PrivateKey),
 		writeSettings(adminDirectory, m.settings),
 		m.writeAddressBook(adminDirectory),
-		m.IssueClient(GetClientDirectory(m.Directory), identity.RoleClient.String()),
+		m.IssueClient(GetClientDirectory(m.Directory), credentials.RoleClient.String()),
 		m.createNodes(0),
 	)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -75,12 +75,12 @@ func HasAdminDirectory(meshDirectory string) bool {
 }
 
 func (m *Mesh) writeEndpoints(clientDirectory string) error {
-	return m.writeClientSettings(clientDirectory, identity.RoleClient)
+	return m.writeClientSettings(clientDirectory, credentials.RoleClient)
 }
 
-func (m *Mesh) writeClientSettings(clientDirectory string, role identity.Role) error {
+func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role) error {
 	settings := clientSettings{Replicas: m.Genesis.Replicas}
-	if role != identity.RoleClient {
+	if role != credentials.RoleClient {
 		settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.GroupCount}
 	}
 	for _, address := range omitRetired(m.AddressBook.Nodes) {
@@ -117,7 +117,7 @@ func (m *Mesh) writeNode(id topology.NodeID) error {
 	if hosts[0] == LoopbackHost {
 		hosts = append(hosts, "localhost")
 	}
-	subject := identity.Identity{Role: identity.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
+	subject := credentials.Identity{Role: credentials.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
 	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // RejectRevokedNodes returns a copy of config that also rejects the node keys which
@@ -28,7 +28,7 @@ func addNodeCheck(config *tls.Config, check func(topology.NodeID, topology.KeyGe
 		if len(state.PeerCertificates) == 0 {
 			return errors.New("the verifier presented no certificate")
 		}
-		server, err := identity.FromCertificate(state.PeerCertificates[0])
+		server, err := credentials.FromCertificate(state.PeerCertificates[0])
 		if err != nil {
 			return err
 		}

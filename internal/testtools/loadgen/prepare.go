@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -134,11 +134,11 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	for index := range max(1, r.config.computeShare(r.config.ClientCount)) {
 		name := fmt.Sprintf("load-%s-%d-%d", r.History.RunID, r.config.ShardIndex, index)
-		credentials, err := authority.NewCredentials(identity.Identity{Role: identity.RoleClient, Name: name})
+		tlsCredentials, err := authority.NewCredentials(credentials.Identity{Role: credentials.RoleClient, Name: name})
 		if err != nil {
 			return err
 		}
-		r.clients = append(r.clients, r.control.WithIdentity(credentials.ClientConfig()))
+		r.clients = append(r.clients, r.control.WithIdentity(tlsCredentials.ClientConfig()))
 	}
 	fmt.Fprintf(r.progress, "Connecting %d clients to %d groups\n", len(r.clients), r.History.GroupCount)
 	var connectors errgroup.Group

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/identity"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
@@ -43,16 +43,16 @@ func NewNetwork(t *testing.T, protocol *transport.Protocol) *Network {
 	if err != nil {
 		t.Fatal(err)
 	}
-	issue := func(role identity.Role, name string, hosts ...string) *identity.Credentials {
-		credentials, err := issuer.NewCredentials(identity.Identity{Role: role, Name: name}, hosts...)
+	issue := func(role credentials.Role, name string, hosts ...string) *credentials.Credentials {
+		tlsCredentials, err := issuer.NewCredentials(credentials.Identity{Role: role, Name: name}, hosts...)
 		if err != nil {
 			t.Fatal(err)
 		}
-		return credentials
+		return tlsCredentials
 	}
-	serverTLS := issue(identity.RoleNode, "node-0", "127.0.0.1").ServerConfig()
+	serverTLS := issue(credentials.RoleNode, "node-0", "127.0.0.1").ServerConfig()
 	serverTLS.NextProtos = []string{protocol.Name}
-	return &Network{issue(identity.RoleClient, ClientName).ClientConfig(), t, protocol, serverTLS}
+	return &Network{issue(credentials.RoleClient, ClientName).ClientConfig(), t, protocol, serverTLS}
 }
 
 // StartServer passes each frame to onFrame, and returns the server's address.

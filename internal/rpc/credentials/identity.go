@@ -1,10 +1,10 @@
-// Package identity loads the X.509 certificates with which clients,
+// Package credentials loads the X.509 certificates with which clients,
 // nodes, administrators and auditors authenticate over TLS 1.3.
 //
 // A certificate's subject holds the name as its common name and the role as its
 // organizational unit. That of a replacement node has the key generation as its
 // serial number attribute. Keys are ECDSA P-256; journal/tls-key-type.md says why.
-package identity
+package credentials
 
 import (
 	"crypto/x509"
