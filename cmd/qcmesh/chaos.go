@@ -25,7 +25,7 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			chaos.UseClientRelays()
+			chaos.UseClientProxies()
 			report, err := chaos.Run(command.Context(), config)
 			if err != nil {
 				return err
@@ -49,7 +49,7 @@ func newChaosAdminCommand() *cobra.Command {
 		Hidden:             true,
 		DisableFlagParsing: true,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			chaos.UseAdminRelays()
+			chaos.UseAdminProxies()
 			root := newRootCommand()
 			root.SetArgs(arguments)
 			return root.ExecuteContext(command.Context())

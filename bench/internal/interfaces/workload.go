@@ -86,7 +86,7 @@ func (b *benchmark) fillSignatureCaches(ctx context.Context, w workload) error {
 	return nil
 }
 
-// signCertificates returns valid certificates for new keys; the committees take turns.
+// signCertificates returns valid certificates for new keys, of the committees in round robin.
 func (b *benchmark) signCertificates(w workload, count int) []*certificate.Certificate {
 	b.roundCount += count
 	return w.signRounds(b.roundCount-count, count)

@@ -18,7 +18,7 @@ const (
 	hedgeDelay       = time.Second
 	retryInterval    = 100 * time.Millisecond
 	progressInterval = 3 * time.Second
-	// surveyTimeout is how long a request to all nodes waits for a silent one.
+	// surveyTimeout is how long a request to all nodes waits for an unresponsive one.
 	// It grows with the node count, because the handshakes share this host's CPUs.
 	surveyTimeout        = 5 * time.Second
 	surveyTimeoutPerNode = 10 * time.Millisecond

@@ -41,7 +41,8 @@ type attempt struct {
 	audit  auditProgress
 	checks checkQueue
 
-	// failure is the highest-ranking reason for which an owner did not vote.
+	// failure is the highest-ranking reason for which an owner did not vote. rejection is the
+	// last of the rejectionCount reasons that forbid a retry.
 	failure, rejection outcome
 	rejectionCount     int
 	isShed             bool
@@ -76,13 +77,14 @@ func (c *Collector) startVoting(a *attempt) {
 	c.advanceVoting(a)
 }
 
-// askOwners sends the attempt's request to the owners at slots that are not skipped.
+// askOwners sends the attempt's request to the owners at slots. It skips an owner that lags
+// too far and, unless isNeeded is set, one whose connection has failed recently.
 func (c *Collector) askOwners(a *attempt, slots quorum.Slots, isNeeded bool) {
 	c.voteRequest = clientwire.VoteRequest{ID: a.id, Client: a.call.Client, Certificate: *a.call.Certificate, Repair: a.repair.Repair}
 	c.voteRequest.IncludeReceipt = a.call.IncludeReceipt
 	frame := c.encode(&c.voteRequest)
 	for slot := range slots.All() {
-		if link := a.flow.group.getVoteLink(c, slot, isNeeded); link != nil {
+		if link := a.flow.group.openVoteLink(c, slot, isNeeded); link != nil {
 			a.awaited[slot] = link
 			a.repair.recordRequest(slot)
 			c.sendRequest(link, frame)
@@ -110,7 +112,7 @@ func (c *Collector) findAwaiting(link *Link, id clientwire.RequestID) (*attempt,
 	return nil, 0
 }
 
-// takeAnswer is findAwaiting for the last reply to a request.
+// takeAnswer is findAwaiting, and also records that the reply is no longer outstanding.
 func (c *Collector) takeAnswer(link *Link, id clientwire.RequestID) (*attempt, int) {
 	a, slot := c.findAwaiting(link, id)
 	if a != nil {
@@ -146,7 +148,8 @@ func (c *Collector) advanceVoting(a *attempt) {
 	}
 	c.repairVotes(a)
 	if (a.voted | a.getAwaited()).Count() < g.layout.Majority() {
-		// Owners that have failed lately are the only chance left.
+		// No majority is possible without the owners that were skipped after a recent failure,
+		// so they are dialed now.
 		c.askOwners(a, (bitset.Only(len(g.owners))-1)&^a.repair.asked, true)
 	}
 	if awaited := a.getAwaited(); awaited == 0 || (a.voted|awaited).Count() < g.layout.Majority() && a.hasAnswer() {

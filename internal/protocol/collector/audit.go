@@ -11,14 +11,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-// sampleAgeBits makes each remembered acceptance about 32 times as old as the one before.
-const sampleAgeBits = 5
-
-// auditState is what a client remembers of a group. When every machine of a mesh is
-// rolled back together, clients are the only memory left. The audit is best
-// effort, and holds only this client's calls, because clients may lie.
+// auditState is what a client remembers of a group: a registry checkpoint and a few
+// acceptances. When every machine of a mesh is rolled back together, only clients can
+// notice, so they check these after a majority of the group has restarted. The check is best
+// effort. A client may lie, so a failed check holds only that client's own calls.
 type auditState struct {
-	// incarnations are those under which the group last had everything below.
+	// incarnations are those of the owners when the group last had the checkpoint and the acceptances.
 	incarnations quorum.Vector
 	restoreID    uint64
 	// checkpoint was durable at a majority of the group.
@@ -43,8 +41,9 @@ func joinVotes(votes []clientwire.Vote, deciding quorum.Slots) (incarnations quo
 	return incarnations, restoreID
 }
 
-// isAuditDue reports whether a majority of the owners has restarted since the last
-// verdict. Fewer cannot have lost an acceptance, and a restore seals what it may have lost.
+// isAuditDue reports whether a majority of the owners has restarted since the last verdict.
+// Fewer restarts cannot have lost an acceptance. A restore since then needs no audit either,
+// because it seals the keys whose acceptances it may have lost.
 func (g *group) isAuditDue(votes []clientwire.Vote, deciding quorum.Slots) bool {
 	incarnations, restoreID := joinVotes(votes, deciding)
 	restartCount := 0
@@ -66,7 +65,7 @@ func (c *Collector) startAudit(a *attempt, deciding quorum.Slots) {
 	c.byID[a.id] = a
 	frame := c.encode(&clientwire.AuditRequest{ID: a.id, Checkpoint: g.audit.checkpoint, Acceptances: g.audit.acceptances})
 	for slot := range deciding.All() {
-		a.awaited[slot] = g.getVoteLink(c, slot, true)
+		a.awaited[slot] = g.openVoteLink(c, slot, true)
 		if a.awaited[slot] == nil {
 			c.failAttempt(a)
 			return
@@ -75,7 +74,8 @@ func (c *Collector) startAudit(a *attempt, deciding quorum.Slots) {
 	}
 }
 
-// handleAuditReply requires each remembered fact at one owner of the majority.
+// handleAuditReply delivers the verdict once each remembered fact is confirmed by at least one
+// deciding owner. If all have replied and a fact is missing, the group was rolled back.
 func (c *Collector) handleAuditReply(link *Link, reply *clientwire.AuditReply) {
 	a, slot := c.takeAnswer(link, reply.ID)
 	if a == nil {

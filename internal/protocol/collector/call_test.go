@@ -165,13 +165,13 @@ func TestFalseVotesCannotProlongARepair(t *testing.T) {
 	require.Equal(t, "the number of requests", sentCount, 1+2*maxRequestsPerOwner)
 }
 
-func TestCoordinatorIsAbandonedOnlyWhenSilent(t *testing.T) {
+func TestCoordinatorIsAbandonedOnlyWhenUnresponsive(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.IsCoordinated = true
 	slow := h.startCall(false, time.Minute)
 	require.Equal(t, "the number of requests", len(h.takeRequests()), 1)
 	for range 3 {
-		h.advanceTime(coordinatorSilence / 2)
+		h.advanceTime(coordinatorTimeout / 2)
 		h.startCall(false, time.Minute)
 		to := h.takeRequests()[0]
 		h.deliverFrame(to.link, codec.Append(nil, &clientwire.Response{ID: to.id, Result: new(certificate.NewHold(certificate.ReasonOverloaded))}))
@@ -179,7 +179,7 @@ func TestCoordinatorIsAbandonedOnlyWhenSilent(t *testing.T) {
 	lastAnswerAt := h.now
 	h.endorse(h.waitForRequests(), clientwire.LoadNormal)
 	h.requireReason(slow, certificate.ReasonQuorumMet)
-	if silence := h.now.Sub(lastAnswerAt); silence < coordinatorSilence || silence >= 2*coordinatorSilence {
-		t.Errorf("the call asked for votes after %v of silence, expected %v to %v", silence, coordinatorSilence, 2*coordinatorSilence)
+	if elapsed := h.now.Sub(lastAnswerAt); elapsed < coordinatorTimeout || elapsed >= 2*coordinatorTimeout {
+		t.Errorf("the call asked for votes after %v without an answer, expected %v to %v", elapsed, coordinatorTimeout, 2*coordinatorTimeout)
 	}
 }

@@ -10,14 +10,14 @@ import (
 // chooseLookupLinks prefers links that have just answered. It then draws from the
 // known nodes and the seeds, so it depends on no particular one of them.
 func (c *Collector) chooseLookupLinks() []*Link {
-	return c.addRandomLinks(c.listRecentLinks(), lookupFanOut)
+	return c.addRandomLinks(c.filterRecentLinks(), lookupFanOut)
 }
 
 // chooseRefreshLinks returns one link for a background read: a new one until
 // lookupFanOut verifiers have answered, and then any of those. A revoked node that
 // got every such request could hide its revocation for as long as it ran.
 func (c *Collector) chooseRefreshLinks() []*Link {
-	recent := c.listRecentLinks()
+	recent := c.filterRecentLinks()
 	links := c.addRandomLinks(recent, min(len(recent)+1, lookupFanOut))
 	if len(links) > len(recent) || len(links) == 0 {
 		return links[len(recent):]
@@ -28,15 +28,15 @@ func (c *Collector) chooseRefreshLinks() []*Link {
 // chooseOtherLink returns one link that is not a recent one, if any is known. The recent
 // verifiers may all answer with an old address book, as a retired group that still runs does.
 func (c *Collector) chooseOtherLink() []*Link {
-	recent := c.listRecentLinks()
+	recent := c.filterRecentLinks()
 	if links := c.addRandomLinks(recent, len(recent)+1); len(links) > len(recent) {
 		return links[len(recent):]
 	}
 	return c.chooseRefreshLinks()
 }
 
-// listRecentLinks returns the recent links that are still usable.
-func (c *Collector) listRecentLinks() (links []*Link) {
+// filterRecentLinks closes the recent links that are no longer usable, and returns the others.
+func (c *Collector) filterRecentLinks() (links []*Link) {
 	for _, link := range c.lookups.recentLinks {
 		c.closeIfUnusable(link)
 		links = appendLink(links, link)
@@ -59,9 +59,9 @@ func (c *Collector) addRandomLinks(links []*Link, count int) []*Link {
 		case len(links) == count:
 			return links
 		case index < len(nodeIDs):
-			links = appendLink(links, c.getGroup(layout.Group(nodeIDs[index]), layout).getVoteLink(c, layout.Slot(nodeIDs[index]), true))
+			links = appendLink(links, c.getOrAddGroup(layout.Group(nodeIDs[index]), layout).openVoteLink(c, layout.Slot(nodeIDs[index]), true))
 		case !c.Directory.isEndpointRetired(seeds[index-len(nodeIDs)]):
-			links = appendLink(links, c.getEndpointLink(linkAddress{seeds[index-len(nodeIDs)], clientwire.VoteProtocol}))
+			links = appendLink(links, c.openEndpointLink(linkAddress{seeds[index-len(nodeIDs)], clientwire.VoteProtocol}))
 		}
 	}
 	return links

@@ -1,27 +1,17 @@
 package collector
 
 import (
-	"time"
-
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-const (
-	// A second owner coordinates only once the first has spillThreshold open
-	// requests. That keeps connections few and frames coalesced.
-	spillThreshold = 32
-	// coordinatorSilence is how long a coordinator may answer nothing before its
-	// attempts ask for votes. An overloaded one keeps answering, and is not abandoned.
-	coordinatorSilence = 500 * time.Millisecond
-)
-
-func (g *group) getVerifyLink(c *Collector, slot int) *Link {
-	return g.getLink(c, slot, &g.owners[slot].verifyLink, clientwire.VerifyProtocol, false)
+func (g *group) openVerifyLink(c *Collector, slot int) *Link {
+	return g.openOwnerLink(c, slot, &g.owners[slot].verifyLink, clientwire.VerifyProtocol, false)
 }
 
-func (c *Collector) isSilent(link *Link) bool {
-	return link.openCount > 0 && c.isDue(link.activeAt.Add(coordinatorSilence))
+// isUnresponsive reports whether link has open requests, and has answered none for coordinatorTimeout.
+func (c *Collector) isUnresponsive(link *Link) bool {
+	return link.openCount > 0 && c.isDue(link.activeAt.Add(coordinatorTimeout))
 }
 
 // askCoordinator sends a to one owner, or returns false if none is usable.
@@ -29,8 +19,8 @@ func (c *Collector) askCoordinator(a *attempt) bool {
 	g := a.flow.group
 	var chosen *Link
 	for offset := 0; offset < len(g.owners) && (chosen == nil || chosen.openCount >= spillThreshold); offset++ {
-		link := g.getVerifyLink(c, (g.coordinatorSlot+offset)%len(g.owners))
-		if link != nil && !c.isSilent(link) && (chosen == nil || link.openCount < chosen.openCount) {
+		link := g.openVerifyLink(c, (g.coordinatorSlot+offset)%len(g.owners))
+		if link != nil && !c.isUnresponsive(link) && (chosen == nil || link.openCount < chosen.openCount) {
 			chosen = link
 		}
 	}
@@ -38,7 +28,7 @@ func (c *Collector) askCoordinator(a *attempt) bool {
 		return false
 	}
 	c.sendCoordinated(a, g.layout.Slot(chosen.Node), chosen)
-	c.setTimer(&a.call.timer, getEarlier(a.deadline, c.now.Add(coordinatorSilence)))
+	c.setTimer(&a.call.timer, getEarlier(a.deadline, c.now.Add(coordinatorTimeout)))
 	return true
 }
 
@@ -47,7 +37,7 @@ func (c *Collector) askEndpoint(call *Call) {
 	a := c.openAttempt(call, nil)
 	a.deadline = call.Deadline // the verifier may itself spend AttemptTimeout on votes
 	c.setTimer(&call.timer, a.deadline)
-	c.sendCoordinated(a, 0, c.getEndpointLink(linkAddress{call.Endpoint, clientwire.VerifyProtocol}))
+	c.sendCoordinated(a, 0, c.openEndpointLink(linkAddress{call.Endpoint, clientwire.VerifyProtocol}))
 }
 
 func (c *Collector) sendCoordinated(a *attempt, slot int, link *Link) {
@@ -86,13 +76,13 @@ func (g *group) avoidCoordinator(slot int) {
 	}
 }
 
-// checkCoordinator runs at the times at which the coordinator of a may have fallen silent.
+// checkCoordinator abandons the coordinator of a if it is unresponsive, and otherwise schedules the next check.
 func (c *Collector) checkCoordinator(a *attempt) {
 	slot := a.getAwaited().First()
-	if link := a.awaited[slot]; c.isSilent(link) {
+	if link := a.awaited[slot]; c.isUnresponsive(link) {
 		c.abandonCoordinator(a, slot)
 	} else {
-		c.setTimer(&a.call.timer, getEarlier(a.deadline, c.now.Add(coordinatorSilence)))
+		c.setTimer(&a.call.timer, getEarlier(a.deadline, c.now.Add(coordinatorTimeout)))
 	}
 }
 

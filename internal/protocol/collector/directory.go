@@ -12,15 +12,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-const (
-	// A directory forgets a committee's lowest epoch beyond maxEpochsPerCommittee,
-	// and all placements beyond maxCommittees. Either costs one lookup.
-	maxEpochsPerCommittee = 4
-	maxCommittees         = 1 << 16
-	// defaultReplicas is the group size that any one verifier is believed to have.
-	defaultReplicas = 5
-)
-
 // Directory is what a client knows of the mesh's nodes and placements. It is safe
 // for concurrent use, so the collectors of several identities may share one.
 //
@@ -32,7 +23,7 @@ type Directory struct {
 	configuredReplicas int
 
 	mutex sync.RWMutex
-	// claimedReplicas is the highest group size that the claimants have reported.
+	// claimedReplicas is the highest group size that any of claimants has reported.
 	claimedReplicas  int
 	claimants        []topology.NodeID
 	nodes            map[topology.NodeID]knownNode
@@ -40,7 +31,8 @@ type Directory struct {
 	// nodeIDs lists the keys of nodes, except those of retired groups.
 	nodeIDs    []topology.NodeID
 	placements map[string][]clientwire.Placement // by committee
-	// The pages read so far had this address book, and all epochs below nextEpochID.
+	// A page is a lookup of all addresses and placements from one epoch ID on. The pages read so
+	// far had the address book of addressBookVersion, and all epochs below nextEpochID.
 	addressBookVersion uint64
 	nextEpochID        uint32
 	refresh            refreshSchedule

@@ -1,10 +1,5 @@
 package collector
 
-import "time"
-
-// maxDrainTime is how long after the last verdict a closing client waits for the other owners.
-const maxDrainTime = 250 * time.Millisecond
-
 // IsDraining reports whether closing now could keep a decided certificate from an
 // owner that did not vote in time, typically because its handshake is still running.
 // Such an owner would lack the key until anti-entropy, and might endorse a second digest

@@ -9,15 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-const (
-	initialWindow = 512
-	maxWindow     = 8192
-	// A window is stable when a fifth of the verdicts report congestion.
-	windowDecrease, windowIncrease = 0.5, 0.125
-	// flowRetention is how long a verifier keeps the idle flow of one of its clients.
-	flowRetention = time.Minute
-)
-
 // flow bounds the open attempts of one identity at one group, so that excess calls
 // wait in the client, where they cost the mesh nothing. The bound is per group
 // because owners that each shed different requests would leave few with a majority.
@@ -43,7 +34,7 @@ type flow struct {
 	pausedUntil time.Time
 }
 
-func (g *group) getFlow(client string) *flow {
+func (g *group) getOrAddFlow(client string) *flow {
 	f := g.flows[client]
 	if f == nil {
 		f = &flow{group: g, client: client, window: initialWindow}
@@ -78,7 +69,8 @@ func (c *Collector) enterFlow(call *Call, f *flow) {
 	c.scheduleFlow(f)
 }
 
-// adjustWindow applies the load that an attempt reported. The attempt still counts as open.
+// adjustWindow applies the load that an attempt reported: a hold halves the window, congestion
+// shrinks it slowly, and a normal verdict grows it. f.openCount still includes that attempt.
 func (c *Collector) adjustWindow(f *flow, load clientwire.Load) {
 	if load == clientwire.LoadShed && f.window == 1 && f.openCount == 1 {
 		c.pauseFlow(f, newHold(certificate.ReasonOverloaded))
@@ -103,9 +95,9 @@ func (c *Collector) pauseFlow(f *flow, cause outcome) {
 	f.failure = cause
 }
 
-// scheduleFlow sets the timer that resumes the backlog or, on a verifier, removes
-// the idle flow. The backlog resumes in a later event, so that attempts which fail
-// at once cannot nest.
+// scheduleFlow sets the timer that resumes the backlog or, on a verifier, removes the idle
+// flow. The backlog resumes in a later event. Resuming it here would recurse once for each
+// attempt that fails at once.
 func (c *Collector) scheduleFlow(f *flow) {
 	switch {
 	case len(f.backlog) > 0 && !f.isFull(c.now):

@@ -98,9 +98,9 @@ func TestBacklogDropsEndedCallsAboveALongOne(t *testing.T) {
 	}
 }
 
-func TestSilentOwnerIsSkippedAndThenDialedAgain(t *testing.T) {
+func TestUnresponsiveOwnerIsSkippedAndThenDialedAgain(t *testing.T) {
 	h := newConnectedHarness(t)
-	runCall := func() (silent []request) {
+	runCall := func() (unresponsive []request) {
 		call := h.startCall(false, time.Minute)
 		requests := h.takeRequests()
 		h.endorse(requests[:testReplicas-1], clientwire.LoadNormal)
@@ -111,8 +111,8 @@ func TestSilentOwnerIsSkippedAndThenDialedAgain(t *testing.T) {
 	for range 2 * maxLag {
 		unanswered = append(unanswered, runCall()...)
 	}
-	require.Equal(t, "the number of requests to the silent owner", len(unanswered), maxLag+1)
-	h.advanceTime(maxSilence)
+	require.Equal(t, "the number of requests to the unresponsive owner", len(unanswered), maxLag+1)
+	h.advanceTime(linkTimeout)
 	require.Equal(t, "the number of requests when the link closes", len(runCall()), 0)
 	h.advanceTime(maxRetryDelay)
 	require.Equal(t, "whether the next request has a new link", runCall()[0].link != unanswered[0].link, true)

@@ -8,10 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-// maxLag is how many requests of ended attempts an owner may leave unanswered. A
-// slower one is skipped, so it costs no memory and catches up by anti-entropy.
-const maxLag = 512
-
 // group is a collector's state for one group of owners.
 type group struct {
 	id     topology.GroupID
@@ -38,7 +34,7 @@ func (o *owner) delayRedial(c *Collector, cause error) {
 	o.failureCount++
 }
 
-func (c *Collector) getGroup(id topology.GroupID, layout topology.Layout) *group {
+func (c *Collector) getOrAddGroup(id topology.GroupID, layout topology.Layout) *group {
 	g := c.groups[id]
 	if g == nil || g.layout != layout {
 		g = &group{
@@ -68,20 +64,20 @@ func (c *Collector) findGroup(key certificate.Key, stripes topology.Stripes) *gr
 	if len(c.Directory.seeds) > 0 && c.Directory.getNode(layout.Owner(id, 0)).Endpoint == "" { // unknown or retired
 		return nil
 	}
-	return c.getGroup(id, layout)
+	return c.getOrAddGroup(id, layout)
 }
 
-// getVoteLink returns the link to the owner at slot, or nil if the owner is to be
-// skipped. If isNeeded, it dials an owner even if that has just failed.
-func (g *group) getVoteLink(c *Collector, slot int, isNeeded bool) *Link {
-	link := g.getLink(c, slot, &g.owners[slot].voteLink, clientwire.VoteProtocol, isNeeded)
+// openVoteLink returns the link to the owner at slot, and opens one if there is none. It returns
+// nil if the owner lags by maxLag requests or, unless isNeeded is set, has failed recently.
+func (g *group) openVoteLink(c *Collector, slot int, isNeeded bool) *Link {
+	link := g.openOwnerLink(c, slot, &g.owners[slot].voteLink, clientwire.VoteProtocol, isNeeded)
 	if link != nil && link.openCount >= g.attemptCount+maxLag {
 		return nil
 	}
 	return link
 }
 
-func (g *group) getLink(c *Collector, slot int, link **Link, protocol string, isNeeded bool) *Link {
+func (g *group) openOwnerLink(c *Collector, slot int, link **Link, protocol string, isNeeded bool) *Link {
 	c.closeIfUnusable(*link)
 	if *link != nil && !(*link).isClosed {
 		return *link
@@ -100,13 +96,13 @@ func (g *group) getLink(c *Collector, slot int, link **Link, protocol string, is
 // returns them. The group must be one of Directory.ListGroups.
 func (c *Collector) Connect(id topology.GroupID) []*Link {
 	var links []*Link
-	g := c.getGroup(id, topology.Layout{Replicas: c.Directory.getReplicas()})
+	g := c.getOrAddGroup(id, topology.Layout{Replicas: c.Directory.getReplicas()})
 	for slot := range g.owners {
 		var link *Link
 		if !c.IsCoordinated {
-			link = g.getVoteLink(c, slot, false)
+			link = g.openVoteLink(c, slot, false)
 		} else if slot == g.coordinatorSlot {
-			link = g.getVerifyLink(c, slot)
+			link = g.openVerifyLink(c, slot)
 		}
 		if link != nil {
 			links = append(links, link)

@@ -11,12 +11,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-// maxSilence closes a link that has answered none of its requests for this long.
-const maxSilence = 10 * time.Second
-
 var (
-	errSilent   = fmt.Errorf("no answer for %v", maxSilence)
-	errOutdated = errors.New("the node has moved, or its key is revoked")
+	errUnresponsive = fmt.Errorf("no answer for %v", linkTimeout)
+	errOutdated     = errors.New("the node has moved, or its key is revoked")
 )
 
 type linkAddress struct {
@@ -34,7 +31,7 @@ type Link struct {
 	// and otherwise by HandleConnect.
 	Node topology.NodeID
 
-	owner         *owner // nil for a link to a mere endpoint
+	owner         *owner // nil if the link was opened by address, and not for a slot of a group
 	keyGeneration topology.KeyGeneration
 	isConnected   bool
 	isClosed      bool
@@ -59,7 +56,7 @@ func (c *Collector) HandleConnect(link *Link, node topology.NodeID, generation t
 	return nil
 }
 
-// closeIfUnusable closes link if it is silent, or if the directory no longer trusts it.
+// closeIfUnusable closes link if it is unresponsive, or if the directory no longer trusts it.
 func (c *Collector) closeIfUnusable(link *Link) {
 	if link == nil || link.isClosed {
 		return
@@ -67,15 +64,15 @@ func (c *Collector) closeIfUnusable(link *Link) {
 	var cause error
 	node := c.Directory.getNode(link.Node)
 	switch {
-	case link.openCount > 0 && c.isDue(link.activeAt.Add(maxSilence)):
-		cause = errSilent
+	case link.openCount > 0 && c.isDue(link.activeAt.Add(linkTimeout)):
+		cause = errUnresponsive
 	case link.owner != nil && node.Endpoint != link.Endpoint, link.isConnected && link.keyGeneration < node.MinKeyGeneration:
 		cause = errOutdated
 	default:
 		return
 	}
-	// The attempts that wait for link end at their timeouts. Failing them here would
-	// start other attempts in the middle of the caller's.
+	// The attempts that wait for link end at their timeouts. The caller is in the middle of
+	// starting an attempt, and failing the others here would start more inside it.
 	c.Environment.Close(link)
 	c.markClosed(link, cause)
 }
@@ -89,7 +86,7 @@ func (c *Collector) markClosed(link *Link, cause error) {
 	}
 }
 
-func (c *Collector) getEndpointLink(address linkAddress) *Link {
+func (c *Collector) openEndpointLink(address linkAddress) *Link {
 	c.closeIfUnusable(c.endpointLinks[address])
 	link := c.endpointLinks[address]
 	if link == nil {

@@ -11,15 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-const (
-	// lookupFanOut verifiers get each lookup for which a call waits, so that no
-	// single one delays it. That many also confirm a small group size.
-	lookupFanOut = 3
-	// Pages are read at most this often, and at least this often while calls arrive.
-	minRefreshInterval = 250 * time.Millisecond
-	maxRefreshInterval = time.Minute
-)
-
 var errUnconfirmedReplicas = errors.New(`too few endpoints confirm the group size; set "replicas" in the client's configuration`)
 
 type lookupState struct {

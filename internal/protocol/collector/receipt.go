@@ -37,8 +37,8 @@ func (s *SignatureCheck) Run(checker VoteChecker) {
 	}
 }
 
-// deferToSignatureCheck reports whether vote needs a check before it counts, and
-// then prepares that check. The owner's reply stays outstanding meanwhile.
+// deferToSignatureCheck queues a check of the signature of vote if the call needs a receipt, and
+// reports whether it did. The owner's reply stays outstanding until that check ends.
 func (c *Collector) deferToSignatureCheck(link *Link, vote *clientwire.Vote) bool {
 	if vote.Verdict != certificate.VerdictAccept {
 		return false

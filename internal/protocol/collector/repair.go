@@ -10,12 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-const (
-	maxVerifiedProofs = 256
-	// maxRequestsPerOwner ends a repair that false votes would prolong.
-	maxRequestsPerOwner = 8
-)
-
 // repairState is what an attempt has learned from some owners and passes to the others.
 // Owners disagree only if they differ in the registry log or in their proofs, and
 // a conflict on the key is a proof too.
@@ -35,8 +29,9 @@ func (r *repairState) recordRequest(slot int) {
 	r.requestCounts[slot]++
 }
 
-// getUsableVotes leaves out the votes that count a signer with a known proof. Owners
-// that have the proof delay their votes, so those that lack it would win every race.
+// getUsableVotes returns the owners whose votes count no signer with a known proof. An owner
+// that has a new proof delays its vote until the proof is stored, so without this rule the
+// owners that lack the proof would always decide first.
 func (a *attempt) getUsableVotes() (usable quorum.Slots) {
 	for slot := range a.voted.All() {
 		if a.votes[slot].Counted&a.repair.accused == 0 {

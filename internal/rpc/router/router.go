@@ -58,7 +58,7 @@ func New(config Config) *Router {
 	return r
 }
 
-// beginEvent gives the caller the collector until endEvent.
+// beginEvent locks the collector, sets its time and returns it. The caller must call endEvent.
 func (r *Router) beginEvent() *collector.Collector {
 	r.mutex.Lock()
 	r.collector.SetTime(time.Now())
@@ -88,7 +88,8 @@ func (r *Router) endEvent() {
 	}
 }
 
-// scheduleTick leaves a timer that is early as it is, which saves a reset per call.
+// scheduleTick makes the timer fire at the collector's next tick or before. It keeps an earlier
+// setting, which saves a reset per call.
 func (r *Router) scheduleTick() {
 	switch next, isWaiting := r.collector.GetNextTick(); {
 	case !isWaiting && !r.tickAt.IsZero():

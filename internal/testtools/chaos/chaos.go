@@ -2,7 +2,7 @@
 // overlapping faults, and checks the clients' history against the fault log.
 //
 // It needs no root, and the server has no fault hooks: partitions happen in TCP
-// relays (network.go), and disk faults in a wrapper around the storage file
+// proxies (network.go), and disk faults in a wrapper around the storage file
 // system (node.go) or in the files of a stopped node (faults.go). An operator's
 // actions are the real commands (operator.go).
 //
@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// MaxNodeCount bounds the relays' ports, of which each pair of nodes needs four.
+	// MaxNodeCount bounds the proxies' ports, of which each pair of nodes needs four.
 	MaxNodeCount = 60
 	// progressTimeout is how long a mesh without faults may take for any step.
 	progressTimeout = time.Minute
@@ -72,7 +72,7 @@ func (c *Config) getLoadConfig(stageIndex int) loadgen.Config {
 
 // Run returns an error only if it could not test the mesh. It deletes its
 // directory unless the report has a violation. The process must have called
-// UseClientRelays.
+// UseClientProxies.
 func Run(ctx context.Context, config Config) (report *Report, err error) {
 	if config.NodeCount < 1 || config.NodeCount > MaxNodeCount {
 		return nil, fmt.Errorf("node count is %d, expected 1 to %d", config.NodeCount, MaxNodeCount)

@@ -23,7 +23,7 @@ type node struct {
 	id       topology.NodeID
 	machines [machinesPerNode]*machine
 	// current is the machine that the node's address leads to. While the node is
-	// duplicated, the address also leads to predecessor. Relays read both.
+	// duplicated, the address also leads to predecessor. Proxies read both.
 	current, predecessor atomic.Pointer[machine]
 	// identityDirectory is the node's directory as the administrator last issued it.
 	identityDirectory string
@@ -63,7 +63,7 @@ func (n *node) installNode(m *machine, dataDirectory string) error {
 type cluster struct {
 	// directory is the administrator's mesh directory. No node runs from it.
 	directory string
-	// addresses are those of the address book. They lead to relays.
+	// addresses are those of the address book. They lead to proxies.
 	addresses []topology.Address
 	layout    topology.Layout
 	network   *network
@@ -90,7 +90,7 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 		return nil, err
 	}
 	c := &cluster{directory: directory, addresses: mesh.AddressBook.Nodes, layout: topology.Layout{Replicas: config.Replicas}, network: newNetwork(ctx)}
-	c.clientMachine = &machine{machineSettings: machineSettings{RelayAddress: clientRelayAddress}}
+	c.clientMachine = &machine{machineSettings: machineSettings{ProxyAddress: clientProxyAddress}}
 	for _, id := range mesh.ListNodes() {
 		getPath := func(name string) string { return filepath.Join(directory, "machines", id.String(), name) }
 		n := &node{id: id, identityDirectory: getPath("identity"), backupDirectory: getPath("backup"), snapshotDirectory: getPath("snapshot")}
@@ -98,7 +98,7 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 			machineIndex := index*config.NodeCount + int(id)
 			n.machines[index] = &machine{
 				executable: config.Executable, directory: getPath(name),
-				machineSettings: machineSettings{ID: id, Listen: listenAddresses[machineIndex], RelayAddress: getRelayAddress(machineIndex)},
+				machineSettings: machineSettings{ID: id, Listen: listenAddresses[machineIndex], ProxyAddress: getProxyAddress(machineIndex)},
 			}
 		}
 		n.current.Store(n.machines[0])
@@ -107,20 +107,20 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 	return c, nil
 }
 
-// openRelays lets source reach every node at its ports in the address book.
-func (c *cluster) openRelays(source *machine) error {
+// openProxies lets source reach every node at its ports in the address book.
+func (c *cluster) openProxies(source *machine) error {
 	for _, n := range c.nodes {
 		for _, selectEndpoint := range []func(topology.Address) string{
 			func(address topology.Address) string { return address.API },
 			func(address topology.Address) string { return address.Peer },
 		} {
 			_, port, _ := net.SplitHostPort(selectEndpoint(c.addresses[n.id]))
-			_, err := c.network.openRelay(source, net.JoinHostPort(source.RelayAddress.String(), port), func() (*machine, string) {
+			_, err := c.network.openProxy(source, net.JoinHostPort(source.ProxyAddress.String(), port), func() (*machine, string) {
 				target := n.chooseMachine()
 				return target, selectEndpoint(target.Listen)
 			})
 			if err != nil {
-				return fmt.Errorf("open a relay: %w", err)
+				return fmt.Errorf("open a proxy: %w", err)
 			}
 		}
 	}
@@ -130,7 +130,7 @@ func (c *cluster) openRelays(source *machine) error {
 // startMachine starts the node that is installed on m.
 func (c *cluster) startMachine(m *machine, rules processRules) error {
 	if !m.isConnected {
-		if err := errors.Join(c.openRelays(m), m.writeSettings()); err != nil {
+		if err := errors.Join(c.openProxies(m), m.writeSettings()); err != nil {
 			return err
 		}
 		m.isConnected = true
@@ -150,8 +150,8 @@ func (c *cluster) copyIssuedDirectory(n *node) error {
 }
 
 func (c *cluster) startAll() error {
-	adminMachine := &machine{machineSettings: machineSettings{RelayAddress: adminRelayAddress}}
-	if err := errors.Join(c.openRelays(c.clientMachine), c.openRelays(adminMachine)); err != nil {
+	adminMachine := &machine{machineSettings: machineSettings{ProxyAddress: adminProxyAddress}}
+	if err := errors.Join(c.openProxies(c.clientMachine), c.openProxies(adminMachine)); err != nil {
 		return err
 	}
 	for _, n := range c.nodes {

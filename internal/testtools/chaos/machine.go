@@ -30,7 +30,7 @@ type machine struct {
 	executable string
 	// directory is a mesh directory with only this node, as on a verifier's host.
 	directory   string
-	isConnected bool // its relays are open
+	isConnected bool // its proxies are open
 
 	process  *process // nil unless it runs
 	isPaused bool

@@ -9,7 +9,7 @@ import (
 // link is one direction between two machines.
 type link struct{ from, to *machine }
 
-// network carries the traffic between machines through TCP relays. A blocked
+// network carries the traffic between machines through TCP proxies. A blocked
 // link stalls its streams, as packet loss would. When it heals they are either
 // dropped, or delivered late, even if their sender has exited in the meantime.
 type network struct {
@@ -19,11 +19,11 @@ type network struct {
 	// blockCounts has the number of partitions that block each link.
 	blockCounts map[link]int
 	dropCount   int
-	// targets has the machine that each open connection of a relay leads to.
+	// targets has the machine that each open connection of a proxy leads to.
 	targets map[net.Conn]*machine
 }
 
-// newNetwork returns a network whose relays close when ctx ends.
+// newNetwork returns a network whose proxies close when ctx ends.
 func newNetwork(ctx context.Context) *network {
 	n := &network{ctx: ctx, blockCounts: make(map[link]int), targets: make(map[net.Conn]*machine)}
 	n.changed.L = &n.mutex
@@ -92,9 +92,9 @@ func (n *network) waitUntilOpen(l link) (isDropped bool) {
 	return n.dropCount != dropCount
 }
 
-// openRelay returns an endpoint whose connections count as coming from source,
+// openProxy returns an endpoint whose connections count as coming from source,
 // and go to the machine and endpoint that chooseTarget returns for each.
-func (n *network) openRelay(source *machine, listenEndpoint string, chooseTarget func() (*machine, string)) (string, error) {
+func (n *network) openProxy(source *machine, listenEndpoint string, chooseTarget func() (*machine, string)) (string, error) {
 	listener, err := net.Listen("tcp", listenEndpoint)
 	if err != nil {
 		return "", err
@@ -107,13 +107,13 @@ func (n *network) openRelay(source *machine, listenEndpoint string, chooseTarget
 				return
 			}
 			target, endpoint := chooseTarget()
-			go n.relayConnection(inbound, link{source, target}, endpoint)
+			go n.proxyConnection(inbound, link{source, target}, endpoint)
 		}
 	}()
 	return listener.Addr().String(), nil
 }
 
-func (n *network) relayConnection(inbound net.Conn, l link, endpoint string) {
+func (n *network) proxyConnection(inbound net.Conn, l link, endpoint string) {
 	defer n.trackConnection(inbound, l.to)()
 	n.waitUntilOpen(l)
 	outbound, err := new(net.Dialer).DialContext(n.ctx, "tcp", endpoint)

@@ -16,14 +16,14 @@ func TestBlockedLinkDeliversOnlyAfterItHeals(t *testing.T) {
 	}
 	defer listener.Close()
 	n, source, target := newNetwork(t.Context()), new(machine), new(machine)
-	relay, err := n.openRelay(source, "127.0.0.1:0", func() (*machine, string) { return target, listener.Addr().String() })
+	proxy, err := n.openProxy(source, "127.0.0.1:0", func() (*machine, string) { return target, listener.Addr().String() })
 	if err != nil {
 		t.Fatal(err)
 	}
 	replies := []link{{target, source}}
 	n.changeBlockCounts(replies, 1)
 
-	dialed, err := net.Dial("tcp", relay)
+	dialed, err := net.Dial("tcp", proxy)
 	if err != nil {
 		t.Fatal(err)
 	}

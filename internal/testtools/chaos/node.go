@@ -38,11 +38,11 @@ type machineSettings struct {
 	ID topology.NodeID
 	// Listen replaces the configured bind addresses.
 	Listen topology.Address
-	// RelayAddress is the address of meshHost on this machine.
-	RelayAddress netip.Addr
+	// ProxyAddress is the address of meshHost on this machine.
+	ProxyAddress netip.Addr
 }
 
-// RunNode runs the production server on the machine in directory: behind relays,
+// RunNode runs the production server on the machine in directory: behind proxies,
 // and on a file system that obeys the fault markers.
 func RunNode(ctx context.Context, directory string, logger *slog.Logger) error {
 	content, err := os.ReadFile(filepath.Join(directory, settingsFile))
@@ -57,7 +57,7 @@ func RunNode(ctx context.Context, directory string, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	config.Listen, net.DefaultResolver = settings.Listen, newFixedResolver(settings.RelayAddress)
+	config.Listen, net.DefaultResolver = settings.Listen, newFixedResolver(settings.ProxyAddress)
 	return nodeprocess.RunWithFileSystem(ctx, config, logger, faultyFS{markerDirectory: directory})
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
-// AdminCommand is the subcommand that must call UseAdminRelays, and then run its
+// AdminCommand is the subcommand that must call UseAdminProxies, and then run its
 // arguments as a qcmesh command.
 const AdminCommand = "admin"
 

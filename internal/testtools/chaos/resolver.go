@@ -11,7 +11,7 @@ import (
 )
 
 // meshHost is the host of every node in the address book. Each machine resolves
-// it to a loopback address of its own, at which only its relays listen. A relay
+// it to a loopback address of its own, at which only its proxies listen. A proxy
 // therefore knows where a connection comes from, although all machines share the
 // address book that the administrator's commands sign.
 const meshHost = "mesh.chaos.test"
@@ -19,20 +19,20 @@ const meshHost = "mesh.chaos.test"
 // The addresses of meshHost for the load's clients, and for the administrator's
 // commands, which no partition affects.
 var (
-	clientRelayAddress = netip.AddrFrom4([4]byte{127, 77, 0, 1})
-	adminRelayAddress  = netip.AddrFrom4([4]byte{127, 77, 0, 2})
+	clientProxyAddress = netip.AddrFrom4([4]byte{127, 77, 0, 1})
+	adminProxyAddress  = netip.AddrFrom4([4]byte{127, 77, 0, 2})
 )
 
-func getRelayAddress(machineIndex int) netip.Addr {
+func getProxyAddress(machineIndex int) netip.Addr {
 	return netip.AddrFrom4([4]byte{127, 77, 1, byte(1 + machineIndex)})
 }
 
-// UseClientRelays makes this process reach the mesh of a chaos run as a client.
+// UseClientProxies makes this process reach the mesh of a chaos run as a client.
 // It replaces net.DefaultResolver, so call it before any other use of the network.
-func UseClientRelays() { net.DefaultResolver = newFixedResolver(clientRelayAddress) }
+func UseClientProxies() { net.DefaultResolver = newFixedResolver(clientProxyAddress) }
 
-// UseAdminRelays is UseClientRelays for an administrator's command.
-func UseAdminRelays() { net.DefaultResolver = newFixedResolver(adminRelayAddress) }
+// UseAdminProxies is UseClientProxies for an administrator's command.
+func UseAdminProxies() { net.DefaultResolver = newFixedResolver(adminProxyAddress) }
 
 // newFixedResolver resolves every name to address, within the process.
 func newFixedResolver(address netip.Addr) *net.Resolver {

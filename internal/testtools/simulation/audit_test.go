@@ -17,7 +17,7 @@ func (s *scenario) requireAlarm(client *service, submitted submission) {
 
 // requireAuditedAcceptance restarts all of the key's owners, which makes client audit them.
 func (s *scenario) requireAuditedAcceptance(client *service, submitted submission) {
-	s.restartInTurn(s.getKeyOwners()...)
+	s.restartSequentially(s.getKeyOwners()...)
 	s.coverage[auditedGroup] = false
 	s.requireReason(client.submit(s.moveToUnusedRound(submitted)), certificate.ReasonQuorumMet)
 	if !s.coverage[auditedGroup] {

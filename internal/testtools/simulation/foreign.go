@@ -22,14 +22,14 @@ var (
 	otherAddressBook = otherAuthority.Sign(&topology.AddressBook{Version: 1})
 )
 
-// silentEnvironment belongs to a start that must have no effect.
-type silentEnvironment struct{}
+// inertEnvironment belongs to a start that must have no effect.
+type inertEnvironment struct{}
 
-func (silentEnvironment) Send(host.Peer, wire.Encoded) {
+func (inertEnvironment) Send(host.Peer, wire.Encoded) {
 	reportViolation("the store's identity", "a node on a foreign disk sent a message")
 }
 
-func (silentEnvironment) Offload(host.WorkKind, func(), func()) {}
+func (inertEnvironment) Offload(host.WorkKind, func(), func()) {}
 
 // removeRecords returns the image without the records that match.
 func (i image) removeRecords(matches func(storage.Key) bool) image {
@@ -48,7 +48,7 @@ func (m *mesh) requireRejection(id topology.NodeID, isOtherMesh bool, content im
 	p := &process{mesh: m, node: m.nodes[id], disk: &disk{image: content}}
 	p.store = openStore(p)
 	config := protocol.Config{AddressBook: m.nodes[id].addressBook, Host: host.Config{
-		ID: id, Genesis: m.genesis, Store: p.store, Environment: silentEnvironment{}, Machine: new(machine),
+		ID: id, Genesis: m.genesis, Store: p.store, Environment: inertEnvironment{}, Machine: new(machine),
 		Random: rand.New(rand.NewPCG(0, 0)), Logger: slog.New(slog.DiscardHandler),
 	}}
 	if isOtherMesh {

@@ -35,7 +35,7 @@ func (m *mesh) runMeshRestore() {
 	backup := m.backUpMesh()
 	backup.keepsAnchors = m.drawBool(0.5)
 	for range m.random.IntN(4) {
-		m.restartInTurn(m.getOwners(m.drawGroup())...)
+		m.restartSequentially(m.getOwners(m.drawGroup())...)
 	}
 	if m.drawBool(0.7) {
 		m.acceptInNewEpoch(m.drawGroup())
@@ -63,7 +63,7 @@ func (m *mesh) drawGroup() topology.GroupID {
 	return topology.GroupID(m.random.IntN(m.getGroupCount()))
 }
 
-func (m *mesh) restartInTurn(nodes ...*node) {
+func (m *mesh) restartSequentially(nodes ...*node) {
 	for _, n := range nodes {
 		n.restartProcess()
 		m.waitForRecovery(n)

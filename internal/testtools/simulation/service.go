@@ -172,12 +172,12 @@ func (p *process) stopConnections() {
 		f.isStopped, p.forwarder = true, nil
 		m.services = slices.DeleteFunc(m.services, func(other *service) bool { return other == f })
 	}
-	isSilent := len(m.services) > 0 && m.drawBool(0.3)
+	isResetLost := len(m.services) > 0 && m.drawBool(0.3)
 	for _, s := range m.services {
 		for _, c := range s.connections {
 			if c.server == p {
 				c.server = nil
-				if !isSilent {
+				if !isResetLost {
 					c.reset()
 				}
 			}

@@ -51,7 +51,7 @@ func TestCompactedEpochStaysSealedOnOldAndEmptyDisks(t *testing.T) {
 		s.appendUntilSnapshot()
 
 		// Every node that can serve the old entries has itself started from a snapshot.
-		s.restartInTurn(s.nodes...)
+		s.restartSequentially(s.nodes...)
 		s.expectStartFromSnapshot(owners[2], true)
 		owners[0].restartFrom(backup)
 		owners[1].restartFrom(emptyImage)
@@ -84,7 +84,7 @@ func TestSnapshotKeepsEvidenceAndPendingBarriers(t *testing.T) {
 		if len(s.checker.log.GetPendingBarriers()) == 0 {
 			t.Fatal("no barrier is pending, so the scenario did not reach its situation")
 		}
-		s.restartInTurn(s.nodes...)
+		s.restartSequentially(s.nodes...)
 		s.expectStartFromSnapshot(s.nodes[0], true)
 		s.stopFaults()
 		s.expectQuarantined(selectSigners(5, 7))
@@ -166,7 +166,7 @@ func TestForkBeforeASnapshotIsDetected(t *testing.T) {
 			p.runEvent(func() { p.verifier.Log.ApplyUpdate(meshAuthority.Sign(buildScenarioEpoch(epoch)), func(error) {}) })
 			s.runFor(longWait)
 		}
-		s.restartInTurn(s.getOwners(0)...)
+		s.restartSequentially(s.getOwners(0)...)
 		s.expectStartFromSnapshot(s.nodes[0], true)
 		s.network.removeFilter(partition)
 		s.runFor(10 * longWait)

@@ -119,7 +119,7 @@ func TestIncarnationsThatRestoreAbandonedSupersedeNobody(t *testing.T) {
 			runScenario(t, 5, 1, func(s *scenario) {
 				backup := s.backUpMesh()
 				for range 4 {
-					s.restartInTurn(s.nodes[1 : 1+restartedCount]...)
+					s.restartSequentially(s.nodes[1 : 1+restartedCount]...)
 				}
 				abandoned := s.rollBackMesh(backup, s.nodes...)
 				s.applyUpdate(s.orderRestores(1))
@@ -136,7 +136,7 @@ func TestRecoveringNodeSupersedesNobody(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		backup := s.backUpMesh()
 		for range 4 {
-			s.restartInTurn(s.nodes...)
+			s.restartSequentially(s.nodes...)
 		}
 		abandoned := s.rollBackMesh(backup, s.nodes...)
 		s.waitUntilSettled()
@@ -200,7 +200,7 @@ func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
 		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
 		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
 		s.expectSplitView(s.nodes[0].getProcess(), "split view")
-		s.restartInTurn(s.nodes[1])
+		s.restartSequentially(s.nodes[1])
 		s.nodes[0].restartFrom(emptyImage)
 	})
 }
@@ -271,7 +271,7 @@ func TestEvidenceIsNotListedDuringRestoreOfRegistry(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
 		s.abandonEpoch(func() {}, s.nodes...)
 		seals := s.orderRestores(2)
-		s.restartInTurn(s.getOwners(0)...)
+		s.restartSequentially(s.getOwners(0)...)
 		for _, p := range listProcesses(s.nodes) {
 			if err := s.syncEvidence(p); !errors.Is(err, host.ErrUnavailable) {
 				reportViolation("majority reads", "%s listed evidence before the restore's end with error %v", p, err)

@@ -150,14 +150,14 @@ func TestOwnersIgnoreAClientsFalseProofs(t *testing.T) {
 	})
 }
 
-func TestEveryModeDecidesWithTwoSilentOwners(t *testing.T) {
+func TestEveryModeDecidesWithTwoUnresponsiveOwners(t *testing.T) {
 	runScenario(t, 5, 2, func(s *scenario) {
 		direct, coordinated := s.addConnectedService(serviceConfig{}), s.addConnectedService(serviceConfig{isCoordinated: true})
 		owners := s.getKeyOwners()
 		outsider := s.getOwners(1 - owners[0].group)[0].getProcess()
 		for first := range owners {
-			for _, silent := range []*node{owners[first], owners[(first+1)%len(owners)]} {
-				silent.getProcess().pause(3 * longWait)
+			for _, unresponsive := range []*node{owners[first], owners[(first+1)%len(owners)]} {
+				unresponsive.getProcess().pause(3 * longWait)
 			}
 			calls := []*call{
 				direct.submitOnce(s.moveToUnusedRound(certificateX)),
@@ -171,7 +171,7 @@ func TestEveryModeDecidesWithTwoSilentOwners(t *testing.T) {
 			s.runFor(3 * longWait)
 		}
 		if !s.coverage[votesAfterCoordinator] {
-			t.Error("no coordinator was silent, so the scenario did not reach its situation")
+			t.Error("no coordinator was unresponsive, so the scenario did not reach its situation")
 		}
 	})
 }

@@ -51,7 +51,7 @@ func init() {
 		}},
 	)
 	progressMutants = append(progressMutants,
-		mutant{"a repair that waits for silent owners", []edit{
+		mutant{"a repair that waits for unresponsive owners", []edit{
 			{"protocol/collector/repair.go", "a.voted.Count() >= a.flow.group.layout.Majority()", "a.getAwaited() == 0 && a.voted != 0"},
 		}},
 		mutant{"an uncounted vote that fences", []edit{
