@@ -33,6 +33,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+	"github.com/wilhaven/qcmesh/receipt"
 )
 
 // DefaultTimeout bounds a call whose context has no deadline.
@@ -85,7 +86,7 @@ func LoadConfig(directory string) (Config, error) {
 		return config, err
 	}
 	config.TLS = tlsCredentials.ClientConfig()
-	config.loadedCAs, config.roots = config.TLS.RootCAs, router.NewRoots(config.TLS.RootCAs, tlsCredentials.LoadRoots)
+	config.loadedCAs, config.roots = config.TLS.RootCAs, router.NewRoots(config.TLS.RootCAs, tlsCredentials.LoadRoots, receipt.NewChecker)
 	return config, nil
 }
 
@@ -109,7 +110,7 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("replicas is %d, expected 0 to %d", config.Replicas, topology.MaxReplicas)
 	}
 	if config.roots == nil || config.TLS.RootCAs != config.loadedCAs {
-		config.roots = router.NewRoots(config.TLS.RootCAs, nil)
+		config.roots = router.NewRoots(config.TLS.RootCAs, nil, receipt.NewChecker)
 	}
 	directory := collector.NewDirectory(config.Endpoints, config.Replicas)
 	return newClient(router.Config{

@@ -9,6 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
+	"github.com/wilhaven/qcmesh/receipt"
 )
 
 // forwarder asks a key's owners for their votes, when this node cannot coordinate it.
@@ -22,7 +23,7 @@ type forwarder struct {
 func (s *server) newForwarder() *forwarder {
 	directory, tlsConfig := collector.NewDirectory(nil, s.layout.Replicas), s.config.Credentials.ClientConfig()
 	return &forwarder{directory: directory, Router: router.New(router.Config{
-		TLS: s.loop.GetNodeRevocations().RestrictConfig(tlsConfig), Directory: directory, Roots: router.NewRoots(tlsConfig.RootCAs, s.config.Credentials.LoadRoots),
+		TLS: s.loop.GetNodeRevocations().RestrictConfig(tlsConfig), Directory: directory, Roots: router.NewRoots(tlsConfig.RootCAs, s.config.Credentials.LoadRoots, receipt.NewChecker),
 	})}
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+	"github.com/wilhaven/qcmesh/receipt"
 )
 
 func (m *testMesh) getAdminService(node topology.NodeID, identityDirectory string) qcmeshv1connect.AdminServiceClient {
@@ -85,7 +86,7 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		}
 	})
 	t.Run("forwarding", func(t *testing.T) {
-		forwarder := router.New(router.Config{TLS: clientConfig, Roots: router.NewRoots(clientConfig.RootCAs, nil), Directory: collector.NewDirectory(mesh.endpoints, 0)})
+		forwarder := router.New(router.Config{TLS: clientConfig, Roots: router.NewRoots(clientConfig.RootCAs, nil, receipt.NewChecker), Directory: collector.NewDirectory(mesh.endpoints, 0)})
 		defer forwarder.Close()
 		signed, done := meshtest.SignFirst(committee, 1), make(chan error, 1)
 		forwarder.Start(&collector.Call{

@@ -6,32 +6,33 @@ import (
 	"sync/atomic"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/receipt"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 )
 
 // Roots follows the trusted CAs through a rotation. It is safe for concurrent use.
 type Roots struct {
-	initial  *x509.CertPool
-	loadPool func() *x509.CertPool
-	current  atomic.Pointer[rootSet]
+	initial    *x509.CertPool
+	loadPool   func() *x509.CertPool
+	newChecker func(*x509.CertPool) collector.VoteChecker
+	current    atomic.Pointer[rootSet]
 }
 
 type rootSet struct {
 	pool    *x509.CertPool
-	checker *receipt.Checker
+	checker collector.VoteChecker
 }
 
 // NewRoots starts from initial. loadPool, unless it is nil, returns its successor, and may read files.
-func NewRoots(initial *x509.CertPool, loadPool func() *x509.CertPool) *Roots {
-	roots := &Roots{initial: initial, loadPool: loadPool}
-	roots.current.Store(&rootSet{initial, receipt.NewChecker(initial)})
+func NewRoots[C collector.VoteChecker](initial *x509.CertPool, loadPool func() *x509.CertPool, newChecker func(*x509.CertPool) C) *Roots {
+	roots := &Roots{initial: initial, loadPool: loadPool, newChecker: func(pool *x509.CertPool) collector.VoteChecker { return newChecker(pool) }}
+	roots.current.Store(&rootSet{initial, newChecker(initial)})
 	return roots
 }
 
 func (r *Roots) reload() *rootSet {
 	if r.loadPool != nil {
 		if pool := r.loadPool(); pool != r.current.Load().pool {
-			r.current.Store(&rootSet{pool, receipt.NewChecker(pool)})
+			r.current.Store(&rootSet{pool, r.newChecker(pool)})
 		}
 	}
 	return r.current.Load()
