@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/http"
 	"os"
 	"testing"
 
@@ -16,7 +17,10 @@ func TestWatchEvidenceOutlastsVerifiersAndEndsOnShutdown(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	committee, gateway := mesh.RegisterCommittee("eur"), startGateway(t, mesh)
-	service := qcmeshv1connect.NewVerifierServiceClient(newHTTPClient(gateway), "http://localhost", connect.WithProtoJSON())
+	httpClient, protocols := newHTTPClient(gateway), new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	httpClient.Transport.(*http.Transport).Protocols = protocols
+	service := qcmeshv1connect.NewVerifierServiceClient(httpClient, "http://localhost", connect.WithGRPC())
 	stream, err := service.WatchEvidence(meshtest.NewContext(t), new(qcmeshv1.WatchEvidenceRequest))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "first Receive", stream.Receive(), true)

@@ -55,7 +55,13 @@ func TestListEvidenceContinuesAtAnotherVerifier(t *testing.T) {
 		meshtest.RequireEqual(t, "state", proof.State, qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED)
 	}
 	meshtest.RequireEqual(t, "proof counts", actual, expected)
-	_, err := mesh.getService(0).ListEvidence(t.Context(), &qcmeshv1.ListEvidenceRequest{PageToken: "-1"})
+	stream, err := mesh.getService(1).WatchEvidence(meshtest.NewContext(t), new(qcmeshv1.WatchEvidenceRequest))
+	meshtest.RequireNoError(t, err)
+	for _, page := range []*qcmeshv1.ListEvidenceResponse{first, second} {
+		meshtest.RequireEqual(t, "Receive", stream.Receive(), true)
+		meshtest.RequireEqual(t, "streamed proof count", len(stream.Msg().Evidence), len(page.Evidence))
+	}
+	_, err = mesh.getService(0).ListEvidence(t.Context(), &qcmeshv1.ListEvidenceRequest{PageToken: "-1"})
 	requireCode(t, err, connect.CodeInvalidArgument, "pageToken")
 }
 
