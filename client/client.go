@@ -52,8 +52,8 @@ type Config struct {
 	// Replicas is the mesh's group size, which fixes how many votes are a majority.
 	// If it is 0, the client asks the verifiers.
 	Replicas int `json:"replicas"`
-	// Coordinated sends each certificate to one owner, which asks the others, and takes
-	// that owner's word. It suits bulk work: the mesh checks a fifth of the signatures,
+	// Coordinated sends each certificate to one owner, which asks the others, and trusts
+	// that owner's verdict. It suits bulk work: the mesh checks a fifth of the signatures,
 	// and the client needs a fifth of the connections, but a verdict takes two round trips.
 	Coordinated bool `json:"coordinated"`
 	// TLS must present a client certificate and trust the mesh's CA.
@@ -92,7 +92,7 @@ func LoadConfig(directory string) (Config, error) {
 
 // Client is safe for concurrent use. Create one per identity and keep it.
 type Client struct {
-	// routing is shared, except for its TLS, with the clients of WithIdentity.
+	// routing is what WithIdentity copies. The copies share its directory, and differ only in TLS.
 	routing router.Config
 	router  *router.Router
 	http    *http.Client
@@ -148,7 +148,7 @@ func (c *Client) Verify(ctx context.Context, quorumCertificate *certificate.Cert
 	return c.awaitCall(ctx, &collector.Call{Certificate: quorumCertificate, Retries: true})
 }
 
-// VerifyAt makes one attempt at one verifier, and takes its word for the verdict.
+// VerifyAt makes one attempt at one verifier, and trusts that verifier's verdict.
 func (c *Client) VerifyAt(ctx context.Context, endpoint string, quorumCertificate *certificate.Certificate) (*certificate.Result, error) {
 	return c.awaitCall(ctx, &collector.Call{Certificate: quorumCertificate, Endpoint: endpoint})
 }

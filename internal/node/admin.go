@@ -12,12 +12,6 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const (
-	logPageBytes = 2 << 20
-	// maxImportedProofs bounds the time for which an import holds the event loop.
-	maxImportedProofs = 256
-)
-
 func (s *server) ApplyUpdate(ctx context.Context, request *qcmeshv1.ApplyUpdateRequest) (*qcmeshv1.ApplyUpdateResponse, error) {
 	// The admin directory's journal has the update too, so a failure here must not block the registry.
 	if err := s.saveReceivedUpdate(request.SignedUpdate); err != nil {

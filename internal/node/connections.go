@@ -13,16 +13,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
 
-// The idle connections that one account may keep. Connections in a TLS handshake, those
-// of the metrics port and framed ones always count as idle.
-const (
-	maxIdlePerIdentity      = 1024
-	maxHandshakesPerAddress = 2048
-	maxMetricsPerAddress    = 64
-	// addressAccountsPerPort bounds the accounts of connections that have no identity.
-	addressAccountsPerPort = 256
-)
-
 // getConnectionLimit leaves a quarter of the file descriptors to storage and to peers.
 // It returns 0 if their number is unknown.
 func getConnectionLimit() int {
@@ -33,8 +23,9 @@ func getConnectionLimit() int {
 	return int(min(limit.Cur, 1<<30) / 4 * 3)
 }
 
-// connectionTable holds every accepted connection against its account's share. An account
-// at its share loses its own oldest idle connection, so a leak never blocks a new one.
+// connectionTable charges every accepted connection to an account. When an account is at its
+// share, a new connection replaces that account's oldest idle one, so a client that leaks
+// connections can still connect.
 type connectionTable struct {
 	mutex  sync.Mutex
 	idle   map[*admission.Account]*list.List

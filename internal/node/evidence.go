@@ -16,8 +16,6 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const evidencePageSize = 500
-
 // formatEvidenceToken returns "COUNT.HASH" for a prefix of the logged proofs. A count alone
 // would skip proofs after a restore, which can shorten and reorder them, so HASH covers
 // the prefix's signers. It reads only immutable fields, so it may run off the event loop.

@@ -14,15 +14,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
-const (
-	maxQueuedResponseBytes = 32 << 20
-	// memoryPerQueuedByte allows for the spare capacity and the garbage of a growing queue.
-	memoryPerQueuedByte = 4
-	// resumeInterval is the mean time between two connections of one identity that resume
-	// after a pause. Each would otherwise wake only to find the identity in debt again.
-	resumeInterval = 200 * time.Microsecond
-)
-
 var errCertificateExpired = errors.New("the client's certificate has expired")
 
 // framedProtocols describes the verifier's end of each protocol of package clientwire.
@@ -65,7 +56,8 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	}
 }
 
-// checkExpiry catches a step of the wall clock, which the connection's timer misses.
+// checkExpiry returns an error if the caller's certificate has expired. A timer normally closes
+// the connection before that, but it does not follow a step of the wall clock.
 func (f *framedConnection) checkExpiry(now time.Time) error {
 	if now.After(f.notAfter) {
 		return errCertificateExpired

@@ -17,10 +17,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
-// callTimeout exceeds every timeout of the state machines. It ends a call whose
-// verifier was replaced after a storage failure.
-const callTimeout = 15 * time.Second
-
 // limitRequests passes on every request of the API port within its identity's shares.
 func (s *server) limitRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -19,13 +19,6 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const (
-	// A page is read in steps of markStepLength records, for up to markPageDuration or maxPageMarks.
-	markStepLength   = 256
-	markPageDuration = time.Second
-	maxPageMarks     = 4096
-)
-
 // markScan is what a search of the log needs; it runs off the event loop.
 type markScan struct {
 	store host.Store

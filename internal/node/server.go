@@ -1,6 +1,11 @@
 // Package node is a verifier process: the event loop of package eventloop behind
 // the public API, the administrator's API and the metrics endpoint.
 //
+// The API port has three kinds of connection, which listener.go separates. Requests for
+// votes go to votes.go, those of the Go client's coordinated mode to coordinated.go, and
+// gRPC and JSON through package api to verify.go. A request that this node cannot decide
+// continues in forward.go.
+//
 // The subdirectories hold what only a running verifier needs: its configuration, HTTP
 // API, event loop and rollback detection. They may import the layers up to rpc and the
 // public packages other than client, but nothing from operations or testtools.
@@ -34,14 +39,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/signature/batch"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
-)
-
-const (
-	// signatureCacheBytes has room for the tables of about 28,000 signers.
-	signatureCacheBytes = 128 << 20
-
-	maxAdminRequestBytes = 4 << 20
-	openRetryDelay       = time.Second
 )
 
 // ErrSuperseded is the error of a node that must not be restarted, because

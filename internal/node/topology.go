@@ -14,14 +14,6 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const (
-	// maxTopologyBytes is just under gRPC's default limit of 4 MiB, so that a caller
-	// which reads one page gets every placement for as long as possible.
-	maxTopologyBytes = 4<<20 - 64<<10
-	// maxCurrentTopologyBytes bounds the time for which a page holds the event loop.
-	maxCurrentTopologyBytes = 512 << 10
-)
-
 // topologyPage is a response that is being filled with placements.
 type topologyPage struct {
 	response      *qcmeshv1.GetTopologyResponse
@@ -86,8 +78,9 @@ func (s *server) describeNodes() *qcmeshv1.GetTopologyResponse {
 	for index, address := range book.Nodes {
 		node := topology.NodeID(index)
 		if address.IsRetired() {
-			// Callers find owners by index, and may have placements that name the group.
-			// Any verifier answers for a pruned epoch, so group 0's addresses substitute.
+			// Callers find owners by index, and may have placements that name the retired group, so
+			// its nodes stay in the list. All of its epochs are pruned, and any verifier answers for
+			// those, so the nodes get the addresses of group 0.
 			address = book.Nodes[s.layout.Slot(node)]
 			if s.layout.Slot(node) == 0 {
 				response.RetiredGroups = append(response.RetiredGroups, uint32(s.layout.Group(node)))

@@ -20,8 +20,8 @@ import (
 const (
 	handshakeTimeout = 10 * time.Second
 	acceptRetryDelay = 100 * time.Millisecond
-	// A dialed link counts as working once it has been open for probationTime. In
-	// TLS 1.3 a client's handshake ends before the server has checked its certificate.
+	// probationTime is how long a dialed link must stay open to count as working. In TLS 1.3 a
+	// client's handshake ends before the server has checked its certificate.
 	probationTime = time.Second
 )
 

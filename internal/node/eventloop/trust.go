@@ -1,6 +1,11 @@
 package eventloop
 
-import "github.com/wilhaven/qcmesh/internal/rpc/credentials"
+import (
+	"crypto/tls"
+	"errors"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+)
 
 // CloseUntrustedLinks closes the peer links whose certificate no CA of trust has issued.
 func (l *Loop) CloseUntrustedLinks(trust *credentials.Trust) {
@@ -12,4 +17,12 @@ func (l *Loop) CloseUntrustedLinks(trust *credentials.Trust) {
 			}
 		}
 	})
+}
+
+// GetPeerIdentity returns the identity at the other end of a TLS connection.
+func GetPeerIdentity(state *tls.ConnectionState) (credentials.Identity, error) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return credentials.Identity{}, errors.New("the connection has no TLS certificate")
+	}
+	return credentials.FromCertificate(state.PeerCertificates[0])
 }

@@ -22,7 +22,8 @@ type rootSet struct {
 	checker collector.VoteChecker
 }
 
-// NewRoots starts from initial. loadPool, unless it is nil, returns its successor, and may read files.
+// NewRoots returns roots that trust initial. loadPool, unless it is nil, returns the CAs that are
+// trusted now, and may read files.
 func NewRoots[C collector.VoteChecker](initial *x509.CertPool, loadPool func() *x509.CertPool, newChecker func(*x509.CertPool) C) *Roots {
 	roots := &Roots{initial: initial, loadPool: loadPool, newChecker: func(pool *x509.CertPool) collector.VoteChecker { return newChecker(pool) }}
 	roots.current.Store(&rootSet{initial, newChecker(initial)})
@@ -48,8 +49,9 @@ func (r *Roots) UpdateConfig(config *tls.Config) *tls.Config {
 	return config
 }
 
-// CheckVote implements collector.VoteChecker. A node adopts the certificate of a new CA
-// without closing its connections, so a failure may be the first sign of that CA.
+// CheckVote implements collector.VoteChecker. After a failure it reloads the CAs and checks again:
+// a node adopts the certificate of a new CA without closing its connections, so a vote can be
+// the first thing that the client sees from that CA.
 func (r *Roots) CheckVote(acceptance *certificate.Acceptance, vote *certificate.ReceiptVote) error {
 	if r.current.Load().checker.CheckVote(acceptance, vote) == nil {
 		return nil

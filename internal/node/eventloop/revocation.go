@@ -1,0 +1,27 @@
+package eventloop
+
+import (
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+)
+
+// CheckRevocation returns an error if the registry log revokes the named identity.
+func (l *Loop) CheckRevocation(name string) error {
+	if _, isRevoked := l.published.revoked.Load(name); isRevoked {
+		return fmt.Errorf("identity %q is revoked", name)
+	}
+	return nil
+}
+
+// CheckCaller returns an error if the caller is revoked: a node by its key, and
+// any other identity by its name.
+func (l *Loop) CheckCaller(caller credentials.Identity) error {
+	if caller.Role == credentials.RoleNode {
+		return l.published.nodeKeys.CheckNode(caller)
+	}
+	return l.CheckRevocation(caller.Name)
+}
+
+// GetNodeRevocations returns the revoked node keys, which the loop keeps current.
+func (l *Loop) GetNodeRevocations() *credentials.NodeRevocations { return &l.published.nodeKeys }
