@@ -84,7 +84,8 @@ func (g *globalOptions) printEvidenceLines(w io.Writer, proofs []*qcmeshv1.Evide
 			if err != nil {
 				return err
 			}
-			if line, err = json.Marshal(json.RawMessage(indented)); err != nil {
+			line, err = json.Marshal(json.RawMessage(indented))
+			if err != nil {
 				return err
 			}
 		}

@@ -44,7 +44,7 @@ func (s *Store) replaceRuns(inputs []*run) error {
 	pruned, job := s.manifest.Load().pruned, s.options.Pacing.StartJob()
 	produce := func(writer *runWriter) error {
 		return mergeRuns(inputs, func(next *entry) error {
-			job.CountStep()
+			job.RecordStep()
 			if len(writer.entries) == 0 && s.isClosing() {
 				return errClosed
 			}

@@ -111,7 +111,7 @@ func (s *Store) findSparseSegments() ([]segment, error) {
 	liveSizes := make([]Position, len(current.segments))
 	job := s.options.Pacing.StartJob()
 	err := mergeRuns(current.runs, func(live *entry) error {
-		job.CountStep()
+		job.RecordStep()
 		if current.pruned.Contains(live.getKey()) {
 			return nil
 		}
@@ -139,7 +139,7 @@ func (s *Store) removeSegment(target segment) error {
 	replacementEnd, batchStart := s.GetRelocationEnd(), target.base
 	job := s.options.Pacing.StartJob()
 	err := newSegmentReader(target, target.base).visitRecords(func(next record) error {
-		job.CountStep()
+		job.RecordStep()
 		end, err := s.relocateRecord(next, &block)
 		replacementEnd = max(replacementEnd, end)
 		if err != nil || next.getEnd()-batchStart < relocationBatchSize {

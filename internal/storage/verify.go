@@ -101,7 +101,7 @@ func (s *Store) verifyJournal(current *manifest, file File) error {
 
 func verifySegment(listed segment, job *pacing.Pacer) error {
 	return newSegmentReader(listed, listed.base).visitRecords(func(record) error {
-		job.CountStep()
+		job.RecordStep()
 		return nil
 	})
 }

@@ -145,7 +145,7 @@ func (r *replica) handleMessage(c *connection, m message) {
 	case kindReplicate:
 		r.appendRecord(sender, m)
 	case kindAcknowledge:
-		r.countAcknowledgement(sender.id)
+		r.recordAcknowledgement(sender.id)
 	case kindGetUsage:
 		r.sendUsage(sender)
 	}
@@ -177,13 +177,13 @@ func (r *replica) replicateRecord(client requester, record message) {
 
 func (r *replica) acknowledge(sender requester) {
 	if sender.connection == nil {
-		r.countAcknowledgement(sender.id)
+		r.recordAcknowledgement(sender.id)
 	} else {
 		r.network.send(sender.connection, message(r.reply[:]).setHeader(kindAcknowledge, sender.id))
 	}
 }
 
-func (r *replica) countAcknowledgement(id uint64) {
+func (r *replica) recordAcknowledgement(id uint64) {
 	request := &r.coordinated[id%coordinatedSlotCount]
 	if request.id != id || request.client.connection == nil {
 		return

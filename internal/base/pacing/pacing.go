@@ -31,16 +31,16 @@ func (p Policy) StartJob() *Pacer {
 	return &Pacer{policy: p, sliceStart: time.Now()}
 }
 
-// CountStep follows a few microseconds of work, and pauses if the slice has ended.
+// RecordStep follows a few microseconds of work, and pauses if the slice has ended.
 // The caller must hold no lock.
-func (p *Pacer) CountStep() {
+func (p *Pacer) RecordStep() {
 	p.stepCount++
 	if p.stepCount%stepsPerCheck == 0 {
 		p.PauseIfDue()
 	}
 }
 
-// PauseIfDue is CountStep for a larger unit of work.
+// PauseIfDue is RecordStep for a larger unit of work.
 func (p *Pacer) PauseIfDue() {
 	if p.policy == nil {
 		return

@@ -16,7 +16,7 @@ func TestJobPausesAfterEachSliceAndPaysOnlyForItsWork(t *testing.T) {
 		}).StartJob()
 		for range 2 * 2 * stepsPerCheck {
 			time.Sleep(sliceDuration / (2 * stepsPerCheck))
-			pacer.CountStep()
+			pacer.RecordStep()
 		}
 		if expected := []time.Duration{sliceDuration, sliceDuration}; !slices.Equal(workTimes, expected) {
 			t.Errorf("the policy got work times %v, expected %v", workTimes, expected)

@@ -35,18 +35,18 @@ func (l *Log) getNeighbors() []host.Peer {
 	h := l.host
 	neighbors := make([]host.Peer, 0, h.Layout.Replicas+2)
 	for slot := range h.Layout.Replicas {
-		neighbors = l.addPeer(neighbors, h.GetOwner(h.Group, slot))
+		neighbors = l.appendPeer(neighbors, h.GetOwner(h.Group, slot))
 	}
 	groups := l.listGroups()
 	own, _ := slices.BinarySearch(groups, h.Group)
 	for _, index := range []int{own + 1, 2 * own, 2*own + 1} {
-		neighbors = l.addPeer(neighbors, h.GetOwner(groups[index%len(groups)], h.Slot))
+		neighbors = l.appendPeer(neighbors, h.GetOwner(groups[index%len(groups)], h.Slot))
 	}
 	return neighbors
 }
 
-// addPeer appends peer unless it is this node or already in peers.
-func (l *Log) addPeer(peers []host.Peer, peer host.Peer) []host.Peer {
+// appendPeer appends peer unless it is this node or already in peers.
+func (l *Log) appendPeer(peers []host.Peer, peer host.Peer) []host.Peer {
 	if peer.Node == l.host.ID || slices.Contains(peers, peer) {
 		return peers
 	}
@@ -112,7 +112,7 @@ func (l *Log) tickGossip() {
 func (l *Log) listHeartbeatPeers() []host.Peer {
 	peers := l.getNeighbors()
 	for slot := range l.host.Layout.Replicas {
-		peers = l.addPeer(peers, l.host.GetOwner(topology.RegistryGroup, slot))
+		peers = l.appendPeer(peers, l.host.GetOwner(topology.RegistryGroup, slot))
 	}
 	return peers
 }

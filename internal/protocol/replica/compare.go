@@ -88,7 +88,7 @@ func removeStored(store host.Store, job *pacing.Pacer, summaries []storage.Summa
 	differing := summaries[:0]
 	for index, summary := range summaries {
 		store.Prefetch(summaries[min(index+prefetchDistance, len(summaries)-1)].Key)
-		job.CountStep()
+		job.RecordStep()
 		// After an error, the join repeats the lookup and reports it.
 		if isStored, err := store.HasStored(summary.Key, summary.Fingerprint); err != nil || !isStored {
 			differing = append(differing, summary)

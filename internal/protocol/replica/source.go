@@ -62,7 +62,7 @@ func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
 	r.serveCopy(from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
 		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
 			reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
-			job.CountStep()
+			job.RecordStep()
 		})
 	})
 }

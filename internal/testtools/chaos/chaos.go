@@ -159,7 +159,7 @@ func (i *injector) completeReport() error {
 		checked.AddViolation(violation.Rule, "%s", violation.Message)
 	}
 	i.report.Report = *checked
-	i.report.countSituations(i.layout, histories)
+	i.report.recordSituations(i.layout, histories)
 	if i.report.ViolationCount == 0 {
 		return nil
 	}

@@ -84,7 +84,7 @@ func continueAfterSnapshot(i *injector, n *node) error {
 }
 
 func revertToSnapshot(i *injector, n *node) error {
-	i.report.countSituation(situationRevertedSnapshot, n.getMachine().process.wasReady.Load())
+	i.report.recordSituation(situationRevertedSnapshot, n.getMachine().process.wasReady.Load())
 	n.getMachine().killProcess()
 	i.moveAddress(n, n.getSpareMachine())
 	return resumeNode(i, n)

@@ -76,7 +76,7 @@ func (r *Report) addViolation(rule history.Rule, cause error) {
 	}
 }
 
-func (r *Report) countSituation(situation Situation, isReached bool) {
+func (r *Report) recordSituation(situation Situation, isReached bool) {
 	if isReached {
 		r.Situations[situation]++
 	}
@@ -86,10 +86,10 @@ func (f *Fault) affectsGroup(layout topology.Layout, group topology.GroupID) boo
 	return slices.ContainsFunc(f.Nodes, func(id topology.NodeID) bool { return layout.Group(id) == group })
 }
 
-// countSituations adds the situations that follow from the fault log and the stages.
-func (r *Report) countSituations(layout topology.Layout, stages []*history.History) {
+// recordSituations adds the situations that follow from the fault log and the stages.
+func (r *Report) recordSituations(layout topology.Layout, stages []*history.History) {
 	for index, fault := range r.Faults {
-		r.countSituation(situationOverlap, slices.ContainsFunc(r.Faults[:index], func(earlier *Fault) bool {
+		r.recordSituation(situationOverlap, slices.ContainsFunc(r.Faults[:index], func(earlier *Fault) bool {
 			return earlier.EndMs > fault.StartMs &&
 				slices.ContainsFunc(fault.Nodes, func(id topology.NodeID) bool { return earlier.affectsGroup(layout, layout.Group(id)) })
 		}))
@@ -110,13 +110,13 @@ func (r *Report) countRequestSituations(layout topology.Layout, h *history.Histo
 			})
 		}
 		lacksMajority := hasOutage(history.AnyVerifier, false)
-		r.countSituation(situationNoMajority, lacksMajority)
-		r.countSituation(situationIsolatedClient, !lacksMajority && hasOutage(history.AnyVerifier, true))
-		r.countSituation(situationIsolated, o.Verifier != history.AnyVerifier && hasOutage(o.Verifier, false))
-		r.countSituation(situationPendingEvidence, o.EvidencePending != 0)
-		r.countSituation(situationQuarantine, o.Kind == history.KindProbe && o.IsRefused() && o.Reason != certificate.ReasonSealed)
-		r.countSituation(situationSealed, o.Kind != history.KindUntimed && o.Reason == certificate.ReasonSealed)
-		r.countSituation(situationQuorumLost, o.Reason == certificate.ReasonQuorumLost && o.Valid.Count() >= int(o.Threshold))
+		r.recordSituation(situationNoMajority, lacksMajority)
+		r.recordSituation(situationIsolatedClient, !lacksMajority && hasOutage(history.AnyVerifier, true))
+		r.recordSituation(situationIsolated, o.Verifier != history.AnyVerifier && hasOutage(o.Verifier, false))
+		r.recordSituation(situationPendingEvidence, o.EvidencePending != 0)
+		r.recordSituation(situationQuarantine, o.Kind == history.KindProbe && o.IsRefused() && o.Reason != certificate.ReasonSealed)
+		r.recordSituation(situationSealed, o.Kind != history.KindUntimed && o.Reason == certificate.ReasonSealed)
+		r.recordSituation(situationQuorumLost, o.Reason == certificate.ReasonQuorumLost && o.Valid.Count() >= int(o.Threshold))
 		if pair := contested[o.Committee]; o.Kind == history.KindConflict && pair[o.Digest] == nil {
 			pair[o.Digest] = o
 			contested[o.Committee] = pair
@@ -124,8 +124,8 @@ func (r *Report) countRequestSituations(layout topology.Layout, h *history.Histo
 	}
 	for _, pair := range contested {
 		answeredMs, conflictMs := pair[0].End.Milliseconds(), pair[1].Start.Milliseconds()
-		r.countSituation(situationRace, pair[1].Start < pair[0].End)
-		r.countSituation(situationRollback, slices.ContainsFunc(r.Faults, func(f *Fault) bool {
+		r.recordSituation(situationRace, pair[1].Start < pair[0].End)
+		r.recordSituation(situationRollback, slices.ContainsFunc(r.Faults, func(f *Fault) bool {
 			return f.kind.scope.isDiskLoss() && answeredMs < f.StartMs && f.StartMs < conflictMs && f.affectsGroup(layout, pair[0].Group)
 		}))
 	}

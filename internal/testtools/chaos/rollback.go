@@ -188,7 +188,7 @@ func (i *injector) restoreGroups(ctx context.Context, groups []topology.GroupID,
 		interruptedCtx, cancel := context.WithTimeout(ctx, i.chooseDuration(0, maxInterruptedRestoreTime))
 		defer cancel()
 		_, err := i.runCommand(interruptedCtx, "", arguments...)
-		i.report.countSituation(situationInterruptedRestore, err != nil)
+		i.report.recordSituation(situationInterruptedRestore, err != nil)
 	}
 	_, err := i.runCommand(ctx, "", arguments...)
 	if err == nil {

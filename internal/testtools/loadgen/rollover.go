@@ -87,13 +87,13 @@ func (r *Run) locateRolloverOperations(ctx context.Context) error {
 		return err
 	}
 	for index := range r.History.Operations {
-		r.locateOperation(&r.History.Operations[index])
+		r.setOperationGroup(&r.History.Operations[index])
 	}
 	return nil
 }
 
-// locateOperation sets the group of operation, if the placement of its epoch is known.
-func (r *Run) locateOperation(operation *history.Operation) {
+// setOperationGroup sets the group of operation, if the placement of its epoch is known.
+func (r *Run) setOperationGroup(operation *history.Operation) {
 	if int(operation.Committee) < len(r.stripes) {
 		operation.Group = r.stripes[operation.Committee].Locate(r.History.GetKey(operation.Committee, operation.Round))
 	}

@@ -117,7 +117,7 @@ func (r *Run) tryEndpoints(ctx context.Context, attempt func(ctx context.Context
 // Submit is the SubmitFunc that sends a call to the mesh, from a random client.
 func (r *Run) Submit(call *Call) {
 	sender := r.clients[rand.IntN(len(r.clients))]
-	r.locateOperation(call.Operation)
+	r.setOperationGroup(call.Operation)
 	switch {
 	case call.request.direct:
 		node := topology.NodeID(rand.IntN(len(r.endpoints)))

@@ -28,7 +28,7 @@ type checker struct {
 
 func newChecker(m *mesh) *checker { return &checker{mesh: m, log: registry.NewState(m.genesis)} }
 
-func (k *checker) getHistory(key certificate.Key) *keyHistory {
+func (k *checker) getOrAddHistory(key certificate.Key) *keyHistory {
 	index := slices.IndexFunc(k.histories, func(h *keyHistory) bool { return h.key == key })
 	if index < 0 {
 		index, k.histories = len(k.histories), append(k.histories, &keyHistory{key: key})
@@ -37,7 +37,7 @@ func (k *checker) getHistory(key certificate.Key) *keyHistory {
 }
 
 func (k *checker) getPromises(key certificate.Key) promises {
-	history := k.getHistory(key)
+	history := k.getOrAddHistory(key)
 	return promises{k.stored, k.getWeighedFacts(key), history.accepted, history.refused}
 }
 
@@ -56,7 +56,7 @@ func (k *checker) locateKey(key certificate.Key) topology.GroupID {
 // locateRecord is locateKey, but keeps the group that a key had until its epoch was
 // compacted. That group's votes may still be in transit.
 func (k *checker) locateRecord(key certificate.Key) topology.GroupID {
-	history := k.getHistory(key)
+	history := k.getOrAddHistory(key)
 	if epoch := k.findEpoch(key); epoch != nil && epoch.ID != registry.CompactedEpochID {
 		history.group = epoch.Stripes.Locate(key)
 	}
@@ -70,7 +70,7 @@ func (k *checker) mayLackHistory(key certificate.Key) bool {
 }
 
 func (k *checker) observeCall(c *call) {
-	history := k.getHistory(c.key)
+	history := k.getOrAddHistory(c.key)
 	if count := len(history.calls); count > 0 {
 		previous := history.calls[count-1]
 		k.mesh.markIf(racingCertificates, previous.result == nil && previous.decider.isRunning() && previous.digest != c.digest)
@@ -95,7 +95,7 @@ func (k *checker) checkResult(c *call) {
 		c.reachedCount = c.decider.countReachedOwners(c)
 	}
 	counted := k.checkSigners(c)
-	switch history := k.getHistory(c.key); c.result.Verdict {
+	switch history := k.getOrAddHistory(c.key); c.result.Verdict {
 	case certificate.VerdictAccept:
 		k.checkWeight(c, counted)
 		k.checkAcceptance(c, history)

@@ -78,7 +78,7 @@ func (k *checker) updateFacts() {
 	})
 	for _, evidence := range k.log.ListEvidence() {
 		signer := findSignerByKey(evidence.PublicKey)
-		if k.getHistory(evidence.Key).equivocators&signer == 0 {
+		if k.getOrAddHistory(evidence.Key).equivocators&signer == 0 {
 			reportViolation("evidence", "signer %d is accused, but signed one digest for %s", signer.First(), evidence.Key)
 		}
 		k.logged.accused |= signer

@@ -26,7 +26,7 @@ func corruptProof(proof certificate.Evidence) certificate.Evidence {
 
 // declareEquivocation lets the checker accept evidence against signer.
 func (s *scenario) declareEquivocation(signer int) certificate.Evidence {
-	s.checker.getHistory(scenarioKey).equivocators |= selectSigners(signer, signer)
+	s.checker.getOrAddHistory(scenarioKey).equivocators |= selectSigners(signer, signer)
 	return buildScenarioProof(signer)
 }
 

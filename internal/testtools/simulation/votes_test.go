@@ -19,7 +19,7 @@ func (s *scenario) addConnectedService(config serviceConfig) *service {
 // moveToUnusedRound keeps the certificate's group, and gives it a later key that no call has had.
 func (s *scenario) moveToUnusedRound(moved submission) submission {
 	group := s.checker.locateKey(moved.key)
-	for moved.key.Round++; s.checker.locateKey(moved.key) != group || len(s.checker.getHistory(moved.key).calls) > 0; {
+	for moved.key.Round++; s.checker.locateKey(moved.key) != group || len(s.checker.getOrAddHistory(moved.key).calls) > 0; {
 		moved.key.Round++
 	}
 	return moved
