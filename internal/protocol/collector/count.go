@@ -103,17 +103,31 @@ func (c *Collector) combineVotes(a *attempt, deciding quorum.Slots) (*certificat
 	for rest := deciding; rest != 0; {
 		slot := findLongestLog(a.votes, rest)
 		if c.decodeSigners(result, &a.votes[slot], len(a.call.Certificate.Signatures)) {
-			for position := range result.Signers {
-				signer := &result.Signers[position]
-				if quarantined.Has(position) {
-					signer.Status, signer.SharedAncestor = certificate.SignerStatusQuarantined, ""
-				}
-			}
+			applyQuarantines(result.Signers, a.call.Certificate.Signatures, quarantined)
 			return result, nil
 		}
 		rest &^= bitset.Only(slot)
 	}
 	return nil, fmt.Errorf("no vote of group %d describes the signers that it counts", a.flow.group.id)
+}
+
+// applyQuarantines sets the status of each signer with a signature in quarantined. It matches
+// signers by public key, because owners can give a repeated signer's status to different
+// positions: an owner that knows of evidence does not check which of the signatures is valid.
+func applyQuarantines(signers []certificate.SignerResult, signatures []certificate.Signature, quarantined clientwire.Positions) {
+	for reported := range signatures {
+		if !quarantined.Has(reported) {
+			continue
+		}
+		for position := range signers {
+			signer := &signers[position]
+			isSameSigner := signatures[position].PublicKey == signatures[reported].PublicKey
+			// Only a false vote reports a counted signer, and it must not change the counted set.
+			if isSameSigner && signer.Status != certificate.SignerStatusDuplicate && signer.Status != certificate.SignerStatusCounted {
+				signer.Status, signer.SharedAncestor = certificate.SignerStatusQuarantined, ""
+			}
+		}
+	}
 }
 
 func findLongestLog(votes []clientwire.Vote, slots quorum.Slots) int {
