@@ -58,7 +58,7 @@ func (c *Coordinator) syncEpoch(account *admission.Account, key certificate.Key,
 		done(nil, errTooManyLookups)
 		return
 	}
-	c.log.SyncWithTimeout(timeout, func(err error) {
+	c.log.SyncComplete(timeout, func(err error) {
 		account.Release(admission.Lookups, 1)
 		done(c.host.Registry.FindEpoch(key.Committee, key.Epoch), err)
 	})

@@ -27,21 +27,25 @@ type syncState struct {
 
 // Sync calls done once the local log holds every entry that was chosen before
 // this call, or with host.ErrUnavailable.
-func (l *Log) Sync(done func(error)) { l.SyncWithTimeout(syncTimeout, done) }
+func (l *Log) Sync(done func(error)) { l.syncWithTimeout(syncTimeout, done) }
 
-// SyncEvidence is Sync for a reader that must see all stored evidence. It also fails
-// during a restore of the registry group, which imports lost proofs before its entry.
-func (l *Log) SyncEvidence(done func(error)) {
-	l.Sync(func(err error) {
+// SyncEvidence is SyncComplete with the timeout of Sync.
+func (l *Log) SyncEvidence(done func(error)) { l.SyncComplete(syncTimeout, done) }
+
+// SyncComplete is Sync for a reader that reports what the log lacks, with a timeout of at most
+// syncTimeout. It also fails during a restore of the registry group, which replays lost
+// epochs and imports lost proofs before its entry.
+func (l *Log) SyncComplete(timeout time.Duration, done func(error)) {
+	l.syncWithTimeout(timeout, func(err error) {
 		if restoreID := l.sync.restoreID; err == nil && l.host.Registry.GetRestoreID(topology.RegistryGroup) < restoreID {
-			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so evidence may be missing", host.ErrUnavailable, restoreID)
+			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so epochs and evidence may be missing", host.ErrUnavailable, restoreID)
 		}
 		done(err)
 	})
 }
 
-// SyncWithTimeout is Sync, and fails after the lesser of timeout and syncTimeout.
-func (l *Log) SyncWithTimeout(timeout time.Duration, done func(error)) {
+// syncWithTimeout is Sync, and fails after the lesser of timeout and syncTimeout.
+func (l *Log) syncWithTimeout(timeout time.Duration, done func(error)) {
 	// A round that has already started may miss an entry chosen since.
 	round := l.sync.startedRound + 1
 	l.sync.requestedRound, l.sync.requestedUntil = round, l.host.Now.Add(syncTimeout)

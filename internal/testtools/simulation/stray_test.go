@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -265,6 +266,35 @@ func (s *scenario) syncEvidence(p *process) error {
 	p.runEvent(func() { p.verifier.Log.SyncEvidence(func(err error) { result = err }) })
 	s.runFor(2 * longWait)
 	return result
+}
+
+// readLostRecord reads a key of the epoch that abandonEpoch registered.
+func (s *scenario) readLostRecord(p *process) error {
+	key, result := scenarioKey, errors.New("the read did not finish")
+	key.Epoch++
+	p.runEvent(func() {
+		p.verifier.Coordinator.ReadRecord(key, func(_ *coordinator.RecordView, err error) { result = err })
+	})
+	s.runFor(2 * longWait)
+	return result
+}
+
+// The restore has yet to replay the epoch, which may have had acceptances.
+func TestLostEpochIsNotUnknownDuringRestoreOfRegistry(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		s.abandonEpoch(func() {}, s.nodes...)
+		seals := s.orderRestores(2)
+		s.restartSequentially(s.getOwners(0)...)
+		for _, p := range listProcesses(s.nodes) {
+			if err := s.readLostRecord(p); !errors.Is(err, host.ErrUnavailable) {
+				reportViolation("majority reads", "%s read a lost epoch before the restore's end with error %v", p, err)
+			}
+		}
+		s.applyUpdate(seals) // without a replay
+		if err := s.readLostRecord(s.nodes[5].getProcess()); !errors.Is(err, coordinator.ErrUnknownCommittee) {
+			t.Errorf("the error after the restore is %v, expected %v", err, coordinator.ErrUnknownCommittee)
+		}
+	})
 }
 
 func TestEvidenceIsNotListedDuringRestoreOfRegistry(t *testing.T) {
