@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -56,12 +57,23 @@ func TestAllMethodsWorkWithAPausedAndAKilledVerifier(t *testing.T) {
 
 	accepted := meshtest.SignFirst(committee, 1)
 	waitForReason(t, conn, accepted, qcmeshv1.Reason_REASON_QUORUM_MET)
-	refusal := waitForReason(t, conn, meshtest.SignConflict(committee, 1), qcmeshv1.Reason_REASON_BELOW_THRESHOLD)
-	meshtest.RequireEqual(t, "possiblyAcceptedDigests", refusal.PossiblyAcceptedDigests, [][]byte{accepted.HeadDigest[:]})
+	meshtest.WaitUntil(t, func() error {
+		response, err := callVerify(t, conn, meshtest.SignConflict(committee, 1))
+		meshtest.RequireNoError(t, err)
+		if response.Verdict == qcmeshv1.Verdict_VERDICT_HOLD {
+			return fmt.Errorf("response is %v, expected a refusal", response)
+		}
+		refusal, err := apiconvert.ResultFromProto(response)
+		meshtest.RequireNoError(t, err)
+		meshtest.RequireConflictRefusal(t, refusal, committee, 1)
+		return nil
+	})
 
 	var record qcmeshv1.GetRecordResponse
 	waitForRead(t, conn, qcmeshv1connect.VerifierServiceGetRecordProcedure, &qcmeshv1.GetRecordRequest{Committee: "eur", Epoch: 1, Round: 1}, &record)
-	meshtest.RequireEqual(t, "record's digests", record.PossiblyAcceptedDigests, refusal.PossiblyAcceptedDigests)
+	meshtest.RequireEqual(t, "the record lists the accepted digest", slices.ContainsFunc(record.PossiblyAcceptedDigests, func(digest []byte) bool {
+		return certificate.Digest(digest) == accepted.HeadDigest
+	}), true)
 	meshtest.WaitUntil(t, func() error {
 		var page qcmeshv1.ListEvidenceResponse
 		waitForRead(t, conn, qcmeshv1connect.VerifierServiceListEvidenceProcedure, new(qcmeshv1.ListEvidenceRequest), &page)

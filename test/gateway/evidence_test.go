@@ -29,7 +29,7 @@ func TestWatchEvidenceOutlastsVerifiersAndEndsOnShutdown(t *testing.T) {
 		mesh.StartNodes(node)
 	}
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, 1)
 	proofCount := 0
 	for proofCount < 3 && stream.Receive() {
 		proofCount += len(stream.Msg().Evidence)

@@ -70,7 +70,7 @@ func TestLostCAKeyIsReplacedUnderLoad(t *testing.T) {
 	running, oldReceipt := startLoad(t, mesh), saveReceipt(t, mesh, "old-ca")
 	equivocating := mesh.RegisterCommittee("equivocating")
 	mesh.RequireReason(meshtest.SignFirst(equivocating, 1), certificate.ReasonQuorumMet)
-	mesh.RequireReason(meshtest.SignConflict(equivocating, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(equivocating, 1)
 	mesh.RunCommand(exitSuccess, "identity", "issue", "not-renewed", "--output", oldClientDirectory)
 	oldConfig := loadClientConfig(t, oldClientDirectory)
 	var oldConnections []*tls.Conn

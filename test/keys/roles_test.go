@@ -30,7 +30,7 @@ func TestAuditorAndAdministratorReadWithoutTheAdminDirectory(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", enrollRecoveryKey(t, mesh))
 	committee := mesh.RegisterCommittee("eur")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, 1)
 	signers := committee.BuildUpdate().Committees[0].Members
 	for _, name := range []string{"auditor/risk", "administrator/second"} {
 		directory := issueReader(t, mesh, name)

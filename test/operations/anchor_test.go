@@ -57,7 +57,7 @@ func TestNodeRefusesFilesOfAnotherNodeOrMesh(t *testing.T) {
 	}
 	mesh.StartNodes(0, 1, 5)
 	otherMesh.StartNodes(0)
-	mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, round)
 }
 
 // The mesh has no witnesses, and the two disks that are not rolled back never saw the acceptance.
@@ -92,7 +92,7 @@ func TestAnchorsHoldARolledBackMajorityUntilItsDisksReturn(t *testing.T) {
 
 	swapData()
 	mesh.StartNodes(majority...)
-	result := mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	result := mesh.RequireConflictRefused(committee, 1)
 	meshtest.RequireEqual(t, "possibly accepted digest count", len(result.PossiblyAcceptedDigests), 1)
 }
 
@@ -117,7 +117,7 @@ func TestMissingOldOrDamagedAnchorsGiveNoAlarm(t *testing.T) {
 		meshtest.RequireNoError(t, err)
 		meshtest.RequireEqual(t, id.String()+" reported a stale disk", strings.Contains(string(log), "the disk is stale"), false)
 	}
-	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, 1)
 }
 
 func TestAnchorPathIsConfigurable(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 func quarantineSharedMembers(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, round uint64) {
 	t.Helper()
 	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
-	mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, round)
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
 		if count := observer.FetchStatus(t.Context()).StoredEvidenceCount; count != 3 {

@@ -17,7 +17,7 @@ func TestQuarantinesAndALostMajorityAreLogged(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, 1)
 	for _, node := range meshtest.ListOwners(0) {
 		waitForLog(t, mesh, node, "quarantined signers")
 	}

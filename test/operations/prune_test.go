@@ -92,5 +92,5 @@ func TestPruneFreesDiskAndOldDisksDoNotRestoreKeys(t *testing.T) {
 	mesh.StartNodes(2)
 	mesh.KillNodes(4)
 	requirePruned()
-	mesh.RequireReason(meshtest.SignConflict(committee, keptRound), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, keptRound)
 }

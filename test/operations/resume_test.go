@@ -46,5 +46,5 @@ func TestProcessBehindItsAnchorRecoversWithoutARestart(t *testing.T) {
 		return err
 	})
 	mesh.KillNodes(0, 1)
-	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, 1)
 }

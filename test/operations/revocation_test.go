@@ -49,7 +49,7 @@ func TestRevokedNodeStopsAndItsReplacementServes(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
 	mesh.StartNodes(meshtest.ListOwners(0)...)
 	mesh.KillNodes(0, 1)
-	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, 1)
 }
 
 func TestRevocationNeedsNoRegistryGroupAndSurvivesOldDisks(t *testing.T) {

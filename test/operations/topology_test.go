@@ -33,7 +33,7 @@ func TestTopologyAddActivateAndDrain(t *testing.T) {
 
 	mesh.StopAll()
 	mesh.StartNodes(meshtest.ListOwners(0, 1)...)
-	mesh.RequireReason(meshtest.SignConflict(first, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(first, 1)
 }
 
 func TestTopologyReplaceWhileTheRegistryGroupIsDown(t *testing.T) {
@@ -53,7 +53,7 @@ func TestTopologyReplaceWhileTheRegistryGroupIsDown(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
 
 	mesh.KillNodes(3, 4)
-	result := mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonBelowThreshold)
+	result := mesh.RequireConflictRefused(committee, round)
 	meshtest.RequireEqual(t, "possiblyAcceptedDigests", result.PossiblyAcceptedDigests, []certificate.Digest{meshtest.SignFirst(committee, round).HeadDigest})
 }
 

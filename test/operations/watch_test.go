@@ -23,7 +23,7 @@ import (
 // equivocate makes members 4 to 6 of committee sign two digests, and returns their IDs.
 func equivocate(mesh *meshtest.Mesh, committee *demo.Committee) []string {
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	mesh.RequireReason(meshtest.SignConflict(committee, 1), certificate.ReasonBelowThreshold)
+	mesh.RequireConflictRefused(committee, 1)
 	return []string{committee.GetMemberID(4), committee.GetMemberID(5), committee.GetMemberID(6)}
 }
 
