@@ -3,13 +3,16 @@ import { execFileSync } from 'node:child_process';
 import { appendFileSync } from 'node:fs';
 import fs from 'node:fs/promises';
 import os from 'node:os';
+import { resolve } from 'node:path';
 import { parseArgs } from 'node:util';
 import { Faults } from './faults.mjs';
 import { GROUP_SIZE, MAX_NODE_COUNT, Mesh } from './mesh.mjs';
 import { Model } from './model.mjs';
 import { runMutations } from './mutations.mjs';
+import { MISTAKES, Operator } from './operator.mjs';
 import { findViolations } from './promises.mjs';
 import { Random } from './random.mjs';
+import { checkReceiptsOffline } from './receipts.mjs';
 import { summarizeRun } from './summary.mjs';
 import { Workload } from './workload.mjs';
 
@@ -17,7 +20,7 @@ const INTEGER_DEFAULTS = { seed: 1, duration: 60, nodes: 15, rate: 200, spray: 5
 const MAX_PRINTED_VIOLATIONS = 20;
 
 function parseOptions() {
-  const names = [...Object.keys(INTEGER_DEFAULTS), 'binary', 'check', 'output'];
+  const names = [...Object.keys(INTEGER_DEFAULTS), 'binary', 'relay', 'check', 'output'];
   const { values } = parseArgs({ options: Object.fromEntries(names.map((name) => [name, { type: 'string' }])) });
   for (const [name, defaultValue] of Object.entries(INTEGER_DEFAULTS)) {
     if (!/^[1-9]\d*$/.test(values[name] ?? defaultValue)) throw new Error(`--${name} is "${values[name]}", expected a positive integer`);
@@ -29,15 +32,19 @@ function parseOptions() {
   return values;
 }
 
-function buildBinary(path) {
-  execFileSync('go', ['build', '-o', path, './cmd/qcmesh'], { cwd: new URL('../..', import.meta.url), stdio: 'inherit' });
+function buildBinary(source, path) {
+  execFileSync('go', ['build', '-o', path, source], { cwd: new URL('../..', import.meta.url), stdio: 'inherit' });
   return path;
 }
 
 async function recordRun(options, directory) {
-  const mesh = new Mesh(options.binary ?? buildBinary(`${directory}/qcmesh`), `${directory}/mesh`, options.nodes);
+  const binary = resolve(options.binary ?? buildBinary('./cmd/qcmesh', `${directory}/qcmesh`));
+  const relayBinary = resolve(options.relay ?? buildBinary('./test/audit/relay', `${directory}/relay`));
+  const mesh = new Mesh(binary, relayBinary, `${directory}/mesh`, options.nodes);
   const workload = new Workload(mesh, new Random(`workload ${options.seed}`));
   const faults = new Faults(mesh, new Random(`faults ${options.seed}`));
+  const operator = new Operator(mesh, faults, workload, new Random(`operator ${options.seed}`));
+  const mistakes = MISTAKES.map((name) => () => operator.makeMistake(name));
   const faultPhase = new AbortController();
   try {
     await mesh.startMesh();
@@ -46,13 +53,14 @@ async function recordRun(options, directory) {
     await workload.runSprayPhase(options.spray);
     await Promise.all([
       workload.runFaultPhase(options.rate, faultPhase.signal),
-      faults.injectFaults(performance.now() + options.duration * 1000).finally(() => faultPhase.abort()),
+      faults.injectFaults(performance.now() + options.duration * 1000, mistakes).finally(() => faultPhase.abort()),
     ]);
     await workload.runFinalPhase();
   } catch (error) {
     mesh.recordEvent('failure', { message: error.stack });
   }
   await mesh.stopNodes(mesh.nodes);
+  checkReceiptsOffline(mesh);
   const file = await fs.open(`${directory}/record.jsonl`, 'w');
   for (const event of mesh.events) appendFileSync(file.fd, `${JSON.stringify(event)}\n`);
   await file.close();

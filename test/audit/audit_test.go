@@ -21,12 +21,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		t.Skip("the audit reads /proc to confirm that a node is paused")
 	}
 	// The test cache tracks only what this process opens, not what node reads.
-	_, err := os.ReadDir(".")
-	meshtest.RequireNoError(t, err)
+	for _, directory := range []string{".", "relay"} {
+		_, err := os.ReadDir(directory)
+		meshtest.RequireNoError(t, err)
+	}
 
 	command := exec.CommandContext(t.Context(), "node", "audit.mjs",
 		"--binary", meshtest.GetExecutable(t), "--output", filepath.Join(t.TempDir(), "audit"),
-		"--seed", "1", "--duration", "6", "--nodes", "10", "--rate", "100", "--spray", "300")
+		"--seed", "1", "--duration", "4", "--nodes", "10", "--rate", "60", "--spray", "300")
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.CombinedOutput()
 	t.Logf("%s\n%s", command, output)

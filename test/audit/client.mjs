@@ -1,5 +1,6 @@
 // Sends and times API calls on a worker thread. The main thread also runs the TLS proxies, signs and starts
 // processes, which can stall its event loop for most of a second.
+import http from 'node:http';
 import https from 'node:https';
 import { createSecureContext } from 'node:tls';
 import { isMainThread, parentPort, Worker, workerData } from 'node:worker_threads';
@@ -36,7 +37,7 @@ async function sendRequest(agent, url, body) {
   try {
     const response = await new Promise((resolve, reject) => {
       const options = { method: 'POST', agent, headers: { 'content-type': 'application/json' }, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
-      const request = https.request(url, options, resolve).on('error', reject);
+      const request = (url.startsWith('https:') ? https : http).request(url, options, resolve).on('error', reject);
       request.on('socket', (socket) => {
         if (!request.reusedSocket) socket.prependOnceListener('secureConnect', () => { connectedAt = performance.now(); });
       });
@@ -50,6 +51,7 @@ async function sendRequest(agent, url, body) {
 }
 
 if (!isMainThread) {
-  const agent = new https.Agent({ secureContext: createSecureContext(loadCredentials(workerData)), keepAlive: true });
-  parentPort.on('message', async ({ id, url, body }) => parentPort.postMessage({ id, result: await sendRequest(agent, url, body) }));
+  const tlsAgent = new https.Agent({ secureContext: createSecureContext(loadCredentials(workerData)), keepAlive: true });
+  const gatewayAgent = new http.Agent({ keepAlive: true });
+  parentPort.on('message', async ({ id, url, body }) => parentPort.postMessage({ id, result: await sendRequest(url.startsWith('https:') ? tlsAgent : gatewayAgent, url, body) }));
 }

@@ -9,7 +9,7 @@ const GROUP_SCENARIOS = [
 ];
 const DISK_FAULTS = ['rollBackDisk', 'eraseDisk', 'corruptDisk'];
 
-async function replaceDirectory(source, destination) {
+export async function replaceDirectory(source, destination) {
   await fs.rm(destination, { recursive: true, force: true });
   await fs.cp(source, destination, { recursive: true });
 }
@@ -19,7 +19,8 @@ export class Faults {
     Object.assign(this, { mesh, random });
   }
 
-  async injectFaults(deadline) {
+  // mistakes are further steps. Each runs at least once, if necessary after the deadline.
+  async injectFaults(deadline, mistakes) {
     const { mesh, random } = this;
     await this.snapshotDisks(mesh.nodes);
     const injectInGroups = () => Promise.all(random.drawSample(mesh.groups, random.drawInteger(1, mesh.groups.length))
@@ -30,12 +31,19 @@ export class Faults {
       () => this.runScenario('killRegistryGroup', mesh.groups[0]),
       () => this.runScenario('restartMesh', mesh.nodes),
     ];
-    for (let queue = []; performance.now() < deadline;) {
-      if (queue.length === 0) queue = random.drawSample(steps);
-      await queue.pop()();
+    const remainingMistakes = new Set(mistakes);
+    const runStep = async (step) => {
+      remainingMistakes.delete(step);
+      await step();
       await mesh.waitUntilReady(mesh.nodes);
       await this.sleepUpTo(1000);
+    };
+    for (let queue = [], passCount = 0; performance.now() < deadline;) {
+      // The first pass has no mistakes, so that a short run has faults too.
+      if (queue.length === 0) queue = random.drawSample(passCount++ === 0 ? steps : [...steps, ...mistakes]);
+      await runStep(queue.pop());
     }
+    for (const mistake of random.drawSample([...remainingMistakes])) await runStep(mistake);
   }
 
   runScenario(name, nodes) {
@@ -151,7 +159,8 @@ export class Faults {
 
   // Deletes, truncates or flips a bit in one file. The offset excludes preallocated zeros.
   async corruptDisk(directory) {
-    const path = `${directory}/${this.random.drawElement((await fs.readdir(directory)).sort())}`;
+    const files = (await fs.readdir(directory, { withFileTypes: true })).filter((entry) => entry.isFile());
+    const path = `${directory}/${this.random.drawElement(files.map(({ name }) => name).sort())}`;
     const content = await fs.readFile(path);
     const offset = this.random.drawInteger(0, Math.max(0, content.findLastIndex(Boolean)));
     content[offset] ^= 1 << this.random.drawInteger(0, 7);

@@ -8,6 +8,7 @@ import { promisify } from 'node:util';
 import { Client } from './client.mjs';
 import { Network } from './network.mjs';
 import { createArray } from './random.mjs';
+import { startGateway, startRelay } from './services.mjs';
 import { MESH_NAME } from './statement.mjs';
 
 export const GROUP_SIZE = 5;
@@ -44,30 +45,59 @@ async function reservePorts(portCount) {
 const isProcessStopped = (pid) => fs.readdirSync(`/proc/${pid}/task`)
   .every((thread) => fs.readFileSync(`/proc/${pid}/task/${thread}/stat`, 'utf8').includes(') T '));
 
+const nodeProcesses = new Set();
+process.on('exit', () => nodeProcesses.forEach((child) => child.kill('SIGKILL')));
+
 export class Mesh {
   events = [];
   phase = 'setup';
   network = new Network();
+  #openVerifyCalls = new Set();
+  #clientGate = null;
 
-  constructor(binary, directory, nodeCount) {
-    Object.assign(this, { binary, directory });
+  constructor(binary, relayBinary, directory, nodeCount) {
+    Object.assign(this, { binary, relayBinary, directory, foreignDirectory: `${directory}-foreign` });
     this.nodes = createArray(nodeCount, (index) => `node-${index}`)
-      .map((id) => ({ id, directory: `${directory}/nodes/${id}`, dataDirectory: `${directory}/nodes/${id}/data` }));
+      .map((id) => ({ id, path: 'json', directory: `${directory}/nodes/${id}`, dataDirectory: `${directory}/nodes/${id}/data` }));
     this.groups = createArray(nodeCount / GROUP_SIZE, (index) => this.nodes.slice(index * GROUP_SIZE, (index + 1) * GROUP_SIZE));
   }
 
   async startMesh() {
-    const basePort = await reservePorts(4 * this.nodes.length);
-    await this.runCommand(['init', '--nodes', this.nodes.length, '--mesh', MESH_NAME, '--base-port', basePort]);
+    const basePort = await reservePorts(4 * this.nodes.length + 4);
+    const [gatewayPort, ...sparePorts] = createArray(4, (index) => basePort + 4 * this.nodes.length + index);
+    this.sparePorts = sparePorts;
+    const initCommand = ['init', '--nodes', this.nodes.length, '--mesh', MESH_NAME, '--base-port', basePort];
+    await this.#createForeignMesh(initCommand);
+    await this.runCommand(initCommand);
     this.client = new Client(`${this.directory}/client`);
     const { endpoints } = JSON.parse(fs.readFileSync(`${this.directory}/client/config.json`));
     for (const [index, node] of this.nodes.entries()) {
-      node.endpoint = endpoints[index];
+      node.sendCall = (method, request) => this.client.postJson(`https://${endpoints[index]}/qcmesh.v1.VerifierService/${method}`, request);
       await this.network.startProxy(node, basePort + 3 * this.nodes.length + index);
     }
-    process.on('exit', () => this.nodes.forEach((node) => node.child?.kill('SIGKILL')));
     this.startNodes(this.nodes);
     await this.waitUntilReady(this.nodes);
+    this.gateway = startGateway(this, gatewayPort);
+    this.services = [this.gateway, ...['direct', 'coordinated'].map((path) => startRelay(this, this.relayBinary, path))];
+    await this.waitUntilReady([this.gateway]);
+  }
+
+  // An earlier mesh with the same name and addresses. It runs once, so that its disks have content.
+  async #createForeignMesh(initCommand) {
+    const runForeignCommand = (command) => promisify(execFile)(this.binary, [...command, '--directory', this.foreignDirectory]);
+    await runForeignCommand(initCommand);
+    const children = this.nodes.map((node) => this.#spawnNode(node, this.foreignDirectory));
+    await waitUntil('the foreign mesh to be ready', () => runForeignCommand(['status', '--json'])
+      .then(({ stdout }) => !/"ready": ?false/.test(stdout), () => false));
+    await Promise.all(children.map((child) => child.kill('SIGKILL') && once(child, 'exit')));
+  }
+
+  #spawnNode(node, meshDirectory) {
+    const log = fs.openSync(`${meshDirectory}/${node.id}.log`, 'a');
+    const child = spawn(this.binary, ['node', '--directory', meshDirectory, '--id', node.id], { stdio: ['ignore', log, log] });
+    fs.closeSync(log);
+    nodeProcesses.add(child);
+    return child.on('exit', () => nodeProcesses.delete(child));
   }
 
   // Times are milliseconds on this process's monotonic clock.
@@ -92,14 +122,24 @@ export class Mesh {
     event.end = performance.now();
   }
 
-  // Returns the recorded event, which has either response or error.
-  async callMethod(node, method, request, labels = {}) {
-    const event = this.recordEvent(method, { node: node.id, request, ...labels });
-    Object.assign(event, node.child
-      ? await this.client.postJson(`https://${node.endpoint}/qcmesh.v1.VerifierService/${method}`, request)
-      : { error: { code: 'transport', message: `${node.id} is not running` }, connectMs: 0, responseMs: 0 });
+  // target is a node or a service. Returns the recorded event, which has either response or error.
+  async callMethod(target, method, request, labels = {}) {
+    while (method === 'Verify' && this.#clientGate) await this.#clientGate;
+    const event = this.recordEvent(method, { node: target.id, path: target.path, request, ...labels });
+    if (method === 'Verify') this.#openVerifyCalls.add(event);
+    Object.assign(event, target.child
+      ? await target.sendCall(method, request)
+      : { error: { code: 'transport', message: `${target.id} is not running` }, connectMs: 0, responseMs: 0 });
     event.end = performance.now();
+    this.#openVerifyCalls.delete(event);
     return event;
+  }
+
+  // Runs action while no Verify call is open.
+  async runWhileClientsWait(action) {
+    const result = waitUntil('open Verify calls to end', () => this.#openVerifyCalls.size === 0).then(action).finally(() => { this.#clientGate = null; });
+    this.#clientGate = result.catch(() => {});
+    await result;
   }
 
   waitUntilReady(nodes) {
@@ -112,17 +152,16 @@ export class Mesh {
     node.outage ??= this.recordEvent('outage', { node: node.id, ...labels });
   }
 
-  #endOutage(node) {
+  endOutage(node) {
     if (node.outage) node.outage.end = performance.now();
     node.outage = null;
   }
 
-  startNodes(nodes) {
+  startNodes(nodes, { isKnownStale } = {}) {
     for (const node of nodes) {
-      this.#endOutage(node);
-      const log = fs.openSync(`${this.directory}/${node.id}.log`, 'a');
-      node.child = spawn(this.binary, ['node', '--directory', this.directory, '--id', node.id], { stdio: ['ignore', log, log] });
-      fs.closeSync(log);
+      this.endOutage(node);
+      if (isKnownStale) this.#startOutage(node, { isKnownStale });
+      node.child = this.#spawnNode(node, this.directory);
       node.isExitExpected = false;
       node.child.on('exit', (status, signal) => {
         node.child = null;
@@ -130,6 +169,24 @@ export class Mesh {
         this.#startOutage(node);
       });
     }
+  }
+
+  async #recordExit(node, child, expectedStatus) {
+    await waitUntil(`${node.id} to exit with status ${expectedStatus}`, () => !nodeProcesses.has(child));
+    this.recordEvent('exit', { node: node.id, expectedStatus, status: child.exitCode });
+  }
+
+  // Starts a process of node that must refuse to run.
+  runUntilExit(node, meshDirectory, expectedStatus) {
+    return this.#recordExit(node, this.#spawnNode(node, meshDirectory), expectedStatus);
+  }
+
+  // Runs an action that must make the running node exit.
+  async expectExit(node, expectedStatus, action) {
+    const { child } = node;
+    node.isExitExpected = true;
+    await action();
+    await this.#recordExit(node, child, expectedStatus);
   }
 
   stopNodes(nodes, signal = 'SIGKILL') {
@@ -153,13 +210,13 @@ export class Mesh {
     this.network.addPartition(sides);
     for (const node of minorityNodes) this.#startOutage(node, { isPartitioned: true });
     await action();
-    for (const node of minorityNodes) this.#endOutage(node);
+    for (const node of minorityNodes) this.endOutage(node);
     this.network.removePartition(sides);
   }
 
   resumeNodes(nodes) {
     for (const node of nodes) {
-      this.#endOutage(node);
+      this.endOutage(node);
       node.child.kill('SIGCONT');
     }
   }

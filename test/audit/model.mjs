@@ -48,11 +48,11 @@ export class Model {
   eventsByType = new MultiMap();
   callsByKey = new MultiMap();
   acceptancesByKey = new MultiMap();
-  ownersByKey = new Map();
   signerIds = new Map();
   // By public key: when a second digest was first sent, and when a response first showed stored evidence.
   equivocationTimes = new EarliestTimes();
   quarantineTimes = new EarliestTimes();
+  #ownersByKey = new Map();
   #committees = new Map();
   #parentEdges = new MultiMap();
   #ranges = new MultiMap();
@@ -62,6 +62,9 @@ export class Model {
   constructor(events) {
     for (const event of events) this.eventsByType.add(event.type, event);
     for (const update of this.eventsByType.get('apply')) update.lines.forEach((line) => this.#addRegistryLine(line, update));
+    for (const restore of this.eventsByType.get('restore')) {
+      for (const { committee, epoch } of restore.sealedEpochs) this.#addRegistryLine({ seal: { committee, epoch, throughRound: Infinity } }, restore);
+    }
     for (const outage of this.eventsByType.get('outage')) this.#outages.add(outage.node, outage);
     this.calls = this.eventsByType.get('Verify').filter((event) => !event.isMalformed).map((event) => this.#annotateCall(event));
     this.acceptances = this.calls.filter(isAccepted);
@@ -71,7 +74,7 @@ export class Model {
     this.evidenceLists = this.eventsByType.get('evidenceList');
     for (const call of this.calls) this.callsByKey.add(call.key, call);
     for (const call of this.acceptances) this.acceptancesByKey.add(call.key, call);
-    for (const read of this.reads) this.ownersByKey.set(read.key, read.response.owners);
+    for (const read of this.reads) this.#ownersByKey.set(read.key, read.response.owners);
     this.#indexEvidence();
   }
 
@@ -140,10 +143,28 @@ export class Model {
     return this.acceptancesByKey.get(key).filter((call) => call.end < start);
   }
 
-  // Whether a majority of the key's owners was down from start to end.
-  lacksMajority({ key, start, end }) {
-    const owners = this.ownersByKey.get(key) ?? [];
-    const isDown = (node) => this.#outages.get(node).some((outage) => outage.start < start && end < (outage.end ?? Infinity));
+  // The restores that may have registered the key's epoch from the journal: it was in no surviving log, or still being applied.
+  listReplays(key) {
+    const update = this.#committees.get(key.slice(0, key.lastIndexOf(' ')))?.update;
+    return this.eventsByType.get('restore').filter((restore) => update?.start < restore.end && (restore.logBackupTime ?? restore.start) < update.end);
+  }
+
+  // Returns the owners in the key's last read, or none if a replay after start may have placed its epoch on other groups.
+  findOwners({ key, start }) {
+    return this.listReplays(key).some((restore) => start < restore.end) ? [] : this.#ownersByKey.get(key) ?? [];
+  }
+
+  // Whether a restore in view covers the key's owners.
+  isRestored(key, view) {
+    return this.eventsByType.get('restore').some((restore) => view(restore) && this.#ownersByKey.get(key)?.some((owner) => restore.nodes.includes(owner)));
+  }
+
+  // Whether a majority of the key's owners was down from start to end. A partition cuts only the peer ports,
+  // so it does not stop votes, which every Verify call uses except one that an owner coordinates.
+  lacksMajority({ type, key, node: target, request, start, end }) {
+    const owners = this.findOwners({ key, start });
+    const needsPeers = type === 'GetRecord' || (owners.includes(target) && !request.includeReceipt);
+    const isDown = (node) => this.#outages.get(node).some((outage) => (needsPeers || !outage.isPartitioned) && outage.start < start && end < (outage.end ?? Infinity));
     return owners.filter(isDown).length > owners.length / 2;
   }
 }

@@ -9,6 +9,7 @@ const REFUSAL = { verdict: 'VERDICT_REFUSE', reason: 'REASON_BELOW_THRESHOLD' };
 const findSigner = (calls, status) => calls.flatMap((call) => call.response.signers).find((signer) => signer.status === `SIGNER_STATUS_${status}`);
 const changeStatus = (signer, status) => [[signer, { status: `SIGNER_STATUS_${status}` }]];
 const findAfterAcceptance = (model, events) => events.find((event) => !event.response.historyIncomplete && model.findEarlierAcceptances(event).length > 0);
+const findReceipt = (model) => model.acceptances.find((call) => call.response.receipt).response;
 const appendEvents = (events, newEvents) => newEvents.map((event, index) => [events, { length: events.length + index + 1, [events.length + index]: event }]);
 
 // Each entry is [promise, description, (model, events) => [[object, replacement fields], ...]].
@@ -19,7 +20,7 @@ const MUTATIONS = [
   }],
   ['P2', 'three owners are down during an acceptance', (model, events) => {
     const [{ key, start, end }] = model.acceptances;
-    return appendEvents(events, model.ownersByKey.get(key).slice(0, 3).map((node) => ({ type: 'outage', node, start: start - 1, end: end + 1 })));
+    return appendEvents(events, model.findOwners({ key, start }).slice(0, 3).map((node) => ({ type: 'outage', node, start: start - 1, end: end + 1 })));
   }],
   ['P3', 'a quarantined signer is counted', (model) => {
     const signers = model.decisions.flatMap((call) => call.response.signers.filter(({ publicKey }) => model.quarantineTimes.get(publicKey) < call.start));
@@ -61,6 +62,11 @@ const MUTATIONS = [
   ['record', 'a forged statement is stored', (model) => [[findAfterAcceptance(model, model.reads).response.statements[0], { headDigest: OTHER_DIGEST }]]],
   ['seal', 'a sealed round is accepted', (model) => [[model.refusals.find((call) => model.isInRange('seal', call.certificate, getCertainView(call))).response, ACCEPTANCE]]],
   ['seal', 'an open round is reported as sealed', (model) => [[model.acceptances[0].response, { ...REFUSAL, reason: 'REASON_SEALED' }]]],
+  ['restore', 'a restored key claims a complete history', (model) => model.refusals.map(({ response }) => [response, { historyIncomplete: false }])],
+  ['exit', 'a node runs on a wrong disk until it is stopped', (model) => [[model.eventsByType.get('exit')[0], { status: 0 }]]],
+  ['receipt', 'a requested receipt is missing', (model) => [[findReceipt(model), { receipt: undefined }]]],
+  ['receipt', 'a receipt is for another digest', (model) => [[findReceipt(model).receipt, { headDigest: OTHER_DIGEST }]]],
+  ['receipt', 'a receipt is invalid offline', (model) => [[model.eventsByType.get('receiptCheck')[0], { status: 1 }]]],
   ['input', 'an unregistered epoch is refused', (model) => [[model.calls.find((call) => !call.committee && call.response).response, REFUSAL]]],
   ['input', 'a registered epoch is unknown', (model) => [[model.acceptances[0].response, { verdict: 'VERDICT_HOLD', reason: 'REASON_UNKNOWN_COMMITTEE' }]]],
   ['input', 'a malformed request is accepted', (_, events) => [[events.find((event) => event.isMalformed), { error: undefined, response: ACCEPTANCE }]]],

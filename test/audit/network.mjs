@@ -13,27 +13,33 @@ export function loadCredentials(directory) {
 
 export class Network {
   #nodesByFingerprint = new Map();
+  #proxiesByNode = new Map();
   #connections = new Set();
   #sides = [];
 
   // Makes node listen on internalPort, and serves its published peer port instead.
   async startProxy(node, internalPort) {
-    const configPath = `${node.directory}/config.json`;
-    const config = JSON.parse(fs.readFileSync(configPath));
-    const publishedPort = Number(config.listen.peer.split(':')[1]);
-    config.listen.peer = `${HOST}:${internalPort}`;
-    fs.writeFileSync(configPath, JSON.stringify(config));
-
-    const credentials = loadCredentials(node.directory);
-    this.#nodesByFingerprint.set(new X509Certificate(credentials.cert).fingerprint256, [node, tls.createSecureContext(credentials)]);
-    const server = tls.createServer({ ...credentials, requestCert: true, ALPNCallback: ({ protocols }) => protocols[0] }, (inbound) => {
+    const server = tls.createServer({ requestCert: true, ALPNCallback: ({ protocols }) => protocols[0] }, (inbound) => {
       const [source, secureContext] = this.#nodesByFingerprint.get(inbound.getPeerX509Certificate().fingerprint256);
       const outbound = tls.connect({ host: HOST, port: internalPort, secureContext, ALPNProtocols: [inbound.alpnProtocol] });
       this.#forwardStream(source, inbound, node, outbound);
       this.#forwardStream(node, outbound, source, inbound);
     });
     server.on('connection', (socket) => node.child ?? socket.destroy());
-    await once(server.listen(publishedPort, HOST), 'listening');
+    this.#proxiesByNode.set(node, { server, internalPort });
+    await once(server.listen(this.adoptNodeDirectory(node), HOST), 'listening');
+  }
+
+  // Moves a new node directory behind its proxy, and returns the published peer port.
+  adoptNodeDirectory(node) {
+    const { server, internalPort } = this.#proxiesByNode.get(node);
+    const configPath = `${node.directory}/config.json`;
+    const config = JSON.parse(fs.readFileSync(configPath));
+    fs.writeFileSync(configPath, JSON.stringify({ ...config, listen: { ...config.listen, peer: `${HOST}:${internalPort}` } }));
+    const credentials = loadCredentials(node.directory);
+    this.#nodesByFingerprint.set(new X509Certificate(credentials.cert).fingerprint256, [node, tls.createSecureContext(credentials)]);
+    server.setSecureContext(credentials);
+    return Number(config.listen.peer.split(':')[1]);
   }
 
   #forwardStream(source, input, destination, output) {

@@ -1,5 +1,5 @@
 // One check per promise in README.md. Each yields [event, message] for every violation.
-import { getCertainView, getPossibleView, isAccepted, isRefused, listSigners, MultiMap } from './model.mjs';
+import { formatKey, getCertainView, getPossibleView, isAccepted, isRefused, listSigners, MultiMap } from './model.mjs';
 import { MESH_NAME, verifyStatement } from './statement.mjs';
 
 // A merge is 8 messages and a forward 2. The rest is slack for hedges.
@@ -68,7 +68,7 @@ function* checkMessageCount(model) {
   if (messageCount > limit) yield [{}, `${messageCount} peer messages for ${certificateCount} certificates, limit ${limit}`];
   for (const read of model.reads) {
     const { owners } = read.response;
-    if (owners.length !== 5 || `${owners}` !== `${model.ownersByKey.get(read.key)}`) yield [read, `owners are [${owners}], expected the same 5 in every read`];
+    if (owners.length !== 5 || !model.findOwners(read).every((owner, slot) => owner === owners[slot])) yield [read, `owners are [${owners}], expected the same 5 in every read`];
   }
 }
 
@@ -141,7 +141,8 @@ function* checkReconciliation(model) {
   }
   for (const event of [...model.refusals, ...model.reads]) {
     const isPruned = model.isInRange('prune', event.certificate ?? event.request, getPossibleView(event));
-    if (event.response.historyIncomplete && !isPruned) yield [event, 'historyIncomplete on a key that was not pruned'];
+    const isRestored = model.isRestored(event.key, getPossibleView(event)) || model.listReplays(event.key).some(getPossibleView(event));
+    if (event.response.historyIncomplete && !isPruned && !isRestored) yield [event, 'historyIncomplete on a key that was neither pruned nor restored'];
     for (const digest of event.response.possiblyAcceptedDigests) {
       const hasQuorum = (call) => call.digest === digest && call.start < event.end && call.validSigners.length >= call.committee.threshold;
       if (!model.callsByKey.get(event.key).some(hasQuorum)) yield [event, `possiblyAcceptedDigests has ${digest}, which never had a quorum`];
@@ -215,7 +216,45 @@ function* checkSeals(model) {
   }
 }
 
+function* checkRestores(model) {
+  for (const call of model.decisions) {
+    const isAfterRestore = (restore) => getCertainView(call)(restore) && call.committee.update.end < restore.start;
+    if (model.isRestored(call.key, isAfterRestore) && !(isSealedRefusal(call) && call.response.historyIncomplete)) {
+      yield [call, `${call.response.reason} with historyIncomplete ${call.response.historyIncomplete} on a restored key`];
+    }
+  }
+}
+
+function* checkExits(model) {
+  for (const event of model.eventsByType.get('exit')) {
+    if (event.status !== event.expectedStatus) yield [event, `exit status is ${event.status}, expected ${event.expectedStatus}`];
+  }
+}
+
+function* checkReceipts(model) {
+  for (const call of model.calls.filter(({ response }) => response)) {
+    const { receipt, threshold } = call.response;
+    const isExpected = Boolean(call.request.includeReceipt) && isAccepted(call);
+    if (Boolean(receipt) !== isExpected) yield [call, `${call.response.verdict} ${receipt ? 'with an unexpected' : 'without the requested'} receipt`];
+    if (!receipt) continue;
+    const actual = `${formatKey(receipt)} ${receipt.headDigest} ${receipt.threshold} ${receipt.signers.toSorted()}`;
+    const expected = `${call.key} ${call.digest} ${threshold} ${listSigners(call, 'COUNTED').sort()}`;
+    if (actual !== expected) yield [call, `the receipt is for ${actual}, expected ${expected}`];
+    const owners = model.findOwners(call);
+    if (owners.length > 0 && !receipt.votes.every(({ node }) => owners.includes(`node-${node}`))) yield [call, `the receipt has a vote from outside [${owners}]`];
+  }
+  for (const event of model.eventsByType.get('receiptCheck')) {
+    const { isAltered, receiptCount, validCount, status } = event;
+    if (status !== (isAltered ? 1 : 0) || validCount !== (isAltered ? 0 : receiptCount)) {
+      yield [event, `receipt verify exited with ${status}, and ${validCount} of ${receiptCount} ${isAltered ? 'altered' : 'unaltered'} receipts are valid`];
+    }
+  }
+}
+
 function* checkInputHandling(model) {
+  for (const read of model.eventsByType.get('GetRecord')) {
+    if (read.error && !['transport', 'unavailable'].includes(read.error.code)) yield [read, `error ${JSON.stringify(read.error)} for a registered epoch`];
+  }
   for (const call of model.calls) {
     if (!call.committee && (isAccepted(call) || isRefused(call))) yield [call, `${call.response.verdict} on an unregistered epoch`];
     if (call.committee?.update.end < call.start && call.response?.reason === 'REASON_UNKNOWN_COMMITTEE') yield [call, 'reported a registered epoch as unknown'];
@@ -236,7 +275,7 @@ export const CHECKS = {
   P5: checkDurability, P6: checkMessageCount, P7: checkSprayIsolation, P8: checkLineage,
   verdict: checkVerdict, finality: checkRefusalFinality, reconciliation: checkReconciliation, detection: checkDetection,
   evidence: checkEvidenceAuthenticity, evidenceList: checkEvidenceLists, record: checkRecordAuthenticity,
-  seal: checkSeals, input: checkInputHandling, progress: checkProgress,
+  seal: checkSeals, restore: checkRestores, exit: checkExits, receipt: checkReceipts, input: checkInputHandling, progress: checkProgress,
 };
 
 export function findViolations(model, promises = Object.keys(CHECKS)) {

@@ -17,8 +17,8 @@ export function summarizeRun(model) {
   const { calls, decisions, eventsByType } = model;
   const { messageCount, certificateCount } = measureMessages(model);
   const isOverlapping = (left, right) => left.start < right.end && right.start < left.end;
-  const downtimes = eventsByType.get('outage').filter((outage) => !outage.isPartitioned);
-  const answerableCalls = calls.filter((call) => call.end && !downtimes.some((outage) => outage.node === call.node && isOverlapping(outage, call)));
+  const downtimes = eventsByType.get('outage').filter((outage) => !outage.isPartitioned && !outage.isKnownStale);
+  const answerableCalls = calls.filter((call) => call.responseMs !== undefined && !downtimes.some((outage) => outage.node === call.node && isOverlapping(outage, call)));
   const getMaximumMs = (field) => Math.round(answerableCalls.reduce((maximum, call) => Math.max(maximum, call[field]), 0));
   const hasQuorum = (call) => call.committee && !call.isSprayed
     && model.computeWeight(call.validSigners.filter((signer) => model.quarantineTimes.get(signer) > call.start), getCertainView(call)) >= call.committee.threshold;
@@ -27,6 +27,8 @@ export function summarizeRun(model) {
     .some((other) => quorumCalls.has(other) && other.digest !== call.digest && isMatch(other, call))).map((call) => call.key)).size;
   return {
     outcomes: countValues(eventsByType.get('Verify').map((call) => call.response?.reason ?? call.error?.code)),
+    requestsByPath: countValues(calls.map((call) => call.path)),
+    acceptancesByPath: countValues(model.acceptances.map((call) => call.path)),
     faults: countValues(eventsByType.get('fault').map((fault) => fault.name)),
     coverage: {
       keysWithRacingQuorums: countConflictKeys(isOverlapping),
@@ -36,6 +38,7 @@ export function summarizeRun(model) {
       decisionsWithClones: decisions.filter((call) => listSigners(call, 'SHARED_LINEAGE').length > 0).length,
       quarantinedSigners: model.quarantineTimes.size,
       registryUpdates: eventsByType.get('apply').length,
+      receipts: model.acceptances.filter((call) => call.response.receipt).length,
       recordReads: model.reads.length,
     },
     measurements: {

@@ -6,6 +6,7 @@ import { createSigner, signStatement } from './statement.mjs';
 
 const THRESHOLD = 7;
 const MEMBER_COUNT = 11;
+const REQUESTS_PER_RECEIPT = 8;
 const MAX_CONCURRENT_UPDATES = 2;
 const expandWeights = (weights) => Object.entries(weights).flatMap(([name, weight]) => createArray(weight, () => name));
 const ACTIONS = expandWeights({
@@ -82,6 +83,16 @@ export class Workload {
     return this.random.drawElement(this.mesh.nodes.filter((node) => node.child)) ?? this.mesh.nodes[0];
   }
 
+  // The four paths get equal shares.
+  drawTarget() {
+    return this.random.drawElement([this.drawNode(), ...this.mesh.services]);
+  }
+
+  // The relay serves only well-formed Verify calls.
+  drawJsonTarget() {
+    return this.random.drawElement([this.drawNode(), this.mesh.gateway]);
+  }
+
   drawAcceptance() {
     return this.random.drawElement(this.accepted.slice(this.random.drawElement([0, -20, -300])));
   }
@@ -101,13 +112,14 @@ export class Workload {
     return { ...statement, signatures: this.random.drawSample(members, signerCount).map((member) => signStatement(member, statement)) };
   }
 
-  sendCertificate(certificate, node = this.drawNode()) {
-    return this.mesh.callMethod(node, 'Verify', { certificate });
+  sendCertificate(certificate) {
+    const includeReceipt = this.random.drawInteger(1, REQUESTS_PER_RECEIPT) === 1;
+    return this.mesh.callMethod(this.drawTarget(), 'Verify', { certificate, includeReceipt });
   }
 
-  callUntilDecided(method, request, node) {
+  callUntilDecided(method, request, target) {
     return waitUntil(`an answer to ${method} ${JSON.stringify(request).slice(0, 100)}`, async () => {
-      const { response } = await this.mesh.callMethod(node ?? this.drawNode(), method, request);
+      const { response } = await this.mesh.callMethod(target ?? (method === 'Verify' ? this.drawTarget() : this.drawJsonTarget()), method, request);
       return response && response.verdict !== 'VERDICT_HOLD';
     });
   }
@@ -161,7 +173,7 @@ export class Workload {
       { headDigest: 'AAAA' }, { signatures: [] }, { signatures: createArray(65, () => first) }, { committee: 'a b' }, { unknownField: 1 },
       { signatures: [...certificate.signatures, { ...first, signature: 'AAAA' }] }, { committee: 'a'.repeat(66000) },
     ]);
-    return this.mesh.callMethod(this.drawNode(), 'Verify', { certificate: { ...certificate, ...change } }, { isMalformed: true });
+    return this.mesh.callMethod(this.drawJsonTarget(), 'Verify', { certificate: { ...certificate, ...change } }, { isMalformed: true });
   }
 
   sendUnknownEpoch() {
@@ -170,7 +182,7 @@ export class Workload {
   }
 
   readRecord() {
-    return this.mesh.callMethod(this.drawNode(), 'GetRecord', getDecisionKey(this.drawAcceptance().statement));
+    return this.mesh.callMethod(this.drawJsonTarget(), 'GetRecord', getDecisionKey(this.drawAcceptance().statement));
   }
 
   // Records the concatenated pages as one event. Returns null if a page failed.
@@ -179,31 +191,61 @@ export class Workload {
     const evidence = [];
     let pageToken = '';
     do {
-      const { response } = await this.mesh.callMethod(this.drawNode(), 'ListEvidence', { pageToken });
+      const { response } = await this.mesh.callMethod(this.drawJsonTarget(), 'ListEvidence', { pageToken });
       if (!response) return null;
+      if (response.restarted) evidence.length = 0;
       evidence.push(...response.evidence.splice(0));
       pageToken = response.nextPageToken;
     } while (pageToken);
     return this.mesh.recordEvent('evidenceList', { start, end: performance.now(), evidence }).evidence;
   }
 
+  waitForStoredEvidence() {
+    return waitUntil('all evidence to be stored', async () => (await this.readEvidence())?.every(({ state }) => state === 'EVIDENCE_STATE_STORED'));
+  }
+
+  // Owners that differ in what they know of a signer also differ in which of its signatures they check.
+  prependForgeries(certificate) {
+    const [{ signature }, ...others] = certificate.signatures;
+    return { ...certificate, signatures: [...others.map(({ publicKey }) => ({ publicKey, signature })), ...certificate.signatures] };
+  }
+
   // Uses a signer in all its committees as soon as a response shows it as quarantined.
-  async sendConflict(certificate, node) {
+  async sendConflict(conflict) {
+    const certificate = this.random.drawElement([conflict, this.prependForgeries(conflict)]);
     this.contested.push(certificate);
-    const { response } = await this.sendCertificate(certificate, node);
+    const { response } = await this.sendCertificate(certificate);
     const quarantined = response?.signers.filter((signer) => signer.status === 'SIGNER_STATUS_QUARANTINED') ?? [];
     await Promise.all(this.random.drawSample(quarantined, 2).map((signer) => this.probeSigner(signer.publicKey)));
   }
 
   raceConflicts() {
     const release = this.createRelease();
-    const nodes = this.random.drawSample(this.mesh.nodes, this.random.drawElement([2, 2, 3]));
-    const certificates = nodes.map(() => this.signRelease(this.changeDigest(release), THRESHOLD + 1));
-    return Promise.all(certificates.map((certificate, index) => this.sendConflict(certificate, nodes[index])));
+    const certificates = createArray(this.random.drawElement([2, 2, 3]), () => this.signRelease(this.changeDigest(release), THRESHOLD + 1));
+    return Promise.all(certificates.map((certificate) => this.sendConflict(certificate)));
   }
 
   contradictAcceptance() {
     return this.sendConflict(this.signRelease(this.changeDigest(this.drawAcceptance()), THRESHOLD + 1));
+  }
+
+  // Gets epochs, acceptances and evidence that no earlier backup has.
+  async acceptAfterBackup() {
+    const firstIndex = this.accepted.length;
+    await this.registerCommittees();
+    this.releasesAfterBackup = this.accepted.slice(firstIndex);
+    await this.contradictAcceptance();
+  }
+
+  // Submits a second digest for releases of acceptAfterBackup, on every path, until action ends.
+  async runWithConflicts(action) {
+    let isRunning = true;
+    const certificates = this.random.drawSample(this.releasesAfterBackup, 8).map((release) => this.signRelease(this.changeDigest(release), MEMBER_COUNT));
+    this.contested.push(...certificates);
+    await Promise.all([action().finally(() => { isRunning = false; }), ...certificates.map(async (certificate) => {
+      while (isRunning) await Promise.all([this.sendCertificate(certificate), sleep(100)]);
+      await this.callUntilDecided('Verify', { certificate });
+    })]);
   }
 
   async sendMinorityConflict() {
@@ -258,7 +300,7 @@ export class Workload {
     const certificates = createArray(sprayCount, () => this.signRelease(this.changeDigest(release), THRESHOLD));
     this.contested.push(...certificates.slice(0, 10));
     this.mesh.phase = 'spray';
-    const sendSprayed = (certificate) => this.mesh.callMethod(this.drawNode(), 'Verify', { certificate }, { isSprayed: true });
+    const sendSprayed = (certificate) => this.mesh.callMethod(this.drawTarget(), 'Verify', { certificate }, { isSprayed: true });
     await runConcurrently(32, [...certificates.entries()], ([index, certificate]) => Promise.all([sendSprayed(certificate), index % 20 === 0 && this.sendNewCertificate()]));
   }
 
@@ -277,18 +319,17 @@ export class Workload {
     await Promise.all(tasks);
   }
 
-  // Decides every conflict, reads every key back, and sends the same certificates to all verifiers.
+  // Decides every conflict, reads every key back, and sends the same certificates to all verifiers and services.
   async runFinalPhase() {
-    const waitForEvidence = () => waitUntil('all evidence to be stored', async () => (await this.readEvidence())?.every(({ state }) => state === 'EVIDENCE_STATE_STORED'));
     this.mesh.phase = 'final';
     await runConcurrently(8, this.keys, (key) => this.callUntilDecided('GetRecord', key));
     const rechecks = this.random.drawSample(this.accepted, 15).map((release) => this.signRelease(release));
     await runConcurrently(8, [...this.contested, ...rechecks], (certificate) => this.callUntilDecided('Verify', { certificate }));
-    await waitForEvidence();
+    await this.waitForStoredEvidence();
     this.mesh.phase = 'agreement';
     for (const certificate of [...this.random.drawSample(this.contested, 15), ...rechecks]) {
-      await Promise.all(this.mesh.nodes.map((node) => this.callUntilDecided('Verify', { certificate }, node)));
+      await Promise.all([...this.mesh.nodes, ...this.mesh.services].map((target) => this.callUntilDecided('Verify', { certificate }, target)));
     }
-    await waitForEvidence();
+    await this.waitForStoredEvidence();
   }
 }
