@@ -80,7 +80,7 @@ func (d *storeDirectory) listFiles() (*listing, error) {
 }
 
 // excludeForeignFiles drops the files of other stores from the listing, so that recovery neither
-// reads nor deletes them. It fails if it is owner that comes from another store.
+// reads nor deletes them. It fails if the manifest owner is itself the foreign file.
 func (l *listing) excludeForeignFiles(owner *manifest) error {
 	isListed := owner.getNames()
 	isForeign := func(salt uint64, name string) bool { return getStoreID(salt) != owner.id && !isListed[name] }

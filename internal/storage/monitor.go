@@ -23,7 +23,8 @@ func (s *Store) runPeriodically(interval time.Duration, work func() error) {
 	})
 }
 
-// evictExpired frees the values and index entries of a burst, which later Puts would otherwise have to do.
+// evictExpired frees the values and index entries that a burst has left in memory. Puts evict them
+// too, but an idle store has none.
 func (s *Store) evictExpired() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -9,9 +9,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 )
 
-// verifyFiles checks every checksum of a store with at most maxVerifiedSize bytes of log. Damage
-// that only a later read finds makes the disk stale then, possibly together with other disks of
-// its group. A larger store is skipped, so that a start does not take longer as history grows.
+// verifyFiles checks every checksum of a store with at most maxVerifiedSize bytes of log. Otherwise a
+// later read would find the damage, possibly when other disks of the group are stale too. A larger
+// store is left to the scrubber, so that a start does not take longer as history grows.
 func (r *recovery) verifyFiles() error {
 	if r.manifest.getLogSize(0) > r.limits.maxVerifiedSize {
 		return nil

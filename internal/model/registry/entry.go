@@ -130,8 +130,8 @@ func (u *Update) Code(c *codec.Coder) {
 	codec.Slice(c, &u.Restores, (*Restore).Code)
 }
 
-// RoutineUpdateSuffix ends the encoding of an Update exactly if that has no revocations
-// and no restores, other than an ineffective one with ID 0. It is those two counts.
+// RoutineUpdateSuffix is the encoding of zero revocations and zero restores, the last two lists of an
+// Update. An encoded Update ends with it exactly if it has neither, apart from an ineffective restore with ID 0.
 const RoutineUpdateSuffix = "\x00\x00"
 
 // Declaration declares a lineage node, or adds parents or a key to one.

@@ -50,8 +50,8 @@ func (b *AddressBook) GetMinProgress(node NodeID) Progress {
 	return b.Nodes[node].MinProgress
 }
 
-// Retire marks the owners of groups as retired. The groups before them lose their
-// witnesses, so the book takes over what is known of their owners from observed.
+// Retire marks the owners of groups as retired. They were the witnesses of the groups before
+// them, so the book keeps the progress that they observed, as those owners' MinProgress.
 func (b *AddressBook) Retire(layout Layout, groups []GroupID, observed map[NodeID]Progress) {
 	for _, group := range groups {
 		for slot := range layout.Replicas {

@@ -8,7 +8,8 @@ import (
 // Request asks one verifier for a verdict.
 type Request struct {
 	ID RequestID
-	// Client must be empty. Released verifiers named here the identity for which they forwarded.
+	// Client must be empty. In the previous release, a verifier that forwarded a request put the
+	// caller's identity here.
 	Client      string
 	Certificate *certificate.Certificate
 }

@@ -27,9 +27,10 @@ func isWellFormed(vote *clientwire.Vote, signatureCount int) bool {
 	return vote.Verdict == certificate.VerdictHold && vote.Reason == certificate.ReasonEvidencePending
 }
 
-// isAgreement reports whether two votes may count toward one verdict. Every stored
-// fact is at one owner of any majority. Equal counted sets therefore mean that the
-// verdict reflects all those facts, which equal verdicts alone would not.
+// isAgreement reports whether two votes may count toward one verdict. They must count the same
+// signatures, and not only have the same verdict. Any majority has an owner that knows a given
+// stored fact, but different owners may know different facts, and each may still reach the
+// threshold. Only equal counted sets show that the verdict reflects all those facts together.
 func isAgreement(a, b *clientwire.Vote) bool {
 	isSplitView := a.Checkpoint.Size == b.Checkpoint.Size && a.Checkpoint.Head != b.Checkpoint.Head
 	return a.Verdict == b.Verdict && a.Counted == b.Counted && a.Threshold == b.Threshold && !isSplitView

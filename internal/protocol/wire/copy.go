@@ -22,8 +22,8 @@ func (cursor *Cursor) Code(c *codec.Coder) {
 	codec.Uint(c, &cursor.Position)
 }
 
-// Scan asks for summaries of the records between two cursors. Only the start
-// named by To answers.
+// Scan asks for summaries of the records between two cursors. A node answers only if
+// To names its current start.
 type Scan struct {
 	ID       RequestID
 	From, To Cursor
@@ -65,8 +65,9 @@ type ScanReply struct {
 
 func (*ScanReply) Kind() Kind { return kindScanReply }
 
-// summarySize is that of: space (4) | round (8) | fingerprint (8) | position (8).
-// Every record is summarized 20 times in a group of five, too often for varints.
+// summarySize is the size of: space (4) | round (8) | fingerprint (8) | position (8).
+// The fields have fixed widths because varints would cost too much CPU: in a group of five,
+// each owner sends each record's summary to four peers.
 const summarySize = 28
 
 func (m *ScanReply) Code(c *codec.Coder) {

@@ -41,9 +41,10 @@ func (o *Observation) Code(c *codec.Coder) {
 // GroupState is the part of an owner's state, besides records and the registry
 // log, that a recovering peer joins into its own.
 type GroupState struct {
-	// Fenced is the vector of the discard rule.
+	// Fenced has, by slot, the incarnation below which an owner's replies no longer count.
 	Fenced quorum.Vector
-	// Reserved serves only to choose incarnations.
+	// Reserved has, by slot, the highest incarnation that a start has claimed. It fences
+	// nothing, and only makes the next start choose a higher one.
 	Reserved     quorum.Vector
 	Observations []Observation
 	// RestoreID is the group's latest restore order. The group decides nothing
@@ -100,8 +101,8 @@ type Fence struct{ Reserve }
 
 func (*Fence) Kind() Kind { return kindFence }
 
-// FenceReply is a peer's state at the moment of a Fence. It depends on the
-// peer's whole registry log, and End locates its records.
+// FenceReply is a peer's state at the moment of a Fence. It depends on the peer's whole
+// registry log. The receiver copies the peer's records up to End.
 type FenceReply struct {
 	Dependency
 	ID          RequestID
