@@ -68,7 +68,7 @@ tunnelled in software. "Before" is the parent of 13d26d3, and "after" is that co
 - **The dial budget** was first four connections and then one a second. Every client spent it, which gave 950 connections per node and 42,000/s in
   the first second. It is now two and then one in 2 s, and a silence under a second opens none if a relay works.
 - **The hedge delay** now doubles with each needless hedge and respects the connection's last latency, and **resends** skip an owner that still
-  answers earlier merges. Neither gained anything here. They are kept for groups of unequal speed and for latencies above 400 ms, which this setup lacks.
+  answers earlier merges. Neither gained anything here. They are kept for groups of unequal speed and for latencies above 400 ms, which this setup lacks. Both were removed later; see layout.md for the resends.
 
 With the final constants and other speed work merged, the same mesh answered everything at 75,000/s with a p99 of 255 ms. At 240,000/s, in two runs,
 goodput was 76,000 to 83,000 in the first second and 87,000 to 138,000 in the next nine, at 319 MiB RSS or less. It exceeds the sustained rate because batches are
