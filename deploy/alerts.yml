@@ -100,4 +100,4 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Prometheus monitors no node. Write targets.json again, as docs/operations.md shows.
+          summary: Prometheus monitors no node. Write targets.json again, as docs/monitoring.md shows.

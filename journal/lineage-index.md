@@ -53,6 +53,22 @@ The figures are the unrelated committee's p99:
 | Index, 30 levels | 27 ms | 18 ms | 20 ms | 175 |
 | Index, 300 levels | 40 ms | 38 ms | 42 ms | 92 |
 
+## Cost of the whole registry
+
+Measured on a shared, busy AMD EPYC machine, on one core unless stated, with
+`go test -run '^$' -bench . -cpu 1 ./internal/model/lineage ./internal/model/registry ./internal/operations/registryfile`.
+The lineage has 30 levels with two parents per node, and there is one 11-member committee per ten signers.
+
+| | 20,000 signers | 200,000 signers |
+|---|---|---|
+| First use of a committee of separate families (660 ancestors) | 4 µs | 5 µs |
+| First use of a committee when all signers are related (9,900 and 86,000 ancestors) | 0.3 ms | 0.3 ms |
+| Weight after that, 11 members: unrelated; seven clones; a ring | 4 ns; 15 ns; 112 ns | |
+| A new parent above every signer | 5 ms | 42 ms |
+| Replay of the whole log | 45 to 77 ms | 0.9 s |
+| Memory per verifier | 5.6 MiB | 55 MiB |
+| Parsing and validating the file, 8 cores | | 3.6 to 3.9 s |
+
 ## What is not bounded
 
 The last shape of the benchmark. Members that are connected, have eight or more origins each and share none of the lowest eight are still traversed, on the event loop.

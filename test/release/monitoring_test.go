@@ -27,7 +27,7 @@ type prometheusServer struct {
 func startPrometheus(t *testing.T, mesh *meshtest.Mesh) prometheusServer {
 	directory, listener := t.TempDir(), listenOnLoopback(t)
 	runScript(t, directory, fmt.Sprintf("cp %[1]q/alerts.yml .; sed s/15s/500ms/ %[1]q/prometheus.yml > prometheus.yml; %s",
-		getRepositoryPath(t, "deploy"), buildPipeline(t, mesh, "operations.md", "targets.json")), "jq", "prometheus")
+		getRepositoryPath(t, "deploy"), buildPipeline(t, mesh, "monitoring.md", "targets.json")), "jq", "prometheus")
 	meshtest.RequireNoError(t, listener.Close())
 	address := listener.Addr().String()
 	startServer(t, directory, nil, "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
