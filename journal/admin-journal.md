@@ -22,5 +22,5 @@ epochs open to a second registration. It now omits the epochs that exist.
 
 ## Testing interruptions
 
-A hook in the file helpers would miss direct calls of `os.Rename` and the storage engine. The test instead traces the real binary with ptrace,
+A hook in the file utilities would miss direct calls of `os.Rename` and the storage engine. The test instead traces the real binary with ptrace,
 and kills it at the nth system call that changes a directory, for every n. It does not simulate a power loss.

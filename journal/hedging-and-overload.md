@@ -45,7 +45,7 @@ counter because forwards end on other goroutines, and admission belongs to the e
 
 ## Thousands of clients
 
-The full mesh lost goodput above its ceiling (full-mesh.md). The reproduction has five groups of one-thread nodes on five machines, each
+The full mesh lost goodput above its ceiling (full-mesh.md). A smaller setup shows the same with five groups of one-thread nodes on five machines, each
 limited to two cores, and 2,000 clients on five more machines. A node then has 400 client connections, as in the full mesh. The command is
 `qcmesh load --rate 180000 --clients 2000 --duration 8s --timeout 3s` in five shards, and rates are five times one shard's. The network is
 tunnelled in software. "Before" is the parent of 13d26d3, and "after" is that commit plus the sharing of backlogs described below.

@@ -99,6 +99,6 @@ the whole mesh; and overload, so the bounds on queues are tested only as units.
 
 Once merges could load records on a worker, seed 1679 failed its progress check. A read had failed before the faults stopped, and the node learned of it
 after the mesh was declared settled. The node restarted correctly, but the harness sent it an update only once. The mesh is now unsettled while such a
-result is outstanding. Two readers who did not write the change found it as strict as before.
+result is outstanding. Two model reviews, independent of the change, found it as strict as before.
 
 At 70119e1, 600,000 schedules from seed 5,000,000 and chaos seeds 1 to 50 passed.

@@ -11,7 +11,7 @@ accepted it. Two causes met: only a node that had found a proof itself saved it,
 - An owner applies its own proofs, and returns those that the coordinator lacks. Withholding the endorsement without them would make the
   coordinator repeat the merge until gossip arrived.
 
-Either change alone passes the original reproduction. Saving alone still accepts at a coordinator that gossip has not reached, and applying
+Either change alone fixes the case above. Saving alone still accepts at a coordinator that gossip has not reached, and applying
 alone still accepts after a restart of the whole group, so there is a scenario and a mutant for each.
 
 Pending evidence still has no real-time promise: a majority that has not heard of a proof accepts.

@@ -1,6 +1,6 @@
 # Checking direct votes
 
-The collector was written without tests, and then reviewed and simulated by another author.
+The collector was written without tests, and then reviewed and simulated by a model that had not written it.
 The question was whether a client that counts votes can give a wrong verdict, and how the simulator should judge it.
 
 ## How the simulator judges a client

@@ -27,7 +27,7 @@ func LoadReaderMesh(meshDirectory string) (*Mesh, error) {
 	}
 	genesis := settings.Genesis
 	if genesis == nil {
-		return nil, fmt.Errorf("this command needs %s, or a %s from `qcmesh identity issue auditor/NAME`; %s has no genesis",
+		return nil, fmt.Errorf("this command needs %s, or an identity from `qcmesh identity issue auditor/NAME` in %s; %s lacks the field \"genesis\"",
 			GetAdminDirectory(meshDirectory), directory, filepath.Join(directory, config.SettingsFile))
 	}
 	if err := config.ValidateNodeCount(genesis.InitialGroupCount*settings.Replicas, settings.Replicas); err != nil {
