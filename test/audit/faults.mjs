@@ -24,7 +24,7 @@ export class Faults {
     const { mesh, random } = this;
     await this.snapshotDisks(mesh.nodes);
     const injectInGroups = () => Promise.all(random.drawSample(mesh.groups, random.drawInteger(1, mesh.groups.length))
-      .map((group) => this.runScenario(random.drawElement(GROUP_SCENARIOS), group)));
+      .map((group) => this.injectGroupFault(group)));
     const steps = [
       injectInGroups, injectInGroups, injectInGroups, injectInGroups,
       () => this.runScenario('isolateGroup', random.drawElement(mesh.groups)),
@@ -44,6 +44,10 @@ export class Faults {
       await runStep(queue.pop());
     }
     for (const mistake of random.drawSample([...remainingMistakes])) await runStep(mistake);
+  }
+
+  injectGroupFault(group) {
+    return this.runScenario(this.random.drawElement(GROUP_SCENARIOS), group);
   }
 
   runScenario(name, nodes) {

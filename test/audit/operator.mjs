@@ -5,9 +5,9 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { replaceDirectory } from './faults.mjs';
 import { waitUntil } from './mesh.mjs';
 
-export const MISTAKES = [
-  'swapDisks', 'mountForeignDisks', 'startStrayCopy', 'revokeAndReplace', 'undoMajorityRollback', 'restoreGroup', 'restoreMesh',
-];
+// These involve one group only, so another group can have a fault meanwhile.
+const GROUP_MISTAKES = ['mountForeignDisks', 'startStrayCopy', 'revokeAndReplace', 'undoMajorityRollback'];
+export const MISTAKES = [...GROUP_MISTAKES, 'swapDisks', 'restoreGroup', 'restoreMesh'];
 const EXIT_ERROR = 2;
 const EXIT_SUPERSEDED = 78;
 const ROLLBACK_HOLD_MS = 1500;
@@ -24,9 +24,10 @@ export class Operator {
   }
 
   makeMistake(name) {
-    const group = this.random.drawSample(this.random.drawElement(this.mesh.groups));
+    const [group, otherGroup] = this.random.drawSample(this.mesh.groups, 2);
     this.mesh.recordEvent('fault', { name, nodes: group.map((node) => node.id) });
-    return this[name](group);
+    const hasFault = otherGroup && GROUP_MISTAKES.includes(name);
+    return Promise.all([this[name](this.random.drawSample(group)), hasFault && this.faults.injectGroupFault(otherGroup)]);
   }
 
   // Starts each node on the disk at the same index, and then on its own again.
