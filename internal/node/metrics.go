@@ -21,9 +21,10 @@ type verdictMetrics struct {
 }
 
 // voteMetrics counts this node's votes and abstentions by reason. Index 0 counts
-// rejected and misrouted requests.
+// rejected, misrouted and declined requests.
 type voteMetrics struct {
-	counts [certificate.ReasonRollbackDetected + 1]atomic.Uint64
+	declinedCount atomic.Uint64
+	counts        [certificate.ReasonRollbackDetected + 1]atomic.Uint64
 }
 
 var verdictByReason = map[certificate.Reason]certificate.Verdict{
@@ -124,6 +125,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"disk_free_bytes", "Free space on the data directory's file system.", gauge, float64(status.FreeDiskBytes)},
 		{"disk_used_bytes", "Size of the data directory.", gauge, float64(status.UsedDiskBytes)},
 		{"disk_syncs_total", "Group commits.", counter, float64(status.Usage.SyncCount)},
+		{"votes_declined_total", "Optional requests for a vote that the node declined for lack of CPU time.", counter, float64(c.server.votes.declinedCount.Load())},
 		{"peer_messages_sent_total", "Messages sent to other nodes.", counter, float64(status.Usage.SentPeerMessageCount)},
 		{"peer_connections", "Open connections to and from other nodes.", gauge, float64(status.Usage.PeerConnectionCount)},
 		{"client_connections", "Open connections on the API port.", gauge, float64(status.Usage.ClientConnectionCount)},

@@ -55,6 +55,9 @@ func (s voteSession) Send(message clientwire.Message) {
 		s.server.votes.counts[m.Reason].Add(1)
 	case *clientwire.Abstention:
 		s.server.votes.counts[m.Reason].Add(1)
+		if m.IsDeclined {
+			s.server.votes.declinedCount.Add(1)
+		}
 		if m.Rejection != "" {
 			s.chargeRejection()
 		}

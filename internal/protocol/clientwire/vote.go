@@ -15,6 +15,8 @@ type VoteRequest struct {
 	Repair      Repair
 	// IncludeReceipt asks the owner to sign its vote if it endorses.
 	IncludeReceipt bool
+	// IsOptional means that a majority of other owners was asked, so a busy owner may decline.
+	IsOptional bool
 }
 
 // Repair carries what some owners knew to the others, so that their next votes agree.
@@ -35,6 +37,7 @@ func (m *VoteRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Repair.RegistrySize)
 	codec.Slice(c, &m.Repair.Proofs, codec.Evidence)
 	c.Bool(&m.IncludeReceipt)
+	c.Bool(&m.IsOptional)
 }
 
 // Positions is a set of indexes into a certificate's signatures.
@@ -123,12 +126,14 @@ func (l *SignerList) Code(c *codec.Coder) {
 type Abstention struct {
 	ID   RequestID
 	Load Load
-	// Reason is that of a hold. It is zero if Rejection or IsMisrouted is set.
+	// Reason is that of a hold. It is zero if one of the fields below is set.
 	Reason certificate.Reason
 	// Rejection says why the request must not be repeated.
 	Rejection string
 	// IsMisrouted means that the key belongs to another group.
 	IsMisrouted bool
+	// IsDeclined answers an optional request. The owner would serve a required one.
+	IsDeclined bool
 }
 
 func (*Abstention) getKind() kind { return kindAbstention }
@@ -140,6 +145,7 @@ func (m *Abstention) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Reason)
 	c.String(&m.Rejection)
 	c.Bool(&m.IsMisrouted)
+	c.Bool(&m.IsDeclined)
 }
 
 // Proofs precedes the vote of an owner that has evidence against signers of the

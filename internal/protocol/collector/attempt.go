@@ -35,11 +35,12 @@ type attempt struct {
 	awaited [topology.MaxReplicas]*Link
 
 	// votes has, by slot, the latest vote of each owner in voted.
-	votes  []clientwire.Vote
-	voted  quorum.Slots
-	repair repairState
-	audit  auditProgress
-	checks checkQueue
+	votes    []clientwire.Vote
+	voted    quorum.Slots
+	repair   repairState
+	audit    auditProgress
+	checks   checkQueue
+	optional optionalState
 
 	// failure is the highest-ranking reason for which an owner did not vote. rejection is the
 	// last of the rejectionCount reasons that forbid a retry.
@@ -73,22 +74,35 @@ func (c *Collector) startVoting(a *attempt) {
 	a.phase, a.awaited = phaseVoting, [topology.MaxReplicas]*Link{}
 	a.votes = slices.Grow(a.votes[:0], len(g.owners))[:len(g.owners)]
 	everyOwner := bitset.Only(len(g.owners)) - 1
-	c.askOwners(a, everyOwner, false)
+	a.optional = optionalState{sentAt: c.now}
+	c.sendVoteRequests(a, everyOwner, everyOwner&^c.chooseRequiredOwners(g), false)
 	c.advanceVoting(a)
 }
 
 // askOwners sends the attempt's request to the owners at slots. It skips an owner that lags
 // too far and, unless isNeeded is set, one whose connection has failed recently.
 func (c *Collector) askOwners(a *attempt, slots quorum.Slots, isNeeded bool) {
+	c.sendVoteRequests(a, slots, 0, isNeeded)
+}
+
+// sendVoteRequests is askOwners, and lets the owners in optional decline.
+func (c *Collector) sendVoteRequests(a *attempt, slots, optional quorum.Slots, isNeeded bool) {
 	c.voteRequest = clientwire.VoteRequest{ID: a.id, Client: a.call.Client, Certificate: *a.call.Certificate, Repair: a.repair.Repair}
 	c.voteRequest.IncludeReceipt = a.call.IncludeReceipt
-	frame := c.encode(&c.voteRequest)
+	a.optional.slots = a.optional.slots&^slots | optional
+	var frame []byte
 	for slot := range slots.All() {
-		if link := a.flow.group.openVoteLink(c, slot, isNeeded); link != nil {
-			a.awaited[slot] = link
-			a.repair.recordRequest(slot)
-			c.sendRequest(link, frame)
+		link := a.flow.group.openVoteLink(c, slot, isNeeded)
+		if link == nil {
+			continue
 		}
+		if frame == nil || c.voteRequest.IsOptional != optional.Has(slot) {
+			c.voteRequest.IsOptional = optional.Has(slot)
+			frame = c.encode(&c.voteRequest)
+		}
+		a.awaited[slot] = link
+		a.repair.recordRequest(slot)
+		c.sendRequest(link, frame)
 	}
 }
 
@@ -147,6 +161,7 @@ func (c *Collector) advanceVoting(a *attempt) {
 		return
 	}
 	c.repairVotes(a)
+	c.askDeclinedOwners(a)
 	if (a.voted | a.getAwaited()).Count() < g.layout.Majority() {
 		// No majority is possible without the owners that were skipped after a recent failure,
 		// so they are dialed now.
@@ -173,8 +188,10 @@ func (c *Collector) failSlot(a *attempt, slot int, failure outcome, load clientw
 
 func (c *Collector) handleAttemptTimeout(a *attempt) {
 	switch {
-	case !c.isDue(a.deadline):
+	case !c.isDue(a.deadline) && a.phase == phaseCoordinated:
 		c.checkCoordinator(a)
+	case !c.isDue(a.deadline):
+		c.handleFallbackTimeout(a)
 	case c.isDue(a.call.Deadline):
 		// The caller's deadline says nothing about the group, so the flow stays as it is.
 		// Votes that were merely outstanding explain less than the hold of an earlier attempt.

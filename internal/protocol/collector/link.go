@@ -168,7 +168,11 @@ func (c *Collector) handleAbstention(link *Link, m *clientwire.Abstention) {
 		if m.IsMisrouted {
 			c.Directory.forgetCommittee(a.call.Certificate.Committee)
 		}
-		c.failSlot(a, slot, failure, m.Load)
+		if m.IsDeclined && a.phase == phaseVoting && a.optional.slots.Has(slot) {
+			c.handleDecline(a, slot)
+		} else {
+			c.failSlot(a, slot, failure, m.Load)
+		}
 	}
 }
 

@@ -66,3 +66,7 @@ const (
 	// one before, so that a few of them cover both short and long rollbacks.
 	sampleAgeBits = 5
 )
+
+// minFallbackDelay is the least time between an attempt's first vote and the repeat of its declined
+// requests. The queues of busy owners differ by tens of milliseconds, and a repeat adds to them.
+const minFallbackDelay = 100 * time.Millisecond

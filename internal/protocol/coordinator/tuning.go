@@ -79,3 +79,12 @@ const (
 // limits, this rule acts at the start of a burst. The hold also arrives before a Go client
 // abandons its coordinator, at 500 ms.
 const minQueueTime, maxQueueTime = 250 * time.Millisecond, 400 * time.Millisecond
+
+// Optional requests for a vote (decline.go).
+const (
+	// maxOptionalBacklog is how long requests may be queued without interruption before optional
+	// ones are declined. It exceeds a commit, for which getMinBatchSize may hold them.
+	maxOptionalBacklog = 10 * time.Millisecond
+	// maxLightQueueCount is the number of waiting queues that delay even a light client by a batch.
+	maxLightQueueCount = maxBatchSize / 2
+)

@@ -50,6 +50,9 @@ const (
 	minCopyResendInterval = 250 * time.Millisecond
 	// maxCopyLatency is the latency above which requests shrink, long before they time out.
 	maxCopyLatency = 500 * time.Millisecond
+	// maxCopyDuration is the duration of a copy from which an owner declines no request. It
+	// bounds how long an overloaded group keeps records at only a majority of its owners.
+	maxCopyDuration = 2 * time.Second
 	// copyTimeout abandons a peer that has stopped or restarted.
 	copyTimeout = 3 * time.Second
 )

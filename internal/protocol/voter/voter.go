@@ -89,6 +89,13 @@ func (v *Voter) handleVoteRequest(session Session, m *clientwire.VoteRequest) {
 		session.Send(&clientwire.Abstention{ID: m.ID, Rejection: err.Error()})
 		return
 	}
+	if m.IsOptional {
+		isAdmitted := v.coordinator.AdmitOptional(client)
+		if !isAdmitted {
+			session.Send(&clientwire.Abstention{ID: m.ID, IsDeclined: true})
+			return
+		}
+	}
 	open := v.idleVotes.Take()
 	spareSignatures := open.Certificate.Signatures
 	*open = openVote{voter: v, session: session, id: m.ID}

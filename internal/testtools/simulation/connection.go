@@ -140,6 +140,10 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 		if s.mesh.liars.answer(c, message) {
 			return
 		}
+		if request, isVote := message.(*clientwire.VoteRequest); isVote && request.IsOptional && s.isDeclined {
+			c.sendReply(&clientwire.Abstention{ID: request.ID, IsDeclined: true})
+			return
+		}
 		p.runEvent(func() {
 			requireDecoded(sent, p.verifier.Voter.HandleFrame(session{c}, sent))
 			clear(sent) // exposes a handler that retains the bytes
@@ -194,6 +198,8 @@ func (s session) Send(message clientwire.Message) {
 }
 
 func (c *connection) sendReply(message clientwire.Message) {
+	abstention, isAbstention := message.(*clientwire.Abstention)
+	c.service.mesh.markIf(declinedVote, isAbstention && abstention.IsDeclined)
 	frame := clientwire.Append(&c.coder, nil, message)
 	c.pushReply(frame, func() { c.service.observeReply(c.node, decodeFrame(frame)) })
 }

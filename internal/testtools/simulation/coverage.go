@@ -61,6 +61,7 @@ const (
 	brokenConnection
 	auditedGroup
 	batchedReceipt
+	declinedVote
 	situationCount
 )
 
@@ -121,6 +122,7 @@ var situationNames = [situationCount]string{
 	brokenConnection:         "a connection broke during a call",
 	auditedGroup:             "a client audited a group that had restarted",
 	batchedReceipt:           "a receipt had a vote that shared its signature",
+	declinedVote:             "an owner declined an optional request",
 }
 
 func (s Situation) String() string { return situationNames[s] }

@@ -36,6 +36,8 @@ type service struct {
 	cuts []*cut
 	// isForgingProofs adds false proofs to the requests for votes.
 	isForgingProofs bool
+	// isDeclined has owners decline all optional requests, as they do when saturated.
+	isDeclined      bool
 	asksForReceipts bool
 	exchangeLog
 }
