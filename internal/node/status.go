@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime/debug"
-	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -97,10 +95,7 @@ func listObservations(v *protocol.Verifier) []*qcmeshv1.Observation {
 
 // measureProcess fills in the figures that the operating system can give.
 func measureProcess(usage *qcmeshv1.Usage) {
-	var resources syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
-		usage.CpuSeconds = time.Duration(resources.Utime.Nano() + resources.Stime.Nano()).Seconds()
-	}
+	usage.CpuSeconds = getCPUTime().Seconds()
 	if process, err := procfs.Self(); err == nil {
 		if stat, err := process.Stat(); err == nil {
 			usage.ResidentBytes = uint64(stat.ResidentMemory())

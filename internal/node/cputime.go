@@ -1,0 +1,13 @@
+package node
+
+import (
+	"syscall"
+	"time"
+)
+
+// getCPUTime returns the CPU time that this process has used.
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
