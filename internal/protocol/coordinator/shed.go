@@ -27,9 +27,11 @@ func interpolate[T int | time.Duration](low, high T, p priority) T {
 }
 
 // dequeueOrShed returns the next operation. If that operation has waited too long in a
-// backlog of several queues, dequeueOrShed holds it instead and returns nil.
+// backlog of several queues, dequeueOrShed holds it instead and returns nil. It never holds
+// a light client's operation, which is old only after a stall and did not cause the backlog.
 func (c *Coordinator) dequeueOrShed() *operation {
-	isOverloaded := c.queue.queuedCount > maxPipelineDelayCount && c.queue.countWaitingQueues() > 1
+	queuedCount, queueCount := c.queue.queuedCount, c.queue.countWaitingQueues()
+	isOverloaded := queuedCount > maxPipelineDelayCount && queueCount > 1
 	o := c.queue.dequeue()
 	if !isOverloaded || o.getAge(c.host.Now) < interpolate(minQueueTime, maxQueueTime, o.priority) {
 		return o
@@ -37,11 +39,18 @@ func (c *Coordinator) dequeueOrShed() *operation {
 	exceeded := limitClient
 	if o.permit.isRepeat {
 		exceeded = limitKey
+	} else if o.permit.isLight(queuedCount / queueCount) {
+		return o
 	}
 	c.releaseOperation(o)
 	c.shedRequest(o.Request, o.permit.client.account, exceeded)
 	c.recycleOperation(o)
 	return nil
+}
+
+// isLight reports whether the permit's client has fewer open requests than half of meanQueueLength.
+func (p permit) isLight(meanQueueLength int) bool {
+	return 2*p.client.account.GetHeld(admission.Certificates) < meanQueueLength
 }
 
 // getAge returns the time since Verify.
