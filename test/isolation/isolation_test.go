@@ -6,6 +6,7 @@ package isolation
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,18 +19,25 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // The race detector multiplies a node's CPU time and memory, which the overload policy does not
-// know. A race build therefore looks for races, errors and leaks, but allows holds and any peak memory.
+// know. A race build therefore allows any peak memory, and a call that lasts until its timeout.
 var hasProductionCost = !meshtest.IsRaceBuild()
+
+// maxOpenCalls is below the smallest share that the policy gives one of two identities. Without
+// this bound, the bystander would itself exceed its share on a slow machine.
+const maxOpenCalls = 8
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
@@ -93,25 +101,31 @@ func (m *target) getFloodTLS(protocol string) *tls.Config {
 	return config
 }
 
-// verifyBeside sends count certificates, 4 ms apart and without retries, and returns the
-// sorted latencies. They alternate between direct votes, node-0 and the forwarder node-5.
+// verifyBeside sends signed, 4 ms apart and without retries, and returns the sorted latencies,
+// which include any wait for maxOpenCalls. The calls alternate between direct votes, node-0 and
+// the forwarder node-5.
 func (m *target) verifyBeside(signed []*certificate.Certificate) []time.Duration {
 	const interval = 4 * time.Millisecond
 	latencies, start := make([]time.Duration, len(signed)), time.Now()
-	var calls sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(maxOpenCalls)
 	for index, next := range signed {
 		scheduledAt := start.Add(time.Duration(index) * interval)
 		time.Sleep(time.Until(scheduledAt))
-		calls.Go(func() {
+		calls.Go(func() error {
+			sentAt := time.Now()
 			result, err := m.verifyOnce(next, index%3)
 			latencies[index] = time.Since(scheduledAt)
-			isExcused := err == nil && result.Verdict == certificate.VerdictHold && !hasProductionCost
+			callTime := time.Since(sentAt)
+			isUndecided := errors.Is(err, context.DeadlineExceeded) || err == nil && result.Verdict == certificate.VerdictHold
+			isExcused := !hasProductionCost && isUndecided && callTime >= coordinator.RequestTimeout
 			if !isExcused && (err != nil || result.Verdict != certificate.VerdictAccept) {
-				m.t.Errorf("call %d of the bystander has result %+v and error %v, expected an acceptance", index, result, err)
+				m.t.Errorf("call %d of the bystander has result %+v and error %v after %s, expected an acceptance", index, result, err, callTime)
 			}
+			return nil
 		})
 	}
-	calls.Wait()
+	_ = calls.Wait()
 	slices.Sort(latencies)
 	return latencies
 }
