@@ -2,6 +2,7 @@ package keys
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -35,8 +36,15 @@ func TestAuditorAndAdministratorReadWithoutTheAdminDirectory(t *testing.T) {
 	for _, name := range []string{"auditor/risk", "administrator/second"} {
 		directory := issueReader(t, mesh, name)
 		for _, arguments := range [][]string{{"committee", "eur"}, {"lineage", signers[0], signers[1]}, recordArguments, {"evidence", "list"}, {"evidence", "exposure", "--signer", signers[4]}} {
-			actual := meshtest.RunCommand(t, exitSuccess, append(arguments, "--directory", directory)...)
-			meshtest.RequireEqual(t, name+" "+arguments[0], actual.Stdout, mesh.RunCommand(exitSuccess, arguments...).Stdout)
+			// A read needs only a majority, and each owner stamps its mark with its own clock. Two
+			// reads therefore print the same text only if the same writes reached the owners that answer.
+			meshtest.WaitUntil(t, func() error {
+				actual := meshtest.RunCommand(t, exitSuccess, append(arguments, "--directory", directory)...).Stdout
+				if expected := mesh.RunCommand(exitSuccess, arguments...).Stdout; actual != expected {
+					return fmt.Errorf("%s printed\n%s\nfor %q, expected\n%s", name, actual, arguments, expected)
+				}
+				return nil
+			})
 		}
 		meshtest.RunCommand(t, exitError, "--directory", directory, "identity", "revoke", "client")
 		mesh.RunCommand(exitSuccess, "identity", "revoke", name)
