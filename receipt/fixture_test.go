@@ -16,6 +16,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
@@ -101,9 +102,7 @@ func checkContent(checker *receipt.Checker, content []byte) error {
 // runIndependentCheck returns the line that testdata/check.mjs prints for each file.
 func runIndependentCheck(t *testing.T, caPath string, paths ...string) []string {
 	t.Helper()
-	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip(err)
-	}
+	require.Program(t, "node")
 	output, err := exec.CommandContext(t.Context(), "node", append([]string{"testdata/check.mjs", caPath}, paths...)...).CombinedOutput()
 	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 	if err != nil || len(lines) != len(paths) {

@@ -9,14 +9,13 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip(err)
-	}
+	require.Program(t, "node")
 	if runtime.GOOS != "linux" {
 		t.Skip("the audit reads /proc to confirm that a node is paused")
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
@@ -142,9 +143,7 @@ func (c companyCA) run(arguments ...string) {
 }
 
 func newCompanyCA(t *testing.T) companyCA {
-	if _, err := exec.LookPath("openssl"); err != nil {
-		t.Skip("openssl is not installed")
-	}
+	require.Program(t, "openssl")
 	c := companyCA{t, t.TempDir()}
 	c.run("req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=Root", "-keyout", "root.key", "-out", "root.pem")
 	for _, name := range []string{"issuing", "other"} {

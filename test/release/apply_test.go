@@ -8,6 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // formatLateParent returns the lines that make two members of committee "eur" count once.
@@ -49,7 +50,8 @@ func TestApplyShowsLostWeightAndAsksOnATerminal(t *testing.T) {
 		{apply + writeLateParent(4) + " < /dev/null", "", false, 0, 8},
 	} {
 		// script runs the command on a pseudo-terminal.
-		command := exec.CommandContext(meshtest.NewContext(t), findProgram(t, "script"), "--quiet", "--return", "--command", step.commandLine, "/dev/null")
+		require.Program(t, "script")
+		command := exec.CommandContext(meshtest.NewContext(t), "script", "--quiet", "--return", "--command", step.commandLine, "/dev/null")
 		command.Stdin = strings.NewReader(step.input)
 		output, _ := command.CombinedOutput()
 		if status, isAsked := command.ProcessState.ExitCode(), strings.Contains(string(output), "[y/N]"); status != step.expectedStatus || isAsked != step.isAsked {

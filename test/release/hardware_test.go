@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // runScript runs a shell script in directory, with qcmesh on its PATH, and returns its output.
@@ -17,7 +18,7 @@ import (
 func runScript(t *testing.T, directory, script string, programs ...string) string {
 	t.Helper()
 	for _, program := range programs {
-		findProgram(t, program)
+		require.Program(t, program)
 	}
 	path := "PATH=" + filepath.Dir(meshtest.GetExecutable(t)) + ":" + os.Getenv("PATH")
 	return runProgram(t, directory, 0, "env", path, "bash", "-euo", "pipefail", "-c", script)

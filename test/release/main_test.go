@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
@@ -23,10 +24,8 @@ func getRepositoryPath(t *testing.T, relativePath string) string {
 // skips the test if the program is not installed.
 func runProgram(t *testing.T, directory string, expectedStatus int, commandLine ...string) string {
 	t.Helper()
+	require.Program(t, commandLine[0])
 	command := exec.CommandContext(t.Context(), commandLine[0], commandLine[1:]...)
-	if command.Err != nil {
-		t.Skip(command.Err)
-	}
 	var stderr strings.Builder
 	command.Dir, command.Stderr = directory, &stderr
 	stdout, err := command.Output()

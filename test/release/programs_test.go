@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 const exitError = 2
@@ -20,21 +21,12 @@ func readRepositoryFile(t *testing.T, relativePath string) string {
 	return string(content)
 }
 
-// findProgram skips the test if program is not installed.
-func findProgram(t *testing.T, program string) string {
-	t.Helper()
-	path, err := exec.LookPath(program)
-	if err != nil {
-		t.Skip(err)
-	}
-	return path
-}
-
 // startServer runs program until the test ends, and prints its output if the test fails.
 func startServer(t *testing.T, directory string, files []*os.File, program string, arguments ...string) {
 	t.Helper()
+	require.Program(t, program)
 	var output strings.Builder
-	command := exec.CommandContext(t.Context(), findProgram(t, program), arguments...)
+	command := exec.CommandContext(t.Context(), program, arguments...)
 	command.Dir, command.Stdout, command.Stderr, command.ExtraFiles = directory, &output, &output, files
 	meshtest.RequireNoError(t, command.Start())
 	t.Cleanup(func() {

@@ -20,6 +20,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -85,9 +86,7 @@ type connectFunc func(*testing.T, *testMesh, topology.NodeID) verifyFunc
 
 func newCurlConnector(httpVersion string) connectFunc {
 	return func(t *testing.T, mesh *testMesh, node topology.NodeID) verifyFunc {
-		if _, err := exec.LookPath("curl"); err != nil {
-			t.Skip(err)
-		}
+		require.Program(t, "curl")
 		return func(signed *certificate.Certificate) (*certificate.Result, error) {
 			command := exec.CommandContext(t.Context(), "curl", "--silent", "--show-error", "--noproxy", "*", "--http"+httpVersion,
 				"--cacert", "ca.pem", "--cert", "cert.pem", "--key", "key.pem", "--header", "Content-Type: application/json",
