@@ -274,3 +274,63 @@ It now also skips `waitid` for a reaped process, whose PID another child could h
 
 `qcmesh chaos --duration 15s` found no violation with seeds 1 to 12. `audit.mjs --seed 601 --duration 60` found none in 15,335 events,
 and caught 26 of 26 doctored records.
+
+## Seventh check, at `72c8687`
+
+This is a model-written check, by a model that wrote only the fixes below. It extended the audit from JSON at verifiers to the gateway and both
+modes of the Go client, and added receipts and seven operator mistakes. **No run accepted two digests, counted a quarantined signer or lost an
+acceptance.** It found one broken promise of the API, which is fixed. The promises are the 21 rows of the
+[audit's list](../test/audit/README.md#promises), which also names what is left out, P9 included. Up to three meshes shared six cores of a busy machine.
+
+| Commit | Seeds | Nodes | Seconds of faults | `Verify` calls | Violations |
+|---|---|--:|--:|--:|--:|
+| `4a10c05` | 701 to 703 | 15 | 90 | 21,868 | 0 |
+| `b0e6d5c` | 751, 752, 753 | 15, 5, 25 | 120, 40, 30 | 28,429 | 0 |
+| `72c8687` | 761, 762 | 15 | 90 | 13,781 | 0 |
+
+Each path had about a quarter of the calls, and each run caught 31 of 31 doctored records. Nine short runs on two cores each, with the options of
+`go test`, passed too (seeds 711 to 713, 721 to 723 and 731 to 733). Two throwaway mutants tested the new parts:
+
+| Mutant | Seed | Violations |
+|---|--:|---|
+| The Go client decides on two votes | 741 | 52, of P2 and receipt |
+| A start ignores the anchor | 742 | 32, of P1, P2, P3, detection and input |
+
+### Defects
+
+| Finding | Cause | Fix |
+|---|---|---|
+| During `restore --all`, `GetRecord` gave `not_found` and `Verify` gave `UNKNOWN_COMMITTEE` for epochs that had acceptances. All of seeds 1 to 5 showed it. | After the restore order the registry group answers majority reads, but the journal is not replayed yet. Only `ListEvidence` checked for that. | The lookup of an epoch makes the same check. |
+| A signer that appeared twice got `QUARANTINED` twice. The audit never hit this; a unit test reproduces it. | An owner that knows of evidence checks none of the signer's signatures, and reports the first. Another reports the first valid one. The client joined votes by position. | It joins them by public key. |
+
+### Reports that were not defects
+
+- **A key's owners changed.** A restore registers a lost epoch again, sealed, and places it by the current load. api.md said that placements never
+  change, and now names this exception. No second digest can follow, because the epoch is sealed and has `historyIncomplete` on all its groups.
+- **`historyIncomplete` on a group that was not restored.** A `registry apply` overlapped the restore, which found its update in the journal but
+  not in the log. The restore cannot tell that from a lost update, so it sealed the epochs and printed them.
+- **A refused conflict with `QUORUM_LOST`.** A test failed once that way, and direct votes were the suspect. That guess was wrong: any owner that gets the
+  second digest before the first marks it. A refusal must list that mark, because the owners that have not answered might have endorsed it too.
+  The table counts such refusals, each sent after the first digest's acceptance had returned.
+
+  | Five nodes | `bbf142f` | With direct votes |
+  |---|--:|--:|
+  | Healthy, through the Go client | 0 of 500 | 0 of 500 |
+  | The second digest goes over JSON to an owner that was paused during the first | 96 of 100 | 0 of 100 |
+
+  The released api.md allows a digest "whose request raced", so only the tests assumed too much. They now admit exactly two outcomes: the first digest
+  with `BELOW_THRESHOLD`, or both with `QUORUM_LOST`. The original failure did not recur in 25 runs of three equivocation tests on two cores, so its cause is inferred.
+
+### The upgrade from `bbf142f`
+
+A throwaway script ran the audit's workload and checker on 15 released nodes, with a relay built from the released client that was never restarted.
+It stopped all nodes and started the new binary. Then it added new Go clients and a gateway, enrolled a recovery key, renewed the identities and rotated the authority key.
+The last two runs also sealed the committees of the released `load`. No run installed the systemd unit or the alert rules.
+
+| Mesh before the upgrade | `Verify` calls | Violations | From the stop until all nodes were ready |
+|---|--:|--:|--:|
+| Healthy | 3,709; 3,344 | 0 | 1.0 s; 3.2 s |
+| One dead, one revoked and one replaced node | 5,028; 3,843 | 0 | 4.0 s; 5.7 s, with a 3 s wait before `topology replace` |
+
+Two steps of the changelog were incomplete. `topology replace` refuses a running node, so one that the first release replaced must be stopped first.
+And the step that seals the committees of `load` did not say how to recognize them.
