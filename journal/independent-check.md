@@ -275,7 +275,7 @@ It now also skips `waitid` for a reaped process, whose PID another child could h
 `qcmesh chaos --duration 15s` found no violation with seeds 1 to 12. `audit.mjs --seed 601 --duration 60` found none in 15,335 events,
 and caught 26 of 26 doctored records.
 
-## Seventh check, at `72c8687`
+## Seventh check, at `0d128ed`
 
 This is a model-written check, by a model that wrote only the fixes below. It extended the audit from JSON at verifiers to the gateway and both
 modes of the Go client, and added receipts and seven operator mistakes. **No run accepted two digests, counted a quarantined signer or lost an
@@ -287,7 +287,9 @@ acceptance.** It found one broken promise of the API, which is fixed. The promis
 | `4a10c05` | 701 to 703 | 15 | 90 | 21,868 | 0 |
 | `b0e6d5c` | 751, 752, 753 | 15, 5, 25 | 120, 40, 30 | 28,429 | 0 |
 | `72c8687` | 761, 762 | 15 | 90 | 13,781 | 0 |
+| `0d128ed` | 771 to 773 | 15 | 90 | 21,128 | 0 |
 
+The slowest responses of the last three runs took 1,991 to 2,046 ms; the audit does not judge the 2 s bound.
 Each path had about a quarter of the calls, and each run caught 31 of 31 doctored records. Nine short runs on two cores each, with the options of
 `go test`, passed too (seeds 711 to 713, 721 to 723 and 731 to 733). Two throwaway mutants tested the new parts:
 
