@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -107,6 +108,7 @@ func (m *target) getFloodTLS(protocol string) *tls.Config {
 func (m *target) verifyBeside(signed []*certificate.Certificate) []time.Duration {
 	const interval = 4 * time.Millisecond
 	latencies, start := make([]time.Duration, len(signed)), time.Now()
+	timesBefore, undecided := m.readSchedulerTimes(), make([]string, len(signed))
 	var calls errgroup.Group
 	calls.SetLimit(maxOpenCalls)
 	for index, next := range signed {
@@ -118,14 +120,26 @@ func (m *target) verifyBeside(signed []*certificate.Certificate) []time.Duration
 			latencies[index] = time.Since(scheduledAt)
 			callTime := time.Since(sentAt)
 			isUndecided := errors.Is(err, context.DeadlineExceeded) || err == nil && result.Verdict == certificate.VerdictHold
-			isExcused := !hasProductionCost && isUndecided && callTime >= coordinator.RequestTimeout
-			if !isExcused && (err != nil || result.Verdict != certificate.VerdictAccept) {
-				m.t.Errorf("call %d of the bystander has result %+v and error %v after %s, expected an acceptance", index, result, err, callTime)
+			failure := fmt.Sprintf("call %d of the bystander has result %+v and error %v after %s, expected an acceptance", index, result, err, callTime)
+			switch {
+			case err == nil && result.Verdict == certificate.VerdictAccept:
+			case !isUndecided:
+				m.t.Error(failure)
+			case hasProductionCost || callTime < coordinator.RequestTimeout:
+				undecided[index] = failure + "\n"
 			}
 			return nil
 		})
 	}
 	_ = calls.Wait()
+	// A node that gets too little CPU holds every identity's requests, with or without a flood.
+	times, report := m.readSchedulerTimes().subtract(timesBefore), m.t.Errorf
+	if times.isStarved() {
+		report = m.t.Logf
+	}
+	if text := strings.Join(undecided, ""); text != "" {
+		report("the nodes ran for %s and waited %s for a CPU:\n%s", times.running, times.waiting, text)
+	}
 	slices.Sort(latencies)
 	return latencies
 }
