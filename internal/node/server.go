@@ -113,7 +113,7 @@ func serve(stop context.Context, loopConfig eventloop.Config) error {
 		defer (*listener).Close()
 	}
 
-	policy := admission.NewPolicy(admission.Config{ThreadCount: runtime.GOMAXPROCS(0), ConnectionCount: getConnectionLimit(), GetCPUTime: getCPUTime})
+	policy := admission.NewPolicy(admission.Config{ThreadCount: runtime.GOMAXPROCS(0), ConnectionCount: getConnectionLimit()})
 	loopConfig.Coordinator.Policy = policy
 	loop, err := eventloop.New(ctx, loopConfig)
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"runtime/debug"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -95,7 +97,10 @@ func listObservations(v *protocol.Verifier) []*qcmeshv1.Observation {
 
 // measureProcess fills in the figures that the operating system can give.
 func measureProcess(usage *qcmeshv1.Usage) {
-	usage.CpuSeconds = getCPUTime().Seconds()
+	var resources syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &resources) == nil {
+		usage.CpuSeconds = time.Duration(resources.Utime.Nano() + resources.Stime.Nano()).Seconds()
+	}
 	if process, err := procfs.Self(); err == nil {
 		if stat, err := process.Stat(); err == nil {
 			usage.ResidentBytes = uint64(stat.ResidentMemory())

@@ -28,16 +28,12 @@ type Config struct {
 	ThreadCount int
 	// ConnectionCount is how many file descriptors clients may use.
 	ConnectionCount int
-	// GetCPUTime returns the CPU time of the process. If it is nil, idle time raises no rate.
-	GetCPUTime func() time.Duration
 }
 
 // Policy holds the accounts of one verifier.
 type Policy struct {
-	cpuRate    rate.Limit
-	getCPUTime func() time.Duration
-	headroom   headroom
-	pools      [resourceCount]pool
+	cpuRate rate.Limit
+	pools   [resourceCount]pool
 	// accounts never loses an entry: there is one per identity that the CA issued.
 	accounts sync.Map
 	// congestionLimit is the number of undecided certificates at which senders should wait.
@@ -53,7 +49,7 @@ type Policy struct {
 
 // NewPolicy returns a policy without accounts.
 func NewPolicy(config Config) *Policy {
-	p := &Policy{cpuRate: cpuRatePerThread * rate.Limit(max(config.ThreadCount, 1)), getCPUTime: config.GetCPUTime}
+	p := &Policy{cpuRate: cpuRatePerThread * rate.Limit(max(config.ThreadCount, 1))}
 	for resource := range p.pools {
 		p.pools[resource].capacity = resources[resource].capacity
 	}

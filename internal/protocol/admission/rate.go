@@ -60,9 +60,6 @@ func (a *Account) Charge(now time.Time, cost time.Duration) (delay time.Duration
 // ChargeAlways is Charge for work that is never free. Even a lone client's excess
 // requests would otherwise displace its admitted ones.
 func (a *Account) ChargeAlways(now time.Time, cost time.Duration) (delay time.Duration) {
-	if a.Name != backgroundAccountName {
-		a.cpu.SetLimitAt(now, a.policy.updateCPURate(now))
-	}
 	for ; cost > 0; cost -= cpuBurst { // a limiter rejects a reservation above its burst
 		delay = a.cpu.ReserveN(now, int(min(cost, cpuBurst))).DelayFrom(now)
 	}
@@ -91,7 +88,7 @@ func (a *Account) GetResumeTime() time.Time { return time.Unix(0, a.resumeAt.Loa
 // GetPausedTime returns for how long identities were not read, summed over them.
 func (p *Policy) GetPausedTime() time.Duration { return time.Duration(p.pausedNanoseconds.Load()) }
 
-// GetCPULimit returns the estimated CPU seconds that an identity may use per second on a busy verifier.
+// GetCPULimit returns the estimated CPU seconds that an identity may use per second.
 func (p *Policy) GetCPULimit() float64 { return float64(p.cpuRate) / float64(time.Second) }
 
 // NewWriteLimiter returns the quota of one party for records that no acceptance needs.
