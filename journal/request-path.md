@@ -83,7 +83,7 @@ The floor is 10: two for each of five owners. The rest is anti-entropy, ticks, a
 Five nodes on 16 vCPUs sustained 230,000/s in neither version: bbf142f achieved 91,000 to 126,000/s at 114 to 147 µs, and coordinated mode 120,000 to 123,000/s at 120 to 122 µs.
 Direct votes achieved 32,000 to 34,000/s of 130,000 offered, at 450 µs. These rates include the 3 s timeout of the unanswered requests. The highest sustained rates were not searched.
 
-**Open.** Direct votes at 20,000/s cost more than the 570 µs of one thread, so the loop probably still offloads too early there.
+**Open.** Direct votes at 20,000/s cost more than the 570 µs of one thread, so the loop probably still offloads too early there; saturation.md follows this up.
 The 600 nodes take a tenth more CPU than before; the removed batching rule is a candidate.
 
 ## Idle connections
