@@ -16,17 +16,21 @@ func TestClientFindsMovedOwnersAlthoughOutdatedNodesAnswerItsLookups(t *testing.
 		s.requireReason(client.submit(accepted), certificate.ReasonQuorumMet)
 		s.isolateNodes(s.getOwners(1)...)
 		s.installAddressBook(s.retireGroups(1), remaining...)
-		for _, n := range remaining {
-			signed := s.placeNodes(n.id)
-			n.restartFrom(emptyImage)
-			s.installAddressBook(signed, remaining...)
-			s.waitForRecovery(n)
+		moveOwners := func() {
+			for _, n := range remaining {
+				signed := s.placeNodes(n.id)
+				n.restartFrom(emptyImage)
+				s.installAddressBook(signed, remaining...)
+				s.waitForRecovery(n)
+			}
 		}
+		moveOwners()
 		movedOwners := client.addCut(cut{nodes: remaining})
-		for range 10 {
+		for range 30 {
 			client.runEvent(func() { client.collector.Refresh(func(error) {}) })
 			s.runFor(shortWait)
 		}
+		moveOwners() // so that no lookup that the cut stalled is answered
 		client.removeCut(movedOwners)
 		s.runUntil(func() error {
 			if s.waitForResult(client.submit(accepted)).Verdict != certificate.VerdictAccept {
