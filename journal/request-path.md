@@ -106,3 +106,16 @@ without a timer hung. The loop now polls again after it opens the gate.
 ## Not measured alone
 
 The gate, the offload thresholds, one poller per client, the turns of handshakes, and the removal of the rule that an oversubscribed host starts no second small batch.
+
+## Threads on a shared host
+
+Moving the runtime settings to `up` left `qcmesh node` with all of a host's CPUs. With five nodes on four vCPUs that was worse at every load
+(15 machines, 240 clients, 2,000 signers, single runs at 71de22b):
+
+| Certificates a second per group | One thread: CPU µs, p99 ms | Four threads |
+|--:|--:|--:|
+| 333 | 1,515; 5.4 | 1,647; 6.3 |
+| 1,000 | 819; 10.0 | 976; 11.1 |
+| 4,000 | 375; 115 | 391; 350 |
+
+So a node divides the host again, but only if it has no affinity mask or quota of its own. That was the fault of the first release's rule.

@@ -2,7 +2,10 @@ package main
 
 import (
 	"log/slog"
+	"os"
+	"runtime"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -30,6 +33,7 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			shareHostCPUs(config)
 			logger := newServerLogger(command, logLevel)
 			return node.Run(command.Context(), config, logger)
 		},
@@ -38,4 +42,17 @@ func newNodeCommand(global *globalOptions) *cobra.Command {
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	requireFlags(command, "id")
 	return command
+}
+
+// shareHostCPUs sets the process's thread count, unless the environment has set it.
+func shareHostCPUs(nodeConfig *config.Node) {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	// Without /proc the host's size is unknown, and the node keeps all CPUs that it is allowed.
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if stat, err := proc.Stat(); err == nil {
+			runtime.GOMAXPROCS(nodeConfig.ChooseThreadCount(runtime.GOMAXPROCS(0), len(stat.CPU)))
+		}
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/node/config"
 )
 
 // oversubscribedNodesPerCPU is the density from which a host is treated as oversubscribed.
@@ -28,14 +30,7 @@ func (s hostShare) isOversubscribed() bool {
 // drawEnvironment returns one node's runtime settings, except those that this process's environment has.
 func (s hostShare) drawEnvironment() (environment []string) {
 	if s.nodeCount > 1 && os.Getenv("GOMAXPROCS") == "" {
-		// With one thread, passing work between goroutines wakes nothing. With more,
-		// two extra ones keep the event loop and the disk writer from queueing
-		// behind the signature workers.
-		threadCount := 1
-		if share := s.cpuCount / s.nodeCount; share > 1 {
-			threadCount = min(share+2, s.cpuCount)
-		}
-		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(threadCount))
+		environment = append(environment, "GOMAXPROCS="+strconv.Itoa(config.ComputeThreadCount(s.cpuCount, s.nodeCount)))
 	}
 	if s.isOversubscribed() && os.Getenv("GOGC") == "" {
 		percent := minOversubscribedGCPercent + rand.N(maxOversubscribedGCPercent-minOversubscribedGCPercent)

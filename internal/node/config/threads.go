@@ -1,0 +1,41 @@
+package config
+
+import (
+	"net"
+	"net/netip"
+)
+
+// ComputeThreadCount returns the threads for each of nodeCount nodes that share cpuCount CPUs.
+// With one thread, passing work between goroutines wakes nothing. With more, two extra
+// ones keep the event loop and the disk writer from queueing behind the signature workers.
+func ComputeThreadCount(cpuCount, nodeCount int) int {
+	if share := cpuCount / max(nodeCount, 1); share > 1 {
+		return min(share+2, cpuCount)
+	}
+	return 1
+}
+
+// ChooseThreadCount returns the threads of a node that may use allowedCPUCount of its
+// host's CPUs. A node with a limit of its own uses all of it. Otherwise it shares the
+// host with the other nodes that the address book places there.
+func (n *Node) ChooseThreadCount(allowedCPUCount, hostCPUCount int) int {
+	if allowedCPUCount < hostCPUCount {
+		return allowedCPUCount
+	}
+	nodeCount, ownHost := 0, getHostName(n.AddressBook.Nodes[n.ID].API)
+	for _, address := range n.AddressBook.Nodes {
+		if getHostName(address.API) == ownHost {
+			nodeCount++
+		}
+	}
+	return ComputeThreadCount(allowedCPUCount, nodeCount)
+}
+
+// getHostName gives all loopback addresses one name.
+func getHostName(endpoint string) string {
+	host, _, _ := net.SplitHostPort(endpoint)
+	if address, err := netip.ParseAddr(host); err == nil && address.IsLoopback() {
+		return "localhost"
+	}
+	return host
+}
