@@ -60,19 +60,24 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 			require.NoError(t, load.runLifecycle(store))
 			store.closeStore()
 		})
-		for i, image := range images {
+		for _, image := range images {
 			reached[image.operation] = true
-			if i%41 != 0 {
-				verifyCrashImage(t, image, OriginFormatted)
-				continue
-			}
-			// A second crash, during the recovery from the first.
-			for _, nested := range collectCrashImages(image.fileSystem, &workload{history: image.expected}, func() {
-				verifyCrashImage(t, image, OriginFormatted)
-			}) {
-				verifyCrashImage(t, nested, OriginFormatted)
-			}
 		}
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			for i, image := range images {
+				if i%41 != 0 {
+					verifyCrashImage(t, image, OriginFormatted)
+					continue
+				}
+				// A second crash, during the recovery from the first.
+				for _, nested := range collectCrashImages(image.fileSystem, &workload{history: image.expected}, func() {
+					verifyCrashImage(t, image, OriginFormatted)
+				}) {
+					verifyCrashImage(t, nested, OriginFormatted)
+				}
+			}
+		})
 	}
 	for _, operation := range []string{"create .log", "sync .log", "remove .log", "write .journal", "sync .journal", "write .run", "remove .run", "rename "} {
 		require.Equal(t, "reached "+operation, reached[operation], true)
