@@ -68,3 +68,16 @@ The variant in `bench/rejected/lend-idle-cpu.patch` raises all rates up to fourf
 
 A flood found the rate already raised, so the patch raises it only while an identity is paused. That still doubled the rates of JSON and of streams. But a bystander's p99
 went from 11, 7 and 6 ms to 103, 16 and 38 ms under the gzip flood, and from 7 or 8 ms to between 10 and 13 under streams. Isolation is a promise and that rate is not, so the estimates stay.
+
+## Against the etcd peer
+
+0a210ee, with `go run ./cmd/compare --server-cpus 0-15 --load-cpus 16-31 --systems qcmesh,qcmesh-coordinated,peer-packed --duration 3s` for the parts `saturation` and `p99-20k`.
+The host withheld 347 s of CPU time during the searches. Round 1 was slower for every system, probably for that reason. Cells have rounds 1 to 3.
+
+| | Highest sustained rate per second | Times the peer | p99 ms at 20,000/s |
+|---|---|---|---|
+| Direct votes | 25,833; 42,745; 42,744 | 1.04, 1.42, 1.17 | 9.1, 9.0, 7.2 |
+| Coordinated | 90,786; 115,135; 114,780 | 3.65, 3.81, 3.15 | 7.7, 6.4, 6.7 |
+| Peer | 24,901; 30,186; 36,382 | | 15.0, 15.0, 16.4 |
+
+**Both goals, 3 and 5 times the peer, were missed on this processor.** No quiet machine with IFMA was measured.
