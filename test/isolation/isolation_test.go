@@ -40,6 +40,9 @@ var hasProductionCost = !meshtest.IsRaceBuild()
 // this bound, the bystander would itself exceed its share on a slow machine.
 const maxOpenCalls = 8
 
+// floodedRoute is the route of verifyOnce on which node-0 coordinates, so that its hold is the result.
+const floodedRoute = 1
+
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 // documentedMemoryBytes is the size of a verifier in docs/operations.md.
@@ -123,7 +126,9 @@ func (m *target) verifyBeside(signed []*certificate.Certificate) []time.Duration
 			failure := fmt.Sprintf("call %d of the bystander has result %+v and error %v after %s, expected an acceptance", index, result, err, callTime)
 			switch {
 			case err == nil && result.Verdict == certificate.VerdictAccept:
-			case !isUndecided:
+			case !isUndecided, callTime < coordinator.RequestTimeout && index%3 != floodedRoute:
+				// Starvation excuses an early hold only on floodedRoute. A lagging node-0 counts the
+				// bystander's unanswered votes toward its share, although other owners have decided them.
 				m.t.Error(failure)
 			case hasProductionCost || callTime < coordinator.RequestTimeout:
 				undecided[index] = failure + "\n"
