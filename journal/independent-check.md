@@ -336,3 +336,23 @@ The last two runs also sealed the committees of the released `load`. No run inst
 
 Two steps of the changelog were incomplete. `topology replace` refuses a running node, so one that the first release replaced must be stopped first.
 And the step that seals the committees of `load` did not say how to recognize them.
+
+## Eighth check, at `43c23cc`
+
+This is a model-written check, by a model that wrote only the test change below. `audit.mjs --seed 901 --duration 60` found **no violation**
+in 16,347 `Verify` calls and 25,997 events, and caught 31 of 31 doctored records. Its slowest response took 1,802 ms.
+
+Reading `a000efe` (declined requests) and `978b53b` (resumed peers) found no wrong verdict, lost record or call without a deadline.
+
+| Changed test | Verdict |
+|---|---|
+| `RequireConflictRefusal` | As strict about the promise: a refusal that lists the accepted digest, with the reason that its list implies. |
+| The audit's P2 under partitions | As strict for those who count over the peer ports. No partition cuts a client's or a forwarder's votes, so only kills, pauses and stale disks test those. |
+| The audit's replayed placements | Needed, but it also skips P2 and the owners of a receipt for calls in a replayed epoch before the restore. Other epochs are checked as before. |
+| The weight in a compacted epoch | As strict about P3 and P4: an acceptance there still violates the verdict rule. |
+| `1af13f9`, `bd42386`, `3e36c87`, `fbd3849` | As strict. |
+| Starvation in the flood test (`6938272`) | **Weaker, partly repaired.** On two busy CPUs, all 16 intervals counted as starved. A mutant that sheds every identity above 32 queued requests passed 2 of 2 runs, with 425 holds. It now fails 3 of 3, and the unchanged server passed 5 of 5. |
+
+**Open.** Rejecting every early hold failed 5 of 11 runs of the unchanged server on one or two busy CPUs, always with `OVERLOADED` on a call that
+the flooded node coordinated. In the one instrumented case, that node's limit had fallen to 64, and it counted 13 requests of a bystander with at most
+8 open calls. So votes that other owners have already decided use up the share at a lagging node. The hold is safe, and the test still excuses it under starvation.
