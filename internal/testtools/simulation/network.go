@@ -39,6 +39,8 @@ type network struct {
 	coder   codec.Coder
 	buffer  []byte
 	filters []*filter
+	// orphanedProofCount counts the messages with proofs that arrived after their sender had stopped.
+	orphanedProofCount int
 	// onSend, if not nil, sees every packet.
 	onSend func(*packet)
 }
@@ -144,6 +146,10 @@ func (n *network) observeDelivery(p *packet, receiver *process) {
 	case *wire.MergeReply:
 		receiver.mergeReplyEvents[slot] = m.eventCount
 		m.markIf(repeatedReply, message.RepeatCount > 0)
+	case *wire.Proofs:
+		if !p.from.isRunning() {
+			n.orphanedProofCount++
+		}
 	case *wire.Fence:
 		m.markIf(obsoleteFence, !p.from.isRunning())
 	case *wire.FenceReply:

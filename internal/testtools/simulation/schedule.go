@@ -122,7 +122,14 @@ func (w *workload) finishUpdates() {
 
 // compareVerdicts asks a settled mesh twice for each certificate.
 func (m *mesh) compareVerdicts(submissions []submission) {
+	accused, orphanedProofCount := m.checker.logged.accused, m.network.orphanedProofCount
 	calls := m.decideAll(slices.Concat(submissions, submissions)...)
+	if m.network.orphanedProofCount != orphanedProofCount && m.checker.logged.accused != accused {
+		// A delayed packet had the only copy of a proof, so the two answers had different evidence.
+		m.waitUntilSettled()
+		m.compareVerdicts(submissions)
+		return
+	}
 	for index, s := range submissions {
 		first, second := calls[index], calls[index+len(submissions)]
 		if first.result.Verdict != second.result.Verdict || !slices.Equal(first.result.Signers, second.result.Signers) {
