@@ -61,3 +61,13 @@ Microseconds per certificate over all verifiers, with 600 clients. The reference
 
 A profile of one owner was half kernel and half user code, and flat: signatures were 13%. A wrong guess was that TLB misses under nested paging made
 the user code slow. Huge pages changed nothing.
+
+## Later runs
+
+docs/performance.md has the final figures. Pacing the comparison of a refilled log took the refill from 116 to 8.4 ms, and pacing the clients' handshakes
+took a site's return from 829 to 11.6 ms. The second run also had twice the load machines, so neither gain is isolated.
+
+A same-site coordinator was not measured with the product. Direct votes matched the direct reference between sites, and that is one round trip.
+
+A short-lived client used to exit before its last two handshakes ended. Those owners could then endorse a second digest before anti-entropy brought the
+first, and a refusal listed both. `Close` now waits up to 250 ms after the last verdict.

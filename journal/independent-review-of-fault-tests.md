@@ -77,3 +77,11 @@ that was started right after a kill could not lock its anchor.
 | `TestPruneFreesDisk…` | Its limits are those of the first release, and it passes. |
 | `TestLockDirectoryWaitsForDirectWrite`, removed | **Nothing tested the rule that replaced the lock; repaired** by a test of a late write. It fails if the journal's name is reused. |
 | `verifyPrefix`, and the test segment sizes | As strict. The copy stops a lookup from overwriting the expected value, and the crash test still requires every kind of operation, now also the journal's. |
+
+## The final runs, at 5fa9322
+
+Seeds 1,000,000 to 2,007,999 had one failure, 1766068. A crashed process's delayed packet brought the only copy of a proof between the two answers
+that the P4 check compares, so their evidence differed. The check now repeats the comparison in that case alone, and the seed passes.
+
+Chaos seeds 1 to 50 had no violation. A first attempt failed for most seeds with "address already in use". The probable cause is that those
+machines take ephemeral ports from the range in which the test tools reserve theirs. The seeds passed in a network namespace of their own.
