@@ -41,3 +41,15 @@ a scratch array or record a corrupt file were left.
 - **Renaming `authority.Anchor`**, the root of trust, which shares its name with the rollback anchor. It is used in most layers, so the
   glossary notes it instead.
 - ***Copy*** still means both a second process of one node and the transfer of records. The first meaning is in error messages that operators see.
+
+## Speed across the restructuring
+
+5abcb26 against 518e222, which adds the package splits and the renames, and also key rotation and the risk tools. Five nodes on a quiet machine,
+2,000 signers, three alternating rounds of 4 s:
+
+| | CPU µs before | After | p99 ms before | After |
+|---|---|---|---|---|
+| 333/s | 1,825; 1,893; 1,968 | 1,835; 2,003; 2,055 | 1.9, 1.9, 2.1 | 1.9, 2.1, 2.2 |
+| 10,000/s | 782, 792, 819 | 788, 830, 840 | 4.8, 4.3, 4.7 | 4.1, 4.9, 4.6 |
+
+The ranges overlap. The later commit used 1 to 6% more CPU in each pair, but it always ran second, and the machine slowed from round to round.
