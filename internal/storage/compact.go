@@ -22,9 +22,12 @@ func (s *Store) compactStore() error {
 	return s.pruneIfRequested()
 }
 
-// compactIndex merges the longest suffix of the runs that mergeRatio allows.
 func (s *Store) compactIndex() error {
-	runs := s.manifest.Load().runs
+	return s.replaceRuns(selectMergeInputs(s.manifest.Load().runs))
+}
+
+// selectMergeInputs returns the longest suffix of runs that mergeRatio allows.
+func selectMergeInputs(runs []*run) []*run {
 	var inputs []*run
 	newerEntryCount := 0
 	for i, candidate := range slices.Backward(runs) {
@@ -33,7 +36,7 @@ func (s *Store) compactIndex() error {
 		}
 		newerEntryCount += candidate.entryCount
 	}
-	return s.replaceRuns(inputs)
+	return inputs
 }
 
 // replaceRuns merges adjacent runs into one, without superseded and pruned entries.

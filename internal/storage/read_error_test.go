@@ -90,8 +90,17 @@ func TestDamageBehindThePageCacheIsSalvaged(t *testing.T) {
 	thresholds.scrubInterval = testInterval
 	for suffix, expected := range map[string][]Summary{".log": summaries[1:], runSuffix: summaries} {
 		fileSystem := original.simulateCrash(1)
-		fileSystem.names[fileSystem.findNames(suffix)[0]].disk[5] ^= 1
-		if err := openStore(t, "store", fileSystem, &thresholds).waitForFailure(); !errors.Is(err, ErrCorrupt) {
+		running := openStore(t, "store", fileSystem, &thresholds)
+		// A merge would replace the damaged run with a copy of its intact cached content.
+		waitUntil(t, "no merge is pending", func() bool {
+			runs := running.manifest.Load().runs
+			return len(selectMergeInputs(runs)) == 0 && len(fileSystem.findNames(runSuffix)) == len(runs)
+		})
+		damagedName := fileSystem.findNames(suffix)[0]
+		fileSystem.mutex.Lock()
+		fileSystem.names[damagedName].disk[5] ^= 1
+		fileSystem.mutex.Unlock()
+		if err := running.waitForFailure(); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("damage to a %s file was reported as %v, expected ErrCorrupt", suffix, err)
 		}
 		store := openMemoryStore(t, fileSystem)
