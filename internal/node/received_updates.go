@@ -35,10 +35,7 @@ func (s *server) saveReceivedUpdate(signed authority.Signed) error {
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(filepath.Join(directory, fmt.Sprintf("%x%s", sha256.Sum256(signed), receivedUpdateSuffix)), signed, 0o600); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(directory)
+	return atomicfile.WriteDurably(filepath.Join(directory, fmt.Sprintf("%x%s", sha256.Sum256(signed), receivedUpdateSuffix)), signed)
 }
 
 // ListReceivedUpdates pages by file name.

@@ -130,10 +130,7 @@ func (a *Admin) appendJournal(logSize uint64, partIndex int, signed authority.Si
 		return err
 	}
 	name := fmt.Sprintf("%012d-%06d-%s%s", logSize, partIndex, hashUpdate(signed), journalSuffix)
-	if err := atomicfile.Write(filepath.Join(directory, name), signed, 0o600); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(directory)
+	return atomicfile.WriteDurably(filepath.Join(directory, name), signed)
 }
 
 // appendIfMissing is appendJournal for an update that comes from a node. It

@@ -93,10 +93,7 @@ func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role
 }
 
 func (m *Mesh) writeAddressBook(directory string) error {
-	if err := atomicfile.Write(filepath.Join(directory, config.AddressBookFile), m.Authority.Sign(&m.AddressBook), 0o600); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(directory)
+	return atomicfile.WriteDurably(filepath.Join(directory, config.AddressBookFile), m.Authority.Sign(&m.AddressBook))
 }
 
 // createNodes writes the directories of the nodes from first on, with formatted
