@@ -56,11 +56,12 @@ const (
 	SignerStatusInvalidSignature
 	SignerStatusNotMember
 	SignerStatusDuplicate
+	SignerStatusRevoked
 )
 
 func (s SignerStatus) String() string {
 	return formatEnum(s, "counted", "shared_lineage", "quarantined", "evidence_pending",
-		"invalid_signature", "not_member", "duplicate")
+		"invalid_signature", "not_member", "duplicate", "revoked")
 }
 
 func formatEnum[T ~uint8](value T, names ...string) string {
@@ -133,7 +134,7 @@ func (r *Result) Message() string {
 	case ReasonUnknownCommittee:
 		return "This committee epoch is not registered."
 	case ReasonEvidencePending:
-		return "The quorum depends on a signer whose evidence is not in the registry log yet."
+		return "The quorum depends on a signer whose evidence or revocation is not stored yet."
 	case ReasonOverloaded:
 		return "The verifier is over a request limit for this key, client or signer."
 	case ReasonRollbackDetected:

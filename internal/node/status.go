@@ -19,7 +19,12 @@ import (
 
 func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*qcmeshv1.GetStatusResponse, error) {
 	status, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetStatusResponse, error)) {
-		done(describeVerifier(v), nil)
+		status := describeVerifier(v)
+		if s.loop.IsDiskStalled() && (status.Ready || status.CatchingUp) {
+			status.Ready, status.CatchingUp = false, false
+			status.WaitingFor = "a write to its data directory or anchor, whose file system is frozen or stalled"
+		}
+		done(status, nil)
 	})
 	if err != nil {
 		return nil, err
@@ -29,6 +34,7 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 	}
 	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
 	describeCredentials(status, s.config.Credentials.Check())
+	status.SnapshotSignals = s.loop.GetSnapshotSignals()
 	stats := s.loop.GetStats()
 	status.FreeDiskBytes, status.UsedDiskBytes = stats.FreeDiskBytes, stats.DiskBytes
 	status.Usage = &qcmeshv1.Usage{
@@ -53,12 +59,13 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 	}
 	pendingCount, storedCount := v.Log.CountProofs()
 	return &qcmeshv1.GetStatusResponse{
-		NodeId:               v.ID.String(),
+		NodeId:               v.GetID().String(),
 		Ready:                v.Replica.IsServing(),
-		Checkpoint:           convertCheckpoint(v.Registry.Checkpoint()),
+		CatchingUp:           replica.IsCatchingUp,
+		Checkpoint:           convertCheckpoint(v.GetRegistry().Checkpoint()),
 		WaitingFor:           replica.WaitingFor,
-		Mesh:                 v.Genesis.Anchor.Mesh,
-		Group:                uint32(v.Group),
+		Mesh:                 v.GetGenesis().Anchor.Mesh,
+		Group:                uint32(v.GetGroup()),
 		Incarnation:          uint64(replica.Incarnation),
 		BootId:               uint64(replica.Boot),
 		NeedsRestore:         replica.NeedsRestore,
@@ -69,7 +76,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.GetAddressBook().Version,
-		RestoreId:            max(replica.RestoreID, v.Registry.GetRestoreID(v.Group)),
+		RestoreId:            max(replica.RestoreID, v.GetRegistry().GetRestoreID(v.GetGroup())),
 	}
 }
 

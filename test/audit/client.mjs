@@ -21,6 +21,10 @@ export class Client {
     });
   }
 
+  reloadCredentials() {
+    this.#worker.postMessage({ isReload: true });
+  }
+
   // Resolves to either response or error, with connectMs, the time until the TLS connection was ready,
   // and responseMs, the time from then until the last byte or the error.
   postJson(url, request) {
@@ -51,7 +55,11 @@ async function sendRequest(agent, url, body) {
 }
 
 if (!isMainThread) {
-  const tlsAgent = new https.Agent({ secureContext: createSecureContext(loadCredentials(workerData)), keepAlive: true });
+  const createTlsAgent = () => new https.Agent({ secureContext: createSecureContext(loadCredentials(workerData)), keepAlive: true });
+  let tlsAgent = createTlsAgent();
   const gatewayAgent = new http.Agent({ keepAlive: true });
-  parentPort.on('message', async ({ id, url, body }) => parentPort.postMessage({ id, result: await sendRequest(url.startsWith('https:') ? tlsAgent : gatewayAgent, url, body) }));
+  parentPort.on('message', async ({ id, url, body, isReload }) => {
+    if (isReload) tlsAgent = createTlsAgent();
+    else parentPort.postMessage({ id, result: await sendRequest(url.startsWith('https:') ? tlsAgent : gatewayAgent, url, body) });
+  });
 }

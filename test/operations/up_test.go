@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/admin/health"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -75,7 +76,7 @@ func countReadyNodes(t *testing.T, directory string) int {
 	observer, err := admin.Open(directory)
 	meshtest.RequireNoError(t, err)
 	defer observer.Close()
-	return observer.FetchStatus(t.Context()).ReadyCount
+	return health.FetchStatus(t.Context(), observer.Connection).ReadyCount
 }
 
 func TestUpPrintsExampleCommandsThatWorkAcrossRestarts(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -58,6 +59,15 @@ func startReplicas(t *testing.T, addresses ...string) (pids []int) {
 	for index := range pids {
 		_, err := fmt.Fscanln(lines, new(string), &pids[index])
 		meshtest.RequireNoError(t, err)
+	}
+	for _, address := range addresses { // A replica listens once it has built its key tables.
+		meshtest.WaitUntil(t, func() error {
+			conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		})
 	}
 	return pids
 }

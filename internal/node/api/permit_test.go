@@ -40,9 +40,10 @@ func TestCallWaitsForAPermitUpToTheMaximum(t *testing.T) {
 func TestPermitsFollowTheCongestionLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		callers := newTestCallers()
-		callers.Policy.SetCongestionLimit(100)
+		callers.Policy.RecordLatency(time.Second)
+		callers.Policy.AdjustLimit(time.Now())
 		callers.GetCaller("busy").Acquire(admission.Certificates, 1) // as the coordinator does
-		for range 50 {
+		for range callers.Policy.GetCongestionLimit() / 2 {
 			requirePermitWait(t, callers.GetCaller("busy"), 0)
 		}
 		requirePermitWait(t, callers.GetCaller("busy"), maxPermitWait)

@@ -163,10 +163,11 @@ func generateMesh(options Options) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
+	issuer.Profile = ca.Profile{Replicas: replicas, MeshURI: config.FormatMeshURI(settings.GetGenesis())}
 	return &Mesh{
 		Genesis:     settings.GetGenesis(),
 		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
-		CA:          issuer.WithReplicas(replicas),
+		CA:          issuer,
 		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
 		settings:    settings,
 	}, nil

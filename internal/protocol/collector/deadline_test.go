@@ -6,14 +6,15 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
 func TestRetryThatTheDeadlineInterruptsKeepsTheLastHold(t *testing.T) {
 	h := newConnectedHarness(t)
-	call := h.startCall(true, AttemptTimeout)
+	call := h.startCall(true, timing.AttemptTimeout)
 	h.abstain(h.takeRequests(), clientwire.Abstention{Reason: certificate.ReasonOverloaded})
 	h.endorse(h.waitForRequests()[:2], clientwire.LoadNormal)
-	h.advanceTime(AttemptTimeout)
+	h.advanceTime(timing.AttemptTimeout)
 	h.requireReason(call, certificate.ReasonOverloaded)
 }
 

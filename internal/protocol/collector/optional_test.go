@@ -6,6 +6,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -41,19 +43,19 @@ func (h *harness) startDeclinedCall() (call *testCall, required []request) {
 func TestDeclinedRequestsAreNotRepeatedWhileAllOwnersAreEquallySlow(t *testing.T) {
 	h := newConnectedHarness(t)
 	call, required := h.startDeclinedCall()
-	h.advanceTime(4 * minFallbackDelay)
+	h.advanceTime(4 * minHedgeDelay)
 	h.endorse(required[:1], clientwire.LoadNormal)
-	h.advanceTime(3 * minFallbackDelay)
+	h.advanceTime(3 * minHedgeDelay)
 	h.endorse(required[1:], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 	h.requireVoteRequests(0, 0)
-	require.Equal(t, "whether the window has shrunk", h.groups[0].flows[""].window < initialWindow, false)
+	require.Equal(t, "whether the window has shrunk", h.groups[0].flows.GetStatuses()[""].Window < flow.InitialWindow, false)
 }
 
 func TestDeclinedRequestsAreRepeatedWhenNeeded(t *testing.T) {
 	// Each case leaves the first required owner's endorsement as the only usable vote.
 	for name, failOwners := range map[string]func(*harness, []request){
-		"unresponsive": func(h *harness, _ []request) { h.advanceTime(minFallbackDelay) },
+		"unresponsive": func(h *harness, _ []request) { h.advanceTime(minHedgeDelay) },
 		"disconnected": (*harness).closeLinks,
 		"recovering": func(h *harness, requests []request) {
 			h.abstain(requests, clientwire.Abstention{Reason: certificate.ReasonNoMajority})
@@ -84,11 +86,11 @@ func TestDeclinedOwnersResolveADisagreement(t *testing.T) {
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
 
-func TestAttemptKeepsItsDeadlineAfterTheFallback(t *testing.T) {
+func TestAttemptKeepsItsDeadlineAfterAHedge(t *testing.T) {
 	h := newConnectedHarness(t)
 	call, required := h.startDeclinedCall()
 	h.endorse(required[:1], clientwire.LoadNormal)
-	h.advanceTime(AttemptTimeout - 1)
+	h.advanceTime(timing.AttemptTimeout - 1)
 	require.Equal(t, "isDone before the deadline", call.isDone, false)
 	h.advanceTime(1)
 	h.requireReason(call, certificate.ReasonNoMajority)

@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -84,7 +85,7 @@ func (c *Credentials) adoptFiles() error {
 	}
 	// A node reads its files each second, so it sees every step of a rotation. A client may not.
 	previous := c.GetTrust()
-	if c.identity.Role == RoleNode && !slices.ContainsFunc(trust.Certificates, previous.Contains) {
+	if c.identity.Role == RoleNode && !slices.ContainsFunc(trust.Certificates, previous.ContainsCA) {
 		return fmt.Errorf("%s: the CA is %q, expected %q among its certificates", filepath.Join(c.directory, CAFile),
 			trust.Certificates[0].Subject.CommonName, previous.Certificates[0].Subject.CommonName)
 	}
@@ -101,8 +102,8 @@ func (c *Credentials) adoptFiles() error {
 // checkLeaf makes the checks that the other end of a handshake would make now.
 // The caller has verified that a CA of trust signed leaf.
 func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
-	if actual := GetMeshURI(leaf); actual != "" && c.requiredMeshURI != "" && actual != c.requiredMeshURI {
-		return fmt.Errorf("the certificate is for %s, expected %s", actual, c.requiredMeshURI)
+	if err := CheckMeshURI(leaf, cmp.Or(c.requiredMeshURI, GetMeshURI(c.keyPair.Load().Leaf))); err != nil {
+		return err
 	}
 	subject, err := FromCertificate(leaf)
 	if err != nil {
@@ -112,7 +113,7 @@ func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
 		return fmt.Errorf("the certificate is for %q, expected %q", subject.Name, c.identity.Name)
 	}
 	now := time.Now()
-	for _, certificate := range append([]*x509.Certificate{leaf}, trust.listIssuersByName(leaf)...) {
+	for _, certificate := range trust.listWithIssuer(leaf) {
 		// The messages omit the current time, so that an unchanged fault has an unchanged text.
 		name := certificate.Subject.CommonName
 		if now.Before(certificate.NotBefore) {

@@ -91,6 +91,7 @@ var faultKinds = []faultKind{
 	replacedNode,
 	revokedNode,
 	revokedClient,
+	revokedSigner,
 	newSealCommand("seal"),
 	newSealCommand("prune"),
 }

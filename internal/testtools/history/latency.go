@@ -56,6 +56,11 @@ type Second struct {
 }
 
 func computeFigures(histories []*History, isSelected func(*Operation) bool) Figures {
+	return computeRelativeFigures(histories, func(h *History, o *Operation) (time.Duration, bool) { return h.TimedStart, isSelected(o) })
+}
+
+// computeRelativeFigures counts each selected operation's seconds in the timeline from its own origin.
+func computeRelativeFigures(histories []*History, selectOperation func(*History, *Operation) (origin time.Duration, isSelected bool)) Figures {
 	var figures Figures
 	var samples [][]time.Duration // by second
 	findSecond := func(offset time.Duration) int {
@@ -70,16 +75,17 @@ func computeFigures(histories []*History, isSelected func(*Operation) bool) Figu
 	for _, history := range histories {
 		for index := range history.Operations {
 			operation := &history.Operations[index]
-			if !isSelected(operation) {
+			origin, isSelected := selectOperation(history, operation)
+			if !isSelected {
 				continue
 			}
-			second := findSecond(operation.Scheduled - history.TimedStart)
+			second := findSecond(operation.Scheduled - origin)
 			samples[second] = append(samples[second], operation.End-operation.Scheduled)
 			switch {
 			case operation.IsAccepted():
 				figures.AcceptedCount++
 				elapsed = max(elapsed, operation.End-history.TimedStart)
-				second = findSecond(operation.End - history.TimedStart)
+				second = findSecond(operation.End - origin)
 				figures.Timeline[second].Goodput++
 			case operation.IsRefused():
 				figures.RefusedCount++

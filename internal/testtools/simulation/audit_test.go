@@ -9,9 +9,7 @@ import (
 // requireAlarm also requires that the alarm lasts.
 func (s *scenario) requireAlarm(client *service, submitted submission) {
 	for range 3 {
-		if result := s.waitForResult(client.submit(submitted)); result.Reason != certificate.ReasonRollbackDetected {
-			reportViolation("the rollback audit", "%s answered %s with %+v, expected an alarm", client, submitted, result)
-		}
+		s.checkAlarm(client, submitted)
 	}
 }
 

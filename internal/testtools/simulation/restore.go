@@ -45,13 +45,15 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	})
 
 	restore := registry.Restore{ID: m.restores.chooseID(), Group: group}
+	isCopySlow := m.drawBool(0.5)
+	copies := m.network.dropPackets(func(p *packet) bool { return isCopySlow && isCopyReply(p) })
 	m.orderRestore(restore)
 	if m.drawBool(0.5) {
 		// The order must outlive the processes that received it.
 		for _, owner := range owners {
 			owner.restartProcess()
 		}
-		m.waitForRecovery(owners...)
+		m.waitForActivation(owners...)
 	}
 	conflicting := lost
 	conflicting.digest = buildDigest(1)
@@ -59,6 +61,8 @@ func (m *mesh) runRestore(group topology.GroupID) {
 		reportViolation("restore", "%s answered %s before its epochs were sealed", early.decider, early.result.Verdict)
 	}
 	m.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
+	m.markIf(restoredWhileCatchingUp, owners[0].findProcess(0).isCatchingUp())
+	m.network.removeFilter(copies)
 	m.waitUntilSettled()
 	if result := m.decideAll(conflicting)[0].result; result.Reason != certificate.ReasonSealed || !result.HistoryIncomplete {
 		reportViolation("restore", "an old key got %+v, expected a sealed key with an incomplete history", result)
@@ -69,7 +73,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	m.markIf(restoredRegistryGroup, group == topology.RegistryGroup)
 }
 
-// orderRestore returns once the owners have recovered from their stale disks.
+// orderRestore returns once the owners are active on their stale disks.
 func (m *mesh) orderRestore(restore registry.Restore) {
 	owners, order := m.getOwners(restore.Group), &registry.RestoreOrder{Restore: restore}
 	for _, owner := range owners {
@@ -84,13 +88,19 @@ func (m *mesh) orderRestore(restore registry.Restore) {
 			}
 		})
 	}
-	m.waitForRecovery(owners...)
+	m.waitForActivation(owners...)
 }
 
-func (m *mesh) waitForRecovery(nodes ...*node) {
+func (m *mesh) waitForRecovery(nodes ...*node) { m.waitForNodes(nodes, (*node).isComplete) }
+
+func (m *mesh) waitForActivation(nodes ...*node) {
+	m.waitForNodes(nodes, func(n *node) bool { return n.findVoter() != nil })
+}
+
+func (m *mesh) waitForNodes(nodes []*node, hasRecovered func(*node) bool) {
 	m.runUntil(func() error {
 		for _, n := range nodes {
-			if n.isStale() || n.findVoter() == nil {
+			if !hasRecovered(n) {
 				return fmt.Errorf("%s has not recovered", n.id)
 			}
 		}

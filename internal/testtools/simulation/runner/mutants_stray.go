@@ -3,34 +3,34 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"reservations for a copy at any address", []edit{
-			{"protocol/replica/reserve.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
+			{"protocol/replica/recovery/server.go", "from.WithoutLink(), &wire.ReserveReply", "from, &wire.ReserveReply"},
 		}},
 		mutant{"witness replies for a copy at any address", []edit{
-			{"protocol/replica/witnessquery.go", "from = getAddressedPeer(from)", ""},
+			{"protocol/replica/witness/server.go", "from = from.WithoutLink()", ""},
 		}},
 		mutant{"a recovering node that supersedes its peers", []edit{
-			{"protocol/replica/witness.go", "case !h.Active:", "case false:"},
+			{"protocol/replica/replica.go", "case !r.IsComplete():", "case false:"},
 		}},
 		mutant{"a recovering node that restarts a majority", []edit{
-			{"protocol/replica/fenced.go", "fenced.Count() < h.Layout.Majority() && ", ""},
+			{"protocol/replica/recovery/fenced.go", "fenced.Count() < h.GetLayout().Majority() && ", ""},
 		}},
 		mutant{"incarnations that a restore does not raise", []edit{
-			{"protocol/replica/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
+			{"protocol/replica/recovery/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
 		}},
 		mutant{"a split view on a recovering node's log", []edit{
-			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},
+			{"protocol/registrylog/fork/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},
 		}},
 		mutant{"a split view on a log from before a restore", []edit{
-			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.Active:"},
+			{"protocol/registrylog/fork/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.Active:"},
 		}},
 		mutant{"no split view between active nodes", []edit{
-			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID && m.Active && !h.Active:"},
+			{"protocol/registrylog/fork/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID && m.Active && !h.IsActive():"},
 		}},
 		mutant{"a forked disk set aside without a later restore", []edit{
-			{"protocol/registrylog/fork.go", "case m.RestoreID > ownRestoreID && !h.Active:", "case m.RestoreID >= ownRestoreID && !h.Active:"},
+			{"protocol/registrylog/fork/fork.go", "case m.RestoreID > ownRestoreID && !h.IsActive():", "case m.RestoreID >= ownRestoreID && !h.IsActive():"},
 		}},
 		mutant{"evidence listed during a restore", []edit{
-			{"protocol/registrylog/sync.go", "RestoreID: *h.RestoreID,", ""},
+			{"protocol/registrylog/consensus.go", "RestoreID: h.GetRestoreID(),", ""},
 		}},
 	)
 }

@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/hedge"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+type verifierStatus = qcmeshv1.GetStatusResponse
+
+// GetStatus describes a verifier, but is ready only if the gateway reaches a ready majority of some
+// group. The gateway's health follows it. Requiring every group would let one failed group take
+// all gateways out of service.
+func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusRequest) (*verifierStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	groups := r.listGroups()
+	if len(groups) == 0 {
+		status, err := callAny(ctx, r, verifierClient.GetStatus, request)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.mesh.Connect(ctx); err != nil {
+			return markNotReady(status, err), nil
+		}
+		groups = r.listGroups()
+	}
+	var lastAnswer atomic.Pointer[verifierStatus]
+	status, owners, err := hedge.CallAny(ctx, readPolicy, groups, func(ctx context.Context, owners []string) (*verifierStatus, error) {
+		return r.findReadyMajority(ctx, owners, &lastAnswer)
+	})
+	if err == nil {
+		r.readyOwners.Store(&owners)
+		return status, nil
+	}
+	if answer := lastAnswer.Load(); answer != nil && findRejection(err) == nil {
+		return markNotReady(answer, err), nil
+	}
+	return nil, convertReadError(err)
+}
+
+func markNotReady(answer *verifierStatus, cause error) *verifierStatus {
+	status := proto.CloneOf(answer)
+	if status.Ready || status.CatchingUp {
+		status.WaitingFor = "a group with a ready majority: " + cause.Error()
+	}
+	status.Ready = false
+	return status
+}
+
+// listGroups returns the owners' endpoints of each group, first those of the group that was ready last.
+func (r *reader) listGroups() [][]string {
+	groups := r.mesh.ListGroupEndpoints()
+	rand.Shuffle(len(groups), func(a, b int) { groups[a], groups[b] = groups[b], groups[a] })
+	if ready := r.readyOwners.Load(); ready != nil {
+		if index := slices.IndexFunc(groups, func(owners []string) bool { return slices.Equal(owners, *ready) }); index > 0 {
+			groups[0], groups[index] = groups[index], groups[0]
+		}
+	}
+	return groups
+}
+
+// findReadyMajority returns the status of one of owners once a majority of them is ready. It stores
+// each status in lastAnswer. An owner that is catching up counts as ready: after a restore, all may be.
+func (r *reader) findReadyMajority(ctx context.Context, owners []string, lastAnswer *atomic.Pointer[verifierStatus]) (*verifierStatus, error) {
+	type reply struct {
+		status *verifierStatus
+		err    error
+	}
+	replies := make(chan reply, len(owners))
+	for _, endpoint := range owners {
+		go func() {
+			status, err := r.mesh.Service(endpoint).GetStatus(ctx, new(qcmeshv1.GetStatusRequest))
+			replies <- reply{status, err}
+		}()
+	}
+	majority, readyCount := topology.Layout{Replicas: len(owners)}.Majority(), 0
+	failure := errors.New("an owner is not ready")
+	for range owners {
+		received := <-replies
+		if received.err != nil {
+			failure = received.err
+			continue
+		}
+		received.status.Ready = received.status.Ready || received.status.CatchingUp
+		lastAnswer.Store(received.status)
+		if received.status.Ready {
+			if readyCount++; readyCount == majority {
+				return received.status, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%d of %d owners are ready, expected %d: %w", readyCount, len(owners), majority, failure)
+}

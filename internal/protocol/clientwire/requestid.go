@@ -1,0 +1,17 @@
+package clientwire
+
+import "math/rand/v2"
+
+// minRandomRequestID separates two kinds of collectors. One that takes the group size from the
+// mesh counts its requests from a random ID above this one. One that trusts its configuration
+// counts from 1, and would need four years at a million requests a second to get here.
+const minRandomRequestID RequestID = 1 << 47
+
+// DrawFirstRequestID returns the ID from which a collector counts. It is random, so that the ID
+// in a signed vote also separates the requests of two collectors.
+func DrawFirstRequestID(random *rand.Rand) RequestID {
+	return minRandomRequestID + RequestID(random.Uint64N(uint64(minRandomRequestID)))
+}
+
+// HasCheckedGroupSize reports whether the sender of a request took the group size from the mesh.
+func (id RequestID) HasCheckedGroupSize() bool { return id >= minRandomRequestID }

@@ -1,0 +1,175 @@
+// Package directory holds the addresses, placements and group size that a client has learned.
+//
+// Drivers hold a Directory but may not import this package, so the changes that only
+// a collector may make are functions, and not methods.
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+const (
+	// A directory forgets a committee's lowest epoch beyond maxEpochsPerCommittee,
+	// and all placements beyond maxCommittees. Either costs one lookup.
+	maxEpochsPerCommittee = 4
+	maxCommittees         = 1 << 16
+)
+
+// Directory is what a client knows of the mesh's nodes and placements. It is safe
+// for concurrent use, so the collectors of several identities may share one.
+//
+// A false address or placement can only delay a call, because a vote counts for
+// the node in the TLS certificate, and an owner checks that the key is its own.
+type Directory struct {
+	GroupSize *GroupSize
+	seeds     []string
+
+	mutex            sync.RWMutex
+	nodes            map[topology.NodeID]knownNode
+	retiredEndpoints map[string]bool
+	// nodeIDs lists the keys of nodes, except those of retired groups.
+	nodeIDs    []topology.NodeID
+	placements map[string][]clientwire.Placement // by committee
+	// A page is a lookup of all addresses and placements from one epoch ID on. The pages read so
+	// far had the address book of addressBookVersion, and all epochs below nextEpochID.
+	addressBookVersion uint64
+	nextEpochID        uint32
+	refresh            refreshSchedule
+}
+
+type knownNode struct {
+	clientwire.Node
+	addressBookVersion uint64
+}
+
+// New returns a directory that is filled from the verifiers at seeds.
+// certifiedReplicas is a verifier's own group size. A client passes 0, and learns it.
+func New(seeds []string, certifiedReplicas int) *Directory {
+	seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
+	return &Directory{
+		GroupSize: newGroupSize(certifiedReplicas, len(seeds)), seeds: seeds,
+		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
+		retiredEndpoints: make(map[string]bool),
+	}
+}
+
+// SetNodes joins the addresses of an address book.
+func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, node := range nodes {
+		known, isKnown := d.nodes[node.ID]
+		if max(node.MinKeyGeneration, known.MinKeyGeneration).IsRetired() {
+			d.retireNode(node)
+			continue
+		}
+		if !isKnown {
+			d.nodeIDs = append(d.nodeIDs, node.ID)
+		}
+		node.MinKeyGeneration = max(node.MinKeyGeneration, known.MinKeyGeneration)
+		if addressBookVersion >= known.addressBookVersion {
+			d.nodes[node.ID] = knownNode{node, addressBookVersion}
+		}
+	}
+}
+
+// JoinReply adds the reply to request.
+func JoinReply(d *Directory, request *clientwire.Lookup, reply *clientwire.LookupReply) {
+	d.SetNodes(reply.AddressBookVersion, reply.Nodes)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, placement := range reply.Placements {
+		d.addPlacement(placement)
+	}
+	if request.Key.Committee == "" {
+		d.addressBookVersion, d.nextEpochID = max(d.addressBookVersion, reply.AddressBookVersion), reply.NextEpochID
+	}
+}
+
+func (d *Directory) addPlacement(added clientwire.Placement) {
+	known := slices.DeleteFunc(d.placements[added.Committee], func(p clientwire.Placement) bool { return p.Epoch == added.Epoch })
+	if len(known) == maxEpochsPerCommittee {
+		slices.SortFunc(known, func(a, b clientwire.Placement) int { return cmp.Compare(b.Epoch, a.Epoch) })
+		known = known[:len(known)-1]
+	}
+	if len(d.placements) >= maxCommittees {
+		clear(d.placements)
+	}
+	d.placements[added.Committee] = append(known, added)
+}
+
+// FindStripes returns the placement of key's epoch, or nil.
+func (d *Directory) FindStripes(key certificate.Key) topology.Stripes {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, placement := range d.placements[key.Committee] {
+		if placement.Epoch == key.Epoch {
+			return placement.Stripes
+		}
+	}
+	return nil
+}
+
+// ForgetCommittee drops placements that an owner has contradicted, as after a restore.
+func ForgetCommittee(d *Directory, committee string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.placements, committee)
+}
+
+// GetNode returns a node whose Endpoint is empty if it is unknown.
+func (d *Directory) GetNode(id topology.NodeID) clientwire.Node {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.nodes[id].Node
+}
+
+// CheckKey returns an error if the TLS key of node with that generation is revoked.
+func (d *Directory) CheckKey(node topology.NodeID, generation topology.KeyGeneration) error {
+	if lowest := d.GetNode(node).MinKeyGeneration; generation < lowest {
+		return fmt.Errorf("the key of %s is revoked: it has generation %d, expected at least %d", node, generation, lowest)
+	}
+	return nil
+}
+
+// ListNodeIDs returns the known nodes. The caller must not modify the result.
+func (d *Directory) ListNodeIDs() []topology.NodeID {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.nodeIDs
+}
+
+// GetLayout returns a layout whose Replicas is 0 while the group size is not confirmed.
+func (d *Directory) GetLayout() topology.Layout {
+	return topology.Layout{Replicas: d.GroupSize.getReplicas()}
+}
+
+// ListGroups returns, in order, the groups of the known nodes.
+func (d *Directory) ListGroups() []topology.GroupID {
+	groups := make(map[topology.GroupID]bool)
+	if layout := d.GetLayout(); layout.Replicas > 0 {
+		for _, id := range d.ListNodeIDs() {
+			groups[layout.Group(id)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(groups))
+}
+
+// retireNode keeps only the revocation of node, so that nothing dials it again.
+// The caller holds the mutex.
+func (d *Directory) retireNode(node clientwire.Node) {
+	if d.nodes[node.ID].MinKeyGeneration.IsRetired() {
+		return
+	}
+	d.nodes[node.ID] = knownNode{Node: clientwire.Node{ID: node.ID, MinKeyGeneration: topology.RetiredGeneration}}
+	d.nodeIDs = slices.DeleteFunc(slices.Clone(d.nodeIDs), func(id topology.NodeID) bool { return id == node.ID })
+	d.retiredEndpoints[node.Endpoint] = true
+}

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package router
+
+func getDescriptorLimit() int { return 0 }
