@@ -65,30 +65,6 @@ linters:
             - github.com/wilhaven/qcmesh/internal/protocol
             - github.com/wilhaven/qcmesh/internal/signature$
             - github.com/wilhaven/qcmesh/internal/storage
-        # A component's state changes only through the package that assembles it.
-        replica-components:
-          files: ["$all", "!${base-path}/internal/protocol/replica/**"]
-          list-mode: lax
-          deny:
-            - pkg: github.com/wilhaven/qcmesh/internal/protocol/replica/
-              desc: use replica.Replica
-          allow:
-            - github.com/wilhaven/qcmesh/internal/protocol/replica/adoption
-            - github.com/wilhaven/qcmesh/internal/protocol/replica/records
-        collector-components:
-          files: ["$all", "!${base-path}/internal/protocol/collector/**"]
-          list-mode: lax
-          deny:
-            - pkg: github.com/wilhaven/qcmesh/internal/protocol/collector/
-              desc: use collector.Collector
-        registrylog-components:
-          files: ["$all", "!${base-path}/internal/protocol/registrylog/**"]
-          list-mode: lax
-          deny:
-            - pkg: github.com/wilhaven/qcmesh/internal/protocol/registrylog/
-              desc: use registrylog.Log
-          allow:
-            - github.com/wilhaven/qcmesh/internal/protocol/registrylog/logstore
         wire:
           files: ["${base-path}/internal/protocol/wire/**", "!$test"]
           list-mode: lax
@@ -107,7 +83,6 @@ linters:
             - github.com/wilhaven/qcmesh/internal/base
             - github.com/wilhaven/qcmesh/internal/model
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
-            - github.com/wilhaven/qcmesh/internal/protocol/collector
         rpc:
           files: ["${base-path}/internal/rpc/**", "!$test", "!**/router/**", "!**/transporttest/**"]
           list-mode: lax
@@ -188,29 +163,6 @@ linters:
             - github.com/wilhaven/qcmesh/internal/storage
             - github.com/wilhaven/qcmesh/proto/
             - github.com/wilhaven/qcmesh/receipt
-        admin-base:
-          files: ["${base-path}/internal/operations/admin/confirmation/**", "${base-path}/internal/operations/admin/connection/**", "${base-path}/internal/operations/admin/journal/**", "!$test"]
-          list-mode: lax
-          deny: &admin
-            - pkg: github.com/wilhaven/qcmesh/internal/operations/admin
-              desc: this part of admin may not import it; see internal/operations/admin/admin.go
-        admin-readers:
-          files: ["${base-path}/internal/operations/admin/evidence/**", "${base-path}/internal/operations/admin/health/**", "${base-path}/internal/operations/admin/logreader/**", "${base-path}/internal/operations/admin/markscan/**", "!$test"]
-          list-mode: lax
-          deny: *admin
-          allow:
-            - github.com/wilhaven/qcmesh/internal/operations/admin/connection
-        admin-registry:
-          files: ["${base-path}/internal/operations/admin/registryclient/**", "${base-path}/internal/operations/admin/report/**", "!$test"]
-          list-mode: lax
-          deny: *admin
-          allow:
-            - github.com/wilhaven/qcmesh/internal/operations/admin/connection
-            - github.com/wilhaven/qcmesh/internal/operations/admin/evidence
-            - github.com/wilhaven/qcmesh/internal/operations/admin/journal
-            - github.com/wilhaven/qcmesh/internal/operations/admin/logreader
-            - github.com/wilhaven/qcmesh/internal/operations/admin/markscan
-            - github.com/wilhaven/qcmesh/internal/operations/admin/registryclient
   exclusions:
     presets:
       - std-error-handling

@@ -56,12 +56,11 @@ const (
 	SignerStatusInvalidSignature
 	SignerStatusNotMember
 	SignerStatusDuplicate
-	SignerStatusRevoked
 )
 
 func (s SignerStatus) String() string {
 	return formatEnum(s, "counted", "shared_lineage", "quarantined", "evidence_pending",
-		"invalid_signature", "not_member", "duplicate", "revoked")
+		"invalid_signature", "not_member", "duplicate")
 }
 
 func formatEnum[T ~uint8](value T, names ...string) string {
@@ -134,7 +133,7 @@ func (r *Result) Message() string {
 	case ReasonUnknownCommittee:
 		return "This committee epoch is not registered."
 	case ReasonEvidencePending:
-		return "The quorum depends on a signer whose evidence or revocation is not stored yet."
+		return "The quorum depends on a signer whose evidence is not in the registry log yet."
 	case ReasonOverloaded:
 		return "The verifier is over a request limit for this key, client or signer."
 	case ReasonRollbackDetected:

@@ -26,21 +26,16 @@ func requireError(t *testing.T, operation string, actual, expected error) {
 	}
 }
 
-// newUnresponsiveConfig returns a configuration whose only endpoint never answers a handshake.
-func newUnresponsiveConfig(t *testing.T) (client.Config, net.Listener) {
+// openSilentClient returns a client whose only endpoint never answers a handshake.
+func openSilentClient(t *testing.T) (*client.Client, net.Listener) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	meshtest.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	// Each repetition prolongs a topology refresh by one timeout.
-	return client.Config{Endpoints: slices.Repeat([]string{listener.Addr().String()}, 20), TLS: new(tls.Config)}, listener
-}
-
-func openUnresponsiveClient(t *testing.T) (*client.Client, net.Listener) {
-	config, listener := newUnresponsiveConfig(t)
-	unresponsive, err := client.New(config)
+	silent, err := client.New(client.Config{Endpoints: slices.Repeat([]string{listener.Addr().String()}, 20), TLS: new(tls.Config)})
 	meshtest.RequireNoError(t, err)
-	t.Cleanup(func() { unresponsive.Close() })
-	return unresponsive, listener
+	t.Cleanup(func() { silent.Close() })
+	return silent, listener
 }
 
 func signUnregistered() *certificate.Certificate {
@@ -56,44 +51,44 @@ func TestNewRequiresEndpointsAndTLS(t *testing.T) {
 }
 
 func TestMalformedCertificateIsRejectedLocally(t *testing.T) {
-	unresponsive, _ := openUnresponsiveClient(t)
-	_, err := unresponsive.Verify(t.Context(), &certificate.Certificate{Key: certificate.Key{Committee: "unsigned"}})
+	silent, _ := openSilentClient(t)
+	_, err := silent.Verify(t.Context(), &certificate.Certificate{Key: certificate.Key{Committee: "unsigned"}})
 	requireError(t, "Verify", err, client.ErrRejected)
 }
 
 func TestCallWithoutAnswerEndsWithItsCause(t *testing.T) {
-	unresponsive, _ := openUnresponsiveClient(t)
+	silent, _ := openSilentClient(t)
 	submit := func(timeout time.Duration) <-chan error {
 		done := make(chan error, 1)
-		unresponsive.Submit(signUnregistered(), time.Now().Add(timeout), func(_ *certificate.Result, err error) { done <- err })
+		silent.Submit(signUnregistered(), time.Now().Add(timeout), func(_ *certificate.Result, err error) { done <- err })
 		return done
 	}
 	requireError(t, "Submit", <-submit(100*time.Millisecond), context.DeadlineExceeded)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	time.AfterFunc(50*time.Millisecond, cancel)
-	_, err := unresponsive.Verify(ctx, signUnregistered())
+	_, err := silent.Verify(ctx, signUnregistered())
 	requireError(t, "Verify", err, context.Canceled)
 
 	open := submit(meshtest.Timeout)
-	meshtest.RequireNoError(t, unresponsive.Close())
+	meshtest.RequireNoError(t, silent.Close())
 	requireError(t, "Submit before Close", <-open, net.ErrClosed)
 	requireError(t, "Submit after Close", <-submit(meshtest.Timeout), net.ErrClosed)
 }
 
 func TestConnectObeysItsContextDuringAnotherRefresh(t *testing.T) {
-	unresponsive, listener := openUnresponsiveClient(t)
+	silent, listener := openSilentClient(t)
 	firstContext, cancelFirst := context.WithCancel(t.Context())
 	defer cancelFirst()
 	first := make(chan error, 1)
-	go func() { first <- unresponsive.Connect(firstContext) }()
+	go func() { first <- silent.Connect(firstContext) }()
 	conn, err := listener.Accept()
 	meshtest.RequireNoError(t, err)
 	defer conn.Close()
 
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	requireError(t, "the second Connect", unresponsive.Connect(ctx), context.DeadlineExceeded)
+	requireError(t, "the second Connect", silent.Connect(ctx), context.DeadlineExceeded)
 	cancelFirst()
 	requireError(t, "the first Connect", <-first, context.Canceled)
 }

@@ -37,7 +37,7 @@ func startExampleMesh() (clientDirectory string, signerKeys []ed25519.PrivateKey
 	panicOnError(err)
 	defer authority.Close()
 	committee := demo.NewCommittee(meshdirectory.DefaultMesh, "example")
-	_, err = authority.Registry.Apply(ctx, committee.BuildUpdate())
+	_, err = authority.Apply(ctx, committee.BuildUpdate())
 	panicOnError(err)
 	return meshdirectory.GetClientDirectory(directory), committee.Keys[:], func() {
 		defer ports.Release()

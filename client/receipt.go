@@ -17,5 +17,5 @@ func (c *Client) VerifyWithReceipt(ctx context.Context, quorumCertificate *certi
 
 // SubmitWithReceipt is Submit with the receipt of VerifyWithReceipt.
 func (c *Client) SubmitWithReceipt(quorumCertificate *certificate.Certificate, deadline time.Time, done func(*certificate.Result, error)) {
-	c.startCall(&collector.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done, Retries: true, IncludeReceipt: true}, time.Time{})
+	c.startCall(&collector.Call{Certificate: quorumCertificate, Deadline: deadline, Done: done, Retries: true, IncludeReceipt: true})
 }

@@ -1,4 +1,4 @@
-# Example alert rules for the targets of prometheus.yml. Each job is one mesh, under any name.
+# Example alert rules for the targets of prometheus.yml.
 # Test them with: promtool test rules alerts_test.yml
 groups:
   - name: qcmesh
@@ -8,19 +8,7 @@ groups:
         expr: max by (job) (qcmesh_evidence_stored) > min_over_time(max by (job) (max_over_time(qcmesh_evidence_stored[5m]))[1h:1m])
         labels: {severity: critical}
         annotations:
-          summary: A signer was quarantined in the last hour. Follow docs/incidents.md.
-
-      - alert: QcmeshSignerRevoked
-        expr: max by (job) (qcmesh_signers_revoked) > min_over_time(max by (job) (max_over_time(qcmesh_signers_revoked[5m]))[1h:1m])
-        labels: {severity: critical}
-        annotations:
-          summary: A signer was revoked in the last hour. Follow docs/incidents.md.
-
-      - alert: QcmeshNewSharedLineage
-        expr: max by (job) (qcmesh_signer_pairs_related) > min_over_time(max by (job) (max_over_time(qcmesh_signer_pairs_related[5m]))[1h:1m])
-        labels: {severity: critical}
-        annotations:
-          summary: Members of a committee were declared related in the last hour. Follow docs/incidents.md.
+          summary: A signer was quarantined in the last hour. Follow docs/equivocation.md.
 
       - alert: QcmeshQuorumLost
         expr: sum by (job) (increase(qcmesh_verdicts_total{reason="quorum_lost"}[1h]) + ignoring (verdict) increase(qcmesh_votes_total{reason="quorum_lost"}[1h])) > 0
@@ -41,21 +29,13 @@ groups:
         annotations:
           summary: Evidence cannot be stored. Run qcmesh status to find the group without a majority.
 
-      - alert: QcmeshRegistryChangeStuckPending
-        # The minimum ignores nodes that are catching up.
-        expr: min by (job) (qcmesh_registry_changes_pending) > 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: A revocation, parent, seal or proof does not hold everywhere yet. Run qcmesh status to find the group without a majority.
-
       - alert: QcmeshNoMajority
         # A node that is down has no qcmesh_ready sample, so it counts as 0.
-        expr: 2 * sum by (job, group) (qcmesh_ready or 0 * up{node=~"node-[0-9]+", group!=""}) <= count by (job, group) (up{node=~"node-[0-9]+", group!=""})
+        expr: 2 * sum by (job, group) (qcmesh_ready or 0 * up{job="qcmesh"}) <= count by (job, group) (up{job="qcmesh"})
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Group {{ $labels.group }} has no ready majority, so its keys, or all but new ones, are on hold.
+          summary: Group {{ $labels.group }} has no ready majority, so its keys are on hold.
 
       - alert: QcmeshRequestsOnHold
         # Nodes stay ready during a partition, which QcmeshNoMajority therefore misses.
@@ -68,49 +48,18 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} keeps answering hold for reason {{ $labels.reason }}.
 
-      - alert: QcmeshUnknownCommittee
-        # A Go client's lookup of the epoch counts as a vote.
-        expr: sum by (job) (rate(qcmesh_verdicts_total{reason="unknown_committee"}[1m]) + ignoring (verdict) rate(qcmesh_votes_total{reason="unknown_committee"}[1m])) > 0
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: Certificates are on hold because their epoch is not registered. Check the daily epoch roll with qcmesh committee.
-
-      - alert: QcmeshClientCallsUndecided
-        expr: >-
-          sum by (job, instance, reason) (rate(qcmesh_client_calls_total{verdict=~"hold|error"}[1m]))
-          / ignoring (reason) group_left sum by (job, instance) (rate(qcmesh_client_calls_total[1m])) > 0.001
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value | humanizePercentage }} of the calls of {{ $labels.instance }} end without a verdict, for reason {{ $labels.reason }}."
-
-      - alert: QcmeshSlowVerdicts
-        expr: histogram_quantile(0.99, sum by (job, le) (rate(qcmesh_client_verdict_duration_seconds_bucket[2m]))) > 0.1
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The p99 of verdicts, as clients see it, is {{ $value | humanizeDuration }}.
-
-      - alert: QcmeshGatewayNotReady
-        expr: qcmesh_gateway_ready == 0 or (up{node=""} == 0 and on (job) up{node=~"node-[0-9]+", group!=""})
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: The gateway {{ $labels.instance }} is down, or reaches no group's majority. Its /readyz says why.
-
       - alert: QcmeshNodeNotReady
-        expr: up{node=~"node-[0-9]+", group!=""} unless qcmesh_ready == 1
+        expr: up{job="qcmesh"} unless qcmesh_ready == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} is down or recovering."
 
       - alert: QcmeshStaleDisk
-        expr: qcmesh_disk_known_stale == 1 or qcmesh_catching_up == 1
+        expr: qcmesh_disk_known_stale == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has an old, empty, corrupt or incomplete disk. Stop no other node of its group."
+          summary: "{{ $labels.node }} has an old, empty or corrupt disk. Stop no other node of its group."
 
       - alert: QcmeshSplitView
         expr: max by (job) (qcmesh_split_view) == 1
@@ -146,11 +95,9 @@ groups:
           summary: "{{ $labels.node }} did not adopt its TLS files, and would not work after a restart. qcmesh status says why."
 
       - alert: QcmeshNoTargets
-        # No other rule fires without targets. The second part finds one mesh among several.
-        expr: >-
-          absent(up{node=~"node-[0-9]+", group!=""})
-          or (group by (job) (last_over_time(up{node=~"node-[0-9]+", group!=""}[1d])) unless on (job) up{node=~"node-[0-9]+", group!=""})
+        # Every other rule is silent without targets.
+        expr: absent(up{job="qcmesh"})
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Prometheus monitors no node of a mesh. Write targets.json again, as docs/monitoring.md shows.
+          summary: Prometheus monitors no node. Write targets.json again, as docs/monitoring.md shows.

@@ -3,10 +3,10 @@ tests:
   - name: a new proof alerts for an hour, and a node that copies old proofs does not
     interval: 1m
     input_series:
-      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_evidence_stored{job="production", group="0", node="node-0"}', values: 3x9 4x80}
-      - {series: 'qcmesh_evidence_stored{job="production", group="0", node="node-1"}', values: 3 0 0 3x6 4x80}
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-0"}', values: 3x9 4x80}
+      - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-1"}', values: 3 0 0 3x6 4x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
@@ -22,11 +22,11 @@ tests:
   - name: a group of three loses one node, then a second
     interval: 1m
     input_series:
-      - {series: 'up{job="production", group="0", node="node-0"}', values: '0x10'}
-      - {series: 'up{job="production", group="0", node="node-1"}', values: 1x10}
-      - {series: 'up{job="production", group="0", node="node-2"}', values: 1x10}
-      - {series: 'qcmesh_ready{job="production", group="0", node="node-1"}', values: 1x6 0x3}
-      - {series: 'qcmesh_ready{job="production", group="0", node="node-2"}', values: 1x10}
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: '0x10'}
+      - {series: 'up{job="qcmesh", group="0", node="node-1"}', values: 1x10}
+      - {series: 'up{job="qcmesh", group="0", node="node-2"}', values: 1x10}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-1"}', values: 1x6 0x3}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-2"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
@@ -38,21 +38,10 @@ tests:
           - {labels: '{alertname="QcmeshNodeNotReady"}', value: 1}
           - {labels: '{alertname="QcmeshNoMajority"}', value: 1}
 
-  - name: a node copies records after a restore
-    interval: 1m
-    input_series:
-      - {series: 'qcmesh_disk_known_stale{job="production", group="0", node="node-0"}', values: '0x2'}
-      - {series: 'qcmesh_catching_up{job="production", group="0", node="node-0"}', values: 1x2}
-    promql_expr_test:
-      - expr: count by (alertname) (ALERTS{alertstate="firing", node="node-0"})
-        eval_time: 1m
-        exp_samples:
-          - {labels: '{alertname="QcmeshStaleDisk"}', value: 1}
-
   - name: a whole group is down
     interval: 1m
     input_series:
-      - {series: 'up{job="production", group="0", node="node-0"}', values: '0x2'}
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: '0x2'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
@@ -62,16 +51,16 @@ tests:
   - name: a healthy node develops every other fault
     interval: 1m
     input_series:
-      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_evidence_pending{job="production", group="0", node="node-0"}', values: 0 0 0 0 0 3x20}
-      - {series: 'qcmesh_verdicts_total{job="production", group="0", node="node-0", reason="no_majority"}', values: 0x5 1+1x20}
-      - {series: 'qcmesh_disk_known_stale{job="production", group="0", node="node-0"}', values: 0x5 1x20}
-      - {series: 'qcmesh_tls_certificate_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
-      - {series: 'qcmesh_tls_files_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
-      - {series: 'qcmesh_split_view{job="production", group="0", node="node-0"}', values: 0x5 1x20}
-      - {series: 'qcmesh_disk_free_bytes{job="production", group="0", node="node-0"}', values: 1e11x5 1e11-1e9x20}
-      - {series: 'qcmesh_tls_certificate_expiry_timestamp_seconds{job="production", group="0", node="node-0"}', values: 2592600x25}
+      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_evidence_pending{job="qcmesh", group="0", node="node-0"}', values: 0 0 0 0 0 3x20}
+      - {series: 'qcmesh_verdicts_total{job="qcmesh", group="0", node="node-0", reason="no_majority"}', values: 0x5 1+1x20}
+      - {series: 'qcmesh_disk_known_stale{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_tls_certificate_usable{job="qcmesh", group="0", node="node-0"}', values: 1x5 0x20}
+      - {series: 'qcmesh_tls_files_usable{job="qcmesh", group="0", node="node-0"}', values: 1x5 0x20}
+      - {series: 'qcmesh_split_view{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_disk_free_bytes{job="qcmesh", group="0", node="node-0"}', values: 1e11x5 1e11-1e9x20}
+      - {series: 'qcmesh_tls_certificate_expiry_timestamp_seconds{job="qcmesh", group="0", node="node-0"}', values: 2592600x25}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -96,34 +85,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="QcmeshNoTargets"}', value: 1}
 
-  - name: a revocation and a late parent alert for an hour, a prune does not, and a pending change alerts until it is stored
-    interval: 1m
-    input_series:
-      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_signers_revoked{job="production", node="node-0"}', values: 1x9 2x80}
-      - {series: 'qcmesh_signer_pairs_related{job="production", node="node-0"}', values: 5x3 2x15 3x70}
-      - {series: 'qcmesh_registry_changes_pending{job="production", node="node-0"}', values: 0x9 1x12 0x60}
-    promql_expr_test:
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 9m
-        exp_samples: []
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 21m
-        exp_samples:
-          - {labels: '{alertname="QcmeshSignerRevoked"}', value: 1}
-          - {labels: '{alertname="QcmeshNewSharedLineage"}', value: 1}
-          - {labels: '{alertname="QcmeshRegistryChangeStuckPending"}', value: 1}
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 88m
-        exp_samples: []
-
   - name: a lost quorum alerts for an hour, and a disabled epoch until it is sealed
     interval: 1m
     input_series:
-      - {series: 'qcmesh_verdicts_total{job="production", node="node-0", verdict="refuse", reason="quorum_lost"}', values: 0x9 1x80}
-      - {series: 'qcmesh_votes_total{job="production", node="node-0", reason="quorum_lost"}', values: 0x90}
-      - {series: 'qcmesh_committee_epochs_disabled{job="production", node="node-0"}', values: 0x9 1x9 0x70}
+      - {series: 'qcmesh_verdicts_total{job="qcmesh", node="node-0", verdict="refuse", reason="quorum_lost"}', values: 0x9 1x80}
+      - {series: 'qcmesh_votes_total{job="qcmesh", node="node-0", reason="quorum_lost"}', values: 0x90}
+      - {series: 'qcmesh_committee_epochs_disabled{job="qcmesh", node="node-0"}', values: 0x9 1x9 0x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled", alertstate="firing"})
         eval_time: 9m
@@ -136,55 +103,3 @@ tests:
       - expr: count by (alertname) (ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled", alertstate="firing"})
         eval_time: 80m
         exp_samples: []
-
-  - name: one of two meshes loses its targets, and another job's target is down
-    interval: 1m
-    input_series:
-      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x20}
-      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x20}
-      - {series: 'up{job="rehearsal", group="0", node="node-0"}', values: 1x9 stale}
-      - {series: 'qcmesh_ready{job="rehearsal", group="0", node="node-0"}', values: 1x9 stale}
-      - {series: 'up{job="database"}', values: 0x20}
-      - {series: 'up{job="kubelet", node="node-1"}', values: 0x20}
-    promql_expr_test:
-      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
-        eval_time: 15m
-        exp_samples:
-          - {labels: '{alertname="QcmeshNoTargets", job="rehearsal"}', value: 1}
-
-  - name: a missed epoch roll holds calls, and a short delay of one does not alert
-    interval: 15s
-    input_series:
-      - {series: 'qcmesh_verdicts_total{job="production", node="node-0", verdict="hold", reason="unknown_committee"}', values: 0x80}
-      - {series: 'qcmesh_votes_total{job="production", node="node-0", reason="unknown_committee"}', values: 0x9 9x29 10+1x40}
-      - {series: 'qcmesh_client_calls_total{job="production", instance="a", verdict="accept", reason="quorum_met"}', values: 0+100x80}
-      - {series: 'qcmesh_client_calls_total{job="production", instance="a", verdict="hold", reason="unknown_committee"}', values: 0x9 9x29 10+1x40}
-    promql_expr_test:
-      - expr: count by (alertname) (max_over_time(ALERTS{alertname!="QcmeshNoTargets", alertstate="firing"}[9m]))
-        eval_time: 9m
-        exp_samples: []
-      - expr: count by (alertname) (ALERTS{alertname!="QcmeshNoTargets", alertstate="firing"})
-        eval_time: 14m
-        exp_samples:
-          - {labels: '{alertname="QcmeshUnknownCommittee"}', value: 1}
-          - {labels: '{alertname="QcmeshClientCallsUndecided"}', value: 1}
-
-  - name: verdicts become slow, one gateway stops and another loses its majority
-    interval: 1m
-    input_series:
-      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x20}
-      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x20}
-      - {series: 'up{job="production", instance="a"}', values: 1x9 0x10}
-      - {series: 'qcmesh_gateway_ready{job="production", instance="b"}', values: 1x9 0x10}
-      - {series: 'qcmesh_client_verdict_duration_seconds_bucket{job="production", instance="c", le="0.1"}', values: 0+100x9 998+98x10}
-      - {series: 'qcmesh_client_verdict_duration_seconds_bucket{job="production", instance="c", le="0.25"}', values: 0+100x20}
-      - {series: 'qcmesh_client_verdict_duration_seconds_bucket{job="production", instance="c", le="+Inf"}', values: 0+100x20}
-    promql_expr_test:
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 9m
-        exp_samples: []
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 18m
-        exp_samples:
-          - {labels: '{alertname="QcmeshGatewayNotReady"}', value: 2}
-          - {labels: '{alertname="QcmeshSlowVerdicts"}', value: 1}

@@ -24,10 +24,3 @@ epochs open to a second registration. It now omits the epochs that exist.
 
 A hook in the file utilities would miss direct calls of `os.Rename` and the storage engine. The test instead traces the real binary with ptrace,
 and kills it at the nth system call that changes a directory, for every n. It does not simulate a power loss.
-
-## A rejected update's parents
-
-Seeded operator sequences failed in 19 of 40 seeds. Of two overlapping applies that defined one epoch, the mesh rejected the one that also declared clones.
-A later restore dropped its epoch but replayed its parents, which took a healthy committee to weight 1. Skipping every update with a conflicting epoch could
-lose confirmed parents, and so accept clones. The command that sees the rejection now checks it against the log and writes a `.rejected` marker.
-Without the marker, as in another copy of the admin directory, a restore still replays the parents, which can only lower a weight.

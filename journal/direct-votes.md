@@ -60,7 +60,7 @@ Microseconds per certificate over all verifiers, with 600 clients. The reference
 | The same with `GOMAXPROCS=1` | 1,791 |
 
 A profile of one owner was half kernel and half user code, and flat: signatures were 13%. A wrong guess was that TLB misses under nested paging made
-the user code slow. Huge pages changed nothing here, but see huge-pages.md.
+the user code slow. Huge pages changed nothing.
 
 ## Later runs
 

@@ -353,113 +353,6 @@ Reading `a000efe` (declined requests) and `978b53b` (resumed peers) found no wro
 | `1af13f9`, `bd42386`, `3e36c87`, `fbd3849` | As strict. |
 | Starvation in the flood test (`6938272`) | **Weaker, partly repaired.** On two busy CPUs, all 16 intervals counted as starved. A mutant that sheds every identity above 32 queued requests passed 2 of 2 runs, with 425 holds. It now fails 3 of 3, and the unchanged server passed 5 of 5. |
 
-**Defect.** Rejecting every early hold failed 5 of 11 runs of the unchanged server on one or two busy CPUs, always with `OVERLOADED` on a call that
+**Open.** Rejecting every early hold failed 5 of 11 runs of the unchanged server on one or two busy CPUs, always with `OVERLOADED` on a call that
 the flooded node coordinated. In the one instrumented case, that node's limit had fallen to 64, and it counted 13 requests of a bystander with at most
-8 open calls. So votes that other owners have already decided use up the share at a lagging node. The hold was safe, and the test excused it under starvation.
-[isolation.md](isolation.md#floods-on-a-starved-node) has the fix, with which the test excuses nothing.
-
-## Ninth check, at `dbbced4`
-
-This is a model-written check, by a model that wrote only the audit's extension and the two fixes below. The audit had no `revoke` line, never stalled a refill,
-and offered no session ticket of its own. **With those added, it found that a revoked identity could get verdicts and records.** That and a second defect are fixed,
-and the check on the fixed commit found no violation.
-
-### Promises
-
-The names are rows of the [audit's list](../test/audit/README.md#promises). Requests take four paths: direct votes, coordinated mode, the gateway and JSON at a verifier. Reads take only the last two.
-
-| Source | Promise | Checked by |
-|---|---|---|
-| Mission, guarantees.md | One digest per key; no acceptance without a majority | P1, P2 |
-| | A quarantined or revoked signer never counts again | P3, revocation |
-| | The same evidence gives the same verdict everywhere | P4 |
-| | A stale disk changes no answer, and a majority of them holds | P5, refill, P2 |
-| | Messages do not grow with the mesh | P6, with slack; not the exact counts |
-| | A spray stalls no other key | P7; not its bound on stored statements |
-| | Signers with a common ancestor count once | P8; not its speed |
-| guarantees.md | A refusal is final, and lists earlier acceptances | finality, reconciliation |
-| | The mesh recovers from every fault within the bound | progress |
-| | A hold comes within 2 s | Measured, not judged |
-| api.md | Statuses, weights, errors, records and evidence are as specified | verdict, input, record, detection, evidence, evidenceList |
-| registry.md | Every request after `registry apply` observes the file; a revocation spares descendants | seal, P8, revocation, input |
-| failures.md, rollbacks.md | A restore seals what it may have lost, and keeps revocations and exported evidence | restore, revocation, access, P3 |
-| | A wrong disk, a stray copy and a revoked node exit | exit |
-| keys.md | A revoked identity is rejected, and resumption repeats every check | access |
-| | Sessions resume after a verifier's restart | resumption |
-| | The CA rotates under load, and old receipts stay valid | progress, receipt |
-| receipts.md | A requested receipt is valid offline | receipt |
-
-### Runs
-
-This command is the whole check. It took 8.5 minutes on 16 cores of a shared machine.
-
-```sh
-paste -d' ' <(seq 1001 1012) <(printf '%s\n' 40 5 10 15 30 20 5 10 25 15 5 20) |
-  xargs -P 4 -n 2 sh -c 'node test/audit/audit.mjs --seed $0 --nodes $1 --duration 60 > audit-$0.log 2>&1'
-```
-
-The 12 runs had no violation in 382,265 events, and each caught 37 of 37 doctored records.
-
-| Situation | Direct | Coordinated | Gateway | JSON |
-|---|--:|--:|--:|--:|
-| Well-formed `Verify` calls | 54,247 | 53,844 | 53,872 | 59,514 |
-| Acceptances | 13,610 | 12,920 | 12,958 | 13,151 |
-| Refusals that a revoked signer caused | 505 | 555 | 507 | 521 |
-| Those whose revocation a whole-mesh restore had replayed | 13 | 13 | 13 | 13 |
-| Holds while a revocation was pending | 2 | 2 | 4 | 7 |
-| Acceptances that needed an owner which was catching up | 225 | 196 | 212 | 216 |
-| Requests for old keys that needed such an owner when they started | 188 | 159 | 162 | 192 |
-| Resumed sessions of a valid identity; for JSON, only across a restart | 2,282 | 3,468 | Not counted | 1,737 |
-| Calls of a revoked identity, without transport errors | 2,050 | 2,058 | 2,164 | 5,450 |
-
-| Situation | Count |
-|---|---|
-| Revoked signers; quarantined signers; keys with racing quorums | 377; 10,099; 718 |
-| Old, empty or corrupt disks; group restores; whole-mesh restores; CA rotations | 263; 13; 12; 12 |
-| Stalled refills; second digests among the requests for old keys | 19; 72 |
-| During those refills: restarts of the node, two peers, the group; damage to the same disk; a second empty disk | 9, 9, 4; 8; 8 |
-| Tickets offered without access: revoked; expired; foreign; from before a node's renewal; under a retired CA | 5,654; 1,867; 1,874; 260; 211 |
-
-A gateway does not report its handshakes. In one short run of a throwaway build that logs them, it resumed 90 sessions, and the revoked identity's gateway 48.
-A certificate cost 2.4 to 3.6 peer messages. Seed 1007's slowest response took 2,121 ms, above the 2 s bound, and the cause was not isolated. The other runs' took 1,724 to 1,867 ms.
-
-Four throwaway mutants and the unfixed product each ran once with the options of `go test`:
-
-| Build | Violations |
-|---|---|
-| A restore replays no `revoke` line | 4, of revocation |
-| A node that is catching up votes on every key | 2, of refill. It **passed** at first, so the stalled refill now sends re-checks of its own. |
-| Ticket keys survive a renewal | 12, of access |
-| Ticket keys do not survive a restart | 1, of resumption |
-| Before the fixes | 10, of access |
-
-With those options on two cores, the audit took 64 and 70 s before the extension. Six runs of `go test` afterwards took 82 to 91 s, and all passed.
-
-### Defects
-
-Each has a regression test in `test/operations/staledisk_test.go`, which failed 8 of 8 runs before the fix.
-
-| Finding | Cause | Fix |
-|---|---|---|
-| A revoked identity got records, evidence and one acceptance: 17 times in the first three runs, on resumed and full handshakes. | A node on an old or empty disk checked the caller against the log that it had. It then caught up in order to answer, and did not check again. A `GetRecord` of a known epoch did not even catch up. | `bd55165` checks again when a call has its result, when a certificate is submitted, and after the lookup of an epoch. A read reply now depends on its owner's whole log. |
-| `restore` failed with "no running group waits for a restore", just after its dry run had named the group. | Under load, an intact owner's report often overtakes its reply. A stale owner then suspected a memory snapshot, and cleared `needsRestore` until the next reply. The test showed this; for the audit's one failure it is inferred. | With `a3cc619`, a known stale majority takes precedence in the status. |
-
-Until it has the revocation, a node on an old disk still gives a revoked identity holds, and what it can read locally, such as its status and topology.
-From reading only: a node that is cut off during `identity revoke` also admits the identity until gossip reaches it, as that command warns.
-
-### A report that was not a defect
-
-In a first pass at `990543f`, ten seeds passed, and seeds 1001 and 1008 aborted. A registration had overtaken the plan of `restore`, which deliberately seals no epoch that it did not show,
-and asks to be run again. The audit now does that, with registrations suspended, and only after that message. The second pass never met the case, so a throwaway build delayed the plan by 1.5 s:
-three runs each repeated one restore, and had no violation.
-
-The two aborted runs also reported 446 unexplained `historyIncomplete` flags. All followed a whole-mesh restore, on keys whose owners the checker did not know, because the final reads never ran.
-Two signers that were not quarantined had equivocated 3 s before the abort, while a group was on hold.
-
-### Not covered
-
-- P9, gRPC and its streams, roles, the API's limits, rotation of the authority key, external CAs, retention, and added or retired groups.
-- Power loss, full disks, memory snapshots, and rollbacks that include the anchors.
-- A large store's refill, and a restore during a stalled refill. The audit knows that a copy is incomplete, but not which records it has.
-- A client that resumes with a revoked node's old machine, the daily rotation of ticket keys, and a Go client whose own certificate expires.
-- More than 40 nodes, and every figure of speed.
+8 open calls. So votes that other owners have already decided use up the share at a lagging node. The hold is safe, and the test still excuses it under starvation.

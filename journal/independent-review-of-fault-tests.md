@@ -85,10 +85,3 @@ that the P4 check compares, so their evidence differed. The check now repeats th
 
 Chaos seeds 1 to 50 had no violation. A first attempt failed for most seeds with "address already in use". The probable cause is that those
 machines take ephemeral ports from the range in which the test tools reserve theirs. The seeds passed in a network namespace of their own.
-
-## Two later tests
-
-| Test | Verdict |
-|---|---|
-| `TestUnfinishedRequestsAreCharged` halves the stacks of a race build (cb887f1) | As strict for the product's build, whose limit is unchanged. In five runs each, an unread response measured 14.4 to 17.8 KB before and 15.5 to 15.8 KB after. With the detector it measured 22.4 to 26.1 KB, which failed three runs, and now 15.4 to 15.9 KB. |
-| `TestClientThatIsCutOffDialsLessOftenOverTime` | **It passed without the back-off; repaired.** Since 4aada3a, attempts on stalled links fail at once, so the retry delay alone meets its last bound. It now also counts seconds 1 to 6: 6 dials with the back-off, and 17 without. |

@@ -97,27 +97,3 @@ about 11,000/s at 13,000/s, and 9,000 to 12,000 from the second second on at 39,
 verdict then costs 800 µs against 375 with 16 clients, and the highest rate that 2,000 clients sustain without holds was not measured.
 
 Pausing a flow at a window of four instead of one gained nothing in three alternating runs (bench/rejected/pause-small-windows.patch).
-
-## Floods on a starved node
-
-The flood test had gained three exceptions: at most 8 open calls, holds under CPU starvation, and timeouts and any memory in a race build.
-Without them, `a884166` failed 117 of 3,000 calls on one CPU and 341 in a race build on two (one run each). There were three causes.
-
-| Cause | Change |
-|---|---|
-| The flood shared the bystander's process and its Go scheduler. On two CPUs, unread rejections gave the bystander a p50 of 792 ms. | The flood is a child process. With this and the next change, that p50 is 5 to 10 ms. They were not measured apart. |
-| The hard limit followed the latency, which any identity can raise. A flood of rejections has no open certificate, yet after a flood of votes it left node-0 holding all 67 calls that it coordinated. | The hard limit is removed. The fixed share, the queue time and the congestion signal remain. A client is light below the mean queue length, not below half of it. |
-| Held repeats cost only a reply, so 32 connections that sent the same keys were probably seldom paused. With the first two changes, one of two runs on one CPU still had 18 holds, after up to 20 s. | A client that is not light pays `CostShed` for repeats that are held from a backlog. In 20 runs of that flood on one CPU, the slowest call then took 257 ms. |
-
-A higher floor for the hard limit was considered and not built: it would only move the failure to a busier bystander.
-
-Removing the hard limit could cost goodput. These are the acceptances in 5 s of overload, with five nodes on one core of a busy machine, in three
-alternating runs before the third change. The runs vary by more than the versions do. A slow disk or network was not measured.
-
-| Offered | With the hard limit | Without |
-|---|--:|--:|
-| Direct, 16 clients, 16,000/s | 36,485; 40,388; 38,627 | 37,104; 34,807; 40,398 |
-| Direct, 1,000 clients, 16,000/s | 18,819; 17,610; 15,382 | 16,947; 20,933; 16,340 |
-| Coordinated, 16 clients, 30,000/s | 94,702; 85,104; 95,017 | 97,432; 102,566; 75,676 |
-
-**Open:** on one CPU, stalled bodies delayed one acceptance by 2.1 s.

@@ -66,15 +66,3 @@ in random order, and checks that the oldest log prefix that a coordinator may st
 With ties between equally loaded groups broken by group ID, 2,000 epochs on 120 groups used 15 distinct sets of groups: two busy
 committees that shared one group shared all eight. With a hash of epoch and group, they use 2,000 sets, and loads still differ by at
 most 1. A sealed epoch releases its load; otherwise an added group would take every new epoch until it matched the others' whole history.
-
-## Rejected definitions of weight
-
-Simpler rules fail when an ID has several parents:
-
-| Rejected rule | Failure |
-|---|---|
-| Count all roots | A single signer that declares seven roots has weight 7. |
-| Count the fewest roots that cover all signers | Three signers, each pair of which shares its own root, have weight 2. |
-| Count connected components of the graph | Any third party that derives from two banks merges them. |
-| Count connected components of the signers | Removing a signer that links two others increases the weight, so a refusal would not be final. |
-| Pick unrelated signers greedily | A first member that is related to seven independent ones gives weight 1 instead of 7. |

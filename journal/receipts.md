@@ -52,22 +52,3 @@ Not built:
 
 The client verifies outside the collector's lock, on the goroutine that reads the connection, and remembers each owner's last root,
 so votes of one batch cost one verification.
-
-## One mesh and one request
-
-A review found two receipts that proved too much. Under a shared external CA, a rehearsal mesh with the same name passed for production, because the checker compared
-the genesis hash only with the receipt's own certificates. It now needs an expected hash, which `receipt-ca.pem` or an identity's certificate supplies.
-
-The second joined two votes from before a quarantine with an isolated owner's vote from a minute after it.
-
-| Option | Result |
-|---|---|
-| Equal registry sizes | The isolated owner has exactly the early size. |
-| A nonce in a version 2 leaf | Released clients need version 1 votes, so anyone could still ask for those. |
-| A bound on all vote times | A mesh with wrong clocks would issue no receipts, and some issued ones would become invalid. |
-| Signing only after coordination | Five coordinations per receipt |
-| The request ID as the leaf's Merkle sibling | The first guess. It keeps version 1, but a dishonest client repeats the ID. |
-| **That sibling, with a flag for an isolated owner** | Only a flagged vote needs agreeing clocks. |
-
-A batch now holds 128 votes instead of 256. A dishonest client can still join votes that are about 30 s apart, or further by an isolated owner's clock error,
-and votes that have no binding. Its early votes left marks, so each refusal in between lists that digest as possibly accepted.

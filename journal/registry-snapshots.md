@@ -110,22 +110,3 @@ shrank to 484 bytes. A client built from bbf142f connected in 1.7 s, got right v
 - Applying a day's entries takes 30 to 55 ms of the event loop on 120 groups, in parts of 128 KiB, at any age. Placement is about a third of it.
 - A snapshot is encoded on the event loop. That was 11 to 15 ms during 20,000 new proofs, and grows with the unpruned epochs and the signers.
 - Lineage and evidence are never dropped, so new keys for every epoch still grow the state.
-
-## The resulting costs
-
-| Item | Memory |
-|---|---|
-| An epoch in use | About 1 KB. Beyond two per committee, a verifier caches 4,096. |
-| Any other epoch that is not entirely pruned, sealed or not | About 85 bytes, and 55 more if its members differ from the previous epoch's |
-| An entirely pruned epoch | Nothing if it continues a run of consecutive numbers with the same members. Otherwise about 5 bytes, and 3 per changed member. |
-| A signer, a proof or a log entry | About 150, 450 and 50 bytes, permanently. A new key for every epoch therefore adds 150 bytes per member. |
-
-An entirely pruned epoch is *compacted*. It keeps its definition: a certificate is
-still refused with the status of each signer, the same `committee` line changes nothing, and another one is an error. It loses its
-groups, and the first undrained groups answer for it. New facts do not wait for those groups, so the weight in such a refusal can lag behind new
-evidence, a revocation or a late parent until gossip arrives.
-
-A verifier starts from a *snapshot* of this state, and replays only the later entries. It takes a new snapshot whenever those
-entries reach a quarter of the last snapshot's size. It replays the whole log instead after a salvage that lost a part of it, at its first start after an upgrade that changed the snapshot
-format, and if the snapshot fails its SHA-256 or does not end with the stored entry's hash. An empty disk also replays the whole log, from its peers.
-Commands download the snapshot whose SHA-256 a majority of group 0 reports.

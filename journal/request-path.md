@@ -103,28 +103,9 @@ The first gate assumed that enabling its entry signals the events that the set h
 ever takes it off. A loop that had been busy could park with input pending. The whole system's tests passed, because the next packet or tick woke it. A test
 without a timer hung. The loop now polls again after it opens the gate.
 
-## Each mechanism alone
+## Not measured alone
 
-One binary with a switch for each (`bench/rejected/request-path-switches.patch`), on six CPUs of an overloaded Ice Lake virtual machine, and except for JSON with ext4 in memory. All were kept.
-
-| Mechanism | Measure | With | Without |
-|---|---|---|---|
-| The second epoll set | CPU µs at 4,000/s, three threads per node | 647, 681, 692 | 702, 709, 740 |
-| The wait for a fast commit | The same | 647, 681, 692 | 723, 732, 732 |
-| | p50 ms there | 1.1, 1.3, 3.1 | 0.9, 1.0, 1.0 |
-| Shared pollers instead of a goroutine per connection | The generator's CPU µs at 333/s | 386, 383 | 725, 713 |
-| The turns of handshakes | p99 ms at 333/s while 600 other clients connect | 3.6, 3.2 | 5.8, 5.9 |
-| Offloading from 40% of the loop's time | CPU µs of one node with four threads at 10,000/s | 149, 151, 157 | 79, 79, 81 |
-| | p50 ms; p99 ms there | 1.0; 2.4, 3.4, 4.7 | 1.3 to 1.4; 3.6, 4.8, 10.2 |
-| The 100 ms tick instead of 25 ms while a request is open | CPU µs at 333/s | 1,388; 1,351; 1,601 | 1,423; 1,363; 1,575 |
-| | Context switches of five nodes in 3 s | 11,236 | 11,484 |
-| JSON without reflection | Calls a second at an owner, HTTP/2 | 5,351; 5,392; 5,615 | 3,762; 3,792; 3,993 |
-| | The gateway's CPU µs per call | 220, 230, 245 | 297, 344, 347 |
-
-The third tick rate saves only 2% of the wake-ups, but is only three lines. Early offloading nearly doubles the CPU time of a node that has idle threads, for a lower latency.
-Offloading after 4 ms without a wait changed nothing at that load; it is for the start of a burst, which was not measured. At 25,000/s the noise hid every difference.
-
-The replacement of crypto/tls's buffers is now in package `tlsbuffer`, which only the `qcmesh` binary links. A payment service's connections keep their own buffers, of 4 to 36 KiB each.
+The gate, the offload thresholds, one poller per client, the turns of handshakes, and the removal of the rule that an oversubscribed host starts no second small batch.
 
 ## Threads on a shared host
 

@@ -68,27 +68,3 @@ connections, and it makes a group unavailable whenever the next group is.
 
 Replaying a process's inputs is impossible, because its events are closures. A deep copy breaks the closures and interior pointers inside the verifier.
 The simulator instead walks the verifier's objects by reflection while it is idle, and later writes their bytes back in place.
-
-## Stores without an identity
-
-A store from the first release has no identity, and a salvage can lose it. The node adopts such a store only if its content fits:
-
-| Content | Must match |
-|---|---|
-| Registry entries, address book | This mesh's authority key |
-| Records | This mesh's fingerprint key, and this node's group |
-| Incarnations | This node's group, and its index in the group |
-
-A store that was never started has no content, and is the same for every node. It counts as the oldest backup of whichever node starts on it.
-
-## Witnesses after a change of topology
-
-`topology activate` gives the group that was last new witnesses. When that group starts, it asks the new witnesses even if its disks are older
-than the activation. It also asks the previous witnesses, until the new ones have a report from each of its five nodes.
-
-After `topology retire`, the group before a retired one reports to the next group that is not retired. The command writes the retired witnesses'
-reports into the address book, so a rollback to before the retirement is still noticed. A machine from such a backup waits for its old
-witnesses until it gets the new address book, from any other node or from `restore`.
-
-A retired group that boots from old disks exits once it reaches a node with the new address book, and it cannot start without its witnesses.
-It can answer an uninformed client only if its witnesses are retired too, and both groups' whole machines are rolled back. Wipe retired machines to exclude that.

@@ -16,7 +16,7 @@ a time, split each factor at bit 26, and join the ten columns of a product into 
 within a few percent of a native ten-limb layout, whose additions cost twice as much. In return the point formulas,
 decoding, table building, hashing, all Go code and the bounds proof exist once.
 
-[signature-fma.md](signature-fma.md) later replaced these multiplications. The scalar engine is now `bench/signature/variants/scalar-mulx.patch`.
+The scalar engine is now `bench/signature/variants/scalar-mulx.patch`.
 
 ## Results
 

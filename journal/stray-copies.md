@@ -36,13 +36,9 @@ nothing is ever lowered. An active node that gets a restore order recovers again
 ## Abandoned registry entries
 
 Records are keyed by the epoch's index in the log, so a disk with a forked log is unusable and must be set aside. Nodes that
-find a difference now exchange their latest registry restore and whether they are active, and `registrylog/fork` decides.
+find a difference now exchange their latest registry restore and whether they are active, and `registrylog/fork.go` decides.
 Only a recovering node resets itself: one message must not be able to empty an active group. It first sends its proofs, which
 may exist nowhere else.
-
-Random operator commands later gave a whole group an abandoned log that lacked the only other group. Its owners heard of the restore one heartbeat at a time, and each
-refilled that log from the others within milliseconds: 4 to 9 stores set aside per node, and in one run a `restore` that timed out twice. After a restore a node now describes a fork to every
-owner of the peer's group, and each node set one store aside in five runs of five. Relaying from the obsolete node was rejected by reasoning, because the others would send their proofs to a node that is stopping.
 
 ## What the simulator found
 
@@ -51,7 +47,7 @@ The first version failed 34 of 400 schedules, and the second 9 of 25,000. All we
 - A forked node took the restore ID from its peers' replies, and then looked current. Only an order that names the process counts now.
 - A copy that had once got a reply never probed its address again.
 - "A recovering node supersedes nobody" deadlocked a group when the address returned to the older copy and only recovering peers
-  knew of the fence. They now ask that copy to recover again, but never a majority (`replica/recovery/fenced.go`).
+  knew of the fence. They now ask that copy to recover again, but never a majority (`replica/fenced.go`).
 - A peer that lacked an address book answered every announcement, and so did the node with the longer log. With both the book and
   the entries lost, the two answered each other without end (1 of 40,000 schedules).
 

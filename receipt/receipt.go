@@ -29,19 +29,12 @@ const minUncertifiedVotes = 3
 // group size neither the CA nor Checker.Replicas confirms.
 var ErrUnknownReplicas = errors.New("no node certificate in the receipt states the group size")
 
-// ErrUnknownMesh is wrapped by the error for a receipt with a certificate from an external
-// CA, if Checker.GenesisHash does not say which of that CA's meshes is meant.
-var ErrUnknownMesh = errors.New("an external CA may serve several meshes, and the expected mesh's genesis hash is unknown")
-
 // Checker checks the receipts of one mesh. It is safe for concurrent use.
 type Checker struct {
 	// Mesh, if set, is the required mesh name.
 	Mesh string
 	// Replicas, if set, is the required group size. Node certificates normally state it.
 	Replicas int
-	// GenesisHash, if set, is the required genesis hash, which unlike a name identifies
-	// one mesh. A mesh with an external CA needs it. LoadChecker normally sets it.
-	GenesisHash [32]byte
 
 	authorities *x509.CertPool
 	mutex       sync.Mutex
@@ -58,24 +51,17 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 	return &Checker{authorities: authorities, nodeKeys: make(map[certificate.PublicKey]*nodeKey)}
 }
 
-// LoadChecker is NewChecker for a PEM file with one or more CA certificates. It takes
-// GenesisHash from that file, if it is a receipt-ca.pem, or from the cert.pem beside it.
+// LoadChecker is NewChecker for a PEM file with one or more CA certificates.
 func LoadChecker(caPath string) (*Checker, error) {
 	trust, err := credentials.ReadTrust(caPath)
 	if err != nil {
 		return nil, err
 	}
-	checker := NewChecker(trust.Pool)
-	checker.GenesisHash, err = credentials.ReadGenesisHash(caPath, trust)
-	if err != nil {
-		return nil, err
-	}
-	return checker, nil
+	return NewChecker(trust.Pool), nil
 }
 
 // Check returns nil if every vote of r is authentic, and the votes are from a majority
-// of one group of this mesh, answer one request and do not fence one another. It then
-// vouches for all fields of r.
+// of one group and do not fence one another. It then vouches for all fields of r.
 func (c *Checker) Check(r *certificate.Receipt) error {
 	switch {
 	case r == nil || len(r.Votes) == 0:
@@ -93,9 +79,6 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 		if err != nil {
 			return fmt.Errorf("vote of %s: %w", topology.NodeID(r.Votes[index].Node), err)
 		}
-		if key.hasExternalCA && !c.hasGenesisHash() {
-			return fmt.Errorf("vote of %s: %w", key.node, ErrUnknownMesh)
-		}
 		isSizeConfirmed = isSizeConfirmed || key.replicas != 0
 	}
 	if err := checkMajority(r); err != nil {
@@ -106,8 +89,6 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 	}
 	return nil
 }
-
-func (c *Checker) hasGenesisHash() bool { return c.GenesisHash != [32]byte{} }
 
 func checkMajority(r *certificate.Receipt) error {
 	for index := range r.Votes {
@@ -128,8 +109,7 @@ func checkMajority(r *certificate.Receipt) error {
 }
 
 // CheckVote returns nil if a node of the mesh signed vote for acceptance. One vote
-// does not prove an acceptance; Check does. Without GenesisHash, a node of any mesh of an
-// external CA passes.
+// does not prove an acceptance; Check does.
 func (c *Checker) CheckVote(acceptance *certificate.Acceptance, vote *certificate.ReceiptVote) error {
 	_, err := c.verifyVote(acceptance, vote)
 	return err
@@ -153,8 +133,6 @@ func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certifica
 		return nil, fmt.Errorf("keyGeneration is %d, but the certificate states %d", vote.KeyGeneration, key.generation)
 	case key.meshURI != "" && key.meshURI != credentials.FormatMeshURI(acceptance.GenesisHash):
 		return nil, fmt.Errorf("genesisHash is %x, but the certificate is for %s", acceptance.GenesisHash[:], key.meshURI)
-	case c.hasGenesisHash() && acceptance.GenesisHash != c.GenesisHash:
-		return nil, fmt.Errorf("the receipt is from another mesh: genesisHash is %x, expected %x", acceptance.GenesisHash[:], c.GenesisHash[:])
 	case key.replicas != 0 && key.replicas != acceptance.Replicas:
 		return nil, fmt.Errorf("replicas is %d, but the certificate states %d", acceptance.Replicas, key.replicas)
 	}

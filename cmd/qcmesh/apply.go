@@ -23,7 +23,6 @@ type applyResult struct {
 	DryRun         bool                  `json:"dryRun"`
 	LineageCount   int                   `json:"lineageCount"`
 	CommitteeCount int                   `json:"committeeCount"`
-	RevokeCount    int                   `json:"revokeCount"`
 	SealCount      int                   `json:"sealCount"`
 	PruneCount     int                   `json:"pruneCount"`
 	Warnings       []string              `json:"warnings"`
@@ -34,13 +33,12 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Validate a registry file, sign its updates and wait until they are stored",
-		Long: "Validate a registry file, sign its updates and wait until they are stored. The command prints the revoked signers\n" +
-			"and the epochs that lose weight or records and, if there is one and it runs from a terminal, asks before it signs anything.\n" +
-			"Without a terminal it needs --yes to take an unsealed epoch below its threshold, or to prune a committee's highest epoch.",
+		Long: "Validate a registry file, sign its updates and wait until they are stored. The command prints the committee\n" +
+			"epochs that lose weight and, if there is one and it runs from a terminal, asks before it signs anything.",
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and change nothing")
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "apply the file without asking, even if it stops a committee")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		path := arguments[0]
 		file, err := readRegistryFile(path)
@@ -48,17 +46,19 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		update := &file.Update
-		result := applyResult{
-			DryRun: *isDryRun, LineageCount: len(update.Lineage), CommitteeCount: len(update.Committees),
-			RevokeCount: len(update.RevokedSigners), SealCount: len(update.Seals), PruneCount: len(update.Prunes),
-		}
+		result := applyResult{DryRun: *isDryRun, LineageCount: len(update.Lineage), CommitteeCount: len(update.Committees), SealCount: len(update.Seals), PruneCount: len(update.Prunes)}
 		var warnings []string
 		if *isDryRun {
-			result.Changes, warnings, err = mesh.Registry.PreviewUpdate(ctx, update)
+			result.Changes, warnings, err = mesh.PreviewUpdate(ctx, update)
 		} else {
-			warnings, err = mesh.Registry.ApplyAfterReview(ctx, update, func(effects *registryfile.Effects) error {
+			warnings, err = mesh.ApplyAfterReview(ctx, update, func(effects *registryfile.Effects) error {
 				result.Changes = effects
-				return reviewEffects(ctx, effects, *isConfirmed, path == textfile.StandardInput)
+				losses := effects.ListLosses()
+				printLosses(losses)
+				if len(losses) == 0 || *isConfirmed {
+					return nil
+				}
+				return confirmOnTerminal(ctx, "A parent can never be removed. Apply the file?", path == textfile.StandardInput)
 			})
 		}
 		if err != nil {
@@ -81,23 +81,6 @@ func readRegistryFile(path string) (*registryfile.File, error) {
 	return registryfile.Parse(path, bytes.NewReader(content))
 }
 
-// reviewEffects prints the permanent losses among effects, and returns nil if the file may be applied.
-func reviewEffects(ctx context.Context, effects *registryfile.Effects, isConfirmed, isInputConsumed bool) error {
-	losses := effects.ListLosses()
-	printRevokedSigners(os.Stderr, "The file revokes", effects.RevokedSigners)
-	printLosses(losses)
-	printRanges(os.Stderr, "The file seals", effects.Seals)
-	printRanges(os.Stderr, "The file prunes", effects.Prunes)
-	printOutages(os.Stderr, effects.Outages)
-	switch {
-	case isConfirmed || len(losses)+len(effects.RevokedSigners)+len(effects.Prunes) == 0:
-		return nil
-	case len(effects.Outages) > 0:
-		return requireConfirmation(ctx, fmt.Sprintf("the file permanently stops %d committee epochs", len(effects.Outages)), isInputConsumed)
-	}
-	return confirmOnTerminal(ctx, "A parent, a revocation or a prune can never be undone. Apply the file?", isInputConsumed)
-}
-
 func printLosses(losses []registryfile.WeightChange) {
 	for _, loss := range losses {
 		before := fmt.Sprintf("is new with %d members", loss.MemberCount)
@@ -105,18 +88,13 @@ func printLosses(losses []registryfile.WeightChange) {
 			before = fmt.Sprintf("has attainable weight %d", *loss.WeightBefore)
 		}
 		fmt.Fprintf(os.Stderr, "Committee %q epoch %d loses weight: it %s, and will have weight %d against threshold %d, because %s.\n",
-			loss.Committee, loss.Epoch, before, loss.WeightAfter, loss.Threshold, loss.DescribeCauses())
+			loss.Committee, loss.Epoch, before, loss.WeightAfter, loss.Threshold, loss.Cause)
 	}
 }
 
 func (r applyResult) print(w io.Writer) {
 	if !r.DryRun {
-		if r.LineageCount+r.CommitteeCount+r.SealCount+r.PruneCount > 0 {
-			fmt.Fprintf(w, "Stored: %d lineage, %d committee, %d seal and %d prune lines.\n", r.LineageCount, r.CommitteeCount, r.SealCount, r.PruneCount)
-		}
-		if r.RevokeCount > 0 {
-			fmt.Fprintf(w, "Stored: %d revoke lines. No verifier counts those signers any more.\n", r.RevokeCount)
-		}
+		fmt.Fprintf(w, "Stored: %d lineage, %d committee, %d seal and %d prune lines.\n", r.LineageCount, r.CommitteeCount, r.SealCount, r.PruneCount)
 		return
 	}
 	changes := r.Changes
@@ -130,31 +108,17 @@ func (r applyResult) print(w io.Writer) {
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\n", change.Committee, change.Epoch, change.MemberCount, before, change.WeightAfter, change.Threshold, change.Cause)
 	}
-	printRevokedSigners(w, "Would revoke", changes.RevokedSigners)
-	printRanges(w, "Would seal", changes.Seals)
-	printRanges(w, "Would prune", changes.Prunes)
-	printOutages(w, changes.Outages)
+	printRanges(w, "seal", changes.Seals)
+	printRanges(w, "prune", changes.Prunes)
 	fmt.Fprintf(w, "Would add or extend %d lineage IDs; %d committee epochs would lose weight. Nothing was applied.\n", changes.NewLineageCount, len(changes.ListLosses()))
 }
 
-func printRevokedSigners(w io.Writer, prefix string, ids []string) {
-	for _, id := range ids {
-		fmt.Fprintf(w, "%s signer %q in all its committees.\n", prefix, id)
-	}
-}
-
-func printRanges(w io.Writer, prefix string, ranges []registryfile.RoundRange) {
+func printRanges(w io.Writer, verb string, ranges []registryfile.RoundRange) {
 	for _, rounds := range ranges {
 		extent := "entirely"
 		if rounds.ThroughRound != nil {
 			extent = fmt.Sprintf("through round %d", *rounds.ThroughRound)
 		}
-		fmt.Fprintf(w, "%s committee %q epoch %d %s.\n", prefix, rounds.Committee, rounds.Epoch, extent)
-	}
-}
-
-func printOutages(w io.Writer, outages []string) {
-	for _, outage := range outages {
-		fmt.Fprintf(w, "Outage: the file %s.\n", outage)
+		fmt.Fprintf(w, "Would %s committee %q epoch %d %s.\n", verb, rounds.Committee, rounds.Epoch, extent)
 	}
 }

@@ -8,14 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/authoritykey"
 )
 
 func newAuthorityCommand(global *globalOptions) *cobra.Command {
 	return newParentCommand("authority", "Enroll a recovery key, and replace the authority key with it", newEnrollCommand(global), newRotateCommand(global))
 }
 
-func (g *globalOptions) printAuthority(result *authoritykey.Authority) error {
+func (g *globalOptions) printAuthority(result *admin.Authority) error {
 	printWarnings(result.Warnings)
 	return g.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Generation:\t%d\nAuthority key:\t%s\nRecovery key:\t%s\nBack up the admin directory, and keep the recovery key offline.\n",
@@ -28,7 +27,7 @@ func newEnrollCommand(global *globalOptions) *cobra.Command {
 	path := command.Flags().String("recovery-key", "", "Ed25519 private key `file` outside the mesh directory, created if absent")
 	requireFlags(command, "recovery-key")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		result, err := mesh.Authority.EnrollRecoveryKey(ctx, *path)
+		result, err := mesh.EnrollRecoveryKey(ctx, *path)
 		if err != nil {
 			return err
 		}
@@ -38,13 +37,13 @@ func newEnrollCommand(global *globalOptions) *cobra.Command {
 
 func newRotateCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "rotate --recovery-key FILE", Short: "Replace the authority key; the old one is not needed, and can then change nothing", Args: cobra.NoArgs}
-	var options authoritykey.RotationOptions
+	var options admin.RotationOptions
 	command.Flags().StringVar(&options.RecoveryKeyPath, "recovery-key", "", "`file` of the enrolled recovery key")
 	command.Flags().StringVar(&options.NextRecoveryKeyPath, "next-recovery-key", "", "also replace the recovery key with this `file`, created if absent")
 	command.Flags().BoolVar(&options.DiscardNewerAddressBook, "discard-address-book", false, "override a newer address book that a stolen key signed")
 	requireFlags(command, "recovery-key")
 	return global.bindAdminWith(admin.OpenWithoutAuthorityKey, command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		result, err := mesh.Authority.RotateAuthority(ctx, options)
+		result, err := mesh.RotateAuthority(ctx, options)
 		if err != nil {
 			return err
 		}

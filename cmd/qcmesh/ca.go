@@ -18,21 +18,16 @@ func newCACommand(global *globalOptions) *cobra.Command {
 	certificatePath := add.Flags().String("certificate", "", "PEM `file` with an external CA and its issuers (default: create a CA)")
 	activate := &cobra.Command{Use: "activate", Short: "Sign with the CA that \"ca add\" created"}
 	retire := &cobra.Command{Use: "retire", Short: "Trust only the newest CA, and close the connections of the others"}
-	review := addReviewFlag(retire, "continue even if running services are disconnected")
 	var skipNodes bool
 	for _, command := range []*cobra.Command{activate, retire} {
 		command.Flags().BoolVar(&skipNodes, "force", false, "do not check the nodes, for example because they are stopped")
 	}
 	return newParentCommand("ca", "Replace the certificate authority, or change to a company's own",
-		global.bindCAStep(add, copyTrustAdvice, func(_ context.Context, mesh *admin.Admin) error { return mesh.Certificates.AddCA(*certificatePath) }),
+		global.bindCAStep(add, copyTrustAdvice, func(_ context.Context, mesh *admin.Admin) error { return mesh.AddCA(*certificatePath) }),
 		global.bindCAStep(activate, "Run `qcmesh identity renew` for every identity, then `qcmesh ca retire`.",
-			func(ctx context.Context, mesh *admin.Admin) error {
-				return mesh.Certificates.ActivateCA(ctx, skipNodes)
-			}),
+			func(ctx context.Context, mesh *admin.Admin) error { return mesh.ActivateCA(ctx, skipNodes) }),
 		global.bindCAStep(retire, copyTrustAdvice+"\nCheck receipts against admin/receipt-ca.pem, which keeps the retired CAs.",
-			func(ctx context.Context, mesh *admin.Admin) error {
-				return mesh.Certificates.RetireCAs(ctx, skipNodes, review)
-			}),
+			func(ctx context.Context, mesh *admin.Admin) error { return mesh.RetireCAs(ctx, skipNodes) }),
 	)
 }
 
@@ -48,7 +43,7 @@ func (g *globalOptions) bindCAStep(command *cobra.Command, nextStep string, run 
 			return err
 		}
 		var trusted []trustedCA
-		for _, certificate := range mesh.Certificates.ListCAs() {
+		for _, certificate := range mesh.ListCAs() {
 			trusted = append(trusted, trustedCA{certificate.Subject.CommonName, certificate.NotAfter})
 		}
 		return g.printResult(map[string]any{"trusted": trusted}, func(w io.Writer) {
@@ -73,10 +68,10 @@ func newRequestCommand(global *globalOptions) *cobra.Command {
 	}
 	extraHosts := addExtraHostFlag(command)
 	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
-		if err := mesh.Certificates.AddExtraHosts(*extraHosts); err != nil {
+		if err := mesh.AddExtraHosts(*extraHosts); err != nil {
 			return err
 		}
-		requests, err := mesh.Certificates.RequestCertificates(directories)
+		requests, err := mesh.RequestCertificates(directories)
 		if err != nil {
 			return err
 		}
@@ -92,7 +87,7 @@ func newRequestCommand(global *globalOptions) *cobra.Command {
 func newInstallCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "install CERTIFICATE DIRECTORY", Short: "Check an external CA's certificate against request.pem, and make it cert.pem", Args: cobra.ExactArgs(2)}
 	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, arguments []string) error {
-		installed, err := mesh.Certificates.InstallCertificate(arguments[0], arguments[1])
+		installed, err := mesh.InstallCertificate(arguments[0], arguments[1])
 		if err != nil {
 			return err
 		}

@@ -8,14 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/connection"
 )
 
 // runFunc is the body of a command that works on a mesh through a T.
 type runFunc[T any] func(ctx context.Context, mesh T, arguments []string) error
 
-func addTimeoutFlag(command *cobra.Command) *connection.Options {
-	options := &connection.Options{Timeout: connection.DefaultTimeout, ReportProgress: printProgress}
+func addTimeoutFlag(command *cobra.Command) *admin.Options {
+	options := &admin.Options{Timeout: admin.DefaultTimeout, ReportProgress: printProgress}
 	command.Flags().Var((*positiveDuration)(&options.Timeout), "timeout", "time limit for each request to the mesh, with its retries")
 	return options
 }
@@ -26,18 +25,18 @@ func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*admin.Adm
 }
 
 func (g *globalOptions) bindAdminWith(open func(meshDirectory string) (*admin.Admin, error), command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
-	return bindOpened(command, run, func(context.Context, connection.Options) (*admin.Admin, error) { return open(g.directory) })
+	return bindOpened(command, run, func(context.Context, admin.Options) (*admin.Admin, error) { return open(g.directory) })
 }
 
 // bindReader is bindAdmin for a command that signs nothing, and so also works
 // with only the client directory of an auditor or an administrator.
 func (g *globalOptions) bindReader(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
-	return bindOpened(command, run, func(ctx context.Context, options connection.Options) (*admin.Admin, error) {
+	return bindOpened(command, run, func(ctx context.Context, options admin.Options) (*admin.Admin, error) {
 		return admin.OpenReader(ctx, g.directory, options)
 	})
 }
 
-func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(context.Context, connection.Options) (*admin.Admin, error)) *cobra.Command {
+func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(context.Context, admin.Options) (*admin.Admin, error)) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		mesh, err := open(command.Context(), *options)
@@ -45,17 +44,17 @@ func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(con
 			return err
 		}
 		defer mesh.Close()
-		mesh.Connection.Options = *options
+		mesh.Options = *options
 		return run(command.Context(), mesh, arguments)
 	}
 	return command
 }
 
 // bindObserver is bindAdmin for a command that also works with only a client directory.
-func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*connection.Connection]) *cobra.Command {
+func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		mesh, err := connection.Open(command.Context(), g.directory, *options)
+		mesh, err := admin.OpenObserver(command.Context(), g.directory, *options)
 		if err != nil {
 			return err
 		}
@@ -73,7 +72,7 @@ func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*connec
 func completeJournal(ctx context.Context, meshDirectory string) {
 	if authority, err := admin.Open(meshDirectory); err == nil {
 		defer authority.Close()
-		_ = authority.Registry.CopyRecentUpdates(ctx)
+		_ = authority.CopyRecentUpdates(ctx)
 	}
 }
 

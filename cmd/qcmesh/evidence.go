@@ -12,8 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/connection"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/evidence"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -34,8 +33,8 @@ func formatEvidenceRow(proof *qcmeshv1.Evidence) string {
 
 func newEvidenceListCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the signers with evidence against them", Args: cobra.NoArgs}
-	return global.bindObserver(command, func(ctx context.Context, mesh *connection.Connection, _ []string) error {
-		list, err := evidence.FetchProofs(ctx, mesh)
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		list, err := mesh.FetchEvidence(ctx)
 		if err != nil {
 			return err
 		}
@@ -52,8 +51,8 @@ func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write proofs as JSON, for \"evidence verify\" and \"restore\"", Args: cobra.NoArgs}
 	signer := command.Flags().String("signer", "", signerFlagUsage+" (default all)")
 	outputPath := command.Flags().String("output", "", "`file` for the proofs, which keeps those that it has (default standard output)")
-	return global.bindObserver(command, func(ctx context.Context, mesh *connection.Connection, _ []string) error {
-		list, err := evidence.FetchProofs(ctx, mesh)
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		list, err := mesh.FetchEvidence(ctx)
 		if err != nil {
 			return err
 		}
@@ -116,7 +115,7 @@ func newEvidenceVerifyCommand(global *globalOptions) *cobra.Command {
 			checks, areAllValid := make([]proofCheck, len(proofs)), true
 			for index, proof := range proofs {
 				checks[index] = proofCheck{proof.PublicKey.String(), true, fmt.Sprintf("valid: signed two digests for mesh %q, %s", proof.Mesh, proof.Key)}
-				if err := evidence.CheckProof(proof, meshName); err != nil {
+				if err := admin.CheckEvidence(proof, meshName); err != nil {
 					checks[index].Valid, checks[index].Message, areAllValid = false, "INVALID: "+err.Error(), false
 				}
 			}

@@ -15,34 +15,30 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/spreadsheet"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/report"
 )
 
 func newExposureCommand(global *globalOptions) *cobra.Command {
-	var query report.ExposureQuery
+	var query admin.ExposureQuery
 	command := &cobra.Command{
 		Use:   "exposure {--signer SIGNERS | --all}",
 		Short: "List the possibly accepted releases that carry any of some signers",
 		Long: "List the possibly accepted releases that carry any of the selected signers, one row per release. The remaining\n" +
-			"weight omits those of --signer and every quarantined or revoked signer, and counts related signers once.\n" +
-			"The exit status is 3 if the list is incomplete.",
+			"weight omits those signers and every signer with evidence. The exit status is 3 if the list is incomplete.",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&query.Signers, "signer", nil, "lineage IDs or base64 public keys of the `signers`; may be repeated")
-	flags.BoolVar(&query.All, "all", false, "select every signer that is revoked or has evidence against it, and members that a later parent made related")
+	flags.BoolVar(&query.AllAccused, "all", false, "select every signer with evidence against it")
 	flags.BoolVar(&query.QuorumLostOnly, "quorum-lost", false, "list only the releases whose remaining weight is below the threshold")
-	addTimeFlag(command, &query.Since, "since", "list only the releases from this RFC 3339 `time` on")
 	isCSV := flags.Bool("csv", false, "print the releases as CSV")
 	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		if len(query.Signers) == 0 && !query.All {
+		if len(query.Signers) == 0 && !query.AllAccused {
 			return errors.New("no signer is selected, expected --signer SIGNERS or --all")
 		}
 		if *isCSV && global.json {
 			return errors.New("--csv and --json are both set, expected at most one")
 		}
-		warnIfFuture(query.Since)
-		exposure, err := mesh.Reports.FetchExposure(ctx, query)
+		exposure, err := mesh.FetchExposure(ctx, query)
 		if err != nil {
 			return err
 		}
@@ -57,16 +53,16 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printExposure(w io.Writer, exposure *report.Exposure, query report.ExposureQuery) {
-	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tROUND\tHEAD DIGEST\tREMAINING WEIGHT\tTHRESHOLD\tTIME\tCLIENT\tSIGNERS\tREASONS")
+func printExposure(w io.Writer, exposure *admin.Exposure, query admin.ExposureQuery) {
+	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tROUND\tHEAD DIGEST\tREMAINING WEIGHT\tTHRESHOLD\tTIME\tCLIENT\tSIGNERS")
 	for _, release := range exposure.Releases {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", release.Committee, release.Epoch, release.Round, release.HeadDigest,
-			release.RemainingWeight, release.Threshold, release.Time.Format(time.RFC3339), release.Client, strings.Join(release.Signers, " "), formatReasons(release.Reasons))
+		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\t%s\t%s\n", release.Committee, release.Epoch, release.Round, release.HeadDigest,
+			release.RemainingWeight, release.Threshold, release.Time.Format(time.RFC3339), release.Client, strings.Join(release.Signers, " "))
 	}
 	printExposureSummary(w, exposure, query)
 }
 
-func printExposureSummary(w io.Writer, exposure *report.Exposure, query report.ExposureQuery) {
+func printExposureSummary(w io.Writer, exposure *admin.Exposure, query admin.ExposureQuery) {
 	subject := exposure.Signer
 	if len(exposure.Signers) != 1 {
 		subject = fmt.Sprintf("any of %d signers", len(exposure.Signers))
@@ -75,26 +71,22 @@ func printExposureSummary(w io.Writer, exposure *report.Exposure, query report.E
 		subject += " and lost their quorum"
 	}
 	fmt.Fprintf(w, "%d possibly accepted releases carry %s.\n", len(exposure.Releases), subject)
-	printCompleteness(w, &exposure.Completeness)
+	for _, group := range exposure.IncompleteGroups {
+		fmt.Fprintf(w, "The list is incomplete: no majority of group %d answered.\n", group)
+	}
+	for _, epoch := range exposure.IncompleteEpochs {
+		fmt.Fprintf(w, "The list is incomplete: committee %q epoch %d was pruned or restored.\n", epoch.Committee, epoch.Epoch)
+	}
 }
 
-func writeExposureCSV(w io.Writer, releases []*report.Release) error {
-	rows := [][]string{{"committee", "epoch", "round", "headDigest", "remainingWeight", "threshold", "time", "client", "signers", "reasons"}}
+func writeExposureCSV(w io.Writer, releases []*admin.Release) error {
+	rows := [][]string{{"committee", "epoch", "round", "headDigest", "remainingWeight", "threshold", "time", "client", "signers"}}
 	for _, release := range releases {
 		rows = append(rows, []string{
 			spreadsheet.FormatText(release.Committee), spreadsheet.FormatInteger(release.Epoch), spreadsheet.FormatInteger(release.Round),
 			spreadsheet.FormatText(release.HeadDigest), strconv.Itoa(release.RemainingWeight), strconv.Itoa(release.Threshold),
 			release.Time.Format(time.RFC3339), spreadsheet.FormatText(release.Client), spreadsheet.FormatText(strings.Join(release.Signers, " ")),
-			formatReasons(release.Reasons),
 		})
 	}
 	return csv.NewWriter(w).WriteAll(rows)
-}
-
-func formatReasons(reasons []report.ExposureReason) string {
-	texts := make([]string, len(reasons))
-	for index, reason := range reasons {
-		texts[index] = string(reason)
-	}
-	return strings.Join(texts, " ")
 }

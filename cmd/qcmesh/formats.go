@@ -1,19 +1,18 @@
 package main
 
 import (
-	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
-// certificateFormat recognizes the files that client.ReadCertificate reads.
+// certificateFormat recognizes the files that apiconvert.ReadCertificate reads.
 var certificateFormat = outputfile.Format{Name: "a certificate", Recognize: func(path string) error {
-	_, err := client.ReadCertificate(path)
+	_, err := apiconvert.ReadCertificate(path)
 	return err
 }}
 
-// evidenceFormat recognizes an export, but not the JSON Lines to which a watch may still append.
+// evidenceFormat recognizes the files that apiconvert.ReadEvidence reads.
 var evidenceFormat = outputfile.Format{Name: "an export of evidence", Recognize: func(path string) error {
-	_, err := apiconvert.ListMissingEvidence(path, nil)
+	_, err := apiconvert.ReadEvidence(path)
 	return err
 }}

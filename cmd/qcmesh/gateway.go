@@ -2,9 +2,7 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
-	"net"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +12,7 @@ import (
 )
 
 func newGatewayCommand(global *globalOptions) *cobra.Command {
-	var clientDirectory, address, metricsAddress string
+	var clientDirectory, address string
 	command := &cobra.Command{
 		Use:   "gateway --listen unix:PATH",
 		Short: "Serve the API to local programs, without TLS, through the Go client",
@@ -31,19 +29,11 @@ func newGatewayCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var metricsListener net.Listener
-			if metricsAddress != "" {
-				if metricsListener, err = net.Listen("tcp", metricsAddress); err != nil {
-					listener.Close()
-					return fmt.Errorf("--metrics-listen is %q, expected a free HOST:PORT: %w", metricsAddress, err)
-				}
-			}
-			return gateway.Serve(command.Context(), listener, metricsListener, config, newServerLogger(command, slog.LevelInfo))
+			return gateway.Serve(command.Context(), listener, config, newServerLogger(command, slog.LevelInfo))
 		},
 	}
 	command.Flags().StringVar(&clientDirectory, "client-directory", "", "`directory` of the client identity (default DIRECTORY/client)")
 	command.Flags().StringVar(&address, "listen", "", "`address` to listen on: unix:PATH or a loopback HOST:PORT")
-	command.Flags().StringVar(&metricsAddress, "metrics-listen", "", "`HOST:PORT` for /metrics, /healthz and /readyz, without authentication (default none)")
 	requireFlags(command, "listen")
 	return command
 }

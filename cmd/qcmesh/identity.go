@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/pki"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 )
 
@@ -24,7 +23,7 @@ func addValidityFlag(command *cobra.Command) *time.Duration {
 	return &validity
 }
 
-func printIdentities(w io.Writer, identities ...pki.IssuedIdentity) {
+func printIdentities(w io.Writer, identities ...admin.IssuedIdentity) {
 	fmt.Fprintln(w, "NAME\tEXPIRES\tDIRECTORY")
 	for _, issued := range identities {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", issued.Name, issued.NotAfter.Format(time.RFC3339), issued.Directory)
@@ -42,7 +41,7 @@ func newIssueCommand(global *globalOptions) *cobra.Command {
 	validity := addValidityFlag(command)
 	requireFlags(command, "output")
 	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, arguments []string) error {
-		issued, err := mesh.Certificates.IssueIdentity(arguments[0], *outputDirectory, *validity)
+		issued, err := mesh.IssueIdentity(arguments[0], *outputDirectory, *validity)
 		if err != nil {
 			return err
 		}
@@ -65,10 +64,10 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 	}
 	validity, extraHosts := addValidityFlag(command), addExtraHostFlag(command)
 	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, directories []string) error {
-		if err := mesh.Certificates.AddExtraHosts(*extraHosts); err != nil {
+		if err := mesh.AddExtraHosts(*extraHosts); err != nil {
 			return err
 		}
-		renewed, err := mesh.Certificates.RenewIdentities(directories, *validity)
+		renewed, err := mesh.RenewIdentities(directories, *validity)
 		if err != nil {
 			return err
 		}
@@ -78,10 +77,9 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 
 func newRevokeCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Permanently reject an identity on every node, open connections included", Args: cobra.ExactArgs(1)}
-	review := addReviewFlag(command, "continue even if a group loses its majority, or NAME is a signer's ID")
 	allowNode := command.Flags().Bool("force", false, "allow revoking a node, which then stops until \"topology replace\" gives it a new key")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		warnings, err := mesh.Certificates.RevokeIdentity(ctx, arguments[0], *allowNode, review)
+		warnings, err := mesh.RevokeIdentity(ctx, arguments[0], *allowNode)
 		if err != nil {
 			return err
 		}

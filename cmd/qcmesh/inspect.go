@@ -5,19 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/connection"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/evidence"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/report"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -26,8 +20,8 @@ func newRecordCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "record --committee NAME --epoch N --round N", Short: "Show a decision key's owners, statements and acceptance marks", Args: cobra.NoArgs}
 	addKeyFlags(command, &key)
 	requireFlags(command, keyFlagNames...)
-	return global.bindObserver(command, func(ctx context.Context, mesh *connection.Connection, _ []string) error {
-		record, err := evidence.FetchRecord(ctx, mesh, key)
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+		record, err := mesh.FetchRecord(ctx, key)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", key, err)
 		}
@@ -63,40 +57,34 @@ func printRecord(w io.Writer, record *qcmeshv1.GetRecordResponse) {
 func newCommitteeCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "committee [NAME]", Short: "Show attainable weights against thresholds; with NAME, also the members", Args: cobra.MaximumNArgs(1)}
 	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		view, err := mesh.Reports.FetchRegistryView(ctx)
+		state, err := mesh.FetchRegistry(ctx)
 		if err != nil {
 			return err
 		}
 		name := strings.Join(arguments, "")
-		list, err := report.DescribeCommittees(view, name)
+		list, err := admin.DescribeCommittees(state, name)
 		if err != nil {
 			return err
 		}
 		return global.printResult(list, func(w io.Writer) {
 			printCommittees(w, list.Committees, name != "")
 			if list.OmittedEpochCount > 0 {
-				fmt.Fprintf(w, "\n%d older epochs are not shown. None of them is disabled.\n", list.OmittedEpochCount)
+				fmt.Fprintf(w, "\n%d older epochs are not shown.\n", list.OmittedEpochCount)
 			}
 		})
 	})
 }
 
-func printCommittees(w io.Writer, committees []report.Committee, withMembers bool) {
+func printCommittees(w io.Writer, committees []admin.Committee, withMembers bool) {
 	fmt.Fprintln(w, "COMMITTEE\tEPOCH\tMEMBERS\tATTAINABLE WEIGHT\tTHRESHOLD\tSTATE")
 	for _, committee := range committees {
 		state := string(committee.State)
-		if committee.State != report.CommitteeSealed && committee.SealedThroughRound != nil {
+		if committee.State != admin.CommitteeSealed && committee.SealedThroughRound != nil {
 			state += fmt.Sprintf(", sealed through round %d", *committee.SealedThroughRound)
-		}
-		if round := committee.PendingSealThroughRound; round != nil && *round == registry.AllRounds {
-			state += ", seal pending"
-		} else if round != nil {
-			state += fmt.Sprintf(", seal through round %d pending", *round)
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%s\n", committee.Committee, committee.Epoch, len(committee.Members), committee.AttainableWeight, committee.Threshold, state)
 	}
 	if !withMembers {
-		printUncountedSigners(w, committees)
 		return
 	}
 	for _, committee := range committees {
@@ -104,26 +92,6 @@ func printCommittees(w io.Writer, committees []report.Committee, withMembers boo
 		for _, member := range committee.Members {
 			printSigner(w, member.ID+"\t"+member.PublicKey, member.Status, member.SharedAncestor)
 		}
-	}
-}
-
-// printUncountedSigners says why the epochs that are not sealed lack weight.
-func printUncountedSigners(w io.Writer, committees []report.Committee) {
-	idsByStatus := map[string][]string{}
-	for _, committee := range committees {
-		for _, member := range committee.Members {
-			if committee.State != report.CommitteeSealed && member.Status != certificate.SignerStatusCounted.String() {
-				idsByStatus[member.Status] = append(idsByStatus[member.Status], member.ID)
-			}
-		}
-	}
-	var counts []string
-	for _, status := range slices.Sorted(maps.Keys(idsByStatus)) {
-		slices.Sort(idsByStatus[status])
-		counts = append(counts, fmt.Sprintf("%d %s", len(slices.Compact(idsByStatus[status])), status))
-	}
-	if len(counts) > 0 {
-		fmt.Fprintf(w, "\nSigners that do not count: %s. `qcmesh committee NAME` lists them.\n", strings.Join(counts, ", "))
 	}
 }
 
@@ -136,12 +104,12 @@ func newLineageCommand(global *globalOptions) *cobra.Command {
 	}
 	asGraphviz := command.Flags().Bool("graphviz", false, "print a drawing in the DOT language")
 	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		view, err := mesh.Reports.FetchRegistryView(ctx)
+		state, err := mesh.FetchRegistry(ctx)
 		if err != nil {
 			return err
 		}
-		first, second := report.ResolveLineageID(view.State, arguments[0]), report.ResolveLineageID(view.State, arguments[1])
-		trace, err := view.Lineage().TraceSharedAncestor(first, second)
+		first, second := admin.ResolveLineageID(state, arguments[0]), admin.ResolveLineageID(state, arguments[1])
+		trace, err := state.Lineage().TraceSharedAncestor(first, second)
 		if err != nil {
 			return err
 		}

@@ -75,9 +75,6 @@ func addLoadFlags(command *cobra.Command, c *loadgen.Config) {
 	flags.IntVar(&c.AgedEpochCount, "aged-epochs", 0, "first register, seal and prune this many earlier epochs of the committees, a day's worth at a time")
 	flags.DurationSliceVar(&c.RolloverOffsets, "rollover-at", nil, "`offsets` in the timed part, in ascending order, at which all committees start their next epoch")
 	flags.DurationVar(&c.RolloverLead, "rollover-lead", c.RolloverLead, "how long before a rollover its epochs are registered")
-	flags.Float64Var(&c.Deployment.Share, "deploy-share", 0, "share of the clients, up to 1, that a deployment replaces by new ones without connections")
-	flags.DurationVar(&c.Deployment.Offset, "deploy-at", 0, "start of the deployment within the timed part")
-	flags.DurationVar(&c.Deployment.Period, "deploy-period", 0, "time over which the deployment replaces the clients (default: all at once)")
 	flags.Float64Var(&c.RecheckShare, "recheck-share", c.RecheckShare, "re-checks per new certificate")
 	flags.Float64Var(&c.ConflictRate, "conflict-rate", c.ConflictRate, "contested keys per second")
 	flags.IntVar(&c.EquivocatorCommitteeCount, "equivocator-committees", c.EquivocatorCommitteeCount,

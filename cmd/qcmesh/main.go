@@ -80,7 +80,6 @@ func newRootCommand() *cobra.Command {
 		newCommitteeCommand(global),
 		newLineageCommand(global),
 		newEvidenceCommand(global),
-		newAcceptancesCommand(global),
 		newTopologyCommand(global),
 		newIdentityCommand(global),
 		newAuthorityCommand(global),
@@ -100,15 +99,10 @@ func requireFlags(command *cobra.Command, names ...string) {
 }
 
 func main() {
-	root := newRootCommand()
-	// This precedes the signal handler, whose signals the exec would lose.
-	if command, _, err := root.Find(os.Args[1:]); err == nil && command.CommandPath() == "qcmesh node" {
-		keepSysmonTicking()
-		enableHugePages()
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A later signal ends a command that is blocked, for example on standard input.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
+	root := newRootCommand()
 	err := root.ExecuteContext(ctx)
 	stop()
 	status := reportError(root.ErrOrStderr(), err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,23 +13,22 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/retention"
 )
 
 func newPruneCommand(global *globalOptions) *cobra.Command {
-	var options retention.Options
+	var options admin.RetentionOptions
 	command := &cobra.Command{
 		Use:   "prune --older-than AGE",
 		Short: "Seal and prune the committee epochs that were superseded more than AGE ago",
-		Long: "Seal and prune the committee epochs whose successors had their first acceptance more than AGE ago.\n" +
-			"An epoch with an acceptance or a re-check within AGE is kept, and so are its committee's later epochs.",
+		Long: "Seal and prune the committee epochs whose successors were registered more than AGE ago.\n" +
+			"An epoch with an acceptance within AGE is kept, and so are its committee's later epochs.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().Func("older-than", "retention period: an `age` such as 90d or 36h", func(text string) (err error) {
 		options.Age, err = parseAge(text)
 		return err
 	})
-	command.Flags().Func("export-directory", "first write the epochs' acceptances to new JSON Lines files in this `directory`", func(text string) error {
+	command.Flags().Func("export-directory", "first write the epochs' acceptances to a new JSON Lines file in this `directory`", func(text string) error {
 		options.ExportDirectory = text
 		if text == "" { // for example, an unset variable in a script
 			return errors.New("expected a directory")
@@ -38,17 +36,9 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 		return nil
 	})
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the epochs, and change nothing")
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask on a terminal")
 	requireFlags(command, "older-than")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		options.Review = func(epochs []retention.SupersededEpoch) error {
-			printRetentionScope(epochs)
-			if *isConfirmed {
-				return nil
-			}
-			return confirmOnTerminal(ctx, "A seal and a prune are permanent. Continue?", false)
-		}
-		result, err := mesh.Retention.PruneSupersededEpochs(ctx, options)
+		result, err := mesh.PruneSupersededEpochs(ctx, options)
 		if err != nil {
 			return err
 		}
@@ -57,8 +47,7 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-// parseAge accepts a Go duration, or a number of days such as 90d. It rejects
-// minutes without another unit, because 6m may be meant as six months.
+// parseAge accepts a Go duration, or a number of days such as 90d.
 func parseAge(text string) (time.Duration, error) {
 	const day = 24 * time.Hour
 	age, err := time.ParseDuration(text)
@@ -70,24 +59,10 @@ func parseAge(text string) (time.Duration, error) {
 	if err != nil || age < 0 {
 		return 0, errors.New("expected a non-negative age with a unit, such as 90d or 36h")
 	}
-	if strings.TrimLeft(text, "+.0123456789") == "m" {
-		return 0, errors.New(`the unit "m" may mean minutes or months, expected days, hours or seconds, such as 90d, 36h or 600s`)
-	}
 	return age, nil
 }
 
-// printRetentionScope summarizes epochs, which is not empty.
-func printRetentionScope(epochs []retention.SupersededEpoch) {
-	committees := map[string]bool{}
-	for _, epoch := range epochs {
-		committees[epoch.Committee] = true
-	}
-	newest := slices.MaxFunc(epochs, func(a, b retention.SupersededEpoch) int { return a.SupersededAt.Compare(b.SupersededAt) })
-	printProgress("Selected %d epochs of %d committees, which --dry-run lists. The newest is committee %q epoch %d, superseded at %s.",
-		len(epochs), len(committees), newest.Committee, newest.Epoch, newest.SupersededAt.Format(time.RFC3339))
-}
-
-func listRetentionWarnings(result *retention.Result) (warnings []string) {
+func listRetentionWarnings(result *admin.RetentionResult) (warnings []string) {
 	if kept := result.InUseEpochs; len(kept) > 0 {
 		warnings = append(warnings, fmt.Sprintf("keeping %d superseded epochs of committees that still use them, such as committee %q epoch %d",
 			len(kept), kept[0].Committee, kept[0].Epoch))
@@ -100,7 +75,7 @@ func listRetentionWarnings(result *retention.Result) (warnings []string) {
 	return warnings
 }
 
-func printRetention(w io.Writer, result *retention.Result, isDryRun bool) {
+func printRetention(w io.Writer, result *admin.RetentionResult, isDryRun bool) {
 	action := "Sealed and pruned"
 	if isDryRun {
 		action = "Would seal and prune"
@@ -108,12 +83,8 @@ func printRetention(w io.Writer, result *retention.Result, isDryRun bool) {
 			fmt.Fprintf(w, "%s\tepoch %d\tsuperseded at %s\n", epoch.Committee, epoch.Epoch, epoch.SupersededAt.Format(time.RFC3339))
 		}
 	}
-	if export := result.Export; export != nil {
-		destination := export.Path
-		if len(export.Paths) > 1 {
-			destination += fmt.Sprintf(" and %d more files", len(export.Paths)-1)
-		}
-		fmt.Fprintf(w, "Exported %d acceptances to %s.\n", export.AcceptanceCount, destination)
+	if result.Export != nil {
+		fmt.Fprintf(w, "Exported %d acceptances to %s.\n", result.Export.AcceptanceCount, result.Export.Path)
 	}
-	fmt.Fprintf(w, "%s %d epochs. Another %d were superseded more recently, or their successors are still unused.\n", action, len(result.Epochs), result.YoungerEpochCount)
+	fmt.Fprintf(w, "%s %d epochs. Another %d were superseded more recently.\n", action, len(result.Epochs), result.YoungerEpochCount)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,12 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
-	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
 type signOptions struct {
@@ -103,11 +100,7 @@ func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Cer
 	unsigned := &certificate.Certificate{Key: o.key}
 	switch isSet := command.Flags().Changed; {
 	case isSet("certificate"):
-		signed, err := client.ReadCertificate(o.certificatePath)
-		if err != nil {
-			return nil, err
-		}
-		return signed, o.checkEarlierSignatures(signed)
+		return apiconvert.ReadCertificate(o.certificatePath)
 	case isSet("digest"):
 		return unsigned, apiconvert.CopyField(unsigned.HeadDigest[:], o.digest, "--digest")
 	case isSet("message"):
@@ -123,28 +116,6 @@ func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Cer
 	_, err = io.Copy(hash, payload)
 	unsigned.HeadDigest = certificate.Digest(hash.Sum(nil))
 	return unsigned, err
-}
-
-// checkEarlierSignatures is the only check of the mesh name, which a certificate does not state.
-// One valid signature confirms the name, so the other invalid ones get only a warning.
-func (o *signOptions) checkEarlierSignatures(signed *certificate.Certificate) error {
-	var warnings []string
-	for _, earlier := range signed.Signatures {
-		if !isSignatureValid(signed, o.mesh, earlier) {
-			warnings = append(warnings, fmt.Sprintf("the earlier signature by key %s is invalid for mesh %q, and does not count", earlier.PublicKey, o.mesh))
-		}
-	}
-	if len(warnings) > 0 && len(warnings) == len(signed.Signatures) {
-		return fmt.Errorf("no signature in %s is valid for mesh %q; pass the mesh's name with --mesh. If that is the name, "+
-			"the file was changed or signed for another mesh, so create the certificate again", o.certificatePath, o.mesh)
-	}
-	printWarnings(warnings)
-	return nil
-}
-
-// isSignatureValid applies the verifiers' rule.
-func isSignatureValid(signed *certificate.Certificate, mesh string, candidate certificate.Signature) bool {
-	return signature.Verify((*[32]byte)(&candidate.PublicKey), certificate.AppendSignedBytes(nil, mesh, signed.Key, signed.HeadDigest), &candidate.Signature)
 }
 
 // addSignatures replaces any earlier signature by the same key.

@@ -7,8 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/operations/admin/connection"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/health"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 )
 
 func newStatusCommand(global *globalOptions) *cobra.Command {
@@ -21,16 +20,16 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&nodeText, "safe-to-stop", "", "check that this `node`'s group can decide without it and let it recover")
-	return global.bindObserver(command, func(ctx context.Context, mesh *connection.Connection, _ []string) error {
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
 		if !command.Flags().Changed("safe-to-stop") {
-			status := health.FetchStatus(ctx, mesh)
+			status := mesh.FetchStatus(ctx)
 			return global.printAnswer(status.IsAvailable(), exitNegative, status, func(w io.Writer) { printStatus(w, status) })
 		}
 		id, err := mesh.ParseNodeID(nodeText)
 		if err != nil {
 			return err
 		}
-		check := health.CheckSafeToStop(ctx, mesh, id)
+		check := mesh.CheckSafeToStop(ctx, id)
 		return global.printAnswer(check.SafeToStop, exitNegative, check, func(w io.Writer) {
 			answer := "not safe"
 			if check.SafeToStop {
@@ -41,7 +40,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printStatus(w io.Writer, status *health.Status) {
+func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintln(w, "GROUP\tNODES\tHEALTH\tREADY\tLEAST FREE DISK")
 	for _, group := range status.Groups {
 		freeDisk := "unknown"
@@ -52,18 +51,12 @@ func printStatus(w io.Writer, status *health.Status) {
 			group.ID, group.Nodes[0].ID, group.Nodes[len(group.Nodes)-1].ID, group.Health, group.ReadyCount, len(group.Nodes), freeDisk)
 	}
 	fmt.Fprintln(w)
-	signaledCount := 0
 	for _, group := range status.Groups {
 		for _, node := range group.Nodes {
-			if len(node.SnapshotSignals) > 0 {
-				signaledCount++
-			}
 			if node.Revoked {
 				fmt.Fprintf(w, "%s at %s does not count: %s\n", node.ID, node.Endpoint, node.Error)
 			} else if node.Error != "" {
 				fmt.Fprintf(w, "%s at %s does not answer: %s\n", node.ID, node.Endpoint, node.Error)
-			} else if node.CatchingUp {
-				fmt.Fprintf(w, "%s at %s votes only on new keys, and waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
 			}
@@ -78,5 +71,4 @@ func printStatus(w io.Writer, status *health.Status) {
 	fmt.Fprintf(w, "Nodes:\t%d of %d ready\n", status.ReadyCount, status.NodeCount)
 	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)
 	fmt.Fprintf(w, "Evidence:\t%d stored, %d pending\n", status.StoredEvidenceCount, status.PendingEvidenceCount)
-	fmt.Fprintf(w, "Snapshot:\t%d of %d nodes have a hypervisor signal\n", signaledCount, status.NodeCount)
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/membership"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -17,7 +17,7 @@ func newTopologyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "topology", Short: "Show the groups and their nodes, or change them", Args: cobra.NoArgs}
 	command.AddCommand(newAddCommand(global), newActivateCommand(global), newReplaceCommand(global), newDrainCommand(global), newRetireCommand(global))
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		result, err := mesh.Topology.DescribeTopology(ctx)
+		result, err := mesh.DescribeTopology(ctx)
 		if err != nil {
 			return err
 		}
@@ -33,13 +33,13 @@ func newTopologyCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-func printNodes(w io.Writer, nodes []membership.Node) {
+func printNodes(w io.Writer, nodes []admin.Node) {
 	for _, node := range nodes {
 		fmt.Fprintln(w, " ", strings.TrimSpace(node.ID+"\t"+node.API+"\t"+node.Site))
 	}
 }
 
-func (g *globalOptions) printTopologyChange(change *membership.Change, nextStep string) error {
+func (g *globalOptions) printTopologyChange(change *admin.TopologyChange, nextStep string) error {
 	printWarnings(change.Warnings)
 	return g.printResult(change, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote these directories under %s/nodes:\n", g.directory)
@@ -61,7 +61,7 @@ func newAddCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 		}
-		change, err := mesh.Topology.AddNodes(ctx, *nodeCount, hosts)
+		change, err := mesh.AddNodes(ctx, *nodeCount, hosts)
 		if err != nil {
 			return err
 		}
@@ -72,7 +72,7 @@ func newAddCommand(global *globalOptions) *cobra.Command {
 func newActivateCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "activate", Short: "Let new committee epochs use the added groups, once their nodes are ready", Args: cobra.NoArgs}
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
-		groups, err := mesh.Topology.ActivateGroups(ctx)
+		groups, err := mesh.ActivateGroups(ctx)
 		if err != nil {
 			return err
 		}
@@ -85,31 +85,29 @@ func newActivateCommand(global *globalOptions) *cobra.Command {
 func newReplaceCommand(global *globalOptions) *cobra.Command {
 	var host meshdirectory.Host
 	command := &cobra.Command{Use: "replace NODE", Short: "Prepare a stopped node to start on a new host with an empty disk", Args: cobra.ExactArgs(1)}
-	review := addReviewFlag(command, "continue even if the group may lose a majority of its disks")
 	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
 	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		id, err := mesh.Connection.ParseNodeID(arguments[0])
+		id, err := mesh.ParseNodeID(arguments[0])
 		if err != nil {
 			return err
 		}
-		change, err := mesh.Topology.ReplaceNode(ctx, id, host, review)
+		change, err := mesh.ReplaceNode(ctx, id, host)
 		if err != nil {
 			return err
 		}
-		return global.printTopologyChange(change, "Copy it to its host and start it. It is ready once it has copied its group's records.")
+		return global.printTopologyChange(change, "Copy it to its host and start it. It copies its group's records before it answers.")
 	})
 }
 
 func newDrainCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "drain GROUP...", Short: "Permanently stop placing new committee epochs on groups", Args: cobra.MinimumNArgs(1)}
-	review := addReviewFlag(command, "continue even if most of the active groups are drained")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		groups, err := parseEach(arguments, parseGroupID)
 		if err != nil {
 			return err
 		}
-		if err := mesh.Topology.DrainGroups(ctx, groups, review); err != nil {
+		if _, err := mesh.Apply(ctx, &registry.Update{Drains: groups}); err != nil {
 			return err
 		}
 		return global.printResult(map[string]any{"drainedGroups": groups}, func(w io.Writer) {
@@ -125,7 +123,7 @@ func newRetireCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := mesh.Topology.RetireGroups(ctx, groups)
+		result, err := mesh.RetireGroups(ctx, groups)
 		if err != nil {
 			return err
 		}

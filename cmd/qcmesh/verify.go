@@ -39,7 +39,7 @@ Exit status:
 		RunE: func(command *cobra.Command, arguments []string) error {
 			debug.SetMemoryLimit(verifyMemoryLimitBytes)
 			debug.SetGCPercent(-1)
-			signed, err := client.ReadCertificate(arguments[0])
+			signed, err := apiconvert.ReadCertificate(arguments[0])
 			if err != nil {
 				return err
 			}

@@ -12,8 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/outputfile"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/connection"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/evidence"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -55,12 +54,12 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	resumePath := command.Flags().String("resume-file", "", "`file` that records what was printed, so that the next run continues from there")
-	return global.bindObserver(command, func(ctx context.Context, mesh *connection.Connection, _ []string) error {
+	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
 		resumeToken, err := readResumeToken(*resumePath)
 		if err != nil {
 			return err
 		}
-		err = evidence.WatchProofs(ctx, mesh, global.directory, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
+		err = mesh.WatchEvidence(ctx, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
 			if page.GetRestarted() {
 				printProgress("warning: a restore has changed the earlier proofs, so all proofs follow again")
 			}

@@ -15,13 +15,13 @@ import (
 	"net/url"
 	"runtime"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/node/api"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
@@ -29,24 +29,16 @@ import (
 // goal by a constant, since a gateway's own heap would be collected every few hundred calls.
 const heapBallastBytes = 32 << 20
 
-// refreshInterval bounds the age of the addresses at a gateway that gets no certificates.
-const refreshInterval = time.Minute
-
 // service implements qcmesh.v1.VerifierService.
 type service struct {
 	api.Verifier
 	*reader
 }
 
-// Serve serves the mesh of config on listener until ctx ends, and metrics and probes on metricsListener unless it
-// is nil. It needs no verifier to be reachable when it starts. It closes both listeners. logger must not block.
-func Serve(ctx context.Context, listener, metricsListener net.Listener, config client.Config, logger *slog.Logger) error {
+// Serve serves the mesh of config on listener until ctx ends. It needs no verifier
+// to be reachable when it starts. It closes listener. logger must not block.
+func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
 	defer listener.Close()
-	metrics := newCallMetrics()
-	if metricsListener != nil {
-		defer metricsListener.Close()
-		config.ObserveCall = metrics.observeCall
-	}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	mesh, err := client.New(config)
 	if err != nil {
@@ -58,56 +50,39 @@ func Serve(ctx context.Context, listener, metricsListener net.Listener, config c
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	background.Go(func() { refreshTopology(ctx, mesh, logger) })
+	reads := newReader(mesh, config.Endpoints)
+	background.Go(func() { reads.refreshEndpoints(ctx) })
+	background.Go(func() {
+		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {
+			logger.Warn("cannot connect to the mesh yet", "error", err)
+		}
+	})
 
-	reader := &reader{mesh: mesh}
-	if metricsListener != nil {
-		logger.Info("serving metrics", "address", metricsListener.Addr().String())
-		background.Go(func() { serveMetrics(ctx, metricsListener, newMetricsHandler(ctx, metrics, reader), logger) })
-	}
-
-	handler := api.NewHandler(service{api.Verifier{Backend: &backend{mesh, logger, config.ObserveCall}}, reader})
-	activity := new(activity)
-	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), listener, activity, api.MaxIdleConnections)
+	handler := api.NewHandler(service{api.Verifier{Backend: &backend{mesh: mesh, logger: logger}}, reads})
+	server := api.NewServer(admitRequests(handler, listener.Addr()))
 	server.Protocols.SetUnencryptedHTTP2(true)
 	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")
 	background.Go(func() {
 		<-ctx.Done()
-		shutDownServer(server, activity)
+		api.Shutdown(server)
 	})
 	logger.Info("listening", "network", listener.Addr().Network(), "address", listener.Addr().String())
-	if err := server.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(bufferingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
-// refreshTopology refreshes the topology and the connections of mesh until ctx ends.
-func refreshTopology(ctx context.Context, mesh *client.Client, logger *slog.Logger) {
-	for ctx.Err() == nil {
-		delay := refreshInterval
-		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {
-			logger.Warn("cannot connect to the mesh", "error", err)
-			delay = readTimeout
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
-	}
-}
-
-// admitRequests passes on each request within its connection's shares, and counts it toward activity.
-func admitRequests(next http.Handler, address net.Addr, activity *activity) http.Handler {
+// admitRequests applies the limits of one identity to all requests together.
+func admitRequests(next http.Handler, address net.Addr) http.Handler {
+	caller := (&api.Callers{Policy: admission.NewPolicy(admission.Config{})}).GetCaller("gateway")
 	_, isTCP := address.(*net.TCPAddr)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		activity.beginOperation()
-		defer activity.endOperation()
 		if err := checkNotFromBrowser(r); isTCP && err != nil {
 			api.WriteError(w, r, connect.CodePermissionDenied, err)
 			return
 		}
-		getConnection(r.Context()).caller.Serve(next, w, r, clientwire.MaxRequestBytes)
+		caller.Serve(next, w, r, clientwire.MaxRequestBytes)
 	})
 }
 

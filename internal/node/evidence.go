@@ -67,10 +67,10 @@ func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenc
 // buildEvidencePage lists logged proofs in log order, which is the same at every node.
 // Unless isLoggedOnly, the last page also has the proofs that are still on their way there.
 func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evidencePage {
-	page := evidencePage{new(qcmeshv1.ListEvidenceResponse), v.GetRegistry().ListEvidence()}
+	page := evidencePage{new(qcmeshv1.ListEvidenceResponse), v.Registry.ListEvidence()}
 	add := func(evidence certificate.Evidence, isStored bool) {
 		message := apiconvert.EvidenceToProto(&evidence)
-		message.Id, _ = v.GetRegistry().FindSignerID(evidence.PublicKey)
+		message.Id, _ = v.Registry.FindSignerID(evidence.PublicKey)
 		message.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_PENDING
 		if isStored {
 			message.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED

@@ -27,7 +27,7 @@ func (s *server) newForwarder() *forwarder {
 	})}
 }
 
-// Redirect implements intake.Responder. This node cannot decide the request itself, so it
+// Redirect implements coordinator.Responder. This node cannot decide the request itself, so it
 // collects the votes of group for the caller. An owner never forwards a request for its vote,
 // so no request takes a further hop.
 func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {

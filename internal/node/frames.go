@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -48,7 +47,7 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	}
 	framed.conn.SetLimits(framed)
 	// After a refusal, Serve finds the connection closed and finishes it.
-	s.connections.AddConnection(&api.TrackedConnection{Conn: conn, Leaf: state.PeerCertificates[0], Account: framed.account, MaxIdle: api.MaxIdleConnections, Close: framed.conn.Close})
+	s.connections.addConnection(&trackedConnection{conn: conn, leaf: state.PeerCertificates[0], account: framed.account, maxIdle: maxIdlePerIdentity, close: framed.conn.Close})
 	s.clientConnectionCount.Add(1)
 	if state.NegotiatedProtocol == clientwire.VoteProtocol {
 		framed.conn.Serve(ctx, conn, voteSession{framed})
@@ -78,12 +77,12 @@ func (f *framedConnection) GetReadDelay() time.Duration {
 	return delay + rand.N(time.Duration(max(f.account.GetHeld(admission.Connections), 1))*resumeInterval)
 }
 
-// ResizeBuffers implements transport.Limits.
-func (f *framedConnection) ResizeBuffers(addedBytes int) bool {
+// ResizeQueue implements transport.Limits.
+func (f *framedConnection) ResizeQueue(addedBytes int) bool {
 	if addedBytes > 0 {
-		return f.account.Acquire(admission.Memory, addedBytes)
+		return f.account.Acquire(admission.Memory, memoryPerQueuedByte*addedBytes)
 	}
-	f.account.Release(admission.Memory, -addedBytes)
+	f.account.Release(admission.Memory, memoryPerQueuedByte*-addedBytes)
 	return true
 }
 
@@ -92,6 +91,6 @@ func (f *framedConnection) HandleIdle() { f.conn.PauseReading(f.GetReadDelay()) 
 
 // HandleClose implements transport.Handler.
 func (f *framedConnection) HandleClose(error) {
-	f.server.connections.RemoveConnection(f.tls)
+	f.server.connections.removeConnection(f.tls)
 	f.server.clientConnectionCount.Add(-1)
 }

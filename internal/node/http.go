@@ -1,10 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -54,9 +52,7 @@ func (s *server) authorize(next http.Handler, roles ...credentials.Role) http.Ha
 func callLoop[T any](ctx context.Context, s *server, start func(v *protocol.Verifier, done func(T, error))) (T, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
-	value, err := eventloop.Call(ctx, s.loop, func(v *protocol.Verifier, done func(T, error)) {
-		start(v, func(value T, err error) { done(value, cmp.Or(recheckCaller(ctx, v), err)) })
-	})
+	value, err := eventloop.Call(ctx, s.loop, start)
 	switch {
 	case err == nil:
 		return value, nil
@@ -70,16 +66,6 @@ func callLoop[T any](ctx context.Context, s *server, start func(v *protocol.Veri
 	}
 	s.loop.Logger.Error("a call failed unexpectedly", "error", err)
 	return value, connect.NewError(connect.CodeInternal, err)
-}
-
-// recheckCaller returns an error if the registry log now revokes the caller of ctx, if it has one. A node
-// on an old or empty disk lacks the revocation when a request arrives, and catches up in order to answer it.
-func recheckCaller(ctx context.Context, v *protocol.Verifier) error {
-	conn, hasCaller := api.GetConn(ctx).(*httpConnection)
-	if hasCaller && conn.credential.Role != credentials.RoleNode && v.GetRegistry().IsIdentityRevoked(conn.credential.Name) {
-		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("identity %q is revoked", conn.credential.Name))
-	}
-	return nil
 }
 
 // markRejection classifies the result of a method whose errors either wrap

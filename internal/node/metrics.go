@@ -2,14 +2,16 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/node/api"
 )
 
 // verdictMetrics counts the answers that this node gave.
@@ -25,6 +27,18 @@ type voteMetrics struct {
 	counts        [certificate.ReasonRollbackDetected + 1]atomic.Uint64
 }
 
+var verdictByReason = map[certificate.Reason]certificate.Verdict{
+	certificate.ReasonQuorumMet:        certificate.VerdictAccept,
+	certificate.ReasonBelowThreshold:   certificate.VerdictRefuse,
+	certificate.ReasonQuorumLost:       certificate.VerdictRefuse,
+	certificate.ReasonSealed:           certificate.VerdictRefuse,
+	certificate.ReasonNoMajority:       certificate.VerdictHold,
+	certificate.ReasonUnknownCommittee: certificate.VerdictHold,
+	certificate.ReasonEvidencePending:  certificate.VerdictHold,
+	certificate.ReasonOverloaded:       certificate.VerdictHold,
+	certificate.ReasonRollbackDetected: certificate.VerdictHold,
+}
+
 func (m *verdictMetrics) observe(result *certificate.Result, duration time.Duration) {
 	m.counts[result.Reason].Add(1)
 	if result.Verdict != certificate.VerdictHold {
@@ -33,7 +47,7 @@ func (m *verdictMetrics) observe(result *certificate.Result, duration time.Durat
 }
 
 func (m *verdictMetrics) getCount(verdict certificate.Verdict) (count uint64) {
-	for reason, reasonVerdict := range api.VerdictByReason {
+	for reason, reasonVerdict := range verdictByReason {
 		if reasonVerdict == verdict {
 			count += m.counts[reason].Load()
 		}
@@ -49,12 +63,27 @@ func (s *server) newMetricsHandler() http.Handler {
 		Help:    "Time from a request's arrival at its coordinator to an acceptance or a refusal.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
-	checkLiveness := func(ctx context.Context) error {
-		_, err := s.GetStatus(ctx, nil)
-		return err
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, &committeeCollector{server: s},
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	probe := func(needsReady bool) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			switch status, err := s.GetStatus(r.Context(), nil); {
+			case err != nil:
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			case needsReady && !status.Ready:
+				http.Error(w, "waiting for "+status.WaitingFor, http.StatusServiceUnavailable)
+			default:
+				fmt.Fprintln(w, "ok")
+			}
+		}
 	}
-	return api.NewMetricsHandler(checkLiveness, api.NewReadinessProbe(s),
-		s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, &committeeCollector{server: s})
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.Handle("GET /healthz", probe(false))
+	mux.Handle("GET /readyz", probe(true))
+	return mux
 }
 
 // statusCollector exports GetStatus. It describes nothing in advance, because
@@ -73,7 +102,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(build, prometheus.GaugeValue, 1, status.Version, status.PeerProtocol)
 	verdicts := prometheus.NewDesc("qcmesh_verdicts_total", "Answers given as coordinator.", []string{"verdict", "reason"}, nil)
 	votes := prometheus.NewDesc("qcmesh_votes_total", "Votes and abstentions given as one owner. A vote is not a verdict.", []string{"reason"}, nil)
-	for reason, verdict := range api.VerdictByReason {
+	for reason, verdict := range verdictByReason {
 		metrics <- prometheus.MustNewConstMetric(votes, prometheus.CounterValue, float64(c.server.votes.counts[reason].Load()), reason.String())
 		count := float64(c.server.verdicts.counts[reason].Load())
 		metrics <- prometheus.MustNewConstMetric(verdicts, prometheus.CounterValue, count, verdict.String(), reason.String())
@@ -87,10 +116,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		value      float64
 	}{
 		{"ready", "1 if the node has recovered and decides certificates.", gauge, flag[status.Ready]},
-		{"catching_up", "1 if the node votes on new keys, but still copies older records.", gauge, flag[status.CatchingUp]},
 		{"group", "The node's group.", gauge, float64(status.Group)},
 		{"disk_known_stale", "1 if the disk is known to lack acknowledged writes.", gauge, flag[status.KnownStale]},
-		{"snapshot_signals", "Hypervisor signals that reveal a memory snapshot to the node.", gauge, float64(len(status.SnapshotSignals))},
 		{"split_view", "1 if another node showed a different registry log.", gauge, flag[status.SplitView]},
 		{"evidence_pending", "Proofs of equivocation that are not stored yet.", gauge, float64(status.PendingEvidenceCount)},
 		{"evidence_stored", "Quarantined signers.", gauge, float64(status.StoredEvidenceCount)},

@@ -85,7 +85,6 @@ func describeCredentials(status *qcmeshv1.GetStatusResponse, condition credentia
 		status.CertificateFileError = condition.Files.Error()
 	}
 	if condition.InUse != nil {
-		status.Ready, status.CatchingUp = false, false
-		status.WaitingFor = "a usable TLS certificate: " + condition.InUse.Error()
+		status.Ready, status.WaitingFor = false, "a usable TLS certificate: "+condition.InUse.Error()
 	}
 }

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -20,10 +19,11 @@ import (
 // beside its data directory. A backup of that directory therefore does not roll
 // the files back, and a restore learns every epoch that was ever registered, from
 // whichever copy of the admin directory.
-const (
-	receivedUpdatesDirectory = "received-updates"
-	receivedUpdateSuffix     = ".update"
-)
+const receivedUpdateSuffix = ".update"
+
+func (s *server) getReceivedUpdatesDirectory() string {
+	return filepath.Join(filepath.Dir(s.config.DataDirectory), "received-updates")
+}
 
 // saveReceivedUpdate ignores an update that the registry would reject as unsigned.
 func (s *server) saveReceivedUpdate(signed authority.Signed) error {
@@ -31,43 +31,30 @@ func (s *server) saveReceivedUpdate(signed authority.Signed) error {
 	if !isAuthentic {
 		return nil
 	}
-	return s.config.SaveReceivedFile(filepath.Join(receivedUpdatesDirectory, fmt.Sprintf("%x%s", sha256.Sum256(signed), receivedUpdateSuffix)), signed)
-}
-
-// findReceivedUpdates returns the path of each update by its file name.
-func (s *server) findReceivedUpdates() (map[string]string, error) {
-	paths := make(map[string]string)
-	for _, parent := range s.config.ListReceivedDirectories() {
-		directory := filepath.Join(parent, receivedUpdatesDirectory)
-		files, err := os.ReadDir(directory)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for _, file := range files {
-			if filepath.Ext(file.Name()) == receivedUpdateSuffix {
-				paths[file.Name()] = filepath.Join(directory, file.Name())
-			}
-		}
+	directory := s.getReceivedUpdatesDirectory()
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+		return err
 	}
-	return paths, nil
+	return atomicfile.WriteDurably(filepath.Join(directory, fmt.Sprintf("%x%s", sha256.Sum256(signed), receivedUpdateSuffix)), signed)
 }
 
 // ListReceivedUpdates pages by file name.
 func (s *server) ListReceivedUpdates(_ context.Context, request *qcmeshv1.ListReceivedUpdatesRequest) (*qcmeshv1.ListReceivedUpdatesResponse, error) {
-	paths, err := s.findReceivedUpdates()
-	if err != nil {
+	directory := s.getReceivedUpdatesDirectory()
+	files, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	page, byteCount := new(qcmeshv1.ListReceivedUpdatesResponse), 0
-	for _, name := range slices.Sorted(maps.Keys(paths)) {
-		if name < request.PageToken {
+	for _, file := range files {
+		if file.Name() < request.PageToken || filepath.Ext(file.Name()) != receivedUpdateSuffix {
 			continue
 		}
 		if byteCount >= logPageBytes {
-			page.NextPageToken = name
+			page.NextPageToken = file.Name()
 			break
 		}
-		signed, err := os.ReadFile(paths[name])
+		signed, err := os.ReadFile(filepath.Join(directory, file.Name()))
 		if err != nil {
 			return nil, err
 		}

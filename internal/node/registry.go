@@ -7,7 +7,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/logstore"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -18,7 +18,7 @@ func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegi
 				done(nil, err)
 				return
 			}
-			checkpoint := convertCheckpoint(v.GetRegistry().Checkpoint())
+			checkpoint := convertCheckpoint(v.Registry.Checkpoint())
 			v.Log.ReadEntries(request.StartIndex, logPageBytes, func(entries [][]byte, err error) {
 				done(&qcmeshv1.ReadRegistryLogResponse{Entries: entries, Checkpoint: checkpoint}, err)
 			})
@@ -33,11 +33,11 @@ func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegi
 
 func (s *server) ReadRegistrySnapshot(ctx context.Context, request *qcmeshv1.ReadRegistrySnapshotRequest) (*qcmeshv1.ReadRegistrySnapshotResponse, error) {
 	type source struct {
-		header logstore.SnapshotHeader
+		header registrylog.SnapshotHeader
 		store  host.Store
 	}
 	snapshot, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(source, error)) {
-		done(source{v.Log.GetSnapshotHeader(), v.GetStore()}, nil)
+		done(source{v.Log.GetSnapshotHeader(), v.Store}, nil)
 	})
 	if err != nil {
 		return nil, err

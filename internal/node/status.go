@@ -19,12 +19,7 @@ import (
 
 func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*qcmeshv1.GetStatusResponse, error) {
 	status, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetStatusResponse, error)) {
-		status := describeVerifier(v)
-		if s.loop.IsDiskStalled() && (status.Ready || status.CatchingUp) {
-			status.Ready, status.CatchingUp = false, false
-			status.WaitingFor = "a write to its data directory or anchor, whose file system is frozen or stalled"
-		}
-		done(status, nil)
+		done(describeVerifier(v), nil)
 	})
 	if err != nil {
 		return nil, err
@@ -34,7 +29,6 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 	}
 	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
 	describeCredentials(status, s.config.Credentials.Check())
-	status.SnapshotSignals = s.loop.GetSnapshotSignals()
 	stats := s.loop.GetStats()
 	status.FreeDiskBytes, status.UsedDiskBytes = stats.FreeDiskBytes, stats.DiskBytes
 	status.Usage = &qcmeshv1.Usage{
@@ -59,13 +53,12 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 	}
 	pendingCount, storedCount := v.Log.CountProofs()
 	return &qcmeshv1.GetStatusResponse{
-		NodeId:               v.GetID().String(),
+		NodeId:               v.ID.String(),
 		Ready:                v.Replica.IsServing(),
-		CatchingUp:           replica.IsCatchingUp,
-		Checkpoint:           convertCheckpoint(v.GetRegistry().Checkpoint()),
+		Checkpoint:           convertCheckpoint(v.Registry.Checkpoint()),
 		WaitingFor:           replica.WaitingFor,
-		Mesh:                 v.GetGenesis().Anchor.Mesh,
-		Group:                uint32(v.GetGroup()),
+		Mesh:                 v.Genesis.Anchor.Mesh,
+		Group:                uint32(v.Group),
 		Incarnation:          uint64(replica.Incarnation),
 		BootId:               uint64(replica.Boot),
 		NeedsRestore:         replica.NeedsRestore,
@@ -76,7 +69,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.GetAddressBook().Version,
-		RestoreId:            max(replica.RestoreID, v.GetRegistry().GetRestoreID(v.GetGroup())),
+		RestoreId:            max(replica.RestoreID, v.Registry.GetRestoreID(v.Group)),
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/logstore"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -41,9 +41,9 @@ func (s *server) GetTopology(ctx context.Context, request *qcmeshv1.GetTopologyR
 func (s *server) readCurrentPlacements(ctx context.Context, offset uint32) (*qcmeshv1.GetTopologyResponse, error) {
 	page := topologyPage{s.describeNodes(), maxCurrentTopologyBytes}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetTopologyResponse, error)) {
-		page.response.EpochCount = v.GetRegistry().EpochCount()
+		page.response.EpochCount = v.Registry.EpochCount()
 		page.response.NextPlacementOffset = max(offset, page.response.EpochCount)
-		for id, placement := range v.GetRegistry().GetCurrentPlacements(offset) {
+		for id, placement := range v.Registry.GetCurrentPlacements(offset) {
 			if !page.addPlacement(placement) {
 				page.response.NextPlacementOffset = id + 1
 				break
@@ -56,9 +56,9 @@ func (s *server) readCurrentPlacements(ctx context.Context, offset uint32) (*qcm
 func (s *server) readAllPlacements(ctx context.Context, offset uint32) (*qcmeshv1.GetTopologyResponse, error) {
 	response := s.describeNodes()
 	page := topologyPage{response, maxTopologyBytes - proto.Size(response)}
-	reader, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*logstore.PlacementReader, error)) {
-		response.EpochCount = v.GetRegistry().EpochCount()
-		done(logstore.NewPlacementReader(v.Host, offset), nil)
+	reader, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*registrylog.PlacementReader, error)) {
+		response.EpochCount = v.Registry.EpochCount()
+		done(v.Log.NewPlacementReader(offset), nil)
 	})
 	if err != nil {
 		return nil, err

@@ -1,14 +1,11 @@
 package node
 
 import (
-	"context"
 	"crypto/x509"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // handshakeGracePeriod outlasts every handshake that began before a CA was retired.
@@ -21,7 +18,7 @@ func (m *monitor) enforceTrustChanges() {
 	m.trust = trust
 	if previous != trust {
 		m.logger.Info("loaded a changed ca.pem", "certificateCount", len(trust.Certificates))
-		if slices.ContainsFunc(previous.Certificates, func(certificate *x509.Certificate) bool { return !trust.ContainsCA(certificate) }) {
+		if slices.ContainsFunc(previous.Certificates, func(certificate *x509.Certificate) bool { return !trust.Contains(certificate) }) {
 			m.server.closeUntrustedConnections()
 			time.AfterFunc(handshakeGracePeriod, m.server.closeUntrustedConnections)
 		}
@@ -31,26 +28,18 @@ func (m *monitor) enforceTrustChanges() {
 func (s *server) closeUntrustedConnections() {
 	trust := s.config.Credentials.GetTrust()
 	s.loop.CloseUntrustedLinks(trust)
-	s.connections.CloseByCertificate(func(leaf *x509.Certificate) bool { return trust.CheckMember(leaf, "") != nil })
+	closeConnections(s.connections.listUntrusted(trust))
 }
 
-func (s *server) ListUntrustedCallers(_ context.Context, request *qcmeshv1.ListUntrustedCallersRequest) (*qcmeshv1.ListUntrustedCallersResponse, error) {
-	var certificates []*x509.Certificate
-	for index, encoded := range request.CaCertificates {
-		certificate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return nil, newArgumentError(fmt.Errorf("ca_certificates[%d]: %w", index, err))
-		}
-		certificates = append(certificates, certificate)
+// listUntrusted returns the authenticated connections whose certificate no CA of trust has issued.
+func (t *connectionTable) listUntrusted(trust *credentials.Trust) []*trackedConnection {
+	t.mutex.Lock()
+	all := make([]*trackedConnection, 0, len(t.byConn))
+	for _, tracked := range t.byConn {
+		all = append(all, tracked)
 	}
-	trust := credentials.NewTrust(certificates...)
-	var names []string
-	for _, leaf := range s.connections.ListCertificates() {
-		caller, err := credentials.FromCertificate(leaf)
-		if err == nil && caller.Role != credentials.RoleNode && s.loop.CheckCaller(caller) == nil && trust.CheckMember(leaf, "") != nil {
-			names = append(names, caller.Name)
-		}
-	}
-	slices.Sort(names)
-	return &qcmeshv1.ListUntrustedCallersResponse{Names: slices.Compact(names)}, nil
+	t.mutex.Unlock()
+	return slices.DeleteFunc(all, func(tracked *trackedConnection) bool {
+		return tracked.leaf == nil || trust.CheckMember(tracked.leaf, "") == nil
+	})
 }

@@ -6,12 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
 // sink encodes results for one of the protocols of the API port. No method blocks.
@@ -23,9 +21,9 @@ type sink interface {
 }
 
 // verification is a request for a verdict, as opposed to a vote, in any protocol. It is its
-// own intake.Responder.
+// own coordinator.Responder.
 type verification struct {
-	intake.Request
+	coordinator.Request
 	server     *server
 	sink       sink
 	id         clientwire.RequestID
@@ -57,12 +55,7 @@ func (b httpBackend) CheckCaller(ctx context.Context) error {
 	return b.server.checkCredential(getCredential(ctx))
 }
 
-func (b httpBackend) Submit(ctx context.Context, request *api.Request) {
-	// A revocation may have arrived while the call waited for its body or its permit.
-	if err := b.CheckCaller(ctx); err != nil {
-		request.Fail(connect.CodePermissionDenied, err)
-		return
-	}
+func (b httpBackend) Submit(request *api.Request) {
 	v := b.server.newVerification(request.Caller.Name, httpSink{request}, time.Now())
 	v.Certificate, v.IncludeReceipt = *request.Certificate, request.IncludeReceipt
 	v.WaitTime, v.releasePermit = request.Permit.WaitTime, request.Permit.Release

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -21,7 +20,7 @@ type voteSession struct{ *framedConnection }
 
 func (s voteSession) HandleFrame(payload []byte) error {
 	v := s.server.loop.GetVerifier()
-	if err := s.checkExpiry(v.Now()); err != nil {
+	if err := s.checkExpiry(v.Now); err != nil {
 		return err
 	}
 	message, err := s.decodeRequest(payload)
@@ -42,9 +41,6 @@ func (s voteSession) Authorize(onBehalfOf string) (string, error) {
 	}
 	if s.caller.Role != credentials.RoleNode {
 		return "", fmt.Errorf("identity %q is not a node, so it cannot ask for another", s.caller.Name)
-	}
-	if err := certificate.ValidateName("client", onBehalfOf); err != nil {
-		return "", err
 	}
 	if credentials.FromName(onBehalfOf).Role == credentials.RoleNode {
 		return onBehalfOf, nil

@@ -26,20 +26,20 @@ func (v *Verifier) AdmitPeer(from host.Peer, generation topology.KeyGeneration) 
 
 // stopIfRevoked fails the verifier once it knows that its own key is revoked.
 func (v *Verifier) stopIfRevoked() {
-	keys := v.Log.GetKeys(v.GetID())
+	keys := v.Log.GetKeys(v.ID)
 	if !keys.IsRevoked(v.keyGeneration) || v.Err() != nil {
 		return
 	}
-	v.GetStore().Commit() // A restart should find the address book without a peer.
+	v.Store.Commit() // A restart should find the address book without a peer.
 	if keys.MinGeneration.IsRetired() {
-		v.Fail(revokedError{fmt.Errorf("group %d is retired, so %s must stay off; its directory can be deleted", v.GetGroup(), v.GetID())})
+		v.Fail(revokedError{fmt.Errorf("group %d is retired, so %s must stay off; its directory can be deleted", v.Group, v.ID)})
 		return
 	}
 	if keys.AwaitsReplacement {
-		v.Fail(revokedError{fmt.Errorf("the key of %s is revoked; run `qcmesh topology replace %[1]s`, and start the directory that it writes", v.GetID())})
+		v.Fail(revokedError{fmt.Errorf("the key of %s is revoked; run `qcmesh topology replace %[1]s`, and start the directory that it writes", v.ID)})
 		return
 	}
 	v.Fail(revokedError{fmt.Errorf("%s has moved to %s with key generation %d, and the key of generation %d in this directory is revoked; "+
 		"start the directory that `qcmesh topology replace` wrote",
-		v.GetID(), v.Log.GetAddressBook().Nodes[v.GetID()].Peer, keys.MinGeneration, v.keyGeneration)})
+		v.ID, v.Log.GetAddressBook().Nodes[v.ID].Peer, keys.MinGeneration, v.keyGeneration)})
 }

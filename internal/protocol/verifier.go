@@ -22,17 +22,13 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
-	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/antientropy"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/replica"
-	"github.com/wilhaven/qcmesh/internal/protocol/replica/adoption"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -40,15 +36,12 @@ import (
 
 // Config holds everything that one start of a verifier needs.
 type Config struct {
-	Host   host.Config
-	Intake intake.Config
-	// Signer signs the votes for receipts.
-	Signer         attestation.Signer
+	Host           host.Config
+	Coordinator    coordinator.Config
 	AddressBook    authority.Signed
 	FingerprintKey record.FingerprintKey
 	// KeyGeneration is that of the node's TLS key.
 	KeyGeneration topology.KeyGeneration
-	CopyLimits    antientropy.Limits
 }
 
 // Verifier is one start of a node.
@@ -56,11 +49,9 @@ type Verifier struct {
 	*host.Host
 	Log         *registrylog.Log
 	Replica     *replica.Replica
-	Intake      *intake.Intake
 	Coordinator *coordinator.Coordinator
 	Voter       *voter.Voter
 
-	clock         *host.Clock
 	keyGeneration topology.KeyGeneration
 	decoder       wire.Decoder
 	lastTick      time.Time
@@ -81,28 +72,26 @@ type deferredMessage struct {
 // New loads a verifier from its store and starts recovery. The caller must
 // Flush it and check Err.
 func New(config Config, now time.Time) *Verifier {
-	clock := host.NewClock(now)
-	v := &Verifier{Host: host.New(config.Host, clock), clock: clock, keyGeneration: config.KeyGeneration, lastTick: now}
+	v := &Verifier{Host: host.New(config.Host, now), keyGeneration: config.KeyGeneration, lastTick: now}
 	v.handleMessage = v.HandleMessage
 	v.loadOwnStore(config)
 	v.stopIfRevoked()
-	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey, config.CopyLimits)
-	v.Intake = intake.New(v.Host, v.Log, v.Replica, config.Intake)
-	v.Coordinator = coordinator.New(v.Host, v.Log, v.Intake)
-	v.Voter = voter.New(v.Host, v.Log, v.Replica, v.Intake, v.Coordinator, config.Signer)
+	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
+	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
+	v.Voter = voter.New(v.Host, v.Log, v.Replica, v.Coordinator)
 	return v
 }
 
 // loadOwnStore loads the registry log, and stops the node unless the store is its own.
 func (v *Verifier) loadOwnStore(config Config) {
-	var unownedStore *adoption.Checker
+	var adoption *replica.Adoption
 	v.CheckFormat()
 	if !v.CheckIdentity() {
-		unownedStore = adoption.CheckStore(v.Host, config.FingerprintKey)
+		adoption = replica.BeginAdoption(v.Host, config.FingerprintKey)
 	}
 	v.Log = registrylog.New(v.Host, config.AddressBook)
-	if unownedStore != nil {
-		unownedStore.CheckRecords()
+	if adoption != nil {
+		adoption.CheckRecords()
 	}
 	v.SaveFormat()
 	v.SaveIdentity()
@@ -111,7 +100,7 @@ func (v *Verifier) loadOwnStore(config Config) {
 
 // StartBatch sets the time of the following events, which must all have arrived.
 func (v *Verifier) StartBatch(now time.Time) {
-	v.clock.SetTime(now)
+	v.Now = now
 	v.Replica.CheckMachine()
 }
 
@@ -143,12 +132,12 @@ func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
 	}
 	message, err := v.decoder.Decode(encoded)
 	if err != nil {
-		v.GetLogger().Warn("dropped a message", "peer", from.Node, "error", err)
+		v.Logger.Warn("dropped a message", "peer", from.Node, "error", err)
 		return
 	}
 	if dependent, ok := message.(wire.Dependent); ok && !v.Log.Observe(from, dependent.GetDependency()) {
 		if len(v.deferred) < maxDeferredMessages {
-			v.deferred = append(v.deferred, deferredMessage{from, bytes.Clone(encoded), v.Now().Add(deferralTimeout)})
+			v.deferred = append(v.deferred, deferredMessage{from, bytes.Clone(encoded), v.Now.Add(deferralTimeout)})
 		}
 		return
 	}
@@ -156,7 +145,6 @@ func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
 		return
 	}
 	v.Coordinator.Handle(from, message)
-	v.Voter.HandlePeerMessage(from, message)
 	v.Replica.Handle(from, message)
 	v.Log.Handle(from, message)
 }
@@ -166,11 +154,10 @@ func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
 func (v *Verifier) Flush() {
 	v.stopIfRevoked()
 	if v.IsDue(v.GetNextTick()) {
-		v.lastTick = v.Now()
+		v.lastTick = v.Now
 		v.deferred = slices.DeleteFunc(v.deferred, func(d deferredMessage) bool { return v.IsDue(d.deadline) })
 		v.Log.Tick()
 		v.Replica.Tick()
-		v.Intake.Tick()
 		v.Coordinator.Tick()
 		v.Voter.Tick()
 	}
@@ -180,21 +167,19 @@ func (v *Verifier) Flush() {
 		if v.Err() == nil && !v.IsStopping() {
 			v.Log.Flush()
 		}
-		v.Intake.ApplyRegistryChanges()
-		v.Voter.Flush()
-		v.Intake.StartChecks()
+		v.Coordinator.Flush()
 		if v.Err() == nil && !v.IsStopping() {
-			v.Replica.Flush() // starts the reads that the requests have just queued
+			v.Replica.Flush() // starts the reads that the coordinator has just requested
 		}
 		isPending = v.DeliverLoopback(v.HandleMessages)
 	}
 	if v.Err() == nil {
-		v.GetStore().Commit()
+		v.Store.Commit()
 	}
 }
 
 func (v *Verifier) resumeDeferred() {
-	size := v.GetRegistry().Size()
+	size := v.Registry.Size()
 	if size == v.deferredSize {
 		return
 	}
@@ -210,7 +195,7 @@ func (v *Verifier) GetNextTick() time.Time {
 	switch {
 	case v.Replica.IsBusy() || v.Log.IsBusy():
 		return v.lastTick.Add(busyTickInterval)
-	case v.Intake.IsBusy() || v.Coordinator.IsBusy():
+	case v.Coordinator.IsBusy():
 		return v.lastTick.Add(requestTickInterval)
 	}
 	return v.lastTick.Add(idleTickInterval)

@@ -57,14 +57,6 @@ func (b *logBuffer) addRecord(key Key, fingerprint uint64, value []byte, written
 	return newEntry(key, fingerprint, position, uint32(len(value)))
 }
 
-// addTombstone is addRecord for a tombstone.
-func (b *logBuffer) addTombstone(key Key, writtenEnd Position) entry {
-	added := b.addRecord(key, 0, nil, writtenEnd)
-	b.getLastRecord()[0] |= tombstoneFlag
-	added.valueLength = tombstoneLength
-	return added
-}
-
 // isFull reports whether pages are evicted before their retention time ends.
 func (b *logBuffer) isFull() bool { return len(b.pages) >= maxRetainedPageCount }
 

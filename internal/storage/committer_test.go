@@ -2,62 +2,62 @@ package storage
 
 import (
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wilhaven/qcmesh/internal/storage/aio"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-// interceptingFS passes the data of each direct write through intercept.
-type interceptingFS struct {
-	FS
-	intercept func(submit func([]byte) error, data []byte) error
+// collectThrough follows the descriptor, as an event loop does, until end is durable or the store fails.
+func collectThrough(t *testing.T, committer *Committer, end Position) error {
+	t.Helper()
+	for {
+		descriptors := []unix.PollFd{{Fd: int32(committer.GetDescriptor()), Events: unix.POLLIN}}
+		if count, err := unix.Poll(descriptors, int(testTimeout.Milliseconds())); errors.Is(err, unix.EINTR) {
+			continue
+		} else if count != 1 {
+			t.Fatalf("the descriptor did not become readable for position %d: %v", end, err)
+		}
+		if durable, err := committer.Collect(); durable >= end || err != nil {
+			return err
+		}
+	}
 }
 
-type interceptedFile struct {
-	DirectFile
-	fileSystem interceptingFS
-}
-
-func (f interceptingFS) OpenDirect(path string, completed aio.Event) (DirectFile, error) {
-	file, err := f.FS.OpenDirect(path, completed)
-	return interceptedFile{file, f}, err
-}
-
-func (f interceptedFile) SubmitWrite(data []byte, offset int64) error {
-	return f.fileSystem.intercept(func(data []byte) error { return f.DirectFile.SubmitWrite(data, offset) }, data)
+func openWithCommitter(t *testing.T, fileSystem FS) (string, *testStore, *Committer) {
+	directory := t.TempDir()
+	store := openStore(t, directory, fileSystem, &mediumLimits)
+	committer, err := store.NewCommitter()
+	require.NoError(t, err)
+	return directory, store, committer
 }
 
 // Small and large commits overlap with one another, with rotations and with the relocations of prunes.
 func TestCommitterMakesEveryPutDurable(t *testing.T) {
 	t.Parallel()
-	for name, fileSystem := range map[string]FS{"operating system": OSFS{}, "memory": newMemoryFS(1)} {
+	for name, fileSystem := range map[string]FS{"asynchronous I/O": OSFS{}, "writer goroutine": newMemoryFS(1)} {
 		t.Run(name, func(t *testing.T) {
-			directory, load := t.TempDir(), newWorkload(1, 200)
-			store := openStore(t, directory, fileSystem, &mediumLimits)
+			directory, store, committer := openWithCommitter(t, fileSystem)
+			load := newWorkload(1, 200)
 			for step := range uint64(300) {
 				var end Position
 				for range 1 + load.random.IntN(3) {
 					end = load.putValue(store, load.generateKey(), []int{100, 700, 5000, 20000}[load.random.IntN(7)%4])
-					store.Commit()
+					committer.Submit()
 				}
 				if step%100 == 50 {
 					load.pruneThrough(store, Key{Round: step})
 				}
-				require.NoError(t, store.commitAndWait())
+				require.NoError(t, collectThrough(t, committer, end))
 				require.Equal(t, "the reported end is durable", store.getDurable() >= end, true)
 			}
-			store.stopLoop()
 			load.putValue(store, Key{Space: 9}, 10)
-			if committer := store.committer.Load(); committer.Prepare() {
-				go committer.Submit() // Close must finish this commit.
-			}
+			committer.Submit() // Close must finish this commit.
 			store.closeStore()
 			load.durableCount = len(load.puts)
 			store = openStore(t, directory, fileSystem, &mediumLimits)
@@ -67,16 +67,28 @@ func TestCommitterMakesEveryPutDurable(t *testing.T) {
 	}
 }
 
-func TestEachSmallCommitIsOneDirectWrite(t *testing.T) {
-	directory, load, submitCount := t.TempDir(), newWorkload(1, 200), 0
-	store := openStore(t, directory, interceptingFS{OSFS{}, func(submit func([]byte) error, data []byte) error {
-		submitCount++
-		return submit(data)
-	}}, &mediumLimits)
+func TestCommitterWritesFramesWithoutTheWriterGoroutine(t *testing.T) {
+	directory, store, committer := openWithCommitter(t, nil)
 	defer store.closeStore()
-	require.NoError(t, load.writeBatches(store, 4, 1))
-	require.Equal(t, "direct writes", submitCount, 4)
-	require.Equal(t, "syncs", store.GetStats().SyncCount, 4)
+	if committer.writes == nil {
+		t.Skip("asynchronous I/O is unavailable")
+	}
+	load := newWorkload(1, 200)
+	for round := range uint64(4) {
+		end := load.putValue(store, Key{Round: round}, 700)
+		committer.Submit()
+		committer.backoffEnd = time.Time{} // A busy machine can delay a submission.
+		if round == 3 {
+			require.Equal(t, "OnDurable calls", len(store.reported), 0)
+			// As after a write that the kernel canceled.
+			_, _ = committer.writes.TakeResult()
+			_, err := store.writer.journal.file.WriteAt(padding, store.writer.frameOffset)
+			require.NoError(t, errors.Join(err, store.writer.journal.file.Sync()))
+			committer.finishCommit(0, nil)
+		}
+		require.NoError(t, collectThrough(t, committer, end))
+	}
+	load.durableCount = len(load.puts)
 	crashed := filepath.Join(t.TempDir(), "data")
 	require.NoError(t, os.CopyFS(crashed, os.DirFS(directory)))
 	recovered := openStore(t, crashed, nil, &mediumLimits)
@@ -84,45 +96,29 @@ func TestEachSmallCommitIsOneDirectWrite(t *testing.T) {
 	load.verifyPrefix(recovered)
 }
 
-func TestCollectDuringABlockedSubmitLosesNoSignal(t *testing.T) {
-	submitted, release, returned := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	store := openMemoryStore(t, interceptingFS{newMemoryFS(1), func(submit func([]byte) error, data []byte) error {
-		err := submit(data)
-		close(submitted)
-		<-release
-		return err
-	}})
+func TestCommitterLeavesCommitsToTheWriterGoroutineAfterASlowSubmission(t *testing.T) {
+	_, store, committer := openWithCommitter(t, nil)
 	defer store.closeStore()
-	store.stopLoop()
-	committer, end := store.committer.Load(), store.Put(Key{}, 1, []byte("value"))
-	require.Equal(t, "first Prepare", committer.Prepare(), true)
-	go func() {
-		committer.Submit()
-		close(returned)
-	}()
-	<-submitted
-	store.Put(Key{Round: 1}, 1, []byte("value"))
-	durable, _ := committer.Collect()
-	needsSubmit := committer.Prepare()
-	close(release)
-	<-returned
-	require.Equal(t, "durable end during Submit", durable, 0)
-	require.Equal(t, "Prepare during Submit", needsSubmit, false)
-	_, err := unix.Read(committer.GetDescriptor(), make([]byte, 8))
-	require.NoError(t, err)
-	durable, _ = committer.Collect()
-	require.Equal(t, "durable end after Submit", durable, end)
+	committer.recordSubmitDuration(time.Minute)
+	end := store.Put(Key{}, 1, []byte("value"))
+	committer.Submit()
+	require.Equal(t, "the kernel has a write of the Committer", committer.IsInFlight(), false)
+	require.NoError(t, collectThrough(t, committer, end))
 }
 
 func TestCommitterReportsAFailedWrite(t *testing.T) {
-	for expected, intercept := range map[error]func(func([]byte) error, []byte) error{
-		syscall.EBADF:    func(func([]byte) error, []byte) error { return syscall.EBADF },
-		io.ErrShortWrite: func(submit func([]byte) error, data []byte) error { return submit(data[:sectorSize]) },
-	} {
-		store := openStore(t, t.TempDir(), interceptingFS{OSFS{}, intercept}, &defaultLimits)
-		store.Put(Key{}, 1, make([]byte, sectorSize))
-		require.Equal(t, "the commit reports "+expected.Error(), errors.Is(store.commitAndWait(), expected), true)
-		require.Equal(t, "Close reports "+expected.Error(), errors.Is(store.Close(), expected), true)
-		require.Equal(t, "durable end", store.getDurable(), 0)
+	directory, store, committer := openWithCommitter(t, nil)
+	defer store.Close()
+	if committer.writes == nil {
+		t.Skip("asynchronous I/O is unavailable")
 	}
+	readOnly, err := os.Open(filepath.Join(directory, store.writer.journal.getName()))
+	require.NoError(t, err)
+	defer readOnly.Close()
+	committer.direct = &directFile{file: readOnly, pending: make([]byte, 0, maxDirectSize)}
+	end := store.Put(Key{}, 1, []byte("value"))
+	committer.Submit()
+	require.Equal(t, "Collect reports EBADF", errors.Is(collectThrough(t, committer, end), syscall.EBADF), true)
+	durable, _ := committer.Collect()
+	require.Equal(t, "durable end", durable, 0)
 }

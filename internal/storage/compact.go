@@ -1,13 +1,17 @@
 package storage
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 )
 
-// A run is merged with all newer runs once they hold mergeRatio times its entries.
-// See journal/storage-index.md.
-const mergeRatio = 3
+const (
+	// A run is merged with all newer runs once they hold mergeRatio times its entries.
+	// See journal/storage-index.md.
+	mergeRatio = 3
+	// cursorLeafCount is the number of leaf blocks that a merge reads from a run at once.
+	cursorLeafCount = 32
+)
 
 // compactStore does the pending work of the compactor goroutine, the only one that removes runs
 // and segments.
@@ -15,145 +19,137 @@ func (s *Store) compactStore() error {
 	if err := s.compactIndex(); err != nil {
 		return err
 	}
-	if err := s.pruneIfRequested(); err != nil {
-		return err
-	}
-	s.saveManifestCopy()
-	if err := s.updateGroupFilters(); err != nil {
-		return err
-	}
-	return s.convertPartition()
+	return s.pruneIfRequested()
 }
 
-// compactIndex does all merges that are due.
 func (s *Store) compactIndex() error {
-	for {
-		inputs := s.manifest.Load().selectMergeInputs(s.options.limits)
-		if len(inputs) == 0 {
-			return s.regroupIndex()
-		}
-		if err := s.replaceRuns(inputs); err != nil {
-			return err
-		}
-	}
+	return s.replaceRuns(selectMergeInputs(s.manifest.Load().runs))
 }
 
-// regroupIndex publishes the result of runIndex.regroup. The manifest on disk does not change.
-func (s *Store) regroupIndex() error {
-	before := s.manifest.Load().index
-	regrouped, err := before.regroup(s.options.limits)
-	if err != nil {
-		return err
-	}
-	if regrouped.frontiers != before.frontiers {
-		s.manifestMutex.Lock()
-		next := *s.manifest.Load()
-		next.index = regrouped.withRuns(next.runs)
-		s.manifest.Store(&next)
-		s.manifestMutex.Unlock()
-	}
-	s.directory.saveGroupsIfDue(regrouped) //nolint:errcheck // The file only makes Open faster.
-	return nil
-}
-
-// splitRuns returns the runs up to the newest partition, and the later ones.
-func (m *manifest) splitRuns(thresholds *limits) (old, young []*run) {
-	oldCount := len(m.runs)
-	for oldCount > 0 && !m.runs[oldCount-1].isPartition(thresholds) {
-		oldCount--
-	}
-	return m.runs[:oldCount], m.runs[oldCount:]
-}
-
-// selectMergeInputs returns adjacent runs that are due to be merged, if there are any.
-func (m *manifest) selectMergeInputs(thresholds *limits) []*run {
-	old, young := m.splitRuns(thresholds)
-	for i, last := range young {
-		if last.end-young[0].start >= thresholds.partitionSize {
-			return young[:i+1]
-		}
-	}
+// selectMergeInputs returns the longest suffix of runs that mergeRatio allows.
+func selectMergeInputs(runs []*run) []*run {
 	var inputs []*run
 	newerEntryCount := 0
-	for i, candidate := range slices.Backward(young) {
+	for i, candidate := range slices.Backward(runs) {
 		if newerEntryCount >= mergeRatio*candidate.entryCount {
-			inputs = young[i:]
+			inputs = runs[i:]
 		}
 		newerEntryCount += candidate.entryCount
 	}
-	if len(inputs) > 0 || m.isConverting() {
-		return inputs
-	}
-	return m.selectShrunkenPartitions(old, thresholds)
+	return inputs
 }
 
-// selectShrunkenPartitions returns adjacent partitions of which pruning has left so little that
-// they have the entries of one flush and the segments of one partition. Without their merge, each
-// partition with a key that is never pruned would stay forever.
-func (m *manifest) selectShrunkenPartitions(partitions []*run, thresholds *limits) []*run {
-	for ; len(partitions) > 1; partitions = partitions[1:] {
-		var count, entryCount int
-		var logSize Position
-		for _, next := range partitions {
-			if entryCount += next.entryCount; uint64(entryCount) > thresholds.maxFlushEntryCount {
-				break
-			}
-			if logSize += m.measureLog(next.start, next.end); logSize > thresholds.partitionSize {
-				break
-			}
-			count++
-		}
-		if count > 1 {
-			return partitions[:count]
-		}
-	}
-	return nil
-}
-
-// startJob returns the function that background work calls after each small step.
-// It paces the work, and returns errClosed once the store closes.
-func (s *Store) startJob() (step func() error) {
-	job := s.options.Pacing.StartJob()
-	return func() error {
-		job.RecordStep()
-		if s.isClosing() {
-			return errClosed
-		}
+// replaceRuns merges adjacent runs into one, without superseded and pruned entries.
+func (s *Store) replaceRuns(inputs []*run) error {
+	if len(inputs) == 0 {
 		return nil
 	}
-}
-
-// replaceRuns merges one or more adjacent runs into one, without superseded and droppable entries.
-// No input may be a legacy run.
-func (s *Store) replaceRuns(inputs []*run) error {
-	current, step := s.manifest.Load(), s.startJob()
-	if first := slices.Index(current.runs, inputs[0]); first < 0 || !slices.Equal(inputs, current.runs[first:min(first+len(inputs), len(current.runs))]) {
-		return fmt.Errorf("the %d runs to merge from position %d are not adjacent in the manifest", len(inputs), inputs[0].start)
-	}
-	created, err := s.directory.writeRun(inputs[0].start, inputs[len(inputs)-1].end, func(writer *runWriter) error {
-		for _, input := range inputs {
-			writer.run.oldestReplaced = min(writer.run.oldestReplaced, input.oldestReplaced)
-			if err := writer.joinTimes(input); err != nil {
-				return err
+	pruned, job := s.manifest.Load().pruned, s.options.Pacing.StartJob()
+	produce := func(writer *runWriter) error {
+		return mergeRuns(inputs, func(next *entry) error {
+			job.RecordStep()
+			if len(writer.entries) == 0 && s.isClosing() {
+				return errClosed
 			}
-		}
-		return mergeRuns(inputs, func(next *runEntry) error {
-			if err := step(); err != nil || current.isEntryDroppable(&next.entry) {
-				return err
+			if pruned.Contains(next.getKey()) {
+				return nil
 			}
 			return writer.addEntry(next)
 		})
-	})
-	if err != nil {
-		return err
 	}
-	err = s.installRuns(created, func(next *manifest) {
+	err := s.installRun(produce, func(next *manifest, created []*run) {
 		first := slices.Index(next.runs, inputs[0])
 		next.setRuns(slices.Concat(next.runs[:first], created, next.runs[first+len(inputs):]))
 	})
 	if err != nil {
 		return err
 	}
-	s.compactorSignal.notify() // The inputs may have been in a group.
-	return s.directory.discardRuns(inputs)
+	for _, replaced := range inputs {
+		err = errors.Join(err, s.directory.discardFile(replaced.file, replaced.getName()))
+	}
+	return err
+}
+
+// runCursor iterates over the entries of a run.
+type runCursor struct {
+	run       *run
+	age       int // 0 for the newest input.
+	current   entry
+	readCount int
+	leaf      []byte // Verified entries after current.
+	blocks    []byte // Unverified leaf blocks after leaf.
+	buffer    []byte
+}
+
+// advance moves current to the next entry, and reports whether there is one.
+func (c *runCursor) advance() (bool, error) {
+	if c.readCount == c.run.entryCount {
+		return false, nil
+	}
+	if len(c.leaf) == 0 {
+		if err := c.loadLeaf(); err != nil {
+			return false, err
+		}
+	}
+	c.current, c.leaf = decodeEntry(c.leaf), c.leaf[entrySize:]
+	c.readCount++
+	return true, nil
+}
+
+func (c *runCursor) loadLeaf() (err error) {
+	layout := c.run.getLayout(c.readCount / partitionEntryCount)
+	offset, size := layout.locateLeaves(c.readCount%partitionEntryCount/leafEntryCount, cursorLeafCount)
+	if len(c.blocks) == 0 {
+		c.buffer = resizeBuffer(c.buffer, size)
+		if err := c.run.readBytes(readBlocking, c.buffer, offset); err != nil {
+			return err
+		}
+		c.blocks = c.buffer
+	}
+	size = min(size, leafBlockSize)
+	c.leaf, err = c.run.getPayload(c.blocks[:size], offset)
+	c.blocks = c.blocks[size:]
+	return err
+}
+
+func (c *runCursor) isBefore(other *runCursor) bool {
+	key, otherKey := c.current.getKey(), other.current.getKey()
+	return key.IsLess(otherKey) || key == otherKey && c.age < other.age
+}
+
+// advanceFirst advances cursors[0] and restores the order of cursors. With rising rounds, one run
+// supplies many consecutive entries, so this usually takes one comparison.
+func advanceFirst(cursors []*runCursor) ([]*runCursor, error) {
+	if hasEntry, err := cursors[0].advance(); !hasEntry {
+		return cursors[1:], err
+	}
+	for i := 1; i < len(cursors) && cursors[i].isBefore(cursors[i-1]); i++ {
+		cursors[i-1], cursors[i] = cursors[i], cursors[i-1]
+	}
+	return cursors, nil
+}
+
+// mergeRuns calls emit with the newest entry of each key, in key order. inputs are oldest first.
+func mergeRuns(inputs []*run, emit func(*entry) error) (err error) {
+	var cursors []*runCursor
+	for i, input := range inputs {
+		cursors, err = advanceFirst(slices.Insert(cursors, 0, &runCursor{run: input, age: len(inputs) - 1 - i}))
+		if err != nil {
+			return err
+		}
+	}
+	var lastKey Key
+	for isFirst := true; len(cursors) > 0; isFirst = false {
+		if next := &cursors[0].current; isFirst || next.getKey() != lastKey {
+			lastKey = next.getKey()
+			if err := emit(next); err != nil {
+				return err
+			}
+		}
+		cursors, err = advanceFirst(cursors)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -73,21 +73,7 @@ func buildClosedStore(t testing.TB, batchCount int) (*memoryFS, *workload, []Sum
 	require.NoError(t, err)
 	require.Equal(t, "summary count", len(summaries), len(load.puts))
 	store.closeStore()
-	fileSystem.removeDurably(manifestCopyName) // The loss of the manifest then needs a salvage from the whole log.
-	for _, summary := range summaries {
-		if summary.Position < store.manifest.Load().checkpoint {
-			load.indexedCount++
-		}
-	}
 	return fileSystem, load, summaries
-}
-
-// getRepairedOrigin returns the origin after the repair of the named file.
-func getRepairedOrigin(name string) Origin {
-	if strings.HasSuffix(name, runSuffix) {
-		return OriginFormatted
-	}
-	return OriginSalvaged
 }
 
 // detectCorruption reads everything. Each result must be right or ErrCorrupt.
@@ -124,7 +110,7 @@ func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
 				}
 				atRunTimeCount++
 				store = openMemoryStore(t, fileSystem)
-				require.Equal(t, "origin after ErrCorrupt", store.GetOrigin(), getRepairedOrigin(name))
+				require.Equal(t, "origin after ErrCorrupt", store.GetOrigin(), OriginSalvaged)
 			}
 			expected := slices.DeleteFunc(slices.Clone(summaries), func(s Summary) bool {
 				position, size := damaged.base+Position(offset), headerSize+len(load.puts[s.Fingerprint-1].value)
@@ -170,7 +156,7 @@ func TestOpenDetectsAnyDamageInASmallStore(t *testing.T) {
 			flipByte(fileSystem, name, offset)
 			store := openStore(t, "store", fileSystem, &thresholds)
 			// A segment's final padding is never read, but every byte of a run has a checksum.
-			if store.GetOrigin() != OriginSalvaged && (slices.Contains(fileSystem.findNames(runSuffix), name) || detectCorruption(t, store, load)) {
+			if store.GetOrigin() != OriginSalvaged && (strings.HasSuffix(name, runSuffix) || detectCorruption(t, store, load)) {
 				t.Fatalf("Open did not detect the flipped byte at offset %d of %s", offset, name)
 			}
 			store.closeStore()
@@ -188,14 +174,6 @@ func verifySurvivors(t *testing.T, store *testStore, load *workload, expected []
 	latest := map[Key]uint64{}
 	for _, summary := range expected {
 		latest[summary.Key] = summary.Fingerprint
-	}
-	for key, fingerprint := range load.getLatest(len(load.puts)) {
-		if latest[key] != uint64(fingerprint) && fingerprint <= load.indexedCount {
-			value, err := store.Get(key)
-			require.NoError(t, err)
-			require.Equal(t, "a key is absent after the loss of its indexed latest record", value == nil, true)
-			delete(latest, key)
-		}
 	}
 	for key, fingerprint := range latest {
 		value, err := store.Get(key)
@@ -215,7 +193,7 @@ func TestMissingOrTruncatedFileIsSalvaged(t *testing.T) {
 				require.NoError(t, fileSystem.Remove(name))
 			}
 			store := openMemoryStore(t, fileSystem)
-			require.Equal(t, "origin without "+name, store.GetOrigin(), getRepairedOrigin(name))
+			require.Equal(t, "origin without "+name, store.GetOrigin(), OriginSalvaged)
 			verifySurvivors(t, store, load, slices.DeleteFunc(slices.Clone(summaries), func(s Summary) bool {
 				return isSegment && lost.base <= s.Position && s.Position < lost.end
 			}))
@@ -258,8 +236,8 @@ func TestNewerFormatVersionIsAnError(t *testing.T) {
 	fileSystem.setFile(corruptionMarkerName, nil)
 	failedCount := failOperations(fileSystem, 0, 1)
 	_, err := Open("store", Options{FS: fileSystem})
-	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 5") {
-		t.Fatalf("error = %v, expected one that names version 5", err)
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 4") {
+		t.Fatalf("error = %v, expected one that names version 4", err)
 	}
 	require.Equal(t, "attempted file changes", *failedCount, 0)
 }

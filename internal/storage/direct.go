@@ -2,96 +2,99 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wilhaven/qcmesh/internal/storage/aio"
+	"github.com/wilhaven/qcmesh/internal/storage/uring"
 )
 
-// maxDirectSize bounds one write to a DirectFile.
+// maxDirectSize bounds the bytes between two syncs of a file from OpenDirect.
 const maxDirectSize = 64 << 10
 
-// DirectFile is an open file whose writes are durable when they complete. One write at a time may be
-// in flight. It is not safe for concurrent use.
-type DirectFile interface {
-	// SubmitWrite starts to write whole sectors, at most maxDirectSize bytes. It can wait for the file
-	// system without a bound. After an error no write is in flight.
-	//
-	// The write must not extend the file: before Linux 6.7, ext4 could complete such a write before
-	// the new size was durable (kernel commit 91562895f803).
-	SubmitWrite(data []byte, offset int64) error
-	// PollCompletion reports, without blocking, whether the write in flight has a result.
-	PollCompletion() bool
-	// TakeResult waits for the write in flight, and returns the number of bytes written.
-	TakeResult() (int, error)
-	// GetFallbackReason returns why SubmitWrite waits for the whole write, or nil if it does not.
-	GetFallbackReason() error
-	Close() error
-}
-
-// alignedFile is a file with O_DIRECT, and the page-aligned memory that its transfers require.
-type alignedFile struct {
-	file   *os.File
-	memory []byte
-	// directError is why the file was opened without O_DIRECT, or nil.
-	directError error
-}
-
-// openAligned omits O_DIRECT if the file system lacks it, or if the device's sectors exceed sectorSize.
-func openAligned(path string, flags, memorySize int) (alignedFile, error) {
-	return openForTransferSize(path, flags, memorySize, sectorSize)
-}
-
-func openForTransferSize(path string, flags, memorySize, transferSize int) (f alignedFile, err error) {
-	f.memory, err = unix.Mmap(-1, 0, memorySize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return f, os.NewSyscallError("mmap", err)
-	}
-	f.file, err = os.OpenFile(path, flags|syscall.O_DIRECT, 0)
-	if err == nil {
-		// Only a transfer checks the alignment. Later transfers report all other errors.
-		if _, probeErr := unix.Pread(int(f.file.Fd()), f.memory[:transferSize], 0); errors.Is(probeErr, syscall.EINVAL) {
-			err = errors.Join(probeErr, f.file.Close())
-		}
-	}
-	if errors.Is(err, syscall.EINVAL) {
-		f.directError = &fs.PathError{Op: "O_DIRECT with 4 KiB sectors", Path: path, Err: syscall.EINVAL}
-		f.file, err = os.OpenFile(path, flags, 0)
-	}
-	if err != nil {
-		return f, errors.Join(err, unix.Munmap(f.memory))
-	}
-	return f, nil
-}
-
-func (f alignedFile) Close() error { return errors.Join(f.file.Close(), unix.Munmap(f.memory)) }
-
-// directFile implements DirectFile with native asynchronous I/O. See journal/direct-commit.md.
+// directFile collects writes, and passes them to the device in one request that is durable when it
+// completes. With io_uring no thread blocks meanwhile, so Go's scheduler need not start another.
+// See journal/direct-commit.md.
+//
+// It must not extend the file: before Linux 6.7, ext4 could complete such a write before the new
+// size was durable (kernel commit 91562895f803).
 type directFile struct {
-	*aio.Context
-	aligned alignedFile
+	file *os.File
+	// ring is nil if the process may not use io_uring; ringError says why.
+	ring      *uring.Ring
+	ringError error
+	// pending belongs at offset.
+	pending []byte
+	offset  int64
 }
 
-// OpenDirect implements FS.
-func (OSFS) OpenDirect(path string, completed aio.Event) (DirectFile, error) {
-	aligned, err := openAligned(path, os.O_RDWR|syscall.O_DSYNC, maxDirectSize)
+// OpenDirect implements FS. On a file system without O_DIRECT, the writes pass the page cache.
+func (OSFS) OpenDirect(path string) (WritableFile, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)
+	if errors.Is(err, syscall.EINVAL) {
+		file, err = os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return directFile{aio.New(completed), aligned}, nil
+	memory, err := allocateAligned(maxDirectSize)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("prepare %s for direct writes: %w", path, err), file.Close())
+	}
+	result := &directFile{file: file, pending: memory[:0]}
+	result.ring, result.ringError = uring.New()
+	return result, nil
 }
 
-func (f directFile) SubmitWrite(data []byte, offset int64) error {
-	sectors := f.aligned.memory[:len(data)]
-	copy(sectors, data)
-	return f.Context.SubmitWrite(f.aligned.file, sectors, offset)
+// GetUringError returns why commits do not use io_uring and so block a thread, or nil if they use it.
+func (s *Store) GetUringError() error {
+	if direct, isDirect := s.writer.direct.(*directFile); isDirect {
+		return direct.ringError
+	}
+	return nil
 }
 
-func (f directFile) GetFallbackReason() error {
-	return errors.Join(f.aligned.directError, f.GetSetupError())
+func (f *directFile) WriteAt(data []byte, offset int64) (int, error) {
+	if len(f.pending) == 0 {
+		f.offset = offset
+	}
+	if offset != f.offset+int64(len(f.pending)) || len(f.pending)+len(data) > maxDirectSize {
+		return 0, fmt.Errorf("write %s: %d bytes at offset %d do not extend the %d pending at offset %d within the limit of %d",
+			f.file.Name(), len(data), offset, len(f.pending), f.offset, maxDirectSize)
+	}
+	f.pending = append(f.pending, data...)
+	return len(data), nil
 }
 
-func (f directFile) Close() error { return errors.Join(f.Context.Close(), f.aligned.Close()) }
+// takePending returns the collected writes, which stay valid until the next WriteAt.
+func (f *directFile) takePending() []byte {
+	data := f.pending
+	f.pending = f.pending[:0]
+	return data
+}
+
+func (f *directFile) Sync() error {
+	data := f.takePending()
+	if f.ring == nil {
+		_, err := f.file.WriteAt(data, f.offset)
+		return err
+	}
+	for written := 0; written < len(data); {
+		count, err := f.ring.WriteAt(f.file, data[written:], f.offset+int64(written))
+		if err != nil {
+			return &fs.PathError{Op: "write", Path: f.file.Name(), Err: err}
+		}
+		written += count
+	}
+	return nil
+}
+
+func (f *directFile) Close() (err error) {
+	if f.ring != nil {
+		err = f.ring.Close()
+	}
+	return errors.Join(err, f.file.Close(), unix.Munmap(f.pending[:maxDirectSize]))
+}

@@ -15,6 +15,7 @@ import (
 const (
 	manifestName          = "MANIFEST"
 	temporaryManifestName = "MANIFEST.tmp"
+	corruptionMarkerName  = "CORRUPT"
 )
 
 // storeDirectory performs the file operations on a store's locked directory.
@@ -24,7 +25,6 @@ type storeDirectory struct {
 	lock         io.Closer
 	id           storeID
 	bytesWritten atomic.Uint64
-	pool         filePool
 
 	readRetryDelays []time.Duration
 	probeMutex      sync.Mutex
@@ -82,7 +82,7 @@ func (d *storeDirectory) createSaltedFile(nameFormat string) (salt uint64, file 
 	}
 }
 
-func (d *storeDirectory) writeAt(file File, data []byte, offset int64) error {
+func (d *storeDirectory) writeAt(file WritableFile, data []byte, offset int64) error {
 	count, err := file.WriteAt(data, offset)
 	d.bytesWritten.Add(uint64(count))
 	return err
@@ -110,20 +110,24 @@ func (d *storeDirectory) createDurableFile(name string) (File, error) {
 
 func (d *storeDirectory) createSegment(base Position) (created segment, err error) {
 	created = segment{base: base, end: base, salt: d.id.drawSalt()}
-	file, err := d.createDurableFile(created.getName())
+	created.file, err = d.createDurableFile(created.getName())
+	return created, err
+}
+
+func (d *storeDirectory) createCorruptionMarker() error {
+	file, err := d.createDurableFile(corruptionMarkerName)
 	if err != nil {
-		return segment{}, err
+		return err
 	}
-	created.file = d.addToPool(created.getName(), file)
-	return created, nil
+	return file.Close()
 }
 
 func (d *storeDirectory) discardFile(file File, name string) error {
 	return errors.Join(file.Close(), d.fs.Remove(d.getPath(name)))
 }
 
-// openFile returns ErrCorrupt if the file is missing.
-func (d *storeDirectory) openFile(name string) (file File, size int64, err error) {
+// openFile returns ErrCorrupt if the file is missing or shorter than minSize.
+func (d *storeDirectory) openFile(name string, minSize int64) (file File, size int64, err error) {
 	file, err = d.fs.Open(d.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = newCorruptionError("%s is missing", name)
@@ -132,6 +136,9 @@ func (d *storeDirectory) openFile(name string) (file File, size int64, err error
 		return nil, 0, err
 	}
 	size, err = file.GetSize()
+	if err == nil && size < minSize {
+		err = newCorruptionError("%s has %d bytes, expected at least %d", name, size, minSize)
+	}
 	if err != nil {
 		file.Close()
 		return nil, 0, err
@@ -147,7 +154,7 @@ func (d *storeDirectory) openUncached(name string) (retryingFile, error) {
 // openDurableContent syncs a file and opens it for reads from the device. After a failed fsync Linux
 // marks the pages clean, so the page cache can have bytes that no later fsync will write.
 func (d *storeDirectory) openDurableContent(name string) (content retryingFile, size int64, err error) {
-	file, size, err := d.openFile(name)
+	file, size, err := d.openFile(name, 0)
 	if err != nil {
 		return retryingFile{}, 0, err
 	}
@@ -159,8 +166,8 @@ func (d *storeDirectory) openDurableContent(name string) (content retryingFile, 
 	return content, size, err
 }
 
-func (d *storeDirectory) readManifest(name string) (*manifest, error) {
-	file, size, err := d.openFile(name)
+func (d *storeDirectory) readManifest() (*manifest, error) {
+	file, size, err := d.openFile(manifestName, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -200,19 +207,6 @@ func (d *storeDirectory) writeManifest(next *manifest) error {
 	}
 	written.file, written.size, written.checksum = file, int64(len(data)), [checksumSize]byte(data[len(data)-checksumSize:])
 	return d.fs.SyncDirectory(d.path)
-}
-
-// overwriteFile does not sync. It writes in place, so that a power loss usually leaves a recent content.
-func (d *storeDirectory) overwriteFile(name string, data []byte) error {
-	file, err := d.fs.Open(d.getPath(name))
-	if isMissing(err) {
-		file, err = d.fs.Create(d.getPath(name))
-	}
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteAt(data, 0)
-	return errors.Join(err, file.Truncate(int64(len(data))), file.Close())
 }
 
 func (d *storeDirectory) removeFiles(names []string) error {

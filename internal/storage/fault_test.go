@@ -79,7 +79,7 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 			}
 		})
 	}
-	for _, operation := range []string{"create .log", "sync .log", "remove .log", "submit .journal", "write .journal", "sync .journal", "write .run", "remove .run", "rename "} {
+	for _, operation := range []string{"create .log", "sync .log", "remove .log", "write .journal", "sync .journal", "write .run", "remove .run", "rename "} {
 		require.Equal(t, "reached "+operation, reached[operation], true)
 	}
 }
@@ -162,7 +162,7 @@ func TestNothingIsDurableAfterFailedSync(t *testing.T) {
 	store.Put(Key{Round: 2}, 2, []byte("second"))
 	store.Commit()
 	require.Equal(t, "Close reports EIO", errors.Is(store.Close(), syscall.EIO), true)
-	require.Equal(t, "durability reports", len(store.reported), 0)
+	require.Equal(t, "OnDurable calls", len(store.reported), 0)
 	require.Equal(t, "further OnFailure calls", len(store.failures), 0)
 }
 
@@ -188,9 +188,9 @@ func TestBlockedSyncBlocksOnlyDurability(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "unsynced value", string(value), string(expected.value))
 	}
-	_, _, err := store.scanAllKeys(0, end, 10)
+	_, _, err := store.ScanSummaries(nil, 0, end, 10)
 	require.Equal(t, "scan of unsynced records fails", err != nil, true)
-	require.Equal(t, "durability reports", len(store.reported), 0)
+	require.Equal(t, "OnDurable calls", len(store.reported), 0)
 	close(release)
 	require.NoError(t, load.commitPuts(store))
 	load.verifyPrefix(store)

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"slices"
 	"weak"
 )
@@ -27,7 +26,7 @@ func (f *indexFlusher) flushIndex() error {
 	s := f.store
 	s.mutex.Lock()
 	first, limit, checkpoint := s.recent.flushed, s.writtenSequence, s.getWrittenEnd()
-	target := s.flushTarget
+	current, target := s.recent.window.Load(), s.flushTarget
 	s.mutex.Unlock()
 	if first >= target {
 		return nil
@@ -37,18 +36,11 @@ func (f *indexFlusher) flushIndex() error {
 		sorter = &entrySorter{}
 		f.sorter = weak.Make(sorter)
 	}
-	// The records come from the log, because the recent index lacks their times.
-	current := s.manifest.Load()
-	builder := runBuilder{directory: s.directory, getTimes: s.options.GetTimes, older: current.index, start: current.checkpoint, sorter: sorter}
-	sorter.entries = slices.Grow(sorter.entries[:0], int(limit-first))
-	created, err := builder.buildRun(current, checkpoint)
-	if err != nil {
-		if !slices.Equal(s.manifest.Load().runs, current.runs) && errors.As(err, new(lookupError)) {
-			return f.flushIndex() // A merge has closed one of the older runs.
-		}
-		return err
+	sorter.entries = resizeBuffer(sorter.entries, int(limit-first))
+	for i := range sorter.entries {
+		sorter.entries[i] = *current.getEntry(first + uint64(i))
 	}
-	err = s.installRuns(created, func(next *manifest) {
+	err := s.installRun(sorter.drainEntries, func(next *manifest, created []*run) {
 		next.setRuns(slices.Concat(next.runs, created))
 		next.checkpoint = checkpoint
 	})
@@ -63,9 +55,13 @@ func (f *indexFlusher) flushIndex() error {
 	return nil
 }
 
-// installRuns is updateManifest for a change that lists the runs in created.
-func (s *Store) installRuns(created []*run, change func(next *manifest)) error {
-	err := s.updateManifest(change)
+// installRun writes a run with produce, and lets change add it to the manifest.
+func (s *Store) installRun(produce func(*runWriter) error, change func(next *manifest, created []*run)) error {
+	created, err := s.directory.writeRun(produce)
+	if err != nil {
+		return err
+	}
+	err = s.updateManifest(func(next *manifest) { change(next, created) })
 	if err != nil {
 		// The manifest on disk may list the run, so only the next Open can remove it.
 		for _, unpublished := range created {
@@ -80,14 +76,14 @@ type entrySorter struct {
 	entries, scratch []entry
 }
 
-// drainEntries passes the last entry of each key to emit, in key order, and empties the sorter.
-func (s *entrySorter) drainEntries(emit func(*entry) error) error {
+// drainEntries passes the last entry of each key to writer, in key order, and empties the sorter.
+func (s *entrySorter) drainEntries(writer *runWriter) error {
 	s.sortEntries()
 	entries := s.entries
 	s.entries = entries[:0]
 	for i := range entries {
 		if i+1 == len(entries) || entries[i].getKey() != entries[i+1].getKey() {
-			if err := emit(&entries[i]); err != nil {
+			if err := writer.addEntry(&entries[i]); err != nil {
 				return err
 			}
 		}

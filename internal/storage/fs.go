@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/storage/aio"
+	"github.com/wilhaven/qcmesh/internal/storage/uring"
 )
 
 // FS is the file system under a store. Implementations must be safe for concurrent use.
@@ -25,13 +25,14 @@ type FS interface {
 	ListDirectory(directory string) ([]string, error)
 	SyncDirectory(directory string) error
 	GetFreeBytes(directory string) (uint64, error)
-	GetFileSize(path string) (int64, error)
 	// Create opens an empty file for reading and writing, truncating any existing one.
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
-	// OpenDirect opens an existing file for writes that signal completed when they have a result.
-	OpenDirect(path string, completed aio.Event) (DirectFile, error)
+	// OpenDirect opens an existing file for writes that need not pass the page cache. Those between
+	// two syncs must be consecutive, cover whole sectors, and total at most maxDirectSize bytes.
+	// None may extend the file. The result is not safe for concurrent use.
+	OpenDirect(path string) (WritableFile, error)
 	// OpenUncached opens an existing file for reads that return what the device has, whatever the
 	// page cache has. The result is not safe for concurrent use.
 	OpenUncached(path string) (File, error)
@@ -39,24 +40,28 @@ type FS interface {
 	Remove(path string) error
 }
 
-// File is an open file. All methods, Close included, must be safe for concurrent use.
-// WriteAt and Truncate are durable only after Sync.
-type File interface {
-	io.ReaderAt
+// WritableFile is an open file whose writes are durable only after Sync.
+type WritableFile interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+}
+
+// File is an open file. All methods, Close included, must be safe for concurrent use.
+// Truncate is durable only after Sync.
+type File interface {
+	io.ReaderAt
+	WritableFile
 	Truncate(size int64) error
 	GetSize() (int64, error)
 	// IsLinkedAt reports whether path refers to this file.
 	IsLinkedAt(path string) (bool, error)
 	// ReadCachedAt fills buffer only if that needs no wait for the disk, and reports whether it did.
 	ReadCachedAt(buffer []byte, offset int64) bool
-	// Prefetch may start to read size bytes from offset into the page cache.
-	Prefetch(offset, size int64)
 }
 
-// OSFS is the operating system's file system, and the default FS.
+// OSFS is the operating system's file system, and the default FS. The calls that may wait for the
+// disk while the store commits go through uring.RunBlocking.
 type OSFS struct{}
 
 // MakeDirectory implements FS.
@@ -101,7 +106,9 @@ func (OSFS) ListDirectory(directory string) ([]string, error) {
 }
 
 // SyncDirectory implements FS.
-func (OSFS) SyncDirectory(directory string) error { return atomicfile.SyncDirectory(directory) }
+func (OSFS) SyncDirectory(directory string) error {
+	return uring.RunBlocking(func() error { return atomicfile.SyncDirectory(directory) })
+}
 
 // GetFreeBytes implements FS.
 func (OSFS) GetFreeBytes(directory string) (uint64, error) {
@@ -112,20 +119,6 @@ func (OSFS) GetFreeBytes(directory string) (uint64, error) {
 	return stat.Bavail * uint64(stat.Frsize), nil
 }
 
-// GetFileSize implements FS.
-func (OSFS) GetFileSize(path string) (int64, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
-
-// isMissing reports whether err says that no file is at a path.
-func isMissing(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
-}
-
 // Create implements FS.
 func (OSFS) Create(path string) (File, error) { return openOSFile(path, os.O_CREATE|os.O_TRUNC) }
 
@@ -133,19 +126,39 @@ func (OSFS) Create(path string) (File, error) { return openOSFile(path, os.O_CRE
 func (OSFS) Open(path string) (File, error) { return openOSFile(path, 0) }
 
 // Rename implements FS.
-func (OSFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+func (OSFS) Rename(oldPath, newPath string) error {
+	return uring.RunBlocking(func() error { return os.Rename(oldPath, newPath) })
+}
 
 // Remove implements FS.
-func (OSFS) Remove(path string) error { return os.Remove(path) }
+func (OSFS) Remove(path string) error {
+	return uring.RunBlocking(func() error { return os.Remove(path) })
+}
 
 type osFile struct{ *os.File }
+
+func openPath(path string, flags int) (file *os.File, err error) {
+	err = uring.RunBlocking(func() (err error) {
+		file, err = os.OpenFile(path, flags, 0o600)
+		return err
+	})
+	return file, err
+}
+
+func transferBytes(transfer func([]byte, int64) (int, error), buffer []byte, offset int64) (count int, err error) {
+	err = uring.RunBlocking(func() (err error) {
+		count, err = transfer(buffer, offset)
+		return err
+	})
+	return count, err
+}
 
 func openOSFile(path string, flags int) (File, error) {
 	// An access time update can make a read wait for the file system's journal.
 	// Only the file's owner may turn it off.
-	file, err := os.OpenFile(path, flags|os.O_RDWR|syscall.O_NOATIME, 0o600)
+	file, err := openPath(path, flags|os.O_RDWR|syscall.O_NOATIME)
 	if errors.Is(err, syscall.EPERM) {
-		file, err = os.OpenFile(path, flags|os.O_RDWR, 0o600)
+		file, err = openPath(path, flags|os.O_RDWR)
 	}
 	if err != nil {
 		return nil, err
@@ -153,7 +166,19 @@ func openOSFile(path string, flags int) (File, error) {
 	return osFile{file}, nil
 }
 
-func (f osFile) Sync() error {
+func (f osFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return transferBytes(f.File.ReadAt, buffer, offset)
+}
+
+func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+	return transferBytes(f.File.WriteAt, data, offset)
+}
+
+// Close frees the blocks of a deleted file.
+func (f osFile) Close() error { return uring.RunBlocking(f.File.Close) }
+func (f osFile) Sync() error  { return uring.RunBlocking(f.syncData) }
+
+func (f osFile) syncData() error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err
@@ -180,12 +205,6 @@ func (f osFile) ReadCachedAt(buffer []byte, offset int64) (isFilled bool) {
 	}) == nil && isFilled
 }
 
-func (f osFile) Prefetch(offset, size int64) {
-	if connection, err := f.SyscallConn(); err == nil {
-		_ = connection.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, size, unix.FADV_WILLNEED) })
-	}
-}
-
 func (f osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
@@ -196,7 +215,7 @@ func (f osFile) GetSize() (int64, error) {
 
 func (f osFile) IsLinkedAt(path string) (bool, error) {
 	linked, err := os.Stat(path)
-	if isMissing(err) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return false, nil
 	}
 	if err != nil {

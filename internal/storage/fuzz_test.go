@@ -42,7 +42,6 @@ func FuzzManifest(f *testing.F) {
 func FuzzSegmentReader(f *testing.F) {
 	f.Add([]byte{}, []byte("value"), []byte{})
 	f.Add(appendRecord(nil, Key{}, 0, []byte("unsealed")), []byte{}, appendPadding(nil, 72))
-	f.Add(bytes.Repeat([]byte{paddingByte}, minPaddingUnit+1), []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, prefix, value, suffix []byte) {
 		const salt = 7
 		position := Position(len(prefix))
@@ -54,15 +53,7 @@ func FuzzSegmentReader(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, "entry", found.entry, newEntry(Key{Space: 1, Round: 2}, 3, position, uint32(len(value))))
 		require.Equal(t, "value", string(found.value), string(value))
-		// Whole units of padding at the start are no damage.
-		expected := hole{0, position}
-		for bytes.HasPrefix(prefix[expected.start:], padding[:minPaddingUnit]) {
-			expected.start += minPaddingUnit
-		}
-		if expected.start == position {
-			expected = hole{}
-		}
-		require.Equal(t, "hole", skipped, expected)
+		require.Equal(t, "hole", skipped, hole{0, position})
 		_, _, err = reader.readNextValid()
 		require.Equal(t, "the segment has ended", errors.Is(err, io.EOF), true)
 	})
@@ -71,10 +62,10 @@ func FuzzSegmentReader(f *testing.F) {
 // The input becomes the payload of every block of a run, with or without valid checksums.
 func FuzzRun(f *testing.F) {
 	f.Add([]byte{0xFF}, uint16(1), true)
-	f.Add([]byte{0xFF, 0xFE, 0xFF, 0xFF, 0x7F}, uint16(sectionEntryCount+70), true)
+	f.Add([]byte{0xFF, 0xFE, 0xFF, 0xFF, 0x7F}, uint16(partitionEntryCount+70), true)
 	f.Add([]byte{1, 2, 3}, uint16(200), false)
 	f.Fuzz(func(t *testing.T, pattern []byte, count uint16, isSealed bool) {
-		source := &run{entryCount: int(count)%(2*sectionEntryCount) + 1, spaceCount: int(count)%3 + 1}
+		source := &run{entryCount: int(count)%(2*partitionEntryCount) + 1, spaceCount: int(count)%3 + 1}
 		data := make([]byte, source.getFileSize())
 		for offset := 0; len(pattern) > 0 && offset < len(data); {
 			offset += copy(data[offset:], pattern)
@@ -84,8 +75,7 @@ func FuzzRun(f *testing.F) {
 		}
 		source.file = openMemoryFile(t, data)
 		var block blockBuffer
-		_, err := source.getSpaces(readBlocking)
-		err = errors.Join(err, mergeRuns([]*run{source, source}, func(next *runEntry) error {
+		err := errors.Join(source.loadFooter(), mergeRuns([]*run{source, source}, func(next *entry) error {
 			result, found, err := source.findEntry(next.getKey(), readBlocking, &block)
 			require.Equal(t, "a found entry has the key", !found || result.getKey() == next.getKey(), true)
 			return err
@@ -101,10 +91,10 @@ func sealRunBlocks(target *run, data []byte) {
 			sealBlock(data[:min(start+blockSize, end)-checksumSize], start, target.salt, 0)
 		}
 	}
-	for section := range target.getSectionCount() {
-		layout := target.getLayout(section)
-		sealRange(layout.start, layout.fenceOffset, layout.leafSize)
-		sealRange(layout.fenceOffset, layout.filterOffset, layout.leafSize)
+	for partition := range target.getPartitionCount() {
+		layout := target.getLayout(partition)
+		sealRange(layout.start, layout.fenceOffset, leafBlockSize)
+		sealRange(layout.fenceOffset, layout.filterOffset, leafBlockSize)
 		sealRange(layout.filterOffset, layout.end, filterBlockSize)
 	}
 	offset, size := target.locateFooter()

@@ -54,7 +54,7 @@ func (s *Store) findValue(key Key, mode readMode, buffers *readBuffers) ([]byte,
 	for {
 		before := s.manifest.Load()
 		latest, found, err := s.findEntry(key, s.getPruned(), mode, &buffers.block)
-		if !found || latest.isTombstone() {
+		if !found {
 			return nil, err
 		}
 		value, err := s.readValue(latest, mode, buffers)
@@ -66,21 +66,16 @@ func (s *Store) findValue(key Key, mode readMode, buffers *readBuffers) ([]byte,
 }
 
 // HasStored reports whether it finds a durable Put of key with fingerprint, even a superseded or pruned one.
-// It does not read the log, and takes a lock only after a recent tombstone, which cancels the earlier Puts
-// of its key. It can miss the latest Put only while that is recent, which HasStoredRecently covers.
+// It takes no lock and does not read the log. It can miss the latest Put only while that is recent,
+// which HasStoredRecently covers.
 func (s *Store) HasStored(key Key, fingerprint uint64) (bool, error) {
-	hasTombstone := s.recent.hasTombstone()
-	if !hasTombstone && s.recent.containsVersion(key, fingerprint, s.durableSequence.Load()) {
+	if s.recent.containsVersion(key, fingerprint, s.durableSequence.Load()) {
 		return true, nil
 	}
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
-	if hasTombstone {
-		latest, found, err := s.findEntry(key, nil, readBlocking, &buffers.block)
-		return found && latest.hasFingerprint(fingerprint) && latest.position < s.getDurable(), err
-	}
 	flushed, found, err := s.findFlushedEntry(key, readBlocking, &buffers.block)
-	return found && flushed.hasFingerprint(fingerprint), err
+	return found && flushed.fingerprint == fingerprint, err
 }
 
 // HasStoredRecently reports whether the latest Put of key has fingerprint and is among the newest,
@@ -89,7 +84,7 @@ func (s *Store) HasStoredRecently(key Key, fingerprint uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	recent := s.recent.findLatest(key)
-	return recent != nil && recent.hasFingerprint(fingerprint)
+	return recent != nil && recent.fingerprint == fingerprint
 }
 
 // GetFingerprint returns the fingerprint of the latest Put of key, without reading the log.
@@ -97,10 +92,10 @@ func (s *Store) GetFingerprint(key Key) (fingerprint uint64, found bool, err err
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
 	latest, found, err := s.findEntry(key, s.getPruned(), readBlocking, &buffers.block)
-	return latest.fingerprint, found && !latest.isTombstone(), err
+	return latest.fingerprint, found, err
 }
 
-// findEntry returns the latest entry of key, which may be a tombstone, unless key is in pruned.
+// findEntry returns the latest entry of key, unless key is in pruned.
 func (s *Store) findEntry(key Key, pruned KeySet, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
 	if pruned.Contains(key) {
 		return entry{}, false, nil
@@ -119,7 +114,7 @@ func (s *Store) findEntry(key Key, pruned KeySet, mode readMode, block *blockBuf
 func (s *Store) findFlushedEntry(key Key, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
 	for {
 		current := s.manifest.Load()
-		latest, found, err = current.index.findEntry(key, mode, block)
+		latest, found, err = current.findEntry(key, mode, block)
 		if err == nil {
 			return latest, found, nil
 		}
@@ -143,8 +138,7 @@ func (s *Store) readValue(target entry, mode readMode, buffers *readBuffers) ([]
 	buffers.reader.mode = mode
 	stored, err := buffers.reader.readRecord()
 	if err == nil && stored.entry != target {
-		// Both files verify, so the manifest lists files that do not belong together.
-		return nil, attributeDamage(manifestName, newCorruptionError("index has entry %+v, but the log has %+v", target, stored.entry))
+		return nil, newCorruptionError("index has entry %+v, but the log has %+v", target, stored.entry)
 	}
 	return stored.value, err
 }

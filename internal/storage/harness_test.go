@@ -7,13 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/wilhaven/qcmesh/internal/storage/locator"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -30,9 +26,6 @@ var smallLimits = limits{
 	maxJournalCommitSize: 2 << 10,
 	minFlushEntryCount:   16,
 	maxFlushEntryCount:   64,
-	partitionSize:        48 << 10,
-	groupSize:            2,
-	maxOpenFileCount:     4,
 	maxReplaySize:        64 << 10,
 	readRetryDelays:      []time.Duration{0, 0, 0},
 }
@@ -46,70 +39,35 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 	}
 }
 
-// testStore is a Store that commits as a node does: through a Committer on an event loop.
+// testStore is a Store that exposes its callbacks.
 type testStore struct {
 	*Store
 	t        testing.TB
-	reported chan Position // Holds the latest new result of Committer.Collect.
+	reported chan Position // Holds the latest OnDurable argument.
 	failures chan error
 	known    Position
-
-	requestedEnd atomic.Uint64 // The end of the log at the last Commit.
-	// stopLoop leaves the Committer to the caller.
-	stopLoop func()
 }
 
 func tryOpenStore(t testing.TB, directory string, fileSystem FS, thresholds *limits) (*testStore, error) {
 	result := &testStore{t: t, reported: make(chan Position, 1), failures: make(chan error, 2)}
 	var err error
-	result.Store, err = Open(directory, Options{FS: fileSystem, GetTimes: getTestTimes, limits: thresholds, OnFailure: func(err error) { result.failures <- err }})
+	result.Store, err = Open(directory, Options{
+		FS:        fileSystem,
+		limits:    thresholds,
+		OnFailure: func(err error) { result.failures <- err },
+		OnDurable: func(end Position) {
+			select {
+			case <-result.reported:
+			default:
+			}
+			result.reported <- end
+		},
+	})
 	if err != nil {
 		return nil, err
 	}
 	result.known = result.getDurable()
-	committer, err := result.NewCommitter()
-	if err != nil {
-		return nil, errors.Join(err, result.Store.Close())
-	}
-	var loop sync.WaitGroup
-	var isStopped atomic.Bool
-	initialEnd := result.known
-	loop.Go(func() { result.runLoop(committer, initialEnd, &isStopped) })
-	result.stopLoop = sync.OnceFunc(func() {
-		isStopped.Store(true)
-		committer.signalDescriptor()
-		loop.Wait()
-	})
 	return result, nil
-}
-
-func (s *testStore) runLoop(committer *Committer, reportedEnd Position, isStopped *atomic.Bool) {
-	for !isStopped.Load() {
-		if count, _ := unix.Poll([]unix.PollFd{{Fd: int32(committer.GetDescriptor()), Events: unix.POLLIN}}, -1); count != 1 {
-			continue
-		}
-		if durable, _ := committer.Collect(); durable > reportedEnd {
-			select {
-			case <-s.reported:
-			default:
-			}
-			s.reported <- durable
-			reportedEnd = durable
-		}
-		if Position(s.requestedEnd.Load()) > reportedEnd && committer.Prepare() {
-			committer.Submit()
-		}
-	}
-}
-
-func (s *testStore) Commit() {
-	s.requestedEnd.Store(uint64(s.GetEnd()))
-	s.committer.Load().signalDescriptor()
-}
-
-func (s *testStore) Close() error {
-	s.stopLoop()
-	return s.Store.Close()
 }
 
 func openStore(t testing.TB, directory string, fileSystem FS, thresholds *limits) *testStore {
@@ -130,7 +88,7 @@ func formatMemoryFS(t testing.TB, seed uint64) *memoryFS {
 	return fileSystem
 }
 
-// commitAndWait returns once every Put is reported durable, or with the argument of OnFailure.
+// commitAndWait returns once OnDurable covers every Put, or with the argument of OnFailure.
 func (s *testStore) commitAndWait() error {
 	end := s.GetEnd()
 	s.Commit()
@@ -159,15 +117,10 @@ func (s *testStore) closeStore() {
 	require.NoError(s.t, s.Close())
 }
 
-func (s *testStore) scanAllKeys(from, to Position, limit int) (summaries []Summary, next Position, err error) {
-	page, err := s.Scan(nil, locator.SelectAllKeys(), from, to, limit)
-	return page.Summaries, page.Next, err
-}
-
 func (s *testStore) scanRange(from, to Position, limit int) (all []Summary, err error) {
 	for from < to && err == nil {
 		var summaries []Summary
-		summaries, from, err = s.scanAllKeys(from, to, limit)
+		summaries, from, err = s.ScanSummaries(nil, from, to, limit)
 		all = append(all, summaries...)
 	}
 	return all, err
@@ -177,7 +130,7 @@ func (s *testStore) scanRange(from, to Position, limit int) (all []Summary, err 
 func (s *testStore) copyRecords(limit int) (map[Key][]byte, error) {
 	values := map[Key][]byte{}
 	for from, to := Position(0), s.getDurable(); from < to; to = max(to, s.GetRelocationEnd()) {
-		summaries, next, err := s.scanAllKeys(from, to, limit)
+		summaries, next, err := s.ScanSummaries(nil, from, to, limit)
 		if err != nil {
 			return nil, err
 		}
@@ -271,8 +224,6 @@ type workload struct {
 	history
 	random     *rand.Rand
 	roundCount uint64
-	// indexedCount is the number of Puts before the checkpoint of buildClosedStore.
-	indexedCount int
 }
 
 func newWorkload(seed, roundCount uint64) *workload {

@@ -129,7 +129,8 @@ func TestDamagedJournal(t *testing.T) {
 }
 
 // Release bbf142f wrote testdata/version2: rounds 0 to 49 in one commit each, and a torn commit of round 50.
-func readVersion2Store(t *testing.T) (*memoryFS, *workload) {
+func TestVersion2StoreIsUpgraded(t *testing.T) {
+	t.Parallel()
 	fileSystem, load := newMemoryFS(1), newWorkload(1, 30)
 	paths, err := filepath.Glob("testdata/version2/*")
 	require.NoError(t, err)
@@ -142,12 +143,6 @@ func readVersion2Store(t *testing.T) (*memoryFS, *workload) {
 		load.puts = append(load.puts, put{Key{Space: 1, Round: uint64(round)}, bytes.Repeat([]byte{byte(round)}, 100+round*7)})
 	}
 	load.durableCount = len(load.puts)
-	return fileSystem, load
-}
-
-func TestVersion2StoreIsUpgraded(t *testing.T) {
-	t.Parallel()
-	fileSystem, load := readVersion2Store(t)
 	for _, image := range collectCrashImages(fileSystem, load, func() {
 		for range 2 {
 			store := openMemoryStore(t, fileSystem)

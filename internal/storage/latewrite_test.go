@@ -16,7 +16,7 @@ func TestLateJournalWriteOfAKilledProcessDamagesNothing(t *testing.T) {
 	restarted := fileSystem.simulateCrash(1)
 	store.closeStore()
 	oldName := restarted.findNames(journalSuffix)[0]
-	oldJournal, err := restarted.Open("store/" + oldName)
+	oldJournal, err := restarted.OpenDirect("store/" + oldName)
 	require.NoError(t, err)
 
 	store = openMemoryStore(t, restarted)

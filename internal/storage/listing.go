@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 )
 
 // storeID is random per store, and is the upper half of the salt of each file that the store creates.
@@ -16,11 +14,7 @@ func (id storeID) drawSalt() uint64  { return uint64(id)<<32 | uint64(rand.Uint3
 
 // listing is a store's files in a directory. It has no file whose name the store cannot produce.
 type listing struct {
-	hasManifest, hasProbe bool
-	// damaged has the names of the files with a corruption marker.
-	damaged map[string]bool
-	// sizes has the size of each segment, run and journal, by name.
-	sizes map[string]int64
+	hasManifest, hasCorruptionMarker, hasProbe bool
 	// segments are ascending and unopened. Each end is the end of the file.
 	segments []segment
 	runs     []*run    // Only with their salts.
@@ -30,7 +24,7 @@ type listing struct {
 func isWritten(found segment) bool { return found.end > found.base }
 
 func (l *listing) containsStore() bool {
-	return l.hasManifest || len(l.damaged) > 0 || slices.ContainsFunc(l.segments, isWritten)
+	return l.hasManifest || l.hasCorruptionMarker || slices.ContainsFunc(l.segments, isWritten)
 }
 
 func (l *listing) getRunNames() (names []string) {
@@ -52,11 +46,7 @@ func (l *listing) getNames() []string {
 }
 
 func parseSaltedName(name, format string) (salt uint64, valid bool) {
-	digits, _, _ := strings.Cut(name, ".")
-	if len(digits) != 16 {
-		return 0, false
-	}
-	salt, err := strconv.ParseUint(digits, 16, 64)
+	_, err := fmt.Sscanf(name, format, &salt)
 	return salt, err == nil && fmt.Sprintf(format, salt) == name
 }
 
@@ -67,33 +57,23 @@ func (d *storeDirectory) listFiles() (*listing, error) {
 	}
 	slices.Sort(names)
 	result := &listing{
-		hasManifest: slices.Contains(names, manifestName),
-		damaged:     map[string]bool{},
-		sizes:       make(map[string]int64, len(names)),
-		hasProbe:    slices.Contains(names, probeName),
+		hasManifest:         slices.Contains(names, manifestName),
+		hasCorruptionMarker: slices.Contains(names, corruptionMarkerName),
+		hasProbe:            slices.Contains(names, probeName),
 	}
 	for _, name := range names {
-		if fileName, valid := parseMarkerName(name); valid {
-			result.damaged[fileName] = true
-			continue
-		}
-		found, isSegment := parseSegmentName(name)
-		runSalt, isRun := parseSaltedName(name, runNameFormat)
-		journalSalt, isJournal := parseSaltedName(name, journalNameFormat)
-		if !isSegment && !isRun && !isJournal {
-			continue
-		}
-		if result.sizes[name], err = d.fs.GetFileSize(d.getPath(name)); err != nil {
-			return nil, err
-		}
-		switch {
-		case isSegment:
-			found.end += Position(result.sizes[name])
+		if salt, valid := parseSaltedName(name, runNameFormat); valid {
+			result.runs = append(result.runs, &run{salt: salt})
+		} else if salt, valid := parseSaltedName(name, journalNameFormat); valid {
+			result.journals = append(result.journals, journal{salt: salt})
+		} else if found, valid := parseSegmentName(name); valid {
+			file, size, err := d.openFile(name, 0)
+			if err != nil {
+				return nil, err
+			}
+			file.Close()
+			found.end += Position(size)
 			result.segments = append(result.segments, found)
-		case isRun:
-			result.runs = append(result.runs, &run{salt: runSalt})
-		default:
-			result.journals = append(result.journals, journal{salt: journalSalt})
 		}
 	}
 	return result, nil

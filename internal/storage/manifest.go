@@ -10,9 +10,7 @@ import (
 
 const (
 	manifestMagic = "qcmeshkv"
-	formatVersion = 4
-	// unpartitionedFormatVersion has only legacy runs, and no tombstones.
-	unpartitionedFormatVersion = 3
+	formatVersion = 3
 	// unjournaledFormatVersion has no journal and no store ID, and pads batches to minPaddingUnit.
 	// Open upgrades it.
 	unjournaledFormatVersion = 2
@@ -36,14 +34,29 @@ type manifest struct {
 	pruned       KeySet
 	prunePending bool // The space of the pruned ranges is not all freed yet.
 
-	index runIndex // Of runs. Not stored.
+	frontiers map[uint32]frontier // By space, over all runs. Not stored.
 }
 
-func (m *manifest) setRuns(runs []*run) { m.runs, m.index = runs, m.index.withRuns(runs) }
+func (m *manifest) setRuns(runs []*run) {
+	m.runs, m.frontiers = runs, make(map[uint32]frontier, len(m.frontiers))
+	for _, source := range runs {
+		for _, bounds := range source.spaces {
+			m.frontiers[bounds.space] = bounds.join(m.frontiers[bounds.space])
+		}
+	}
+}
 
-// isConverting reports whether a part of the log has only legacy runs.
-func (m *manifest) isConverting() bool {
-	return slices.ContainsFunc(m.runs, func(listed *run) bool { return listed.isLegacy })
+// findEntry returns the newest entry for key in the runs.
+func (m *manifest) findEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
+	if m.frontiers[key.Space].mayContain(key.Round) {
+		for _, source := range slices.Backward(m.runs) {
+			result, found, err = source.findEntry(key, mode, buffer)
+			if found || err != nil {
+				return result, found, err
+			}
+		}
+	}
+	return entry{}, false, nil
 }
 
 func (m *manifest) getActiveSegment() *segment   { return &m.segments[len(m.segments)-1] }
@@ -65,81 +78,17 @@ func (m *manifest) findSegment(position, durable Position) segment {
 	return result
 }
 
-// selectSegments returns the segments that may have records from start to end.
-func (m *manifest) selectSegments(start, end Position) []segment {
-	rest := m.segments[m.findSegmentIndex(start):]
-	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].base >= end })]
-}
-
-// visitLog calls visit for each record from start to end, which was durable before the manifest was loaded.
-func (m *manifest) visitLog(start, end Position, visit func(record) error) error {
-	reader := acquireReader()
-	defer releaseReader(reader)
-	for _, source := range m.selectSegments(start, end) {
-		if source.end > end || source.base == m.getActiveSegment().base {
-			source.end = end
-		}
-		reader.reset(source, start, sequentialReadSize)
-		if err := reader.visitRecords(visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// measureLog returns the bytes that the segments have from start to end, which is at most the checkpoint.
-func (m *manifest) measureLog(start, end Position) (size Position) {
-	for _, source := range m.selectSegments(start, end) {
-		size += max(min(source.end, end), start) - max(source.base, start)
-	}
-	return size
-}
-
-// hasRecord reports whether the log still has the record that an entry of a run locates at position.
-func (m *manifest) hasRecord(position Position) bool {
-	source := &m.segments[m.findSegmentIndex(position)]
-	return position >= source.base &&
-		!slices.ContainsFunc(source.holes, func(skipped hole) bool { return skipped.start <= position && position < skipped.end })
-}
-
-// listedFile is a segment, run or journal of a manifest. The file has at least size bytes.
-type listedFile struct {
-	name string
-	size int64
-	file File
-}
-
-// countFiles returns the limit of the index of getFile and getSalt: the segments, the runs, then any journal.
-func (m *manifest) countFiles() int {
-	return len(m.segments) + len(m.runs) + int(min(m.journal.size, 1))
-}
-
-func (m *manifest) getFile(index int) listedFile {
-	if index < len(m.segments) {
-		listed := &m.segments[index]
-		return listedFile{listed.getName(), int64(listed.end - listed.base), listed.file}
-	}
-	if index -= len(m.segments); index < len(m.runs) {
-		return listedFile{m.runs[index].getName(), m.runs[index].getFileSize(), m.runs[index].file}
-	}
-	return listedFile{m.journal.getName(), m.journal.size, m.journal.file}
-}
-
-func (m *manifest) getSalt(index int) uint64 {
-	if index < len(m.segments) {
-		return m.segments[index].salt
-	}
-	if index -= len(m.segments); index < len(m.runs) {
-		return m.runs[index].salt
-	}
-	return m.journal.salt
-}
-
 // getNames returns the set of the listed files' names.
 func (m *manifest) getNames() map[string]bool {
-	names := make(map[string]bool, m.countFiles())
-	for index := range m.countFiles() {
-		names[m.getFile(index).name] = true
+	names := map[string]bool{}
+	if m.journal.size > 0 {
+		names[m.journal.getName()] = true
+	}
+	for _, listed := range m.segments {
+		names[listed.getName()] = true
+	}
+	for _, listed := range m.runs {
+		names[listed.getName()] = true
 	}
 	return names
 }
@@ -169,22 +118,19 @@ func (m *manifest) closeFiles() {
 	}
 }
 
-func encodeFlag(isSet bool) uint64 {
-	if isSet {
-		return 1
-	}
-	return 0
-}
-
 func encodeManifest(m *manifest) []byte {
-	data := append(make([]byte, 0, 256+32*len(m.segments)+64*len(m.runs)+16*len(m.pruned)), manifestMagic...)
+	data := []byte(manifestMagic)
 	appendFields := func(fields ...uint64) {
 		for _, field := range fields {
 			data = littleEndian.AppendUint64(data, field)
 		}
 	}
+	var prunePending uint64
+	if m.prunePending {
+		prunePending = 1
+	}
 	appendFields(formatVersion, uint64(m.id), m.journal.salt, uint64(m.journal.size))
-	appendFields(uint64(m.origin), uint64(m.checkpoint), encodeFlag(m.prunePending), uint64(len(m.segments)))
+	appendFields(uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
 	for _, listed := range m.segments {
 		appendFields(uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
 		for _, skipped := range listed.holes {
@@ -194,7 +140,6 @@ func encodeManifest(m *manifest) []byte {
 	appendFields(uint64(len(m.runs)))
 	for _, listed := range m.runs {
 		appendFields(listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
-		appendFields(encodeFlag(listed.isLegacy), uint64(listed.start), uint64(listed.end), uint64(listed.oldestReplaced), listed.sum)
 	}
 	appendFields(uint64(len(m.pruned)))
 	for _, pruned := range m.pruned {
@@ -246,24 +191,6 @@ func (d *fieldDecoder) readSegment(previousEnd Position) segment {
 	return result
 }
 
-func (d *fieldDecoder) readRun(owner *manifest) *run {
-	result := &run{
-		salt:       d.readField("run salt", 0, math.MaxUint64),
-		entryCount: int(d.readField("run entry count", 1, maxRunEntryCount)),
-		spaceCount: int(d.readField("run space count", 1, maxRunEntryCount)),
-	}
-	if owner.version <= unpartitionedFormatVersion {
-		result.isLegacy, result.end = true, owner.checkpoint
-		return result
-	}
-	result.isLegacy = d.readField("run is legacy", 0, 1) == 1
-	result.start = d.readPosition("run start", 0, owner.checkpoint)
-	result.end = d.readPosition("run end", result.start, owner.checkpoint)
-	result.oldestReplaced = d.readPosition("run's oldest replaced position", 0, result.start)
-	result.sum = d.readField("run sum", 0, math.MaxUint64)
-	return result
-}
-
 func (d *fieldDecoder) readPrunedRanges() (pruned KeySet) {
 	var lowestSpace uint64
 	for range d.readCount("pruned range count", 0) {
@@ -289,12 +216,12 @@ func decodeManifest(block []byte) (*manifest, error) {
 	result := &manifest{version: decoder.readField("version", 1, math.MaxUint64)}
 	switch result.version {
 	case unjournaledFormatVersion:
-	case unpartitionedFormatVersion, formatVersion:
+	case formatVersion:
 		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
 		result.journal.salt = decoder.readField("journal salt", 0, math.MaxUint64)
 		result.journal.size = int64(decoder.readField("journal size", 0, maxDecodedJournalSize))
 	default:
-		return nil, fmt.Errorf("format version is %d, but this program reads only versions %d to %d", result.version, unjournaledFormatVersion, formatVersion)
+		return nil, fmt.Errorf("format version is %d, but this program reads only versions %d and %d", result.version, unjournaledFormatVersion, formatVersion)
 	}
 	result.origin = Origin(decoder.readField("origin", 0, uint64(OriginSalvaged)))
 	result.checkpoint = decoder.readPosition("checkpoint", 0, maxPosition)
@@ -305,7 +232,11 @@ func decodeManifest(block []byte) (*manifest, error) {
 		previousEnd = result.getActiveSegment().end
 	}
 	for range decoder.readCount("run count", 0) {
-		result.runs = append(result.runs, decoder.readRun(result))
+		result.runs = append(result.runs, &run{
+			salt:       decoder.readField("run salt", 0, math.MaxUint64),
+			entryCount: int(decoder.readField("run entry count", 1, maxRunEntryCount)),
+			spaceCount: int(decoder.readField("run space count", 1, maxRunEntryCount)),
+		})
 	}
 	result.pruned = decoder.readPrunedRanges()
 	if decoder.err != nil {

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/wilhaven/qcmesh/internal/storage/aio"
 )
 
 // memoryFS is one directory with a page cache and a disk. A crash keeps what was synced and a
@@ -209,22 +207,12 @@ func (m *memoryFS) Open(path string) (File, error) {
 	return &memoryFile{fs: m, node: node, path: path}, nil
 }
 
-func (m *memoryFS) GetFileSize(path string) (int64, error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	node := m.names[filepath.Base(path)]
-	if node == nil {
-		return 0, fs.ErrNotExist
-	}
-	return int64(len(node.cache)), nil
-}
-
-func (m *memoryFS) OpenDirect(path string, completed aio.Event) (DirectFile, error) {
+func (m *memoryFS) OpenDirect(path string) (WritableFile, error) {
 	file, err := m.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	return &memoryDirectFile{memoryFile: file.(*memoryFile), completed: completed}, nil
+	return &memoryDirectFile{File: file}, nil
 }
 
 func (m *memoryFS) OpenUncached(path string) (File, error) {
@@ -325,8 +313,6 @@ func (f *memoryFile) Truncate(size int64) error {
 	})
 }
 
-func (*memoryFile) Prefetch(int64, int64) {}
-
 // ReadCachedAt treats every fourth sector as uncached.
 func (f *memoryFile) ReadCachedAt(buffer []byte, offset int64) bool {
 	count, _ := f.ReadAt(buffer, offset)
@@ -357,39 +343,32 @@ func (f *memoryFile) Close() error {
 	})
 }
 
-// memoryDirectFile makes a write durable at the last moment, in TakeResult. Its hook operations are
-// "submit", "write" and "sync". It panics on a write that DirectFile does not permit.
+// memoryDirectFile panics on a write that FS.OpenDirect does not permit.
 type memoryDirectFile struct {
-	*memoryFile
-	completed  aio.Event
-	isInFlight bool
-	byteCount  int
+	File
+	start, end int64 // The range written since the last Sync.
 }
 
-func (f *memoryDirectFile) SubmitWrite(data []byte, offset int64) error {
+func (f *memoryDirectFile) WriteAt(data []byte, offset int64) (int, error) {
 	size, err := f.GetSize()
 	if err != nil {
-		return err
+		return 0, err
+	}
+	if f.start == f.end {
+		f.start, f.end = offset, offset
 	}
 	end := offset + int64(len(data))
-	if f.isInFlight || offset%sectorSize != 0 || end%sectorSize != 0 || end > min(size, offset+maxDirectSize) {
-		panic(fmt.Sprintf("invalid direct write of [%d, %d) in a file of %d bytes; isInFlight = %t", offset, end, size, f.isInFlight))
+	if offset != f.end || end > min(size, f.start+int64(maxDirectSize)) {
+		panic(fmt.Sprintf("invalid direct write of [%d, %d) after [%d, %d) in a file of %d bytes", offset, end, f.start, f.end, size))
 	}
-	if err := f.fs.runOperation("submit", f.path, func() error { return nil }); err != nil {
-		return err
-	}
-	if _, err := f.WriteAt(data, offset); err != nil {
-		return err
-	}
-	f.isInFlight, f.byteCount = true, len(data)
-	f.completed.Signal()
-	return nil
+	f.end = end
+	return f.File.WriteAt(data, offset)
 }
 
-func (f *memoryDirectFile) PollCompletion() bool     { return f.isInFlight }
-func (f *memoryDirectFile) GetFallbackReason() error { return nil }
-
-func (f *memoryDirectFile) TakeResult() (int, error) {
-	f.isInFlight = false
-	return f.byteCount, f.Sync()
+func (f *memoryDirectFile) Sync() error {
+	if f.start%sectorSize != 0 || f.end%sectorSize != 0 {
+		panic(fmt.Sprintf("direct writes of [%d, %d) do not cover whole sectors", f.start, f.end))
+	}
+	f.start = f.end
+	return f.File.Sync()
 }

@@ -37,39 +37,26 @@ func (s *Store) evictExpired() error {
 	return nil
 }
 
-// fileMonitor notices when the next Open would not find the store's files. Writes to a deleted file
-// succeed, so nothing else reveals that they will be lost.
-type fileMonitor struct {
-	store     *Store
-	nextIndex int // For manifest.getFile.
-}
-
-// checkFiles checks the files that are being written, and the next monitorBatchCount of all files.
-func (c *fileMonitor) checkFiles() error {
-	s := c.store
+// checkFiles fails unless the next Open would find the files that the store has open. Writes to a
+// deleted file succeed, so nothing else reveals that they will be lost.
+func (s *Store) checkFiles() error {
 	s.manifestMutex.Lock()
 	current, err := s.manifest.Load(), s.directory.checkManifest()
 	s.manifestMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	fileCount := current.countFiles()
-	journalIndex, activeIndex := fileCount-1, len(current.segments)-1
-	indexes := []int{journalIndex, activeIndex}
-	for offset := range min(monitorBatchCount, fileCount) {
-		indexes = append(indexes, (c.nextIndex+offset)%fileCount)
+	err = s.directory.checkFile(current.journal.file, current.journal.getName(), current.journal.size)
+	for _, listed := range current.segments {
+		err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), int64(listed.end-listed.base)))
 	}
-	for _, index := range indexes {
-		listed := current.getFile(index)
-		if err := s.directory.checkFile(listed.file, listed.name, listed.size); err != nil {
-			if s.manifest.Load() != current {
-				return nil //nolint:nilerr // Compaction may have removed the file; the next call checks again.
-			}
-			return err
-		}
+	for _, listed := range current.runs {
+		err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), listed.getFileSize()))
 	}
-	c.nextIndex = (c.nextIndex + monitorBatchCount) % fileCount
-	return nil
+	if s.manifest.Load() != current {
+		return nil // Compaction may have removed a file; the next call checks again.
+	}
+	return err
 }
 
 // checkFile returns ErrFileChanged unless name refers to file and file has at least minSize bytes.

@@ -1,18 +1,6 @@
 package storage
 
-import (
-	"errors"
-	"slices"
-	"time"
-)
-
-// Commits wait while the file system frees a segment's blocks. So a deletion of minPausingSize bytes or more is followed
-// by a pause of deletionPauseRatio times its duration, up to maxDeletionPause. See journal/proportional-pruning.md.
-const (
-	minPausingSize     = 1 << 20
-	deletionPauseRatio = 9
-	maxDeletionPause   = time.Second
-)
+import "slices"
 
 // Prune drops keys. Get and GetFingerprint report them as absent from now on; scans may return their
 // records until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
@@ -21,21 +9,17 @@ func (s *Store) Prune(keys KeySet) {
 	defer s.mutex.Unlock()
 	if union := s.getPruned().Union(keys); !slices.Equal(union, s.getPruned()) {
 		s.pruned.Store(&union)
-		s.requestPruneLocked()
+		s.pruneRequested = true
+		s.compactorSignal.notify()
 	}
-}
-
-func (s *Store) requestPruneLocked() {
-	s.pruneRequested = true
-	s.compactorSignal.notify()
 }
 
 // getPruned returns the pruned keys, of which the manifest may still lack some.
 func (s *Store) getPruned() KeySet { return *s.pruned.Load() }
 
 // GetRelocationEnd returns how far a scan must continue to see the keys of the segments that
-// pruning has removed since Open: at least the end of the last record that was relocated from such a
-// segment, or that superseded one of its records; 0 before any removal. The position is durable,
+// pruning has removed since Open: the end of the last record that was relocated from such a
+// segment, or that superseded one of its records; 0 if there is none. The position is durable,
 // and it is raised before the segment vanishes from scans.
 func (s *Store) GetRelocationEnd() Position { return Position(s.relocationEnd.Load()) }
 
@@ -88,27 +72,19 @@ func (s *Store) pruneIfRequested() error {
 	pruned := s.getPruned()
 	s.mutex.Unlock()
 
-	if !slices.Equal(pruned, s.manifest.Load().pruned) {
-		// The rotation comes first, so that the Puts before Prune are durable before any effect of Prune is.
-		if err := s.rotateAndFlush(); err != nil {
-			return err
-		}
-		if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
-			return err
-		}
-	}
-	return s.freePrunedSpace()
-}
-
-// freePrunedSpace removes segments and rewrites runs. It returns early if another call will follow.
-func (s *Store) freePrunedSpace() error {
-	planned := s.manifest.Load()
-	targets, err := s.prunePlanner.planRemovals(planned, s.options.limits, s.startJob())
-	if err != nil || s.postponeRemovals(targets) {
+	// The rotation comes first, so that the Puts before Prune are durable before any effect of Prune is.
+	if err := s.rotateAndFlush(); err != nil {
 		return err
 	}
-	for len(targets) > 0 {
-		if targets, err = s.removeSegmentBatch(targets, planned.checkpoint); err != nil {
+	if err := s.updateManifest(func(next *manifest) { next.pruned, next.prunePending = pruned, true }); err != nil {
+		return err
+	}
+	candidates, err := s.findSparseSegments()
+	if err != nil {
+		return err
+	}
+	for _, candidate := range candidates {
+		if err := s.removeSegment(candidate); err != nil {
 			return err
 		}
 		// A newer range restarts the pass, which would otherwise relocate its records.
@@ -117,18 +93,9 @@ func (s *Store) freePrunedSpace() error {
 		}
 	}
 	// The index is rewritten last, because its new runs need the disk space that the segments freed.
-	rewrites, err := s.manifest.Load().planRunRewrites(s.options.limits, s.startJob())
-	if err != nil {
+	if err := s.replaceRuns(s.manifest.Load().runs); err != nil {
 		return err
 	}
-	for _, usage := range rewrites {
-		if inputs := s.manifest.Load().selectRewriteInputs(usage, s.options.limits); len(inputs) > 0 {
-			if err := s.replaceRuns(inputs); err != nil {
-				return err
-			}
-		}
-	}
-	s.pruneDelay = pruneDelay{}
 	return s.updateManifest(func(next *manifest) { next.prunePending = false })
 }
 
@@ -138,77 +105,47 @@ func (s *Store) isPruneRequested() bool {
 	return s.pruneRequested
 }
 
-// removeSegmentBatch removes a prefix of targets with one manifest write, and returns the rest.
-// It does not read a segment without live records. checkpoint is the one that planRemovals saw.
-func (s *Store) removeSegmentBatch(targets []fileUsage[segment], checkpoint Position) ([]fileUsage[segment], error) {
-	batch := targets[:countRemovalBatch(targets, s.options.limits)]
-	var removed []segment
-	for _, target := range batch {
-		if target.liveSize == 0 {
-			s.relocationEnd.Store(uint64(max(s.GetRelocationEnd(), checkpoint)))
-		} else if err := s.relocateSegment(target.file); err != nil {
-			return nil, err
+// findSparseSegments returns the segments that are worth rewriting. It writes nothing.
+func (s *Store) findSparseSegments() ([]segment, error) {
+	current := s.manifest.Load()
+	liveSizes := make([]Position, len(current.segments))
+	job := s.options.Pacing.StartJob()
+	err := mergeRuns(current.runs, func(live *entry) error {
+		job.RecordStep()
+		if current.pruned.Contains(live.getKey()) {
+			return nil
 		}
-		removed = append(removed, target.file)
-	}
-	// A repair finds the keys of a damaged record in the runs. Without this flush, damage after the
-	// checkpoint would leave entries whose records are gone, and whose fingerprints still match a peer's.
-	if s.manifest.Load().checkpoint < s.GetRelocationEnd() {
-		if err := s.rotateAndFlush(); err != nil {
-			return nil, err
+		if index := current.findSegmentIndex(live.position); live.position >= current.segments[index].base {
+			liveSizes[index] += Position(live.getSize())
 		}
-	}
-	return targets[len(batch):], s.deleteSegments(removed)
-}
-
-// countRemovalBatch returns the number of targets in the next batch, at least 1. A nearly full disk must
-// hold a batch's relocated records, so those are few, and the segments without any are deleted before.
-func countRemovalBatch(targets []fileUsage[segment], thresholds *limits) int {
-	relocatedSize := targets[0].liveSize
-	for count := 1; count < min(len(targets), maxRemovalBatchCount); count++ {
-		relocatedSize += targets[count].liveSize
-		if relocatedSize > thresholds.segmentSize/2 || relocatedSize > 0 && targets[0].liveSize == 0 {
-			return count
-		}
-	}
-	return min(len(targets), maxRemovalBatchCount)
-}
-
-// deleteSegments deletes targets, which must have no live records.
-func (s *Store) deleteSegments(targets []segment) error {
-	isTarget := map[Position]bool{}
-	for _, target := range targets {
-		isTarget[target.base] = true
-	}
-	err := s.updateManifest(func(next *manifest) {
-		next.segments = slices.DeleteFunc(next.segments, func(listed segment) bool { return isTarget[listed.base] })
+		return nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, target := range targets {
-		start := time.Now()
-		err = errors.Join(err, s.directory.discardFile(target.file, target.getName()))
-		if target.end-target.base >= minPausingSize {
-			_ = s.sleepUntil(time.Now().Add(min(deletionPauseRatio*time.Since(start), maxDeletionPause))) // Close only ends the pauses.
+	var candidates []segment
+	for i, sealed := range current.getSealedSegments() {
+		if sealed.end <= current.checkpoint && liveSizes[i]*100 < (sealed.end-sealed.base)*maxLivePercent {
+			candidates = append(candidates, sealed)
 		}
 	}
-	return err
+	return candidates, nil
 }
 
-// relocateSegment appends the live records of target again. It returns once every record that
+// removeSegment relocates the live records of target, and deletes it once every record that
 // replaces one of its records is durable.
-func (s *Store) relocateSegment(target segment) error {
+func (s *Store) removeSegment(target segment) error {
 	var block blockBuffer
-	replacementEnd := s.GetRelocationEnd()
+	replacementEnd, batchStart := s.GetRelocationEnd(), target.base
 	job := s.options.Pacing.StartJob()
 	err := newSegmentReader(target, target.base).visitRecords(func(next record) error {
 		job.RecordStep()
 		end, err := s.relocateRecord(next, &block)
 		replacementEnd = max(replacementEnd, end)
-		if err != nil || replacementEnd < s.getDurable()+relocationBatchSize {
+		if err != nil || next.getEnd()-batchStart < relocationBatchSize {
 			return err
 		}
+		batchStart = next.getEnd()
 		return s.commitThrough(replacementEnd)
 	})
 	if err != nil {
@@ -218,7 +155,13 @@ func (s *Store) relocateSegment(target segment) error {
 		return err
 	}
 	s.relocationEnd.Store(uint64(replacementEnd))
-	return nil
+	err = s.updateManifest(func(next *manifest) {
+		next.segments = slices.DeleteFunc(next.segments, func(listed segment) bool { return listed.base == target.base })
+	})
+	if err != nil {
+		return err
+	}
+	return s.directory.discardFile(target.file, target.getName())
 }
 
 // relocateRecord appends source again if it is the latest record of its key. It returns the end
@@ -240,7 +183,7 @@ func (s *Store) relocateRecord(source record, block *blockBuffer) (Position, err
 		s.mutex.Lock()
 		newest := s.recent.findLatest(key)
 		if s.recent.window.Load().first == before.first && (newest == nil || newest.position == source.position) {
-			end := s.putCopyLocked(source)
+			end := s.putLocked(key, source.fingerprint, source.value)
 			s.mutex.Unlock()
 			return end, nil
 		}

@@ -39,7 +39,7 @@ func TestUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
 				return isSegment && s.Position < lostStart+sectorSize && end > lostStart
 			})
 			// The second start must not read the sector again.
-			for _, origin := range []Origin{getRepairedOrigin(damagedName), OriginFormatted} {
+			for _, origin := range []Origin{OriginSalvaged, OriginFormatted} {
 				store := openStore(t, "store", fileSystem, &thresholds)
 				require.Equal(t, "origin with an unreadable sector in "+damagedName, store.GetOrigin(), origin)
 				verifySurvivors(t, store, load, expected)
@@ -92,7 +92,10 @@ func TestDamageBehindThePageCacheIsSalvaged(t *testing.T) {
 		fileSystem := original.simulateCrash(1)
 		running := openStore(t, "store", fileSystem, &thresholds)
 		// A merge would replace the damaged run with a copy of its intact cached content.
-		running.waitForMerges(fileSystem)
+		waitUntil(t, "no merge is pending", func() bool {
+			runs := running.manifest.Load().runs
+			return len(selectMergeInputs(runs)) == 0 && len(fileSystem.findNames(runSuffix)) == len(runs)
+		})
 		damagedName := fileSystem.findNames(suffix)[0]
 		fileSystem.mutex.Lock()
 		fileSystem.names[damagedName].disk[5] ^= 1

@@ -107,7 +107,7 @@ func (t *hashTable) getSlot(probe uint64) *atomic.Uint64 {
 
 // recentIndex is a queue of the newest entries in log order, with a hash table over it. To resize,
 // it starts another table and searches the older ones until their entries are evicted, so no
-// operation rehashes. Except for window, computeHash, containsVersion and hasTombstone, it requires Store.mutex.
+// operation rehashes. Except for window, computeHash and containsVersion, it requires Store.mutex.
 type recentIndex struct {
 	window    atomic.Pointer[window]
 	next      uint64 // Sequence number of the next entry.
@@ -116,8 +116,6 @@ type recentIndex struct {
 	retention time.Duration
 	// larger is the next table, if it has been allocated in advance.
 	larger atomic.Pointer[hashTable]
-	// lastTombstone is the sequence number of the newest tombstone, or 0.
-	lastTombstone atomic.Uint64
 }
 
 func newRecentIndex(start Position, retention time.Duration) *recentIndex {
@@ -157,12 +155,7 @@ func (r *recentIndex) containsVersion(key Key, fingerprint, durableSequence uint
 	return false
 }
 
-func (r *recentIndex) hasTombstone() bool { return r.lastTombstone.Load() >= r.window.Load().first }
-
 func (r *recentIndex) addEntry(added entry) {
-	if added.isTombstone() {
-		r.lastTombstone.Store(r.next)
-	}
 	if r.next%chunkEntryCount == 0 {
 		r.advanceWindow()
 	}

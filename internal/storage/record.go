@@ -3,8 +3,6 @@ package storage
 import (
 	"bytes"
 	"hash/crc32"
-
-	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
 
 // MaxValueSize is the length limit of a value.
@@ -21,12 +19,8 @@ const (
 	recordTag      = 0xD0
 	batchStartFlag = 1
 	batchEndFlag   = 2
-	tombstoneFlag  = 4
 	paddingByte    = 0xA7 // Not zero, so that a zeroed sector is not mistaken for padding.
 )
-
-// tombstoneLength is the valueLength of a tombstone: a record without a value, after which its key is absent.
-const tombstoneLength = MaxValueSize + 1
 
 var padding = bytes.Repeat([]byte{paddingByte}, sectorSize)
 
@@ -43,22 +37,9 @@ func newEntry(key Key, fingerprint uint64, position Position, valueLength uint32
 	return entry{round: key.Round, space: key.Space, fingerprint: fingerprint, position: position, valueLength: valueLength}
 }
 
-func (e *entry) getKey() Key       { return Key{Space: e.space, Round: e.round} }
-func (e *entry) getSize() int      { return headerSize + int(e.valueLength&MaxValueSize) }
-func (e *entry) isTombstone() bool { return e.valueLength == tombstoneLength }
-func (e *entry) getEnd() Position  { return e.position + Position(e.getSize()) }
-
-func (e *entry) hasFingerprint(fingerprint uint64) bool {
-	return e.fingerprint == fingerprint && !e.isTombstone()
-}
-
-// computeHash returns the entry's share of a span's fingerprint.
-func (e *entry) computeHash() uint64 {
-	if e.isTombstone() {
-		return 0
-	}
-	return locator.HashRecord(e.getKey(), e.fingerprint)
-}
+func (e *entry) getKey() Key      { return Key{Space: e.space, Round: e.round} }
+func (e *entry) getSize() int     { return headerSize + int(e.valueLength) }
+func (e *entry) getEnd() Position { return e.position + Position(e.getSize()) }
 
 func (e *entry) getSummary() Summary {
 	return Summary{Key: e.getKey(), Fingerprint: e.fingerprint, Position: e.position}
@@ -100,17 +81,13 @@ func sealRecord(data []byte, flags byte, salt uint64, position Position) {
 
 // decodeHeader returns the entry for header, if header was sealed with this salt and position.
 func decodeHeader(header []byte, salt uint64, position Position) (decoded entry, valid bool) {
-	if header[0]&^(batchStartFlag|batchEndFlag|tombstoneFlag) != recordTag {
+	if header[0]&^(batchStartFlag|batchEndFlag) != recordTag {
 		return entry{}, false
 	}
 	if _, valid := verifyBlock(header[:headerSize], salt, uint64(position)); !valid {
 		return entry{}, false
 	}
-	decoded = newEntry(decodeKey(header[4:]), littleEndian.Uint64(header[16:]), position, decodeValueLength(header))
-	if header[0]&tombstoneFlag != 0 {
-		decoded.valueLength = tombstoneLength
-	}
-	return decoded, true
+	return newEntry(decodeKey(header[4:]), littleEndian.Uint64(header[16:]), position, decodeValueLength(header)), true
 }
 
 // verifyValue reports whether the value of the one record in data matches its checksum.

@@ -152,18 +152,12 @@ func (r *recovery) replayJournal() error {
 			sealRecord(data, batchEndFlag, active.salt, position)
 		}
 	}
-	return r.appendBatch(batch)
-}
-
-// appendBatch pads batch, and makes it the durable end of the active segment.
-func (r *recovery) appendBatch(batch extent) error {
-	active := r.manifest.getActiveSegment()
-	if err := r.directory.writeAt(active.file, appendPadding(batch.data, batch.getEnd()), int64(batch.start-active.base)); err != nil {
+	if err := r.directory.writeAt(active.file, appendPadding(batch.data, r.end), int64(batch.start-active.base)); err != nil {
 		return err
 	}
 	if err := active.file.Sync(); err != nil {
 		return err
 	}
-	active.end = batch.getEnd()
+	active.end = r.end
 	return nil
 }

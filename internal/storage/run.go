@@ -1,62 +1,57 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
-	"sync/atomic"
+	"sort"
 )
 
 const (
-	runNameFormat     = "%016x.run"
-	legacyEntrySize   = 32
-	entrySize         = legacyEntrySize + 8
-	leafEntryCount    = 64
-	sectionLeafCount  = 128
-	sectionEntryCount = sectionLeafCount * leafEntryCount
-	filterEntryCount  = 40
-	filterSize        = 60
-	filterBlockSize   = filterSize + checksumSize
-	filterProbeCount  = 6
+	runNameFormat       = "%016x.run"
+	entrySize           = 32
+	spaceRangeSize      = keySize + 16
+	leafEntryCount      = 64
+	leafBlockSize       = leafEntryCount*entrySize + checksumSize
+	partitionEntryCount = 128 * leafEntryCount
+	filterEntryCount    = 40
+	filterSize          = 60
+	filterBlockSize     = filterSize + checksumSize
+	filterProbeCount    = 6
 )
 
-// run is an immutable index file with the latest entry of each key in a range of the log, sorted by key.
+// run is an immutable index file with one entry per key, sorted by key. Only its footer is in memory.
 type run struct {
 	salt       uint64
 	entryCount int
 	spaceCount int
-	// isLegacy marks a run of format 2 or 3, which serves only lookups. The range of each legacy run
-	// is that of all of them together.
-	isLegacy   bool
-	start, end Position
-	sum        uint64 // Of all deltas.
-	// oldestReplaced is at most the position of any entry of an older run that a delta subtracts.
-	oldestReplaced Position
 
-	file File
-	// The parts of the footer are read at their first use. spaces is released when the run joins a group.
-	sectionKeys atomic.Pointer[[]Key]
-	spaces      atomic.Pointer[spaceTable]
+	file          File
+	partitionKeys []Key
+	spaces        []spaceRange // Ascending.
 }
 
-// runEntry is an entry with its delta: its hash minus that of its key's latest entry in the older runs.
-type runEntry struct {
-	entry
-	delta uint64
+// spaceRange bounds the rounds that a run holds for one space.
+type spaceRange struct {
+	space  uint32
+	lowest uint64
+	frontier
 }
 
-// sectionLayout gives the file offsets of a section's blocks.
-type sectionLayout struct {
-	leafCount, leafSize, filterCount      int
+// blockBuffer has room for any block of a partition.
+type blockBuffer [leafBlockSize]byte
+
+// partitionLayout gives the file offsets of a partition's blocks.
+type partitionLayout struct {
+	entryCount, leafCount, filterCount    int
 	start, fenceOffset, filterOffset, end int
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
-func computeLayout(start, entryCount, entrySize int) sectionLayout {
-	layout := sectionLayout{
+func computeLayout(start, entryCount int) partitionLayout {
+	layout := partitionLayout{
 		start:       start,
+		entryCount:  entryCount,
 		leafCount:   divideRoundingUp(entryCount, leafEntryCount),
-		leafSize:    leafEntryCount*entrySize + checksumSize,
 		filterCount: divideRoundingUp(entryCount, filterEntryCount),
 	}
 	layout.fenceOffset = start + entryCount*entrySize + layout.leafCount*checksumSize
@@ -65,13 +60,15 @@ func computeLayout(start, entryCount, entrySize int) sectionLayout {
 	return layout
 }
 
+var fullPartitionSize = computeLayout(0, partitionEntryCount).end
+
 // locateLeaves returns the file range of up to count leaf blocks, from the one with index first.
-func (l *sectionLayout) locateLeaves(first, count int) (offset, size int) {
-	offset = l.start + first*l.leafSize
-	return offset, min(count*l.leafSize, l.fenceOffset-offset)
+func (l *partitionLayout) locateLeaves(first, count int) (offset, size int) {
+	offset = l.start + first*leafBlockSize
+	return offset, min(count*leafBlockSize, l.fenceOffset-offset)
 }
 
-// filter is one block of a section's Bloom filter.
+// filter is one block of a partition's Bloom filter.
 type filter [filterSize]byte
 
 func selectFilter(hash uint64, filterCount int) int {
@@ -103,50 +100,25 @@ func (f *filter) mayContain(hash uint64) bool {
 	return true
 }
 
-// appendEntry encodes source with sum, the sum of the deltas up to and including its own.
-func appendEntry(buffer []byte, source *entry, sum uint64) []byte {
+func appendEntry(buffer []byte, source *entry) []byte {
 	buffer = littleEndian.AppendUint32(appendKey(buffer, source.getKey()), source.valueLength)
-	buffer = littleEndian.AppendUint64(littleEndian.AppendUint64(buffer, source.fingerprint), uint64(source.position))
-	return littleEndian.AppendUint64(buffer, sum)
+	return littleEndian.AppendUint64(littleEndian.AppendUint64(buffer, source.fingerprint), uint64(source.position))
 }
 
-func (r *run) decodeEntry(data []byte) (decoded entry, sum uint64) {
-	if !r.isLegacy {
-		sum = littleEndian.Uint64(data[legacyEntrySize:])
-	}
-	return newEntry(decodeKey(data), littleEndian.Uint64(data[16:]), Position(littleEndian.Uint64(data[24:])), littleEndian.Uint32(data[12:])), sum
+func decodeEntry(data []byte) entry {
+	return newEntry(decodeKey(data), littleEndian.Uint64(data[16:]), Position(littleEndian.Uint64(data[24:])), littleEndian.Uint32(data[12:]))
 }
 
-func (r *run) getName() string      { return fmt.Sprintf(runNameFormat, r.salt) }
-func (r *run) getSectionCount() int { return divideRoundingUp(r.entryCount, sectionEntryCount) }
+func (r *run) getName() string        { return fmt.Sprintf(runNameFormat, r.salt) }
+func (r *run) getPartitionCount() int { return divideRoundingUp(r.entryCount, partitionEntryCount) }
 
-// isPartition reports whether the run is too large to be merged with younger ones.
-func (r *run) isPartition(thresholds *limits) bool {
-	return r.isLegacy || r.end-r.start >= thresholds.partitionSize
-}
-
-func (r *run) getEntrySize() int {
-	if r.isLegacy {
-		return legacyEntrySize
-	}
-	return entrySize
-}
-
-func (r *run) getSpaceRowSize() int {
-	if r.isLegacy {
-		return legacySpaceRowSize
-	}
-	return spaceRowSize
-}
-
-func (r *run) getLayout(section int) sectionLayout {
-	fullSize := computeLayout(0, sectionEntryCount, r.getEntrySize()).end
-	return computeLayout(section*fullSize, min(sectionEntryCount, r.entryCount-section*sectionEntryCount), r.getEntrySize())
+func (r *run) getLayout(partition int) partitionLayout {
+	return computeLayout(partition*fullPartitionSize, min(partitionEntryCount, r.entryCount-partition*partitionEntryCount))
 }
 
 func (r *run) locateFooter() (offset, size int) {
-	count := r.getSectionCount()
-	return r.getLayout(count - 1).end, count*keySize + r.spaceCount*r.getSpaceRowSize() + checksumSize
+	count := r.getPartitionCount()
+	return r.getLayout(count - 1).end, count*keySize + r.spaceCount*spaceRangeSize + checksumSize
 }
 
 func (r *run) getFileSize() int64 {
@@ -157,10 +129,7 @@ func (r *run) getFileSize() int64 {
 func (r *run) readBytes(mode readMode, buffer []byte, offset int) error {
 	data, err := mode.read(r.file, buffer, int64(offset))
 	if err == nil && len(data) < len(buffer) {
-		err = newCorruptionError("%s ends before offset %d", r.getName(), offset+len(buffer))
-	}
-	if errors.Is(err, ErrCorrupt) {
-		return attributeDamage(r.getName(), err)
+		return newCorruptionError("%s ends before offset %d", r.getName(), offset+len(buffer))
 	}
 	return err
 }
@@ -168,7 +137,7 @@ func (r *run) readBytes(mode readMode, buffer []byte, offset int) error {
 func (r *run) getPayload(block []byte, offset int) ([]byte, error) {
 	payload, valid := verifyBlock(block, r.salt, uint64(offset))
 	if !valid {
-		return nil, attributeDamage(r.getName(), newCorruptionError("checksum mismatch at offset %d of %s", offset, r.getName()))
+		return nil, newCorruptionError("checksum mismatch at offset %d of %s", offset, r.getName())
 	}
 	return payload, nil
 }
@@ -181,80 +150,62 @@ func (r *run) readBlock(mode readMode, block []byte, offset int) ([]byte, error)
 	return r.getPayload(block, offset)
 }
 
-// readFooter returns the first key of each section, which it keeps, and the encoded spaceTable.
-// A footer is too large for the event loop, so readCached does not read it.
-func (r *run) readFooter(mode readMode) (keys []Key, table []byte, err error) {
-	if mode == readCached {
-		return nil, nil, ErrNotCached
-	}
+func (r *run) loadFooter() error {
 	offset, size := r.locateFooter()
-	data, err := r.readBlock(mode, make([]byte, size), offset)
+	data, err := r.readBlock(readBlocking, make([]byte, size), offset)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	decoded := make([]Key, r.getSectionCount())
-	for i := range decoded {
-		decoded[i], data = decodeKey(data), data[keySize:]
+	r.partitionKeys = make([]Key, r.getPartitionCount())
+	for i := range r.partitionKeys {
+		r.partitionKeys[i], data = decodeKey(data), data[keySize:]
 	}
-	r.sectionKeys.Store(&decoded)
-	return decoded, data, nil
+	r.spaces = make([]spaceRange, r.spaceCount)
+	for i := range r.spaces {
+		lowest := decodeKey(data)
+		r.spaces[i] = spaceRange{space: lowest.Space, lowest: lowest.Round, frontier: frontier{littleEndian.Uint64(data[keySize:]), littleEndian.Uint64(data[keySize+8:])}}
+		data = data[spaceRangeSize:]
+	}
+	return nil
 }
 
-func (r *run) getSectionKeys(mode readMode) ([]Key, error) {
-	if loaded := r.sectionKeys.Load(); loaded != nil {
-		return *loaded, nil
+func (r *run) coversKey(key Key) bool {
+	index := sort.Search(len(r.spaces), func(i int) bool { return r.spaces[i].space >= key.Space })
+	if index == len(r.spaces) {
+		return false
 	}
-	keys, _, err := r.readFooter(mode)
-	return keys, err
+	bounds := r.spaces[index]
+	return bounds.space == key.Space && bounds.lowest <= key.Round && bounds.mayContain(key.Round)
 }
 
-// readSpaces returns the run's table without keeping it in memory.
-func (r *run) readSpaces(mode readMode) (spaceTable, error) {
-	if loaded := r.spaces.Load(); loaded != nil {
-		return *loaded, nil
-	}
-	_, data, err := r.readFooter(mode)
-	return decodeSpaceTable(data, r.getSpaceRowSize()), err
+// findFloor returns the index of the last of count ascending keys that is at most key, or else 0.
+func findFloor(count int, key Key, getKey func(int) Key) int {
+	return sort.Search(count-1, func(i int) bool { return key.IsLess(getKey(i + 1)) })
 }
 
-func (r *run) getSpaces(mode readMode) (spaceTable, error) {
-	table, err := r.readSpaces(mode)
-	if err == nil && r.spaces.Load() == nil {
-		r.spaces.Store(new(table))
+// findEntry reads nothing for a key outside the run's ranges, usually one block for another
+// absent key, and three blocks for a present key.
+func (r *run) findEntry(key Key, mode readMode, buffer *blockBuffer) (result entry, found bool, err error) {
+	if !r.coversKey(key) {
+		return entry{}, false, nil
 	}
-	return table, err
-}
-
-// withFile returns a run for verifyBlocks that reads from file.
-func (r *run) withFile(file File) *run {
-	return &run{salt: r.salt, entryCount: r.entryCount, spaceCount: r.spaceCount, isLegacy: r.isLegacy, file: file}
-}
-
-// verifyBlocks checks every checksum of the run.
-func (r *run) verifyBlocks() error {
-	var data []byte
-	for section := range r.getSectionCount() {
-		layout := r.getLayout(section)
-		data = resizeBuffer(data, layout.end-layout.start)
-		if err := r.verifySection(layout, data); err != nil {
-			return err
-		}
+	layout := r.getLayout(findFloor(len(r.partitionKeys), key, func(i int) Key { return r.partitionKeys[i] }))
+	hash := hashKey(key, r.salt)
+	data, err := r.readBlock(mode, buffer[:filterBlockSize], layout.filterOffset+selectFilter(hash, layout.filterCount)*filterBlockSize)
+	if err != nil || !(*filter)(data).mayContain(hash) {
+		return entry{}, false, err
 	}
-	_, _, err := r.readFooter(readBlocking)
-	return err
-}
-
-func (r *run) verifySection(layout sectionLayout, data []byte) error {
-	err := r.readBytes(readBlocking, data, layout.start)
-	for offset := layout.start; err == nil && offset < layout.end; {
-		size := filterBlockSize
-		if offset < layout.fenceOffset {
-			size = min(layout.leafSize, layout.fenceOffset-offset)
-		} else if offset == layout.fenceOffset {
-			size = layout.filterOffset - offset
-		}
-		_, err = r.getPayload(data[offset-layout.start:][:size], offset)
-		offset += size
+	data, err = r.readBlock(mode, buffer[:layout.filterOffset-layout.fenceOffset], layout.fenceOffset)
+	if err != nil {
+		return entry{}, false, err
 	}
-	return err
+	leaf := findFloor(layout.leafCount, key, func(i int) Key { return decodeKey(data[i*keySize:]) })
+	offset, size := layout.locateLeaves(leaf, 1)
+	data, err = r.readBlock(mode, buffer[:size], offset)
+	if err != nil {
+		return entry{}, false, err
+	}
+	index := findFloor(len(data)/entrySize, key, func(i int) Key { return decodeKey(data[i*entrySize:]) })
+	result = decodeEntry(data[index*entrySize:])
+	return result, result.getKey() == key, nil
 }

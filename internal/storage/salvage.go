@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -10,13 +9,16 @@ import (
 // salvageGap separates new positions from those of any lost suffix of the log.
 const salvageGap = 1 << 40
 
-// salvageStore keeps the records that verify in the damaged segments and after the checkpoint. Without
-// a manifest the checkpoint is 0. It changes no byte of any segment: damaged ranges become holes, so the
-// surviving records keep their positions. The manifest on disk does not change either, so after a crash
-// the markers cause the same salvage, which reads the new segments as part of the log after the checkpoint.
+// salvager rebuilds the manifest and the index from every record that verifies.
+type salvager struct {
+	*recovery
+	sorter entrySorter
+}
+
+// salvageStore rebuilds a corrupt store from the records that verify. It changes no byte of any
+// segment: damaged ranges become holes, so the surviving records keep their positions.
 func (r *recovery) salvageStore() error {
-	m := r.manifest
-	if m.version <= unjournaledFormatVersion {
+	if r.manifest.version != formatVersion {
 		if err := r.files.checkOneLog(); err != nil {
 			return err
 		}
@@ -24,75 +26,53 @@ func (r *recovery) salvageStore() error {
 			r.directory.id = getStoreID(r.files.segments[count-1].salt)
 		}
 	}
-	previous := slices.Clone(m.segments)
-	known := slices.Concat(r.files.segments, previous)
-	if err := r.salvageSegments(); err != nil {
+	// After a crash from here on, the marker restarts the salvage.
+	if err := r.directory.createCorruptionMarker(); err != nil {
 		return err
 	}
-	if err := r.salvageJournal(known); err != nil {
+	r.files.hasCorruptionMarker = true
+	known := slices.Concat(r.files.segments, r.manifest.segments)
+	r.manifest.closeFiles()
+	r.manifest = &manifest{origin: OriginSalvaged, pruned: r.manifest.pruned, prunePending: len(r.manifest.pruned) > 0}
+	r.recent = nil
+	if err := r.directory.removeFiles(r.files.getRunNames()); err != nil {
 		return err
 	}
-	lostRuns, err := r.recoverIndex()
-	if err != nil {
-		return err
-	}
-	var highest Position
-	for _, listed := range slices.Concat(known, m.segments) {
-		highest = max(highest, listed.end)
-	}
-	if err := r.advanceCheckpoint(highest + salvageGap); err != nil {
-		return err
-	}
-	m.origin = OriginSalvaged
-	return r.writeTombstones(m.selectAffectedRuns(previous, lostRuns))
-}
-
-// salvageSegments reads the damaged segments again, and every segment from the one with the checkpoint, listed or not.
-func (r *recovery) salvageSegments() error {
-	m := r.manifest
-	var tailBase Position
-	if len(m.segments) > 0 {
-		tailBase = m.findSegment(m.checkpoint, 0).base
-	}
-	needsSalvage := func(s segment) bool { return s.base >= tailBase || r.files.damaged[s.getName()] }
-	previous := map[string]segment{}
-	for _, listed := range m.segments {
-		if needsSalvage(listed) {
-			previous[listed.getName()] = listed
-			if listed.file != nil {
-				listed.file.Close()
-			}
-		}
-	}
-	m.segments = slices.DeleteFunc(m.segments, needsSalvage)
+	state := salvager{recovery: r}
 	written := slices.DeleteFunc(slices.Clone(r.files.segments), func(s segment) bool { return !isWritten(s) })
 	for i, found := range written {
-		listed, isListed := previous[found.getName()]
-		if !isListed && found.base < tailBase {
-			continue
-		}
 		if i+1 < len(written) {
 			found.end = min(found.end, written[i+1].base)
 		}
-		found.holes = listed.holes
-		if err := r.salvageSegment(found); err != nil {
+		if err := state.salvageSegment(found); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := state.salvageJournal(known); err != nil {
+		return err
+	}
+	if err := state.flushEntries(); err != nil {
+		return err
+	}
+	r.manifest.setRuns(r.manifest.runs)
+	var highest Position
+	for _, listed := range slices.Concat(known, r.manifest.segments) {
+		highest = max(highest, listed.end)
+	}
+	return r.startLog(alignToSector(highest + salvageGap))
 }
 
 // salvageJournal copies the frames after the last salvaged record, if they belong to one of the
 // known segments, to a segment of their own.
-func (r *recovery) salvageJournal(known []segment) error {
-	frames, err := r.readJournals(func(file retryingFile) File { return newSalvageFile(file) })
+func (s *salvager) salvageJournal(known []segment) error {
+	frames, err := s.readJournals(func(file retryingFile) File { return newSalvageFile(file) })
 	if err != nil {
 		return err
 	}
-	start := r.manifest.checkpoint
-	if len(r.manifest.segments) > 0 {
-		last := r.manifest.getActiveSegment()
-		start = max(start, last.end, last.base+1)
+	var start Position
+	if len(s.manifest.segments) > 0 {
+		last := s.manifest.getActiveSegment()
+		start = max(last.end, last.base+1)
 	}
 	frames = slices.DeleteFunc(selectFrames(frames, start), func(f frame) bool {
 		return !slices.ContainsFunc(known, func(owner segment) bool { return owner.salt == f.segmentSalt })
@@ -104,68 +84,69 @@ func (r *recovery) salvageJournal(known []segment) error {
 	last := frames[len(frames)-1]
 	frames = slices.DeleteFunc(frames, func(f frame) bool { return f.segmentSalt != last.segmentSalt })
 	created := segment{base: frames[0].start, end: last.getEnd(), salt: last.segmentSalt}
-	file, err := r.directory.createDurableFile(created.getName())
+	file, err := s.directory.createDurableFile(created.getName())
 	if err != nil {
 		return err
 	}
 	for _, next := range frames {
-		err = errors.Join(err, r.directory.writeAt(file, next.data, int64(next.start-created.base)))
+		err = errors.Join(err, s.directory.writeAt(file, next.data, int64(next.start-created.base)))
 	}
 	err = errors.Join(err, file.Sync(), file.Close())
 	if err != nil {
 		return err
 	}
-	return r.salvageSegment(created)
+	return s.salvageSegment(created)
 }
 
 // salvageSegment adds found to the manifest if it has a valid record. A segment with unreadable
 // sectors is added in any case, so that its file is not deleted.
-func (r *recovery) salvageSegment(found segment) error {
-	content, _, err := r.directory.openDurableContent(found.getName())
+func (s *salvager) salvageSegment(found segment) error {
+	content, _, err := s.directory.openDurableContent(found.getName())
 	if err != nil {
 		return err
 	}
 	defer content.Close()
 	source := newSalvageFile(content)
 	found.file = source
-	if err := found.findValidRecords(); err != nil || !isWritten(found) && len(source.unreadableOffsets) == 0 {
+	if err := s.indexValidRecords(&found); err != nil || !isWritten(found) && len(source.unreadableOffsets) == 0 {
 		return err
 	}
-	found.file = r.directory.newPooledFile(found.getName())
-	index, _ := slices.BinarySearchFunc(r.manifest.segments, found, func(a, b segment) int { return cmp.Compare(a.base, b.base) })
-	r.manifest.segments = slices.Insert(r.manifest.segments, index, found)
+	found.file, _, err = s.directory.openFile(found.getName(), 0)
+	if err != nil {
+		return err
+	}
+	s.manifest.segments = append(s.manifest.segments, found)
 	return nil
 }
 
-// findValidRecords adds each damaged range to the segment's holes, and lowers its end to that of its last valid record.
-func (s *segment) findValidRecords() error {
-	reader, holes := newSegmentReader(*s, s.base), slices.Clone(s.holes)
-	s.end = s.base
+// indexValidRecords adds every record of target that verifies to the index, and sets the holes
+// and the end of target.
+func (s *salvager) indexValidRecords(target *segment) error {
+	reader := newSegmentReader(*target, target.base)
+	target.end = target.base
 	for {
 		next, skipped, err := reader.readNextValid()
 		if errors.Is(err, io.EOF) {
-			s.holes = joinHoles(slices.DeleteFunc(holes, func(h hole) bool { return h.start >= s.end }))
 			return nil
 		}
 		if err != nil {
 			return err
 		}
 		if skipped != (hole{}) {
-			holes = append(holes, skipped)
+			target.holes = append(target.holes, skipped)
 		}
-		s.end = next.getEnd()
+		target.end = next.getEnd()
+		s.sorter.entries = append(s.sorter.entries, next.entry)
+		if uint64(len(s.sorter.entries)) >= s.limits.maxFlushEntryCount {
+			if err := s.flushEntries(); err != nil {
+				return err
+			}
+		}
 	}
 }
 
-// joinHoles returns the union of holes as ascending holes that do not touch.
-func joinHoles(holes []hole) (joined []hole) {
-	slices.SortFunc(holes, func(a, b hole) int { return cmp.Compare(a.start, b.start) })
-	for _, next := range holes {
-		if last := len(joined) - 1; last >= 0 && next.start <= joined[last].end {
-			joined[last].end = max(joined[last].end, next.end)
-		} else {
-			joined = append(joined, next)
-		}
-	}
-	return joined
+func (s *salvager) flushEntries() error {
+	created, err := s.directory.writeRun(s.sorter.drainEntries)
+	s.manifest.runs = append(s.manifest.runs, created...)
+	return err
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"sort"
-	"strconv"
-	"strings"
 )
 
 const (
@@ -30,25 +28,19 @@ type hole struct{ start, end Position }
 func (s *segment) getName() string { return fmt.Sprintf(segmentNameFormat, s.base, s.salt) }
 
 func parseSegmentName(name string) (parsed segment, valid bool) {
-	baseDigits, rest, _ := strings.Cut(name, "-")
-	saltDigits, _, _ := strings.Cut(rest, ".")
-	// Invalid digits give a segment with another name.
-	base, _ := strconv.ParseUint(baseDigits, 16, 64)
-	parsed.salt, _ = strconv.ParseUint(saltDigits, 16, 64)
-	parsed.base, parsed.end = Position(base), Position(base)
-	return parsed, parsed.getName() == name && parsed.base < maxPosition/2
+	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.base, &parsed.salt)
+	parsed.end = parsed.base
+	return parsed, err == nil && parsed.getName() == name && parsed.base < maxPosition/2
 }
 
 // segmentReader reads and verifies the records of a segment, from position up to segment.end.
 type segmentReader struct {
-	segment  segment
-	position Position
-	mode     readMode
-	readSize int // Least number of bytes to request from the file at once.
-	// prefetchSize, unless 0, replaces the kernel's readahead, which starts only at a page that nothing has requested.
-	prefetchSize Position
-	buffer       []byte
-	bufferStart  Position
+	segment     segment
+	position    Position
+	mode        readMode
+	readSize    int // Least number of bytes to request from the file at once.
+	buffer      []byte
+	bufferStart Position
 }
 
 func newSegmentReader(source segment, from Position) *segmentReader {
@@ -73,15 +65,9 @@ func (r *segmentReader) peekBytes(length int) ([]byte, error) {
 			end = min(end, next.start)
 		}
 		size := min(Position(max(length, r.readSize)), end-min(r.position, end))
-		if r.prefetchSize > 0 && size > 0 {
-			r.segment.file.Prefetch(int64(r.position-r.segment.base), int64(min(size+r.prefetchSize, end-r.position)))
-		}
 		var err error
 		r.bufferStart = r.position
 		r.buffer, err = r.mode.read(r.segment.file, resizeBuffer(r.buffer, int(size)), int64(r.position-r.segment.base))
-		if errors.Is(err, ErrCorrupt) {
-			err = attributeDamage(r.segment.getName(), err)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -113,8 +99,7 @@ func (r *segmentReader) probeRecord() (result record, valid bool, err error) {
 func (r *segmentReader) readRecord() (record, error) {
 	result, valid, err := r.probeRecord()
 	if err == nil && !valid {
-		name := r.segment.getName()
-		err = attributeDamage(name, newCorruptionError("no valid record at offset %d of %s", r.position-r.segment.base, name))
+		err = newCorruptionError("no valid record at offset %d of %s", r.position-r.segment.base, r.segment.getName())
 	}
 	return result, err
 }
@@ -140,7 +125,6 @@ func (r *segmentReader) readNextValid() (result record, skipped hole, err error)
 		return result, hole{}, err
 	}
 	for start := r.position; r.position+headerSize <= r.segment.end; r.position++ {
-		r.skipHole()
 		if result, valid, err := r.probeRecord(); valid || err != nil {
 			return result, hole{start, result.position}, err
 		}

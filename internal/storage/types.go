@@ -6,26 +6,17 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
 
-// ErrCorrupt reports stored bytes that fail verification. The next Open repairs their file.
+// ErrCorrupt reports stored bytes that fail verification. The next Open salvages the store.
 var ErrCorrupt = errors.New("storage: corrupt data")
 
 // ErrNotCached reports that GetCached would have to wait for the disk.
 var ErrNotCached = errors.New("storage: data is not cached")
 
-// ErrConverting reports that the index still has the format of an earlier release, which lacks range fingerprints.
-var ErrConverting = errors.New("storage: the index is being converted")
-
 // The types that identify stored values; see package locator.
 type (
-	Key          = locator.Key
-	Position     = locator.Position
-	Summary      = locator.Summary
-	Span         = locator.Span
-	Selection    = locator.Selection
-	SpanSummary  = locator.SpanSummary
-	SpaceSummary = locator.SpaceSummary
-	TimeRange    = locator.TimeRange
-	ScanPage     = locator.ScanPage
+	Key      = locator.Key
+	Position = locator.Position
+	Summary  = locator.Summary
 )
 
 // Origin states whether the store may lack records that it once reported durable.

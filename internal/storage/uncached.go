@@ -9,29 +9,47 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// allocateAligned returns page-aligned memory, as O_DIRECT requires. Release it with unix.Munmap.
+func allocateAligned(size int) ([]byte, error) {
+	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+}
+
 // uncachedFile reads with O_DIRECT, which neither uses nor evicts the page cache.
 type uncachedFile struct {
 	osFile
-	aligned alignedFile
+	sectors []byte
 }
 
-// OpenUncached implements FS. Without O_DIRECT, it evicts the file from the page cache.
+// OpenUncached implements FS. On a file system without O_DIRECT, it evicts the file from the page cache.
 func (OSFS) OpenUncached(path string) (File, error) {
-	aligned, err := openAligned(path, os.O_RDONLY, sequentialReadSize+sectorSize)
+	file, err := openPath(path, os.O_RDONLY|syscall.O_DIRECT)
+	if errors.Is(err, syscall.EINVAL) {
+		file, err = openPath(path, os.O_RDONLY)
+		if err != nil {
+			return nil, err
+		}
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.
+		return osFile{file}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
-	if aligned.directError != nil {
-		_ = unix.Fadvise(int(aligned.file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.
+	sectors, err := allocateAligned(sequentialReadSize + sectorSize)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
-	return &uncachedFile{osFile{aligned.file}, aligned}, nil
+	return &uncachedFile{osFile{file}, sectors}, nil
 }
 
-func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return transferBytes(f.readThroughSectors, buffer, offset)
+}
+
+func (f *uncachedFile) readThroughSectors(buffer []byte, offset int64) (count int, err error) {
 	for count < len(buffer) {
 		start := offset + int64(count)
 		skipped := int(start % sectorSize)
-		sectors := f.aligned.memory[:min(len(f.aligned.memory), int(alignToSector(Position(skipped+len(buffer)-count))))]
+		sectors := f.sectors[:min(len(f.sectors), int(alignToSector(Position(skipped+len(buffer)-count))))]
 		// os.File.ReadAt would continue a short read at an unaligned offset.
 		length, err := unix.Pread(int(f.Fd()), sectors, start-int64(skipped))
 		switch {
@@ -47,4 +65,4 @@ func (f *uncachedFile) ReadAt(buffer []byte, offset int64) (count int, err error
 	return count, nil
 }
 
-func (f *uncachedFile) Close() error { return f.aligned.Close() }
+func (f *uncachedFile) Close() error { return errors.Join(f.osFile.Close(), unix.Munmap(f.sectors)) }

@@ -1,5 +1,14 @@
 package storage
 
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
+)
+
 // verifyFiles checks every checksum of a store with at most maxVerifiedSize bytes of log. Otherwise a
 // later read would find the damage, possibly when other disks of the group are stale too. A larger
 // store is left to the scrubber, so that a start does not take longer as history grows.
@@ -8,18 +17,117 @@ func (r *recovery) verifyFiles() error {
 		return nil
 	}
 	for _, listed := range r.manifest.segments {
-		if err := verifySegment(listed); err != nil {
+		if err := verifySegment(listed, new(pacing.Pacer)); err != nil {
 			return err
 		}
 	}
 	for _, listed := range r.manifest.runs {
-		if err := listed.verifyBlocks(); err != nil {
+		if err := verifyRun(listed, new(pacing.Pacer)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func verifySegment(listed segment) error {
-	return newSegmentReader(listed, listed.base).visitRecords(func(record) error { return nil })
+// runScrubber verifies one file per scrubInterval, in rotation, so that damage is repaired while
+// the group's other disks are still whole. It starts anywhere, in case the node often restarts.
+func (s *Store) runScrubber() {
+	fileIndex := rand.IntN(1 << 20)
+	s.runPeriodically(s.options.limits.scrubInterval, func() error {
+		writtenEnd, current := s.getWrittenEnd(), s.manifest.Load()
+		err := s.scrubFile(current, fileIndex, writtenEnd)
+		if err != nil && s.manifest.Load() != current {
+			return nil //nolint:nilerr // Compaction may have removed the file; the next call retries.
+		}
+		fileIndex++
+		if errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(ErrFileChanged, err)
+		}
+		return err
+	})
+}
+
+// scrubFile verifies the device's copy of a file of current, which the page cache could hide.
+func (s *Store) scrubFile(current *manifest, fileIndex int, writtenEnd Position) error {
+	name, verify := current.journal.getName(), func(file File) error { return s.verifyJournal(current, file) }
+	switch index := fileIndex % (len(current.segments) + len(current.runs) + 1); {
+	case index < len(current.segments):
+		listed := current.segments[index]
+		if index == len(current.segments)-1 {
+			listed.end = max(listed.end, writtenEnd)
+		}
+		name, verify = listed.getName(), func(file File) error {
+			listed.file = file
+			return verifySegment(listed, s.options.Pacing.StartJob())
+		}
+	case index < len(current.segments)+len(current.runs):
+		listed := *current.runs[index-len(current.segments)]
+		name, verify = listed.getName(), func(file File) error {
+			listed.file = file
+			return verifyRun(&listed, s.options.Pacing.StartJob())
+		}
+	}
+	file, err := s.directory.openUncached(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return verify(file)
+}
+
+// verifyJournal checks that file has all durable records that the active segment lacks.
+func (s *Store) verifyJournal(current *manifest, file File) error {
+	s.mutex.Lock()
+	writtenEnd, durable := s.getWrittenEnd(), s.getDurable()
+	s.mutex.Unlock()
+	if durable == writtenEnd {
+		return nil
+	}
+	frames, err := current.journal.readFrames(file)
+	if err == nil {
+		// The read may have seen a later frame without its predecessor.
+		frames = slices.DeleteFunc(frames, func(f frame) bool { return f.start >= durable })
+		var joined extent
+		joined, err = joinFrames(frames, current.getActiveSegment().salt, alignToSector(writtenEnd))
+		if err == nil && joined.getEnd() < durable {
+			err = newCorruptionError("%s ends at position %d, expected %d", current.journal.getName(), joined.getEnd(), durable)
+		}
+	}
+	if s.getWrittenEnd() != writtenEnd {
+		return nil // The writer has reused the journal meanwhile.
+	}
+	return err
+}
+
+func verifySegment(listed segment, job *pacing.Pacer) error {
+	return newSegmentReader(listed, listed.base).visitRecords(func(record) error {
+		job.RecordStep()
+		return nil
+	})
+}
+
+func verifyRun(listed *run, job *pacing.Pacer) error {
+	for partition := range listed.getPartitionCount() {
+		job.PauseIfDue()
+		if err := listed.verifyPartition(listed.getLayout(partition)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) verifyPartition(layout partitionLayout) error {
+	data := make([]byte, layout.end-layout.start)
+	err := r.readBytes(readBlocking, data, layout.start)
+	for offset := layout.start; err == nil && offset < layout.end; {
+		size := filterBlockSize
+		if offset < layout.fenceOffset {
+			size = min(leafBlockSize, layout.fenceOffset-offset)
+		} else if offset == layout.fenceOffset {
+			size = layout.filterOffset - offset
+		}
+		_, err = r.getPayload(data[offset-layout.start:][:size], offset)
+		offset += size
+	}
+	return err
 }

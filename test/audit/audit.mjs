@@ -10,10 +10,9 @@ import { GROUP_SIZE, MAX_NODE_COUNT, Mesh } from './mesh.mjs';
 import { Model } from './model.mjs';
 import { runMutations } from './mutations.mjs';
 import { MISTAKES, Operator } from './operator.mjs';
-import { CHECKS, findViolations } from './promises.mjs';
+import { findViolations } from './promises.mjs';
 import { Random } from './random.mjs';
 import { checkReceiptsOffline } from './receipts.mjs';
-import { Sessions } from './sessions.mjs';
 import { summarizeRun } from './summary.mjs';
 import { Workload } from './workload.mjs';
 
@@ -43,28 +42,18 @@ async function recordRun(options, directory) {
   const relayBinary = resolve(options.relay ?? buildBinary('./test/audit/relay', `${directory}/relay`));
   const mesh = new Mesh(binary, relayBinary, `${directory}/mesh`, options.nodes);
   const workload = new Workload(mesh, new Random(`workload ${options.seed}`));
-  const faults = new Faults(mesh, workload, new Random(`faults ${options.seed}`));
-  const sessions = new Sessions(mesh, workload, new Random(`sessions ${options.seed}`));
-  const operator = new Operator(mesh, faults, workload, sessions, new Random(`operator ${options.seed}`));
+  const faults = new Faults(mesh, new Random(`faults ${options.seed}`));
+  const operator = new Operator(mesh, faults, workload, new Random(`operator ${options.seed}`));
   const mistakes = MISTAKES.map((name) => () => operator.makeMistake(name));
   const faultPhase = new AbortController();
-  const injectFaults = async () => {
-    await faults.injectFaults(performance.now() + options.duration * 1000, mistakes);
-    if (!mesh.events.some(({ name }) => name === 'stallRefill')) await faults.runScenario('stallRefill', mesh.groups[0]);
-    await operator.rotateCA();
-    await faults.runScenario('restartGroup', mesh.groups[0]);
-    await mesh.waitUntilReady(mesh.nodes);
-  };
   try {
-    await mesh.startMesh((clientDirectory) => sessions.addCaller('foreign', clientDirectory));
+    await mesh.startMesh();
     await workload.runHealthyPhase();
-    await sessions.createCallers();
     await workload.runScriptedPhase();
     await workload.runSprayPhase(options.spray);
     await Promise.all([
       workload.runFaultPhase(options.rate, faultPhase.signal),
-      sessions.runProbes(options.rate, faultPhase.signal),
-      injectFaults().finally(() => faultPhase.abort()),
+      faults.injectFaults(performance.now() + options.duration * 1000, mistakes).finally(() => faultPhase.abort()),
     ]);
     await workload.runFinalPhase();
   } catch (error) {
@@ -89,11 +78,7 @@ function checkRecord(events) {
   const model = new Model(events);
   for (const [name, values] of Object.entries(summarizeRun(model))) console.log(`${name}: ${JSON.stringify(values)}`);
   const violations = findViolations(model);
-  // The limit is per promise, because an aborted run also violates others than progress, whose message has the cause.
-  for (const promise of Object.keys(CHECKS)) {
-    const printed = violations.filter((violation) => violation.promise === promise).slice(0, MAX_PRINTED_VIOLATIONS);
-    for (const violation of printed) console.log(`violation: ${JSON.stringify(violation)}`);
-  }
+  for (const violation of violations.slice(0, MAX_PRINTED_VIOLATIONS)) console.log(`violation: ${JSON.stringify(violation)}`);
   console.log(`${violations.length} violations in ${events.length} events`, ...new Set(violations.map(({ promise }) => promise)));
   if (violations.length > 0) return false;
   const results = runMutations(events);

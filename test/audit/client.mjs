@@ -21,10 +21,6 @@ export class Client {
     });
   }
 
-  reloadCredentials() {
-    this.#worker.postMessage({ isReload: true });
-  }
-
   // Resolves to either response or error, with connectMs, the time until the TLS connection was ready,
   // and responseMs, the time from then until the last byte or the error.
   postJson(url, request) {
@@ -55,11 +51,7 @@ async function sendRequest(agent, url, body) {
 }
 
 if (!isMainThread) {
-  const createTlsAgent = () => new https.Agent({ secureContext: createSecureContext(loadCredentials(workerData)), keepAlive: true });
-  let tlsAgent = createTlsAgent();
+  const tlsAgent = new https.Agent({ secureContext: createSecureContext(loadCredentials(workerData)), keepAlive: true });
   const gatewayAgent = new http.Agent({ keepAlive: true });
-  parentPort.on('message', async ({ id, url, body, isReload }) => {
-    if (isReload) tlsAgent = createTlsAgent();
-    else parentPort.postMessage({ id, result: await sendRequest(url.startsWith('https:') ? tlsAgent : gatewayAgent, url, body) });
-  });
+  parentPort.on('message', async ({ id, url, body }) => parentPort.postMessage({ id, result: await sendRequest(url.startsWith('https:') ? tlsAgent : gatewayAgent, url, body) }));
 }

@@ -5,10 +5,8 @@ import { setTimeout as sleep } from 'node:timers/promises';
 
 const GROUP_SCENARIOS = [
   'killMinority', 'pauseMinority', 'isolateMinority', 'killMajority', 'pauseMajority', 'splitGroup',
-  'interruptRecovery', 'replaceQuorumDisks', 'recoverWithPausedPeers', 'stallRefill',
+  'interruptRecovery', 'replaceQuorumDisks', 'recoverWithPausedPeers',
 ];
-const REFILL_FAULTS = ['killCompleteOwners', 'restartRefillingOwner', 'damageRefillingDisk', 'eraseSecondDisk', 'restartGroup'];
-const REFILL_PAUSE_MS = 1200;
 const DISK_FAULTS = ['rollBackDisk', 'eraseDisk', 'corruptDisk'];
 
 export async function replaceDirectory(source, destination) {
@@ -17,8 +15,8 @@ export async function replaceDirectory(source, destination) {
 }
 
 export class Faults {
-  constructor(mesh, workload, random) {
-    Object.assign(this, { mesh, workload, random });
+  constructor(mesh, random) {
+    Object.assign(this, { mesh, random });
   }
 
   // mistakes are further steps. Each runs at least once, if necessary after the deadline.
@@ -149,57 +147,6 @@ export class Faults {
       await this.restartNodes(staleNodes, staleNodes, 20);
       await this.sleepUpTo(1000);
     });
-  }
-
-  // The first owner gets only the start of its copy, and votes on a half-filled disk while its group has further faults.
-  async stallRefill(group) {
-    const oldReleases = this.workload.accepted.slice(-100);
-    await this.startStalledRefill(group[0]);
-    for (const name of this.random.drawSample(REFILL_FAULTS, 2)) {
-      await this.mesh.waitUntilVoting(group);
-      this.mesh.recordEvent('fault', { name, nodes: group.map((node) => node.id) });
-      await this[name](group);
-    }
-    await this.mesh.waitUntilVoting(group);
-    // Every majority now includes the half-filled disk.
-    let calls;
-    await this.runWhilePaused(group.slice(3), () => {
-      calls = this.workload.revisitReleases(oldReleases, REFILL_PAUSE_MS / 2);
-      return sleep(REFILL_PAUSE_MS);
-    });
-    await this.mesh.waitUntilVoting(group);
-    for (const node of group) this.mesh.network.fetchQuotas.delete(node);
-    await calls;
-  }
-
-  async startStalledRefill(node) {
-    await this.mesh.stopNodes([node]);
-    await this.eraseDisk(node.dataDirectory);
-    this.mesh.network.fetchQuotas.set(node, this.random.drawInteger(1, 3));
-    this.mesh.startNodes([node]);
-  }
-
-  killCompleteOwners(group) {
-    return this.restartNodes(group.slice(3), [], 1500);
-  }
-
-  restartRefillingOwner([node]) {
-    return this.restartNodes([node], [], 20, this.random.drawElement(['SIGKILL', 'SIGTERM']));
-  }
-
-  // A rollback returns the disk to a half-filled state.
-  async damageRefillingDisk([node]) {
-    await this.snapshotDisks([node]);
-    await this.sleepUpTo(500);
-    await this.restartNodes([node], [node], 20);
-  }
-
-  eraseSecondDisk(group) {
-    return this.startStalledRefill(group[1]);
-  }
-
-  restartGroup(group) {
-    return this.restartNodes(group, [], 300);
   }
 
   snapshotDisks(nodes) {

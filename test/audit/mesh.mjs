@@ -8,7 +8,7 @@ import { promisify } from 'node:util';
 import { Client } from './client.mjs';
 import { Network } from './network.mjs';
 import { createArray } from './random.mjs';
-import { startServices } from './services.mjs';
+import { startGateway, startRelay } from './services.mjs';
 import { MESH_NAME } from './statement.mjs';
 
 export const GROUP_SIZE = 5;
@@ -62,35 +62,33 @@ export class Mesh {
     this.groups = createArray(nodeCount / GROUP_SIZE, (index) => this.nodes.slice(index * GROUP_SIZE, (index + 1) * GROUP_SIZE));
   }
 
-  // useForeignMesh gets the client directory of the foreign mesh while that runs.
-  async startMesh(useForeignMesh) {
-    const basePort = await reservePorts(4 * this.nodes.length + 5);
-    const [gatewayPort, secondGatewayPort, ...sparePorts] = createArray(5, (index) => basePort + 4 * this.nodes.length + index);
-    Object.assign(this, { secondGatewayPort, sparePorts });
-    for (const [index, node] of this.nodes.entries()) node.endpoint = `127.0.0.1:${basePort + 3 * index}`;
+  async startMesh() {
+    const basePort = await reservePorts(4 * this.nodes.length + 4);
+    const [gatewayPort, ...sparePorts] = createArray(4, (index) => basePort + 4 * this.nodes.length + index);
+    this.sparePorts = sparePorts;
     const initCommand = ['init', '--nodes', this.nodes.length, '--mesh', MESH_NAME, '--base-port', basePort];
-    await this.#createForeignMesh(initCommand, useForeignMesh);
+    await this.#createForeignMesh(initCommand);
     await this.runCommand(initCommand);
     this.client = new Client(`${this.directory}/client`);
+    const { endpoints } = JSON.parse(fs.readFileSync(`${this.directory}/client/config.json`));
     for (const [index, node] of this.nodes.entries()) {
-      node.sendCall = (method, request) => this.client.postJson(`https://${node.endpoint}/qcmesh.v1.VerifierService/${method}`, request);
+      node.sendCall = (method, request) => this.client.postJson(`https://${endpoints[index]}/qcmesh.v1.VerifierService/${method}`, request);
       await this.network.startProxy(node, basePort + 3 * this.nodes.length + index);
     }
     this.startNodes(this.nodes);
     await this.waitUntilReady(this.nodes);
-    this.services = startServices(this, `${this.directory}/client`, gatewayPort);
-    [this.gateway] = this.services;
+    this.gateway = startGateway(this, gatewayPort);
+    this.services = [this.gateway, ...['direct', 'coordinated'].map((path) => startRelay(this, this.relayBinary, path))];
     await this.waitUntilReady([this.gateway]);
   }
 
   // An earlier mesh with the same name and addresses. It runs once, so that its disks have content.
-  async #createForeignMesh(initCommand, useForeignMesh) {
+  async #createForeignMesh(initCommand) {
     const runForeignCommand = (command) => promisify(execFile)(this.binary, [...command, '--directory', this.foreignDirectory]);
     await runForeignCommand(initCommand);
     const children = this.nodes.map((node) => this.#spawnNode(node, this.foreignDirectory));
     await waitUntil('the foreign mesh to be ready', () => runForeignCommand(['status', '--json'])
       .then(({ stdout }) => !/"ready": ?false/.test(stdout), () => false));
-    await useForeignMesh(`${this.foreignDirectory}/client`);
     await Promise.all(children.map((child) => child.kill('SIGKILL') && once(child, 'exit')));
   }
 
@@ -119,7 +117,7 @@ export class Mesh {
   async applyRegistry(lines) {
     const event = this.recordEvent('apply', { lines, errors: [] });
     const input = lines.map((line) => JSON.stringify(line)).join('\n');
-    await waitUntil('registry apply', () => this.runCommand(['registry', 'apply', '--yes', '--timeout', '3s', '-'], input)
+    await waitUntil('registry apply', () => this.runCommand(['registry', 'apply', '--timeout', '3s', '-'], input)
       .then(() => true, (error) => { event.errors.push(error.stderr); }));
     event.end = performance.now();
   }
@@ -148,13 +146,6 @@ export class Mesh {
     return Promise.all(nodes.map((node) => waitUntil(`${node.id} to be ready`, async () => (await this.callMethod(node, 'GetStatus', {})).response?.ready)));
   }
 
-  waitUntilVoting(nodes) {
-    return Promise.all(nodes.map((node) => waitUntil(`${node.id} to vote`, async () => {
-      const { response } = await this.callMethod(node, 'GetStatus', {});
-      return response?.ready || response?.catchingUp;
-    })));
-  }
-
   // An outage event covers only time in which the node certainly cannot be part of a majority.
   // A partitioned node still answers clients.
   #startOutage(node, labels = {}) {
@@ -170,7 +161,6 @@ export class Mesh {
     for (const node of nodes) {
       this.endOutage(node);
       if (isKnownStale) this.#startOutage(node, { isKnownStale });
-      this.recordEvent('start', { node: node.id });
       node.child = this.#spawnNode(node, this.directory);
       node.isExitExpected = false;
       node.child.on('exit', (status, signal) => {
@@ -178,7 +168,6 @@ export class Mesh {
         if (!node.isExitExpected) this.recordEvent('failure', { message: `${node.id} exited with ${signal ?? status}` });
         this.#startOutage(node);
       });
-      this.onNodeStart?.(node);
     }
   }
 

@@ -52,13 +52,6 @@ export class Model {
   // By public key: when a second digest was first sent, and when a response first showed stored evidence.
   equivocationTimes = new EarliestTimes();
   quarantineTimes = new EarliestTimes();
-  // By signer ID, the updates that revoke it.
-  revocations = new MultiMap();
-  // By identity, the time from which it has no access.
-  denialTimes = new EarliestTimes();
-  // By boot ID, the period in which a process certainly was catching up, and that process's startTime.
-  refills = new Map();
-  #startTimes = new MultiMap();
   #ownersByKey = new Map();
   #committees = new Map();
   #parentEdges = new MultiMap();
@@ -83,23 +76,6 @@ export class Model {
     for (const call of this.acceptances) this.acceptancesByKey.add(call.key, call);
     for (const read of this.reads) this.#ownersByKey.set(read.key, read.response.owners);
     this.#indexEvidence();
-    for (const { identity, start } of this.eventsByType.get('denial')) this.denialTimes.add(identity, start);
-    this.deniedProbes = this.eventsByType.get('probe').filter(({ identity, start }) => this.denialTimes.get(identity) < start);
-    for (const { node, start } of this.eventsByType.get('start')) this.#startTimes.add(node, start);
-    this.#indexRefills();
-  }
-
-  #indexRefills() {
-    for (const { node, path, start, end, response } of this.eventsByType.get('GetStatus')) {
-      if (path !== 'json' || !response?.catchingUp) continue;
-      if (!this.refills.has(response.bootId)) this.refills.set(response.bootId, { node, startTime: this.findStartTime(node, start), start: end });
-      this.refills.get(response.bootId).end = start;
-    }
-  }
-
-  // When the last process of node before time was started.
-  findStartTime(node, time) {
-    return this.#startTimes.get(node).findLast((startTime) => startTime < time);
   }
 
   #addRegistryLine(line, update) {
@@ -109,8 +85,6 @@ export class Model {
       for (const parent of value.parents ?? []) this.#parentEdges.add(value.id, { parent, update });
     } else if (kind === 'committee') {
       this.#committees.set(`${value.name} ${value.epoch}`, { ...value, update });
-    } else if (kind === 'revoke') {
-      this.revocations.add(value.signer, update);
     } else {
       this.#ranges.add(`${kind} ${value.committee} ${value.epoch}`, { ...value, update });
     }
@@ -140,10 +114,6 @@ export class Model {
 
   isMember(committee, publicKey) {
     return Boolean(committee?.members.includes(this.signerIds.get(publicKey)));
-  }
-
-  isRevoked(publicKey, view) {
-    return this.revocations.get(this.signerIds.get(publicKey)).some(view);
   }
 
   // kind is 'seal' or 'prune'.
@@ -189,30 +159,12 @@ export class Model {
     return this.eventsByType.get('restore').some((restore) => view(restore) && this.#ownersByKey.get(key)?.some((owner) => restore.nodes.includes(owner)));
   }
 
-  // Returns the key's owners that were down from start to end. A partition cuts only the peer ports,
+  // Whether a majority of the key's owners was down from start to end. A partition cuts only the peer ports,
   // so it does not stop votes, which every Verify call uses except one that an owner coordinates.
-  #listDownOwners({ type, key, node: target, request, start, end }) {
+  lacksMajority({ type, key, node: target, request, start, end }) {
     const owners = this.findOwners({ key, start });
     const needsPeers = type === 'GetRecord' || (owners.includes(target) && !request.includeReceipt);
     const isDown = (node) => this.#outages.get(node).some((outage) => (needsPeers || !outage.isPartitioned) && outage.start < start && end < (outage.end ?? Infinity));
-    return owners.filter(isDown);
-  }
-
-  lacksMajority(call) {
-    return this.#listDownOwners(call).length > this.findOwners(call).length / 2;
-  }
-
-  // Whether every majority for call has an owner that was catching up, in a refill that isSelected.
-  needsRefillingOwner(call, isSelected = () => true) {
-    const refills = [...this.refills.values()].filter((refill) => refill.start < call.start && call.end < refill.end && isSelected(refill));
-    if (refills.length === 0 || this.lacksMajority(call)) return false;
-    const excluded = [...this.#listDownOwners(call), ...refills.map(({ node }) => node)];
-    const owners = this.findOwners(call);
-    return owners.filter((owner) => excluded.includes(owner)).length > owners.length / 2;
-  }
-
-  // The same, for owners that started after an acceptance of the key, and so must first finish their copy.
-  needsMissingRecord(call) {
-    return this.needsRefillingOwner(call, ({ startTime }) => this.findEarlierAcceptances({ key: call.key, start: startTime }).length > 0);
+    return owners.filter(isDown).length > owners.length / 2;
   }
 }

@@ -60,18 +60,6 @@ const MUTATIONS = [
   ['evidence', 'a proof does not verify', (model) => [[model.evidenceLists.at(-1).evidence[0].statements[0], { headDigest: OTHER_DIGEST }]]],
   ['evidenceList', 'a stored proof disappears', (model) => [[model.evidenceLists.at(-1), { evidence: model.evidenceLists.at(-1).evidence.slice(1) }]]],
   ['record', 'a forged statement is stored', (model) => [[findAfterAcceptance(model, model.reads).response.statements[0], { headDigest: OTHER_DIGEST }]]],
-  ['revocation', 'a revoked signer is counted', (model) => model.decisions.flatMap((call) => call.response.signers)
-    .filter(({ status }) => status === 'SIGNER_STATUS_REVOKED').flatMap((signer) => changeStatus(signer, 'COUNTED'))],
-  ['revocation', 'another signer is reported as revoked', (model) => changeStatus(findSigner(model.acceptances, 'COUNTED'), 'REVOKED')],
-  ['refill', 'three owners that are catching up serve an old key', (model, events) => {
-    const read = findAfterAcceptance(model, model.reads.filter((candidate) => model.findOwners(candidate).length > 0));
-    const startTime = (model.findEarlierAcceptances(read)[0].end + read.start) / 2;
-    return appendEvents(events, read.response.owners.slice(0, 3).flatMap((node) => [{ type: 'start', node, start: startTime }, ...[(startTime + read.start) / 2, read.end + 1]
-      .map((time) => ({ type: 'GetStatus', node, path: 'json', start: time, end: time, response: { catchingUp: true, bootId: node } }))]));
-  }],
-  ['access', 'a revoked identity reads a record', (model) => [[model.deniedProbes.find(({ identity }) => identity.startsWith('revoked')), { outcome: 'data' }]]],
-  ['access', 'a retired CA passes the handshake', (model) => [[model.deniedProbes.find(({ identity }) => identity === 'retiredCA'), { outcome: 'VERDICT_HOLD' }]]],
-  ['resumption', 'no session is resumed', (model) => model.eventsByType.get('probe').map((probe) => [probe, { isResumed: false }])],
   ['seal', 'a sealed round is accepted', (model) => [[model.refusals.find((call) => model.isInRange('seal', call.certificate, getCertainView(call))).response, ACCEPTANCE]]],
   ['seal', 'an open round is reported as sealed', (model) => [[model.acceptances[0].response, { ...REFUSAL, reason: 'REASON_SEALED' }]]],
   ['restore', 'a restored key claims a complete history', (model) => model.refusals.map(({ response }) => [response, { historyIncomplete: false }])],

@@ -19,8 +19,8 @@ export class Operator {
   #replacedIds = new Set();
   #backupTime;
 
-  constructor(mesh, faults, workload, sessions, random) {
-    Object.assign(this, { mesh, faults, workload, sessions, random });
+  constructor(mesh, faults, workload, random) {
+    Object.assign(this, { mesh, faults, workload, random });
   }
 
   makeMistake(name) {
@@ -92,7 +92,6 @@ export class Operator {
     await Promise.all(nodes.map(({ dataDirectory }) => replaceDirectory(dataDirectory, `${dataDirectory}.backup`)));
     this.mesh.startNodes(nodes);
     await this.mesh.waitUntilReady(this.mesh.nodes);
-    await this.sessions.revokeNewIdentity();
     await this.workload.acceptAfterBackup();
   }
 
@@ -137,46 +136,15 @@ export class Operator {
     await removeDisks(nodes, '.latest');
     const confirmation = this.#replacedIds.size > 0 ? ['--confirm-stopped', [...this.#replacedIds].join()] : [];
     const command = ['restore', '--json', '--evidence', evidencePath, ...options, ...confirmation];
-    const waitForPlan = () => waitUntil('restore --dry-run to name a group', () => mesh.runCommand([...command, '--dry-run']).then(({ stdout }) => JSON.parse(stdout).groups?.length > 0, () => false));
     await this.workload.runWithConflicts(async () => {
       await sleep(ROLLBACK_HOLD_MS);
-      await waitForPlan();
+      await waitUntil('restore --dry-run to name a group', () => mesh.runCommand([...command, '--dry-run']).then(({ stdout }) => JSON.parse(stdout).groups?.length > 0, () => false));
       nodes.forEach((node) => mesh.endOutage(node));
       const event = mesh.recordEvent('restore', {
-        nodes: nodes.map((node) => node.id), logBackupTime: nodes.length === mesh.nodes.length ? this.#backupTime : null, sealedEpochs: [], repeatCount: 0,
+        nodes: nodes.map((node) => node.id), logBackupTime: nodes.length === mesh.nodes.length ? this.#backupTime : null, sealedEpochs: [],
       });
-      await waitUntil('restore to succeed', async () => {
-        try {
-          event.sealedEpochs = JSON.parse((await mesh.runCommand(command)).stdout).sealedEpochs;
-          return true;
-        } catch (error) {
-          // The load keeps registering epochs, and restore seals none that its plan did not show. It asks to be run again.
-          if (!error.stderr?.includes('the registry has changed since the restore showed its effect')) throw error;
-          event.repeatCount++;
-          this.workload.isRegistrationPaused = true;
-          await waitForPlan();
-          return false;
-        }
-      });
+      event.sealedEpochs = JSON.parse((await mesh.runCommand(command)).stdout).sealedEpochs;
       event.end = performance.now();
-      this.workload.isRegistrationPaused = false;
     });
-    await this.workload.reuseRevokedSigners();
-  }
-
-  // The audit's own connections do not follow the files, as those of the product do.
-  async #changeCredentials(command) {
-    await this.mesh.runCommand(command);
-    this.mesh.client.reloadCredentials();
-    for (const node of this.mesh.nodes) this.mesh.network.reloadCredentials(node);
-  }
-
-  // Only the mesh directory's identities keep their access.
-  async rotateCA() {
-    this.mesh.recordEvent('fault', { name: 'rotateCA' });
-    await this.#changeCredentials(['ca', 'add']);
-    await this.mesh.runCommand(['ca', 'activate']);
-    await this.sessions.probeRenewal(() => this.#changeCredentials(['identity', 'renew']));
-    await this.sessions.probeRetirement(() => this.#changeCredentials(['ca', 'retire', '--yes']));
   }
 }

@@ -26,50 +26,6 @@ function* checkQuarantine(model) {
   }
 }
 
-function* checkRevocation(model) {
-  const reportTimes = new Map();
-  for (const call of model.calls) {
-    for (const signer of listSigners(call, 'REVOKED')) {
-      reportTimes.set(signer, Math.min(call.end, reportTimes.get(signer) ?? Infinity));
-      if (!model.isRevoked(signer, getPossibleView(call))) yield [call, `reported ${signer} as revoked without a revoke line`];
-    }
-  }
-  for (const call of model.decisions) {
-    for (const signer of listSigners(call, 'COUNTED')) {
-      if (model.isRevoked(signer, getCertainView(call)) || reportTimes.get(signer) < call.start) yield [call, `counted the revoked signer ${signer}`];
-    }
-  }
-}
-
-function* checkRefills(model) {
-  for (const call of [...model.acceptances, ...model.reads.filter(({ response }) => !response.historyIncomplete)]) {
-    if (model.needsMissingRecord(call)) yield [call, 'succeeded on an old key, although every majority had an owner that was catching up'];
-  }
-}
-
-// A revoked identity completes its handshake, and a node that lacks the revocation may answer it with a hold.
-function* checkAccess(model) {
-  for (const probe of model.deniedProbes) {
-    const { identity, method, outcome, isResumed } = probe;
-    const hasAccess = identity.startsWith('revoked') ? ['VERDICT_ACCEPT', 'VERDICT_REFUSE', 'data'].includes(outcome) : outcome !== 'transport';
-    if (outcome && hasAccess) yield [probe, `${identity} got ${outcome} from ${method}, with isResumed ${isResumed}`];
-  }
-}
-
-export function countResumptions(model) {
-  const isAfterRestart = ({ node, start, ticketTime }) => ticketTime < model.findStartTime(node, start);
-  const countInRelay = (path) => model.calls.findLast((call) => call.path === path && call.response)?.resumedCount ?? 0;
-  return {
-    json: model.eventsByType.get('probe').filter((probe) => probe.identity === 'valid' && probe.isResumed && probe.outcome !== 'transport' && isAfterRestart(probe)).length,
-    direct: countInRelay('direct'),
-    coordinated: countInRelay('coordinated'),
-  };
-}
-
-function* checkResumption(model) {
-  for (const [path, count] of Object.entries(countResumptions(model))) if (count === 0) yield [{}, `path ${path} resumed no session`];
-}
-
 function* checkAgreement(model) {
   const outcomes = new Map();
   const calls = model.decisions.filter((call) => call.phase === 'agreement');
@@ -142,7 +98,7 @@ function* checkLineage(model) {
 function listAllowedStatuses(model, call, publicKey) {
   if (!model.isMember(call.committee, publicKey)) return ['NOT_MEMBER'];
   const statuses = call.validSigners.includes(publicKey) ? ['COUNTED', 'SHARED_LINEAGE'] : ['INVALID_SIGNATURE'];
-  return [...statuses, 'QUARANTINED', 'EVIDENCE_PENDING', 'REVOKED']; // checkEvidenceAuthenticity and checkRevocation check these three.
+  return [...statuses, 'QUARANTINED', 'EVIDENCE_PENDING']; // checkEvidenceAuthenticity checks the last two.
 }
 
 function* checkVerdict(model) {
@@ -211,8 +167,7 @@ function* checkDetection(model) {
 
 function* checkEvidenceAuthenticity(model) {
   for (const call of model.calls) {
-    const pending = listSigners(call, 'EVIDENCE_PENDING').filter((signer) => !model.isRevoked(signer, getPossibleView(call)));
-    for (const signer of [...listSigners(call, 'QUARANTINED'), ...pending]) {
+    for (const signer of listSigners(call, 'QUARANTINED', 'EVIDENCE_PENDING')) {
       if (model.equivocationTimes.get(signer) > call.end) yield [call, `reported evidence against ${signer}, which had not equivocated`];
     }
   }
@@ -320,7 +275,6 @@ export const CHECKS = {
   P5: checkDurability, P6: checkMessageCount, P7: checkSprayIsolation, P8: checkLineage,
   verdict: checkVerdict, finality: checkRefusalFinality, reconciliation: checkReconciliation, detection: checkDetection,
   evidence: checkEvidenceAuthenticity, evidenceList: checkEvidenceLists, record: checkRecordAuthenticity,
-  revocation: checkRevocation, refill: checkRefills, access: checkAccess, resumption: checkResumption,
   seal: checkSeals, restore: checkRestores, exit: checkExits, receipt: checkReceipts, input: checkInputHandling, progress: checkProgress,
 };
 

@@ -7,8 +7,7 @@ const INDEPENDENT_CHECKER = fileURLToPath(new URL('../../receipt/testdata/check.
 
 export function checkReceiptsOffline(mesh) {
   const directory = `${mesh.directory}/receipts`;
-  // An aborted run may not have rotated the CA.
-  const caPath = [`${mesh.directory}/admin/receipt-ca.pem`, `${mesh.directory}/client/ca.pem`].find(fs.existsSync);
+  const caPath = `${mesh.directory}/client/ca.pem`;
   const receipts = mesh.events.map((event) => event.response?.receipt).filter(Boolean);
   fs.mkdirSync(directory);
   const runCheckers = (contents, isAltered) => {

@@ -4,25 +4,25 @@ import { spawn } from 'node:child_process';
 import fs from 'node:fs';
 import { createInterface } from 'node:readline';
 
-function startProcess(mesh, clientDirectory, id, binary, commandArguments) {
-  const log = fs.openSync(`${clientDirectory}-${id}.log`, 'a');
-  const child = spawn(binary, [...commandArguments, '--client-directory', clientDirectory], { stdio: ['pipe', 'pipe', log] });
+function startProcess(mesh, id, binary, commandArguments) {
+  const log = fs.openSync(`${mesh.directory}/${id}.log`, 'a');
+  const child = spawn(binary, [...commandArguments, '--client-directory', `${mesh.directory}/client`], { stdio: ['pipe', 'pipe', log] });
   fs.closeSync(log);
   child.on('exit', (status, signal) => mesh.recordEvent('failure', { message: `${id} exited with ${signal ?? status}` }));
   process.on('exit', () => child.kill('SIGKILL'));
   return child;
 }
 
-function startGateway(mesh, clientDirectory, port) {
-  const child = startProcess(mesh, clientDirectory, 'gateway', mesh.binary, ['gateway', '--listen', `127.0.0.1:${port}`]);
+export function startGateway(mesh, port) {
+  const child = startProcess(mesh, 'gateway', mesh.binary, ['gateway', '--listen', `127.0.0.1:${port}`]);
   child.stdout.resume();
   const sendCall = (method, request) => mesh.client.postJson(`http://127.0.0.1:${port}/qcmesh.v1.VerifierService/${method}`, request);
   return { id: 'gateway', path: 'gateway', child, sendCall };
 }
 
 // The relay serves only Verify. path is 'direct' or 'coordinated'.
-function startRelay(mesh, clientDirectory, path) {
-  const child = startProcess(mesh, clientDirectory, path, mesh.relayBinary, path === 'coordinated' ? ['--coordinated'] : []);
+export function startRelay(mesh, binary, path) {
+  const child = startProcess(mesh, path, binary, path === 'coordinated' ? ['--coordinated'] : []);
   const resolversById = new Map();
   let nextId = 0;
   const resolveCall = ({ id, result }) => {
@@ -37,9 +37,4 @@ function startRelay(mesh, clientDirectory, path) {
     child.stdin.write(`${JSON.stringify({ id: nextId++, ...request })}\n`);
   });
   return { id: path, path, child, sendCall };
-}
-
-// The gateway is the first element.
-export function startServices(mesh, clientDirectory, gatewayPort) {
-  return [startGateway(mesh, clientDirectory, gatewayPort), ...['direct', 'coordinated'].map((path) => startRelay(mesh, clientDirectory, path))];
 }

@@ -23,16 +23,11 @@ export function signStatement({ privateKey, publicKey }, statement) {
 }
 
 const publicKeyObjects = new Map();
-// Re-checks and reads repeat most signatures.
-const results = new Map();
 
 export function verifyStatement(statement, { publicKey, signature }) {
   if (!publicKeyObjects.has(publicKey)) {
     const x = Buffer.from(publicKey, 'base64').toString('base64url');
     publicKeyObjects.set(publicKey, createPublicKey({ key: { kty: 'OKP', crv: 'Ed25519', x }, format: 'jwk' }));
   }
-  const message = encodeStatement(statement);
-  const input = `${publicKey} ${signature} ${message.toString('base64')}`;
-  if (!results.has(input)) results.set(input, verify(null, message, publicKeyObjects.get(publicKey), Buffer.from(signature, 'base64')));
-  return results.get(input);
+  return verify(null, encodeStatement(statement), publicKeyObjects.get(publicKey), Buffer.from(signature, 'base64'));
 }

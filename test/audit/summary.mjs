@@ -1,6 +1,6 @@
 // Counts how often a run reached each situation, and reports latencies, which no check limits.
 import { getCertainView, isAccepted, listSigners } from './model.mjs';
-import { countResumptions, measureMessages } from './promises.mjs';
+import { measureMessages } from './promises.mjs';
 
 function countValues(values) {
   const counts = {};
@@ -11,42 +11,6 @@ function countValues(values) {
 function getLatencyMs(calls, quantile) {
   const latencies = calls.map((call) => call.end - call.start).sort((left, right) => left - right);
   return Math.round(latencies[Math.ceil(quantile * latencies.length) - 1]);
-}
-
-const countPaths = (calls) => countValues(calls.map((call) => call.path));
-
-function summarizeRevocations(model) {
-  const isDecisive = (call) => call.response.weight < call.response.threshold && call.response.reason !== 'REASON_SEALED'
-    && model.computeWeight(listSigners(call, 'COUNTED', 'REVOKED'), getCertainView(call)) >= call.response.threshold;
-  const refusals = model.refusals.filter(isDecisive);
-  const isReplayed = (call) => model.eventsByType.get('restore').some((restore) => restore.logBackupTime && restore.end < call.start
-    && listSigners(call, 'REVOKED').some((signer) => model.isRevoked(signer, (update) => restore.logBackupTime < update.start && update.end < restore.start)));
-  const isPending = (call) => call.response?.reason === 'REASON_EVIDENCE_PENDING' && listSigners(call, 'EVIDENCE_PENDING').some((signer) => model.equivocationTimes.get(signer) > call.end);
-  return {
-    signers: model.revocations.size,
-    causedRefusals: countPaths(refusals),
-    causedRefusalsAfterReplay: countPaths(refusals.filter(isReplayed)),
-    holdsWhilePending: countPaths(model.calls.filter(isPending)),
-  };
-}
-
-function summarizeRefills(model) {
-  const oldKeyCalls = model.calls.filter((call) => model.needsMissingRecord({ ...call, end: call.start }));
-  return {
-    processesCatchingUp: model.refills.size,
-    acceptancesThatNeededOne: countPaths(model.acceptances.filter((call) => model.needsRefillingOwner(call))),
-    oldKeyRequestsThatNeededOne: countPaths(oldKeyCalls),
-    secondDigestsAmongThose: oldKeyCalls.filter((call) => call.validSigners.length > 0 && call.digest !== model.acceptancesByKey.get(call.key)[0].digest).length,
-  };
-}
-
-function summarizeSessions(model) {
-  const ticketProbes = model.deniedProbes.filter(({ ticketTime, isResumed }) => ticketTime && isResumed !== undefined);
-  return {
-    resumed: countResumptions(model),
-    ticketsOfferedWithoutAccess: countValues(ticketProbes.map(({ identity }) => identity.split('-')[0])),
-    probesOfRevokedIdentities: countPaths(model.deniedProbes.filter(({ identity, outcome }) => identity.startsWith('revoked') && outcome !== 'transport')),
-  };
 }
 
 export function summarizeRun(model) {
@@ -63,8 +27,8 @@ export function summarizeRun(model) {
     .some((other) => quorumCalls.has(other) && other.digest !== call.digest && isMatch(other, call))).map((call) => call.key)).size;
   return {
     outcomes: countValues(eventsByType.get('Verify').map((call) => call.response?.reason ?? call.error?.code)),
-    requestsByPath: countPaths(calls),
-    acceptancesByPath: countPaths(model.acceptances),
+    requestsByPath: countValues(calls.map((call) => call.path)),
+    acceptancesByPath: countValues(model.acceptances.map((call) => call.path)),
     faults: countValues(eventsByType.get('fault').map((fault) => fault.name)),
     coverage: {
       keysWithRacingQuorums: countConflictKeys(isOverlapping),
@@ -74,13 +38,9 @@ export function summarizeRun(model) {
       decisionsWithClones: decisions.filter((call) => listSigners(call, 'SHARED_LINEAGE').length > 0).length,
       quarantinedSigners: model.quarantineTimes.size,
       registryUpdates: eventsByType.get('apply').length,
-      repeatedRestores: eventsByType.get('restore').reduce((sum, { repeatCount }) => sum + repeatCount, 0),
       receipts: model.acceptances.filter((call) => call.response.receipt).length,
       recordReads: model.reads.length,
     },
-    revocations: summarizeRevocations(model),
-    refills: summarizeRefills(model),
-    sessions: summarizeSessions(model),
     measurements: {
       messagesPerCertificate: Number((messageCount / certificateCount).toFixed(1)),
       healthyP99Ms: getLatencyMs(calls.filter((call) => call.phase === 'healthy'), 0.99),

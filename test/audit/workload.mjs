@@ -13,7 +13,7 @@ const ACTIONS = expandWeights({
   sendNewCertificate: 80, recheckAcceptance: 50, sendCloneQuorum: 8, sendForgery: 12, growQuorum: 8, readRecord: 20, readEvidence: 2,
   sendMalformed: 2, sendUnknownEpoch: 2, raceConflicts: 2, contradictAcceptance: 1, sendMinorityConflict: 2, lowerWeight: 4,
 });
-const UPDATES = expandWeights({ addLateParent: 3, sealRounds: 2, revokeSigner: 2 });
+const UPDATES = expandWeights({ addLateParent: 3, sealRounds: 2 });
 
 const getDecisionKey = ({ committee, epoch, round }) => ({ committee, epoch, round });
 
@@ -30,10 +30,8 @@ export class Workload {
   contested = [];
   keys = [];
   signers = [];
-  revokedSigners = [];
   idCount = 0;
   openUpdateCount = 0;
-  isRegistrationPaused = false;
 
   constructor(mesh, random) {
     Object.assign(this, { mesh, random });
@@ -119,10 +117,6 @@ export class Workload {
     return this.mesh.callMethod(this.drawTarget(), 'Verify', { certificate, includeReceipt });
   }
 
-  sendOnEveryPath(certificate) {
-    return Promise.all([this.drawNode(), ...this.mesh.services].map((target) => this.mesh.callMethod(target, 'Verify', { certificate })));
-  }
-
   callUntilDecided(method, request, target) {
     return waitUntil(`an answer to ${method} ${JSON.stringify(request).slice(0, 100)}`, async () => {
       const { response } = await this.mesh.callMethod(target ?? (method === 'Verify' ? this.drawTarget() : this.drawJsonTarget()), method, request);
@@ -140,10 +134,8 @@ export class Workload {
 
   async sendNewCertificate(committee, signerCount) {
     const release = this.createRelease(committee);
-    const { request, response } = await this.sendCertificate(this.signRelease(release, signerCount));
-    if (response?.verdict !== 'VERDICT_ACCEPT') return;
-    this.accepted.push(release);
-    this.lastAcceptedRequest = request;
+    const { response } = await this.sendCertificate(this.signRelease(release, signerCount));
+    if (response?.verdict === 'VERDICT_ACCEPT') this.accepted.push(release);
   }
 
   // With too few signatures, the refusal shows whether the mesh still has the acceptance.
@@ -237,46 +229,19 @@ export class Workload {
     return this.sendConflict(this.signRelease(this.changeDigest(this.drawAcceptance()), THRESHOLD + 1));
   }
 
-  // Returns second digests for accepted releases.
-  createConflicts(releases, count, signerCount) {
-    const certificates = this.random.drawSample(releases, count).map((release) => this.signRelease(this.changeDigest(release), signerCount));
-    this.contested.push(...certificates);
-    return certificates;
-  }
-
-  // Re-checks about three accepted releases per group, and contradicts about one after delayMs.
-  async revisitReleases(releases, delayMs) {
-    const groupCount = this.mesh.groups.length;
-    const rechecks = this.random.drawSample(releases, 3 * groupCount).map((release) => this.sendOnEveryPath(this.signRelease(release, release.members.length)));
-    await sleep(delayMs);
-    await Promise.all([...rechecks, ...this.createConflicts(releases, groupCount, THRESHOLD).map((certificate) => this.sendOnEveryPath(certificate))]);
-  }
-
-  // Gets epochs, acceptances, a revocation and evidence that no earlier backup has.
+  // Gets epochs, acceptances and evidence that no earlier backup has.
   async acceptAfterBackup() {
     const firstIndex = this.accepted.length;
     await this.registerCommittees();
     this.releasesAfterBackup = this.accepted.slice(firstIndex);
     await this.contradictAcceptance();
-    const lines = [];
-    const committee = this.createCommittee(lines, createArray(THRESHOLD, () => this.createSigner(lines, [])));
-    await this.mesh.applyRegistry(lines);
-    this.signerRevokedAfterBackup = await this.revokeSigner(committee);
-  }
-
-  // Registers committees whose only quorum has a signer that was revoked before or after the last backup.
-  async reuseRevokedSigners() {
-    const lines = [];
-    const others = createArray(THRESHOLD - 1, () => this.createSigner(lines, []));
-    const committees = [this.revokedSigners[0], this.signerRevokedAfterBackup].map((signer) => this.createCommittee(lines, [signer, ...others]));
-    await this.mesh.applyRegistry(lines);
-    await Promise.all(committees.map((committee) => this.sendOnEveryPath(this.signRelease(this.createRelease(committee)))));
   }
 
   // Submits a second digest for releases of acceptAfterBackup, on every path, until action ends.
   async runWithConflicts(action) {
     let isRunning = true;
-    const certificates = this.createConflicts(this.releasesAfterBackup, 8, MEMBER_COUNT);
+    const certificates = this.random.drawSample(this.releasesAfterBackup, 8).map((release) => this.signRelease(this.changeDigest(release), MEMBER_COUNT));
+    this.contested.push(...certificates);
     await Promise.all([action().finally(() => { isRunning = false; }), ...certificates.map(async (certificate) => {
       while (isRunning) await Promise.all([this.sendCertificate(certificate), sleep(100)]);
       await this.callUntilDecided('Verify', { certificate });
@@ -298,23 +263,8 @@ export class Workload {
 
   async addLateParent(committee) {
     const [child, parent] = this.random.drawSample(committee.members, 2);
-    await this.mesh.applyRegistry([{ lineage: { id: `${child.id}/machine`, parents: [this.random.drawElement([parent.id, `${parent.id}/machine`])] } }]);
+    await this.mesh.applyRegistry([{ lineage: { id: `${child.id}/machine`, parents: [`${parent.id}/machine`] } }]);
     await this.probeSigner(child.publicKey);
-  }
-
-  // One quorum that needs the signer races with the revocation, and is sent again after it, with another. Returns the signer.
-  async revokeSigner(committee) {
-    const members = this.random.drawSample(committee.members, THRESHOLD);
-    const [signer] = members;
-    const certificates = createArray(2, () => this.signRelease({ ...this.createRelease(committee), members }));
-    let isApplying = true;
-    const resendCertificate = async () => {
-      while (isApplying) await Promise.all([this.sendCertificate(certificates[0]), sleep(20)]);
-    };
-    await Promise.all([this.mesh.applyRegistry([{ revoke: { signer: signer.id } }]).finally(() => { isApplying = false; }), resendCertificate()]);
-    this.revokedSigners.push(signer);
-    await Promise.all([...certificates.map((certificate) => this.sendOnEveryPath(certificate)), this.probeSigner(signer.publicKey)]);
-    return signer;
   }
 
   async sealRounds(committee) {
@@ -359,7 +309,7 @@ export class Workload {
     this.mesh.phase = 'faults';
     const recordFailure = (error) => this.mesh.recordEvent('failure', { message: error.stack });
     const registerRepeatedly = async () => {
-      while (!signal.aborted) await Promise.all([this.isRegistrationPaused || this.registerCommittees(), sleep(500)]);
+      while (!signal.aborted) await Promise.all([this.registerCommittees(), sleep(500)]);
     };
     const tasks = [registerRepeatedly().catch(recordFailure)];
     while (!signal.aborted) {

@@ -11,8 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/authoritykey"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/restore"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -112,7 +111,7 @@ func TestOldKeyStaysDisabledAfterEveryDiskIsRolledBack(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("superseded key")
 	mesh.RequireReason(meshtest.SignFirst(oldKeyCommittee, 1), certificate.ReasonSealed)
 	mesh.RequireReason(meshtest.SignFirst(newKeyCommittee, 1), certificate.ReasonSealed)
-	state, err := mesh.OpenAdmin().Registry.FetchRegistry(t.Context())
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "revocation count", len(state.Revocations()), 0)
 	meshtest.RequireEqual(t, "generation in the log", len(state.GetAuthorityChain()), 2)
@@ -130,7 +129,7 @@ func TestLostKeyIsReplacedWhileTheMeshWaitsForARestore(t *testing.T) {
 	meshtest.RequireNoError(t, mesh.Start(nodes...))
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		_, err := observer.Recovery.Restore(t.Context(), restore.Options{AllGroups: true, DryRun: true})
+		_, err := observer.Restore(t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
 		return err
 	})
 	meshtest.RequireNoError(t, os.Remove(getAdminPath(mesh, "authority-key.pem")))
@@ -146,10 +145,10 @@ func TestRotationOverridesTheAddressBookOfAStolenKey(t *testing.T) {
 	recoveryPath := enrollRecoveryKey(t, mesh)
 	meshtest.RunCommand(t, exitSuccess, "--directory", copyAdminDirectory(t, mesh), "topology", "add", "--nodes", "5")
 	mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", recoveryPath).RequireText("--discard-address-book")
-	var result authoritykey.Authority
+	var result admin.Authority
 	mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", recoveryPath, "--discard-address-book", "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "warnings", result.Warnings, nil)
-	response, err := mesh.OpenAdmin().Connection.FetchTopology(t.Context())
+	response, err := mesh.OpenAdmin().FetchTopology(t.Context())
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "node count", len(response.Nodes), 5)
 }

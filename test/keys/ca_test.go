@@ -15,7 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/pki"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -100,7 +100,7 @@ func TestLostCAKeyIsReplacedUnderLoad(t *testing.T) {
 	mesh.RunCommand(exitError, "identity", "renew", "--extra-host", balancerHost+":443").RequireText("without a port")
 	mesh.RunCommand(exitSuccess, "identity", "renew", "--extra-host", balancerHost)
 	running.waitForProgress()
-	mesh.RunCommand(exitSuccess, "ca", "retire", "--yes").RequireText(`running services ["not-renewed"]`)
+	mesh.RunCommand(exitSuccess, "ca", "retire")
 
 	for _, conn := range oldConnections {
 		meshtest.RequireNoError(t, conn.SetReadDeadline(time.Now().Add(meshtest.Timeout)))
@@ -152,15 +152,11 @@ func newCompanyCA(t *testing.T) companyCA {
 	return c
 }
 
-func (c companyCA) getPath(name string) string { return filepath.Join(c.directory, name) }
-
 // sign returns the path of a certificate for the request in directory.
-func (c companyCA) sign(issuer, directory, extensionPolicy string, options ...string) string {
+func (c companyCA) sign(issuer, directory, extensionPolicy string) string {
 	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "signed.pem")
-	c.run(append([]string{
-		"x509", "-req", "-in", filepath.Join(directory, "request.pem"), "-CA", issuer + ".pem", "-CAkey", issuer + ".key", "-copy_extensions", extensionPolicy, "-out", path,
-	}, options...)...)
+	c.run("x509", "-req", "-in", filepath.Join(directory, "request.pem"), "-CA", issuer+".pem", "-CAkey", issuer+".key", "-copy_extensions", extensionPolicy, "-out", path)
 	return path
 }
 
@@ -171,7 +167,7 @@ func TestExternalCATakesOverUnderLoad(t *testing.T) {
 	readCA := func(name string) string { return string(readFile(t, filepath.Join(company.directory, name+".pem"))) }
 	mesh.RunCommand(exitError, "ca", "add", "--certificate", meshtest.WriteFile(t, "all.pem", readCA("issuing")+readCA("other"))).RequireText("not one chain")
 	mesh.RunCommand(exitSuccess, "ca", "add", "--certificate", meshtest.WriteFile(t, "chain.pem", readCA("root")+readCA("issuing")))
-	var result struct{ Requests []pki.SigningRequest }
+	var result struct{ Requests []admin.SigningRequest }
 	mesh.RunCommand(exitSuccess, "identity", "request", "--extra-host", balancerHost, "--json").DecodeJSON(&result)
 	meshtest.RequireEqual(t, "request count", len(result.Requests), 7)
 

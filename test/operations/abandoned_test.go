@@ -9,7 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/health"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -87,7 +86,7 @@ func waitForStoredEvidence(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID
 	t.Helper()
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		node := health.FetchStatus(t.Context(), observer.Connection).Groups[id/meshdirectory.DefaultReplicas].Nodes[id%meshdirectory.DefaultReplicas]
+		node := observer.FetchStatus(t.Context()).Groups[id/meshdirectory.DefaultReplicas].Nodes[id%meshdirectory.DefaultReplicas]
 		if node.StoredEvidenceCount != 3 {
 			return fmt.Errorf("%s has %d stored proofs, expected 3", id, node.StoredEvidenceCount)
 		}

@@ -9,8 +9,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/health"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/report"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -24,7 +23,7 @@ func quarantineSharedMembers(t *testing.T, mesh *meshtest.Mesh, committee *demo.
 	mesh.RequireConflictRefused(committee, round)
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		if count := health.FetchStatus(t.Context(), observer.Connection).StoredEvidenceCount; count != 3 {
+		if count := observer.FetchStatus(t.Context()).StoredEvidenceCount; count != 3 {
 			return fmt.Errorf("storedEvidenceCount is %d, expected 3", count)
 		}
 		return nil
@@ -74,7 +73,7 @@ func TestEvidenceExposure(t *testing.T) {
 
 	arguments := []string{"evidence", "exposure", "--signer", committee.GetMemberID(0)}
 	mesh.KillNodes(5, 6)
-	var exposure report.Exposure
+	var exposure admin.Exposure
 	mesh.RunCommand(exitSuccess, append(arguments, "--json")...).DecodeJSON(&exposure)
 	weights := map[uint64]int{}
 	for _, release := range exposure.Releases {
@@ -96,7 +95,7 @@ func TestCommitteeAndLineageExplainClones(t *testing.T) {
 	mesh.RegisterCommittee("eur")
 	clones := demo.NewCommittee(meshdirectory.DefaultMesh, "usd")
 	clones.Parent = "snapshot"
-	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, clones.BuildUpdate()))).
+	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, clones.BuildUpdate()))).
 		RequireText("warning:", "snapshot")
 	mesh.RunCommand(exitSuccess, "committee").RequireText("eur 1 11 11 7 active", "usd 1 11 1 7 disabled")
 	mesh.RunCommand(exitSuccess, "committee", "usd").RequireText("shared_lineage (ancestor snapshot)")

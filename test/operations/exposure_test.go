@@ -2,14 +2,13 @@ package operations
 
 import (
 	"encoding/csv"
-	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/report"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -25,9 +24,9 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(other, 3), certificate.ReasonQuorumMet)
 	quarantineSharedMembers(t, mesh, committee, lastRound)
 
-	requireWeights := func(expected map[uint64]int, flags ...string) report.Exposure {
+	requireWeights := func(expected map[uint64]int, flags ...string) admin.Exposure {
 		t.Helper()
-		var exposure report.Exposure
+		var exposure admin.Exposure
 		mesh.RunCommand(exitSuccess, append([]string{"evidence", "exposure", "--json"}, flags...)...).DecodeJSON(&exposure)
 		weights := map[uint64]int{}
 		for _, release := range exposure.Releases {
@@ -39,15 +38,11 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	}
 	all := requireWeights(map[uint64]int{1: 8, 2: 4, lastRound: 4}, "--all")
 	meshtest.RequireEqual(t, "signers", all.Releases[0].Signers, []string{"-A1/B2/signer-04", "-A1/B2/signer-05", "-A1/B2/signer-06"})
-	meshtest.RequireEqual(t, "reasons", all.Releases[0].Reasons, []report.ExposureReason{report.ExposureEquivocation})
 	requireWeights(map[uint64]int{2: 4, lastRound: 4}, "--all", "--quorum-lost")
 	requireWeights(map[uint64]int{1: 6, lastRound: 2}, "--signer="+committee.GetMemberID(0), "--signer="+committee.GetMemberID(1))
 	requireWeights(map[uint64]int{1: 8, 2: 4, 3: 5, lastRound: 4}, "--all", "--signer=usd/signer-00,usd/signer-01,usd/signer-10")
 	mesh.RunCommand(exitError, "evidence", "exposure").RequireText("--signer SIGNERS or --all")
 	mesh.RunCommand(exitError, "evidence", "exposure", "--all", "--csv", "--json").RequireText("at most one")
-
-	disabled := `{"committee": {"name": "new", "epoch": 1, "threshold": 2, "members": ["-A1/B2/signer-03", "-A1/B2/signer-04"]}}`
-	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", disabled)).RequireText("cannot reach its threshold of 2", "evidence against 1")
 
 	auditorDirectory := t.TempDir()
 	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(auditorDirectory, "client"))
@@ -61,31 +56,4 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "header", rows[0][:3], []string{"committee", "epoch", "round"})
 	meshtest.RequireEqual(t, "last row", rows[len(rows)-1][:3], []string{"'-A1/B2", "1", "'18446744073709551615"})
-}
-
-func TestExposureCoversMembersThatALaterParentMadeRelated(t *testing.T) {
-	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
-	committee := mesh.RegisterCommittee("eur")
-	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	mesh.RequireReason(committee.SignRelease(2, "all members", 0, demo.MemberCount), certificate.ReasonQuorumMet)
-	mesh.RequireReason(committee.SignRelease(3, "one of the clones", 1, demo.MemberCount), certificate.ReasonQuorumMet)
-	mesh.ApplyUpdate(&registry.Update{Lineage: []registry.Declaration{{ID: committee.GetMemberID(0), Parents: []string{committee.GetMemberID(1)}}}})
-	mesh.RequireReason(registerNextEpoch(mesh, committee).SignRelease(4, "related from the start", 0, demo.MemberCount), certificate.ReasonQuorumMet)
-
-	listRows := func(flags ...string) (rows []string) {
-		var exposure report.Exposure
-		mesh.RunCommand(exitSuccess, append([]string{"evidence", "exposure", "--json", "--all"}, flags...)...).DecodeJSON(&exposure)
-		for _, release := range exposure.Releases {
-			rows = append(rows, fmt.Sprint(release.Round, release.RemainingWeight, release.Signers, release.Reasons))
-		}
-		return rows
-	}
-	meshtest.RequireEqual(t, "rows", listRows(), []string{"1 6 [eur/signer-00 eur/signer-01] [shared_lineage]", "2 10 [eur/signer-00 eur/signer-01] [shared_lineage]"})
-	meshtest.RequireEqual(t, "rows with a suspect", listRows("--quorum-lost", "--signer=eur/signer-02"), []string{"1 5 [eur/signer-00 eur/signer-01 eur/signer-02] [shared_lineage suspected]"})
-	mesh.RunCommand(exitSuccess, "evidence", "exposure", "--all", "--quorum-lost", "--csv").RequireText("eur/signer-01,shared_lineage", "1 possibly accepted releases carry any of 2 signers")
-
-	pruned := []registry.Range{{Committee: committee.Name, Epoch: committee.Epoch, ThroughRound: registry.AllRounds}}
-	mesh.ApplyUpdate(&registry.Update{Seals: pruned, Prunes: pruned})
-	mesh.RunCommand(exitHold, "evidence", "exposure", "--all").RequireText(`incomplete: committee "eur" epoch 1`)
 }

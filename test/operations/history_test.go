@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/report"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -105,13 +105,13 @@ func TestCommandsStartFromASnapshotAndCompleteTheJournal(t *testing.T) {
 	mesh.KillNodes(0, 1)
 
 	authority := mesh.OpenAdmin()
-	authority.Connection.ReportProgress = t.Errorf // a command reports that it found no snapshot
-	state, err := authority.Registry.FetchRegistry(t.Context())
+	authority.ReportProgress = t.Errorf // a command reports that it found no snapshot
+	state, err := authority.FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "epoch count", state.EpochCount(), agedEpochCount+1)
 	meshtest.RequireEqual(t, "journal", listUpdateHashes(), expected)
 
-	var list report.CommitteeList
+	var list admin.CommitteeList
 	mesh.RunCommand(exitSuccess, "committee", "--json").DecodeJSON(&list)
 	meshtest.RequireEqual(t, "listed and omitted epochs", len(list.Committees)+list.OmittedEpochCount, agedEpochCount+1)
 	meshtest.RequireEqual(t, "first committee", list.Committees[0].Committee, "eur")

@@ -63,7 +63,7 @@ func TestOfflineCommandsRunAgainAfterAKill(t *testing.T) {
 		nodeCount int
 	}{
 		"topology add":     {[]string{"topology", "add", "--nodes=1"}, 3},
-		"topology replace": {[]string{"topology", "replace", "node-1", "--host=127.0.0.2", "--yes"}, 2}, // node-1 is the only owner of its group
+		"topology replace": {[]string{"topology", "replace", "node-1", "--host=127.0.0.2"}, 2},
 		"identity renew":   {[]string{"identity", "renew"}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {

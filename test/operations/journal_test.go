@@ -8,7 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/restore"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -63,7 +63,7 @@ const wholeMachine = "."
 func (l *lostEpoch) restoreAndRegisterAgain() {
 	l.t.Helper()
 	meshtest.WaitUntil(l.t, func() error {
-		_, err := l.mesh.OpenAdmin().Recovery.Restore(l.t.Context(), restore.Options{AllGroups: true, DryRun: true})
+		_, err := l.mesh.OpenAdmin().Restore(l.t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
 		return err
 	})
 	l.mesh.RunCommand(exitSuccess, "restore", "--all")

@@ -9,7 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/restore"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -50,7 +50,7 @@ func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
 			mesh.RunCommand(exitNegative, "status").RequireText("unavailable 0/5", "stale")
 			mesh.RunCommand(exitHold, "verify", "--timeout", "500ms", writeCertificate(t, meshtest.SignConflict(committees[0], rounds[0])))
 
-			var result restore.Result
+			var result admin.RestoreResult
 			mesh.RunCommand(exitSuccess, "restore", "--json").DecodeJSON(&result)
 			meshtest.RequireEqual(t, "restored groups", result.Groups, []topology.GroupID{group})
 			meshtest.RequireEqual(t, "sealed epoch count", len(result.SealedEpochs), 2)

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,37 +11,37 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/report"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/retention"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-func resetJournalTimes(t *testing.T, mesh *meshtest.Mesh) {
+// backdateJournal makes every update so far look 100 days old.
+func backdateJournal(t *testing.T, mesh *meshtest.Mesh) {
 	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal", "*"))
 	meshtest.RequireNoError(t, err)
 	for _, path := range paths {
-		meshtest.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(0, 0)))
+		meshtest.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().AddDate(0, 0, -100)))
 	}
 }
 
-func runPrune(mesh *meshtest.Mesh, arguments ...string) (result retention.Result) {
+func runPrune(mesh *meshtest.Mesh, arguments ...string) (result admin.RetentionResult) {
 	mesh.RunCommand(exitSuccess, append([]string{"registry", "prune", "--json"}, arguments...)...).DecodeJSON(&result)
 	return result
 }
 
-func listEpochNames(epochs []retention.SupersededEpoch) (names []registry.EpochName) {
+func listEpochNames(epochs []admin.SupersededEpoch) (names []admin.EpochName) {
 	for _, epoch := range epochs {
 		names = append(names, epoch.EpochName)
 	}
 	return names
 }
 
-func readAcceptances(t *testing.T, paths ...string) (acceptances []report.Acceptance) {
+func readAcceptances(t *testing.T, paths ...string) (acceptances []admin.Acceptance) {
 	for _, path := range paths {
 		for line := range strings.Lines(readText(t, path)) {
-			var acceptance report.Acceptance
+			var acceptance admin.Acceptance
 			meshtest.RequireNoError(t, json.Unmarshal([]byte(line), &acceptance))
 			acceptances = append(acceptances, acceptance)
 		}
@@ -50,64 +49,36 @@ func readAcceptances(t *testing.T, paths ...string) (acceptances []report.Accept
 	return acceptances
 }
 
-func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
-	t.Parallel()
-	// A run that takes longer than its age may rightly prune more, so a slow machine needs a higher age.
-	for age := 2 * time.Second; ; age *= 2 {
-		mesh := meshtest.StartMesh(t, 5)
-		idle, rechecked, late := mesh.RegisterCommittee("idle"), mesh.RegisterCommittee("rechecked"), mesh.RegisterCommittee("late")
-		for _, committee := range []*demo.Committee{idle, rechecked, late} {
-			mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-			mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonQuorumMet)
-		}
-		administrator := mesh.OpenAdmin()
-		time.Sleep(age)
-		meshtest.WaitUntil(t, func() error {
-			result, err := administrator.Retention.PruneSupersededEpochs(t.Context(), retention.Options{Age: age, DryRun: true})
-			if err == nil && len(result.Epochs) != 3 {
-				return fmt.Errorf("%d epochs have expired, expected 3", len(result.Epochs))
-			}
-			return err
-		})
-		start := time.Now()
-		mesh.RequireReason(meshtest.SignFirst(rechecked, 1), certificate.ReasonQuorumMet)
-		result, err := administrator.Retention.PruneSupersededEpochs(t.Context(), retention.Options{Age: age, Review: func([]retention.SupersededEpoch) error {
-			mesh.RequireReason(meshtest.SignFirst(late, 2), certificate.ReasonQuorumMet)
-			return nil
-		}})
-		meshtest.RequireNoError(t, err)
-		if time.Since(start) >= age {
-			continue
-		}
-		meshtest.RequireEqual(t, "pruned epochs", listEpochNames(result.Epochs), []registry.EpochName{{Committee: "idle", Epoch: 1}})
-		meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []registry.EpochName{{Committee: "rechecked", Epoch: 1}, {Committee: "late", Epoch: 1}})
-		verifier, _ := mesh.OpenClient()
-		requirePrunedRefusal(t, verifier, meshtest.SignFirst(idle, 1))
-		mesh.RequireReason(meshtest.SignFirst(rechecked, 2), certificate.ReasonQuorumMet)
-		meshtest.RequireEqual(t, "historyIncomplete", mesh.RequireReason(meshtest.SignFirst(late, 2), certificate.ReasonSealed).HistoryIncomplete, false)
-		return
-	}
-}
-
-func TestPruneTrustsNoFileTimeAndNoAmbiguousAge(t *testing.T) {
+func TestPruneSelectsEpochsBySupersessionAndLastUse(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	ahead, mistaken := mesh.RegisterCommittee("ahead"), mesh.RegisterCommittee("mistaken")
+	idle, ahead, mistaken := mesh.RegisterCommittee("idle"), mesh.RegisterCommittee("ahead"), mesh.RegisterCommittee("mistaken")
+	idleSecond := registerNextEpoch(mesh, idle)
 	registerNextEpoch(mesh, registerNextEpoch(mesh, ahead))
 	registerNextEpoch(mesh, mistaken)
 	mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{{Committee: "mistaken", Epoch: 2, ThroughRound: registry.AllRounds}}})
-	resetJournalTimes(t, mesh)
-	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "90d").RequireText("pruned 0 epochs. Another 2 were")
+	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "90d").RequireText("pruned 0 epochs. Another 3 were")
+	backdateJournal(t, mesh)
+	registerNextEpoch(mesh, idleSecond)
+	mesh.RequireReason(meshtest.SignFirst(ahead, 1), certificate.ReasonQuorumMet)
 
 	exportDirectory := filepath.Join(t.TempDir(), "exports")
-	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "0", "--dry-run", "--export-directory", exportDirectory).
-		RequireText("ahead epoch 2", "Would seal and prune 2 epochs")
+	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "90d", "--dry-run", "--export-directory", exportDirectory).
+		RequireText("idle", "Would seal and prune 1 epochs", `committee "ahead" epoch 1`)
 	_, err := os.Stat(exportDirectory)
 	meshtest.RequireEqual(t, "absence of the export directory after a dry run", os.IsNotExist(err), true)
-	for _, kept := range []*demo.Committee{ahead, mistaken} {
+	meshtest.RequireEqual(t, "epoch count at 101 days", len(runPrune(mesh, "--older-than", "101d").Epochs), 0)
+
+	result := runPrune(mesh, "--older-than", "90d")
+	meshtest.RequireEqual(t, "pruned epochs", listEpochNames(result.Epochs), []admin.EpochName{{Committee: "idle", Epoch: 1}})
+	meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []admin.EpochName{{Committee: "ahead", Epoch: 1}, {Committee: "ahead", Epoch: 2}})
+	meshtest.RequireEqual(t, "younger epoch count", result.YoungerEpochCount, 1)
+	verifier, _ := mesh.OpenClient()
+	requirePrunedRefusal(t, verifier, meshtest.SignFirst(idle, 1))
+	for _, kept := range []*demo.Committee{idleSecond, ahead, mistaken} {
 		mesh.RequireReason(meshtest.SignFirst(kept, 2), certificate.ReasonQuorumMet)
 	}
-	for _, age := range []string{"90", "-1h", "-1d", "1.5d", "", "6m", "1.5m"} {
+	for _, age := range []string{"90", "-1h", "-1d", "1.5d", ""} {
 		mesh.RunCommand(exitError, "registry", "prune", "--older-than="+age).RequireText("such as 90d")
 	}
 	mesh.RunCommand(exitError, "registry", "prune").RequireText("older-than")
@@ -131,7 +102,7 @@ func TestPruneExportsEveryAcceptanceOrPrunesNothing(t *testing.T) {
 	meshtest.RequireEqual(t, "content of the key file", readText(t, keyPath), key)
 	exportDirectory := t.TempDir()
 	mesh.KillNodes(5, 6, 7)
-	mesh.RunCommand(exitError, "registry", "prune", "--older-than=0", "--export-directory", exportDirectory, "--timeout=3s").RequireText("owners of group 1")
+	mesh.RunCommand(exitError, "registry", "prune", "--older-than=0", "--export-directory", exportDirectory, "--timeout=3s").RequireText("groups [1]")
 	mesh.StartNodes(5, 6, 7)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 

@@ -13,7 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/membership"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
@@ -130,9 +130,9 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	observer := t.TempDir()
 	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(observer), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
 	meshtest.RunCommand(t, exitSuccess, "status", "--directory", observer).RequireText("10 of 10 ready")
-	var described membership.Topology
+	var described admin.Topology
 	mesh.RunCommand(exitSuccess, "topology", "--json").DecodeJSON(&described)
-	meshtest.RequireEqual(t, "group 1", described.Groups[1], membership.Group{ID: 1, State: membership.GroupRetired, EpochCount: 1, Nodes: []membership.Node{}})
+	meshtest.RequireEqual(t, "group 1", described.Groups[1], admin.Group{ID: 1, State: admin.GroupRetired, EpochCount: 1, Nodes: []admin.Node{}})
 	mesh.RunCommand(exitError, "topology", "replace", "node-5").RequireText("retired")
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("retired")
 

@@ -8,7 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/health"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -36,7 +36,7 @@ func TestRevokedNodeStopsAndItsReplacementServes(t *testing.T) {
 	// An observer without the admin directory learns the revocation from the nodes.
 	observer := t.TempDir()
 	meshtest.RequireNoError(t, os.CopyFS(meshdirectory.GetClientDirectory(observer), os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
-	var status health.Status
+	var status admin.Status
 	meshtest.RunCommand(t, exitSuccess, "status", "--directory", observer, "--json").DecodeJSON(&status)
 	meshtest.RequireEqual(t, "revoked", status.Groups[0].Nodes[4].Revoked, true)
 
@@ -89,7 +89,7 @@ func TestRestoreRequiresConfirmationThatAReplacedMajorityIsOff(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 10)
 	mesh.KillNodes(7, 8, 9)
 	for _, name := range []string{"node-7", "node-8", "node-9"} {
-		mesh.RunCommand(exitSuccess, "topology", "replace", name, "--yes")
+		mesh.RunCommand(exitSuccess, "topology", "replace", name)
 	}
 	meshtest.RequireNoError(t, mesh.Start(7, 8, 9))
 	waitForAnswers(t, mesh)

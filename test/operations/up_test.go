@@ -15,7 +15,6 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/health"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -76,7 +75,7 @@ func countReadyNodes(t *testing.T, directory string) int {
 	observer, err := admin.Open(directory)
 	meshtest.RequireNoError(t, err)
 	defer observer.Close()
-	return health.FetchStatus(t.Context(), observer.Connection).ReadyCount
+	return observer.FetchStatus(t.Context()).ReadyCount
 }
 
 func TestUpPrintsExampleCommandsThatWorkAcrossRestarts(t *testing.T) {

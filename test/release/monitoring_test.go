@@ -5,8 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -15,11 +13,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
-	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
-	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 // prometheusServer scrapes a mesh with the files of deploy/, at shorter intervals.
@@ -28,10 +24,9 @@ type prometheusServer struct {
 	address string
 }
 
-func startPrometheus(t *testing.T, mesh *meshtest.Mesh, gateway *meshtest.Gateway) prometheusServer {
+func startPrometheus(t *testing.T, mesh *meshtest.Mesh) prometheusServer {
 	directory, listener := t.TempDir(), listenOnLoopback(t)
-	meshtest.RequireNoError(t, os.WriteFile(filepath.Join(directory, "gateways.json"), fmt.Appendf(nil, `[{"targets": [%q]}]`, gateway.MetricsAddress), 0o600))
-	runScript(t, directory, fmt.Sprintf("cp %[1]q/alerts.yml .; sed -e s/15s/500ms/ -e 's/job_name: .*/job_name: production/' %[1]q/prometheus.yml > prometheus.yml; %s",
+	runScript(t, directory, fmt.Sprintf("cp %[1]q/alerts.yml .; sed s/15s/500ms/ %[1]q/prometheus.yml > prometheus.yml; %s",
 		getRepositoryPath(t, "deploy"), buildPipeline(t, mesh, "monitoring.md", "targets.json")), "jq", "prometheus")
 	meshtest.RequireNoError(t, listener.Close())
 	address := listener.Addr().String()
@@ -64,24 +59,17 @@ func TestAlertRulesPassTheirUnitTests(t *testing.T) {
 func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	gateway := meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "127.0.0.1:0", "--metrics-listen", "127.0.0.1:0")
-	committee, prometheus := mesh.RegisterCommittee("eur"), startPrometheus(t, mesh, gateway)
-	prometheus.waitForSample("qcmesh_gateway_ready == 1")
+	committee, prometheus := mesh.RegisterCommittee("eur"), startPrometheus(t, mesh)
 	prometheus.waitForSample("count(qcmesh_committee_epochs_disabled == 0) == 5")
 	client, endpoints := mesh.OpenClient()
-	waitForReason := func(service qcmeshv1connect.VerifierServiceClient, signer *demo.Committee, expected qcmeshv1.Reason) {
-		meshtest.WaitUntil(t, func() error {
-			response, err := service.Verify(t.Context(), &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(meshtest.SignFirst(signer, 1))})
-			if err == nil && response.Reason != expected {
-				return fmt.Errorf("reason is %s, expected %s", response.Reason, expected)
-			}
-			return err
-		})
-	}
-	gatewayService := qcmeshv1connect.NewVerifierServiceClient(http.DefaultClient, "http://"+gateway.Address)
-	waitForReason(client.Service(endpoints[0]), committee, qcmeshv1.Reason_REASON_QUORUM_MET)
-	waitForReason(gatewayService, committee, qcmeshv1.Reason_REASON_QUORUM_MET)
-	variables := strings.NewReplacer("$job", "production", "$group", ".+", "$__rate_interval", "5m")
+	meshtest.WaitUntil(t, func() error {
+		response, err := client.Service(endpoints[0]).Verify(t.Context(), &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(meshtest.SignFirst(committee, 1))})
+		if err == nil && response.Verdict != qcmeshv1.Verdict_VERDICT_ACCEPT {
+			return fmt.Errorf("verdict is %s, expected an acceptance", response.Verdict)
+		}
+		return err
+	})
+	variables := strings.NewReplacer("$job", "qcmesh", "$group", ".*", "$__rate_interval", "5m")
 	queries := gjson.Get(readRepositoryFile(t, "deploy/dashboard.json"), "panels.#.targets.#.expr|@flatten").Array()
 	if len(queries) == 0 {
 		t.Fatal("the dashboard has no query")
@@ -90,13 +78,7 @@ func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 		prometheus.waitForSample(variables.Replace(query.String()))
 	}
 	prometheus.waitForSample(`count(qcmesh_build_info{version!=""}) == 5`)
-	prometheus.waitForSample(`absent(ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled|QcmeshUnknownCommittee|QcmeshGatewayNotReady|QcmeshNoTargets"})`)
-
-	waitForReason(gatewayService, demo.NewCommittee(committee.Mesh, "unregistered"), qcmeshv1.Reason_REASON_UNKNOWN_COMMITTEE)
-	prometheus.waitForSample(`ALERTS{alertname="QcmeshUnknownCommittee"}`)
-	prometheus.waitForSample(`ALERTS{alertname="QcmeshClientCallsUndecided", reason="unknown_committee"}`)
-	meshtest.RequireNoError(t, gateway.Process.Kill())
-	prometheus.waitForSample(`ALERTS{alertname="QcmeshGatewayNotReady"}`)
+	prometheus.waitForSample(`absent(ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled"})`)
 
 	mesh.RequireReason(committee.SignRelease(1, "conflict", 0, demo.Threshold), certificate.ReasonBelowThreshold)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumLost)
@@ -107,9 +89,6 @@ func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 	clones.Parent = "snapshot"
 	mesh.ApplyUpdate(clones.BuildUpdate())
 	prometheus.waitForSample("min(qcmesh_committee_epochs_disabled) == 2")
-	prometheus.waitForSample("min(qcmesh_signer_pairs_related) == 55")
-	mesh.ApplyUpdate(&registry.Update{RevokedSigners: []string{clones.GetMemberID(0)}})
-	prometheus.waitForSample("min(qcmesh_signers_revoked) == 1 and max(qcmesh_registry_changes_pending) == 0")
 	mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{
 		{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}, {Committee: "usd", Epoch: 1, ThroughRound: registry.AllRounds},
 	}})

@@ -21,7 +21,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/storage"
-	"github.com/wilhaven/qcmesh/internal/storage/aio"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -48,7 +47,7 @@ func corruptSignature(directory string, signature certificate.SignatureBytes) er
 		content, readErr := os.ReadFile(path)
 		if err = errors.Join(err, readErr); bytes.Contains(content, signature[:]) {
 			isFound = true
-			err = errors.Join(err, overwriteFile(path, bytes.ReplaceAll(content, signature[:], corrupted[:])))
+			err = errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(content, signature[:], corrupted[:]), 0o600))
 		}
 	}
 	if !isFound {
@@ -133,30 +132,7 @@ func (f *failingFS) Open(path string) (storage.File, error) {
 	return failingFile{file, f}, err
 }
 
-func (f *failingFS) OpenDirect(path string, completed aio.Event) (storage.DirectFile, error) {
-	file, err := f.OSFS.OpenDirect(path, completed)
-	return failingDirectFile{file, f}, err
-}
-
-type failingDirectFile struct {
-	storage.DirectFile
-	fileSystem *failingFS
-}
-
-func (f failingDirectFile) SubmitWrite(data []byte, offset int64) error {
-	if f.fileSystem.isFailing.Load() && f.fileSystem.errno == syscall.ENOSPC {
-		return syscall.ENOSPC
-	}
-	return f.DirectFile.SubmitWrite(data, offset)
-}
-
-func (f failingDirectFile) TakeResult() (int, error) {
-	count, err := f.DirectFile.TakeResult()
-	if f.fileSystem.isFailing.Load() && f.fileSystem.errno == syscall.EIO {
-		return 0, syscall.EIO
-	}
-	return count, err
-}
+func (f *failingFS) OpenDirect(path string) (storage.WritableFile, error) { return f.Open(path) }
 
 func (f failingFile) WriteAt(data []byte, offset int64) (int, error) {
 	if f.fileSystem.isFailing.Load() && f.fileSystem.errno == syscall.ENOSPC {

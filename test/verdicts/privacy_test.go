@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/evidence"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -17,7 +16,7 @@ func TestRecordShowsAClientOnlyItsOwnActivity(t *testing.T) {
 	mesh.RunCommand(0, "identity", "issue", "bank-7", "--output", otherDirectory)
 	other, _ := meshtest.OpenClient(t, otherDirectory)
 
-	audited, err := evidence.FetchRecord(t.Context(), mesh.OpenAdmin().Connection, signed.Key)
+	audited, err := mesh.OpenAdmin().FetchRecord(t.Context(), signed.Key)
 	meshtest.RequireNoError(t, err)
 	for reader, record := range map[string]*qcmeshv1.GetRecordResponse{"the administrator": audited, "the submitter": mesh.getRecord(0, signed.Key)} {
 		meshtest.RequireEqual(t, "client shown to "+reader, record.Marks[0].Client, "client")

@@ -65,7 +65,6 @@ func TestIdentitiesAreLimitedToTheirRoles(t *testing.T) {
 		meshtest.RunCommand(t, 0, "init", "--directory", otherDirectory, "--nodes", "5")
 		for _, config := range []*tls.Config{{}, loadTLSConfig(t, config.GetNodeDirectory(otherDirectory, 1))} {
 			config.RootCAs = clientConfig.RootCAs
-			config.VerifyPeerCertificate = nil // the client's mesh check would end the handshake before the server's check
 			requireConnectionClosed(t, node.Listen.Peer, wire.Protocol, config)
 			requireConnectionClosed(t, node.Listen.API, clientwire.VoteProtocol, config)
 			requireConnectionClosed(t, node.Listen.API, clientwire.VerifyProtocol, config)
@@ -107,7 +106,7 @@ func TestEveryNodeRejectsUnsignedUpdatesAndInvalidEvidence(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	loaded, err := meshdirectory.LoadMesh(mesh.Directory)
 	meshtest.RequireNoError(t, err)
-	before, err := mesh.OpenAdmin().Registry.FetchRegistry(t.Context())
+	before, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
 
 	update := demo.NewCommittee(committee.Mesh, "usd").BuildUpdate()
@@ -138,7 +137,7 @@ func TestEveryNodeRejectsUnsignedUpdatesAndInvalidEvidence(t *testing.T) {
 		}
 		mesh.requireDecision(node, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7)
 	}
-	after, err := mesh.OpenAdmin().Registry.FetchRegistry(t.Context())
+	after, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "registry checkpoint", after.Checkpoint(), before.Checkpoint())
 }

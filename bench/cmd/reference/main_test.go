@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -59,15 +58,6 @@ func startReplicas(t *testing.T, addresses ...string) (pids []int) {
 	for index := range pids {
 		_, err := fmt.Fscanln(lines, new(string), &pids[index])
 		meshtest.RequireNoError(t, err)
-	}
-	for _, address := range addresses { // A replica listens once it has built its key tables.
-		meshtest.WaitUntil(t, func() error {
-			conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
-			if err != nil {
-				return err
-			}
-			return conn.Close()
-		})
 	}
 	return pids
 }

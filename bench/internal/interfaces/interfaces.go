@@ -116,7 +116,7 @@ func (b *benchmark) runParts(ctx context.Context) (err error) {
 	}
 	defer b.admin.Close()
 	defer func() { stopProcess(b.gateway) }()
-	if _, err := b.admin.Registry.Apply(ctx, &registry.Update{Drains: []topology.GroupID{1}}); err != nil {
+	if _, err := b.admin.Apply(ctx, &registry.Update{Drains: []topology.GroupID{1}}); err != nil {
 		return err
 	}
 	for _, part := range b.Parts {

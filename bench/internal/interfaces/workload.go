@@ -62,7 +62,7 @@ func (b *benchmark) buildWorkload(size shape, committeeCount int) (workload, *re
 
 func (b *benchmark) registerWorkload(ctx context.Context, size shape, committeeCount int) (workload, error) {
 	built, update := b.buildWorkload(size, committeeCount)
-	_, err := b.admin.Registry.Apply(ctx, update)
+	_, err := b.admin.Apply(ctx, update)
 	return built, err
 }
 

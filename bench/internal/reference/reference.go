@@ -1,6 +1,6 @@
 // Package reference measures the least that a verdict can cost: a 700-byte record
-// is durable at three of five single-threaded replicas. Each does a certificate's signature
-// checks and AES-GCM. There is no TLS framing, index, registry or recovery.
+// is durable at three of five single-threaded replicas. A busy wait stands in for
+// the signature check. There is no TLS, index, registry or recovery.
 //
 // A message has a fixed size for its kind, and its integers are little-endian:
 //

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/bench/storage/usage"
 	"github.com/wilhaven/qcmesh/internal/storage"
-	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
 
 const (
@@ -24,8 +23,6 @@ const (
 // peerLags are the delays after which each peer's summary of a record is checked.
 var peerLags = [...]time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond, time.Second}
 
-var allKeys = storage.Selection{locator.SpanSpaces(0, spaceCount)}
-
 type workload struct {
 	config
 	store      store
@@ -37,7 +34,6 @@ type workload struct {
 	recentKeys []storage.Key
 	sampleKeys []storage.Key
 	lagCounts  []int
-	summaries  []storage.Summary
 
 	count                           int
 	end, committed, synced, scanned storage.Position
@@ -121,11 +117,11 @@ func (w *workload) servePeers() error {
 		}
 		product, canScan := w.store.(*storage.Store)
 		for from := w.scanned; canScan && from < w.synced; {
-			page, err := product.Scan(w.summaries, allKeys, from, w.synced, 1024)
+			var err error
+			_, from, err = product.ScanSummaries(nil, from, w.synced, 1024)
 			if err != nil {
 				return err
 			}
-			w.summaries, from = page.Summaries, page.Next
 		}
 	}
 	w.scanned = w.synced

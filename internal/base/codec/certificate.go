@@ -1,10 +1,6 @@
 package codec
 
-import (
-	"crypto/ed25519"
-
-	"github.com/wilhaven/qcmesh/certificate"
-)
+import "github.com/wilhaven/qcmesh/certificate"
 
 // The layouts of the public types live here, so that the certificate package
 // exports nothing about the internal encoding.
@@ -23,17 +19,10 @@ func Key(key *certificate.Key, c *Coder) {
 func Certificate(value *certificate.Certificate, c *Coder) {
 	Key(&value.Key, c)
 	Digest(&value.HeadDigest, c)
-	FixedSlice(c, &value.Signatures, ed25519.PublicKeySize+ed25519.SignatureSize, encodeSignature, decodeSignature)
-}
-
-func encodeSignature(signature *certificate.Signature, data []byte) {
-	*(*certificate.PublicKey)(data) = signature.PublicKey
-	*(*[ed25519.SignatureSize]byte)(data[ed25519.PublicKeySize:]) = signature.Signature
-}
-
-func decodeSignature(signature *certificate.Signature, data []byte) {
-	signature.PublicKey = certificate.PublicKey(data)
-	signature.Signature = [ed25519.SignatureSize]byte(data[ed25519.PublicKeySize:])
+	Slice(c, &value.Signatures, func(signature *certificate.Signature, c *Coder) {
+		c.Array(signature.PublicKey[:])
+		c.Array(signature.Signature[:])
+	})
 }
 
 // Evidence codes a proof of equivocation. The receiver must still verify it.

@@ -166,13 +166,11 @@ func (c *Coder) Bytes(value *[]byte) {
 
 // String codes a string with its length.
 func (c *Coder) String(value *string) {
-	if !c.decoding {
-		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
-		return
-	}
-	var length int
+	length := len(*value)
 	Uint(c, &length)
-	if field := c.consume(length); *value != string(field) { // an equal string needs no allocation
+	if !c.decoding {
+		c.buffer = append(c.buffer, *value...)
+	} else if field := c.consume(length); *value != string(field) { // an equal string needs no allocation
 		*value = string(field)
 	}
 }

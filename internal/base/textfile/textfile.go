@@ -28,14 +28,9 @@ func Read(path string) ([]byte, error) {
 		}
 		defer file.Close()
 	}
-	return Decode(path, file)
-}
-
-// Decode is Read for the bytes of source. Errors refer to it as name.
-func Decode(name string, source io.Reader) ([]byte, error) {
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxBytes+1))
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxBytes+1))
 	if len(content) > maxBytes {
-		return nil, fmt.Errorf("%s: size exceeds the limit of %d MiB", name, maxBytes>>20)
+		return nil, fmt.Errorf("%s: size exceeds the limit of %d MiB", path, maxBytes>>20)
 	}
 	return content, err
 }

@@ -47,24 +47,6 @@ type Migrating interface {
 	AsPreviousFormat() Document
 }
 
-// Extended is a Document that is signed in an earlier, basic format unless it needs a field of
-// the current one. Its bytes and its hash then remain those that earlier releases produced.
-type Extended interface {
-	Document
-	// AsBasicFormat returns a view of the same value with the basic domain and layout.
-	AsBasicFormat() (view Document, hasAllFields bool)
-}
-
-// selectFormat returns the view in which document is signed.
-func selectFormat(document Document) Document {
-	if extended, ok := document.(Extended); ok {
-		if basic, hasAllFields := extended.AsBasicFormat(); hasAllFields {
-			return basic
-		}
-	}
-	return document
-}
-
 // Signed is an encoded document with its signature.
 type Signed = []byte
 
@@ -89,7 +71,6 @@ func (s Signer) Anchor() Anchor {
 
 // Sign encodes and signs document. Equal documents give equal bytes.
 func (s Signer) Sign(document Document) Signed {
-	document = selectFormat(document)
 	envelope := encodeEnvelope(s.Chain)
 	signed := codec.Append(append(envelope, make([]byte, ed25519.SignatureSize)...), document)
 	body := signed[len(envelope)+ed25519.SignatureSize:]
@@ -106,12 +87,6 @@ func (a Anchor) Open(signed Signed, document Document) error {
 
 // OpenCurrent is Open for a document whose chain, which it returns, must extend known.
 func (a Anchor) OpenCurrent(known Chain, signed Signed, document Document) (Chain, error) {
-	if extended, ok := document.(Extended); ok {
-		basic, _ := extended.AsBasicFormat()
-		if chain, err := a.OpenCurrent(known, signed, basic); !errors.Is(err, ErrSignature) {
-			return chain, err
-		}
-	}
 	chain, body, isSigned := a.verifyDocument(known, signed, document.SigningDomain())
 	if isSigned {
 		return chain, cmp.Or(codec.Decode(body, document), chain.CheckExtends(known))
@@ -125,9 +100,9 @@ func (a Anchor) OpenCurrent(known Chain, signed Signed, document Document) (Chai
 }
 
 // IsAuthentic reports whether the authority, in any generation, has signed a document of
-// the kind and in the format that Sign would give to document. It decodes nothing.
+// the same kind as document, in its current format. It decodes nothing.
 func (a Anchor) IsAuthentic(signed Signed, document Document) bool {
-	_, _, isSigned := a.verifyDocument(nil, signed, selectFormat(document).SigningDomain())
+	_, _, isSigned := a.verifyDocument(nil, signed, document.SigningDomain())
 	return isSigned
 }
 

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
-	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestJoinMarkKeepsTheEarliestEndorsementInAnyOrder(t *testing.T) {
@@ -38,28 +36,4 @@ func TestRecheckChangesNeitherRecordNorFingerprint(t *testing.T) {
 			t.Errorf("a re-check at time %d would cause a write", unixMilli)
 		}
 	}
-}
-
-// plainRecord decodes every element of the marks as a mark, as releases without re-check times do.
-type plainRecord struct{ record.Record }
-
-func (r *plainRecord) Code(c *codec.Coder) {
-	codec.Slice(c, &r.Sets, (*record.StatementSet).Code)
-	codec.Slice(c, &r.Marks, (*record.Mark).Code)
-}
-
-func TestRecheckTimeIsStoredInACompatibleFormat(t *testing.T) {
-	rechecked := sample
-	rechecked.JoinRecheck(9000)
-	encoded := codec.Append(nil, &rechecked)
-	var decoded, joined record.Record
-	require.NoError(t, codec.Decode(encoded, &decoded))
-	require.Equal(t, "decoded record", decoded, rechecked)
-	require.NoError(t, codec.Decode(codec.Append(nil, &sample), &decoded))
-	require.Equal(t, "reused record", decoded, sample)
-
-	var plain plainRecord
-	require.NoError(t, codec.Decode(encoded, &plain))
-	joined.Join(&plain.Record)
-	require.Equal(t, "record at a peer without re-check times", joined, sample)
 }

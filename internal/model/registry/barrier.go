@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
@@ -23,11 +22,10 @@ type Barrier struct {
 // pendingBarrier is a barrier with the facts that its marker makes stored.
 type pendingBarrier struct {
 	Barrier
-	evidence    *LoggedEvidence
-	revokedKeys []certificate.PublicKey
-	edges       []lineage.Edge
-	ranges      []pendingRanges
-	restores    []Restore
+	evidence *LoggedEvidence
+	edges    []lineage.Edge
+	ranges   []pendingRanges
+	restores []Restore
 
 	// The remaining fields collect the affected epochs until openBarrier.
 	groups groupSet
@@ -46,7 +44,7 @@ type pendingRanges struct {
 
 // GetPendingBarriers returns, in a new slice, the barriers without a marker in
 // ascending order of ID.
-func (s *Reader) GetPendingBarriers() []Barrier {
+func (s *State) GetPendingBarriers() []Barrier {
 	barriers := make([]Barrier, len(s.barriers))
 	for index, pending := range s.barriers {
 		barriers[index] = pending.Barrier
@@ -107,12 +105,7 @@ func (s *State) applyMarker(barrierID uint64) {
 
 func (s *State) storeFacts(barrier *pendingBarrier) {
 	if barrier.evidence != nil {
-		barrier.evidence.Stored = true
-		s.markSignerStale(barrier.evidence.PublicKey)
-	}
-	for _, publicKey := range barrier.revokedKeys {
-		s.FindRevokedSigner(publicKey).Stored = true
-		s.markSignerStale(publicKey)
+		s.storeEvidence(barrier.evidence)
 	}
 	for _, edge := range barrier.edges {
 		delete(s.isEdgePending, edge)
@@ -128,13 +121,5 @@ func (s *State) storeFacts(barrier *pendingBarrier) {
 	for _, restore := range barrier.restores {
 		restored := &s.groups[restore.Group]
 		restored.storedRestoreID = max(restored.storedRestoreID, restore.ID)
-	}
-}
-
-// markSignerStale looks the committees up again, because the signer may have joined
-// one while its barrier was pending.
-func (s *State) markSignerStale(publicKey certificate.PublicKey) {
-	for _, committee := range s.selectSigner(publicKey).committees {
-		s.views.markStale(committee)
 	}
 }

@@ -35,11 +35,10 @@ func getFactStatus(isLogged, isStored bool) UpdateStatus {
 // ItemKind names one of the lists in an Update.
 type ItemKind string
 
-// The first five are also the kinds of line in a registry file.
+// The first four are also the kinds of line in a registry file.
 const (
 	KindLineage    ItemKind = "lineage"
 	KindCommittee  ItemKind = "committee"
-	KindRevoke     ItemKind = "revoke"
 	KindSeal       ItemKind = "seal"
 	KindPrune      ItemKind = "prune"
 	KindDrain      ItemKind = "drain"
@@ -63,7 +62,7 @@ func (e *ItemError) Unwrap() error { return e.Err }
 // change is the part of a valid update that is not stored yet. Preparing one
 // does not modify the state, which is what makes updates atomic.
 type change struct {
-	state   *Reader
+	state   *State
 	status  UpdateStatus
 	lineage lineageChange
 	facts   Update // all other facts that are new or pending
@@ -77,7 +76,7 @@ type change struct {
 // CheckUpdate validates update against the state and returns its status. An
 // error about a single item is an *ItemError. It does not check that public keys
 // are valid curve points, which is slow: the authority does so before it signs.
-func (s *Reader) CheckUpdate(update *Update) (UpdateStatus, error) {
+func (s *State) CheckUpdate(update *Update) (UpdateStatus, error) {
 	c, err := s.prepareChange(update)
 	if err != nil {
 		return 0, err
@@ -85,7 +84,7 @@ func (s *Reader) CheckUpdate(update *Update) (UpdateStatus, error) {
 	return c.status, nil
 }
 
-func (s *Reader) prepareChange(update *Update) (*change, error) {
+func (s *State) prepareChange(update *Update) (*change, error) {
 	c := &change{state: s}
 	if err := c.lineage.prepare(&s.graph, update.Lineage, s.isEdgePending); err != nil {
 		return nil, err
@@ -97,16 +96,12 @@ func (s *Reader) prepareChange(update *Update) (*change, error) {
 	if err := checkItems(KindCommittee, update.Committees, c.addCommittee); err != nil {
 		return nil, err
 	}
-	if err := checkItems(KindRevoke, update.RevokedSigners, c.addRevokedSigner); err != nil {
-		return nil, err
-	}
 	if err := checkItems(KindSeal, update.Seals, c.addSeal); err != nil {
 		return nil, err
 	}
 	if err := checkItems(KindPrune, update.Prunes, c.addPrune); err != nil {
 		return nil, err
 	}
-	c.addPruneHorizon(update.PruneHorizon)
 	if err := checkItems(KindRevocation, update.Revocations, c.addRevocation); err != nil {
 		return nil, err
 	}

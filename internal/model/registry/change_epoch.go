@@ -11,7 +11,7 @@ import (
 
 func (m *Committee) getStripeCount() int { return cmp.Or(m.StripeCount, DefaultStripeCount) }
 
-func (s *Reader) buildCommittee(key epochKey, packed packedDefinition) *Committee {
+func (s *State) buildCommittee(key epochKey, packed packedDefinition) *Committee {
 	d := packed.unpack()
 	committee := &Committee{Name: key.name, Epoch: key.number, Threshold: int(d.threshold), StripeCount: int(d.stripeCount)}
 	committee.Members = make([]string, d.memberCount)

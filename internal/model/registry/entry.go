@@ -104,12 +104,8 @@ func (e *Entry) Code(c *codec.Coder) {
 type Update struct {
 	Lineage    []Declaration
 	Committees []Committee
-	// RevokedSigners lists the lineage IDs of signers that never count again.
-	RevokedSigners []string
 	// Seals end acceptance in their ranges. Prunes free sealed ranges.
 	Seals, Prunes []Range
-	// PruneHorizon is about the prunes of earlier updates. The zero value states nothing.
-	PruneHorizon PruneHorizon
 	// GroupCount raises the number of groups. A lower value changes nothing.
 	GroupCount int
 	// Drains lists groups that get no stripes of later epochs.
@@ -120,33 +116,10 @@ type Update struct {
 }
 
 // SigningDomain implements authority.Document.
-func (*Update) SigningDomain() string { return "qcmesh/registry-update/v2" }
+func (*Update) SigningDomain() string { return "qcmesh/registry-update/v1" }
 
 // Code implements codec.Value.
 func (u *Update) Code(c *codec.Coder) {
-	codeStrings(c, &u.RevokedSigners)
-	u.PruneHorizon.Code(c)
-	(*updateV1)(u).codeFields(c)
-}
-
-// AsBasicFormat implements authority.Extended.
-func (u *Update) AsBasicFormat() (view authority.Document, hasAllFields bool) {
-	return (*updateV1)(u), len(u.RevokedSigners) == 0 && u.PruneHorizon == PruneHorizon{}
-}
-
-// updateV1 is an Update without RevokedSigners and PruneHorizon.
-type updateV1 Update
-
-func (*updateV1) SigningDomain() string { return "qcmesh/registry-update/v1" }
-
-func (u *updateV1) Code(c *codec.Coder) {
-	if c.IsDecoding() {
-		u.RevokedSigners, u.PruneHorizon = nil, PruneHorizon{}
-	}
-	u.codeFields(c)
-}
-
-func (u *updateV1) codeFields(c *codec.Coder) {
 	codec.Slice(c, &u.Lineage, (*Declaration).Code)
 	codec.Slice(c, &u.Committees, (*Committee).Code)
 	codec.Slice(c, &u.Seals, (*Range).Code)

@@ -35,16 +35,14 @@ type Epoch struct {
 	Stripes topology.Stripes
 
 	// Version is the log size just after the last entry that affects the epoch:
-	// its registration, evidence against a member or its revocation, a seal, a prune,
-	// a restore, or a new parent of a member's ancestor. Markers do not change it. For a
+	// its registration, evidence against a member, a seal, a prune, a restore,
+	// or a new parent of a member's ancestor. Markers do not change it. For a
 	// compacted epoch it may be any later size.
 	Version uint64
 	// Accused holds the members with evidence in the log.
 	Accused bitset.Set
 	// Quarantined is the subset of Accused whose evidence is stored.
 	Quarantined bitset.Set
-	// Revoked and RevocationPending hold the members whose revocations are stored, and only logged.
-	Revoked, RevocationPending bitset.Set
 	// RestoredGroups lists the stripes that may have lost records of the epoch.
 	RestoredGroups []topology.GroupID
 
@@ -65,9 +63,6 @@ func (e *Epoch) FindMember(publicKey *certificate.PublicKey) int {
 	}
 	return -1
 }
-
-// GetRevokedMembers returns the members that the log revokes, whether or not that is stored.
-func (e *Epoch) GetRevokedMembers() bitset.Set { return e.Revoked | e.RevocationPending }
 
 // IsSealed reports whether the log holds a seal that covers round.
 func (e *Epoch) IsSealed(round uint64) bool { return e.logged.sealed.contains(round) }

@@ -14,12 +14,12 @@ type LoggedEvidence struct {
 }
 
 // FindEvidence returns the proof against publicKey, or nil.
-func (s *Reader) FindEvidence(publicKey certificate.PublicKey) *LoggedEvidence {
+func (s *State) FindEvidence(publicKey certificate.PublicKey) *LoggedEvidence {
 	return s.evidenceBySigner[publicKey]
 }
 
 // ListEvidence returns one proof per accused signer, in log order.
-func (s *Reader) ListEvidence() []*LoggedEvidence { return slices.Clip(s.evidence) }
+func (s *State) ListEvidence() []*LoggedEvidence { return slices.Clip(s.evidence) }
 
 // applyEvidence also keeps a proof against an undeclared key: a restore can
 // import evidence before it replays the signer's declaration.
@@ -30,4 +30,13 @@ func (s *State) applyEvidence(proof *certificate.Evidence) {
 	barrier, selection := &pendingBarrier{evidence: logged}, s.selectSigner(proof.PublicKey)
 	s.addAffectedSigners(barrier, &selection)
 	s.openBarrier(barrier)
+}
+
+// storeEvidence looks the committees up again, because the signer may have joined
+// one while the barrier was pending.
+func (s *State) storeEvidence(logged *LoggedEvidence) {
+	logged.Stored = true
+	for _, committee := range s.selectSigner(logged.PublicKey).committees {
+		s.views.markStale(committee)
+	}
 }

@@ -91,7 +91,7 @@ type signerSelection struct {
 	contains   func(lineage.Node) bool
 }
 
-func (s *Reader) selectSigners(nodes []lineage.Node) signerSelection {
+func (s *State) selectSigners(nodes []lineage.Node) signerSelection {
 	selection := signerSelection{epochs: &s.epochs, contains: func(node lineage.Node) bool { return slices.Contains(nodes, node) }}
 	if len(nodes) > 1 {
 		var selected nodeSet
@@ -111,7 +111,7 @@ func (s *Reader) selectSigners(nodes []lineage.Node) signerSelection {
 	return selection
 }
 
-func (s *Reader) selectSigner(publicKey certificate.PublicKey) signerSelection {
+func (s *State) selectSigner(publicKey certificate.PublicKey) signerSelection {
 	if node, found := s.graph.FindSigner(publicKey); found {
 		return s.selectSigners([]lineage.Node{node})
 	}

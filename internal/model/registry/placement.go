@@ -56,7 +56,7 @@ func (s *State) placeStripes(epochID uint32, stripeCount int) topology.Stripes {
 }
 
 // listUndrainedGroups returns the first limit of them.
-func (s *Reader) listUndrainedGroups(limit int) topology.Stripes {
+func (s *State) listUndrainedGroups(limit int) topology.Stripes {
 	var groups topology.Stripes
 	for id := 0; id < len(s.groups) && len(groups) < limit; id++ {
 		if !s.groups[id].isDrained {

@@ -16,13 +16,13 @@ type Preview struct {
 	// Lineage is a copy of the state's graph with the update applied.
 	Lineage *lineage.Graph
 	// Reweighted defines the registered epochs, other than entirely sealed ones,
-	// in which a member is revoked or an ancestor of one gets a new parent.
+	// in which an ancestor of a member gets a new parent.
 	Reweighted []Committee
 }
 
 // PreviewUpdate validates an update of any size as CheckUpdate does. It copies
 // the lineage graph, so it is for the authority's tools and not for verifiers.
-func (s *Reader) PreviewUpdate(update *Update) (*Preview, error) {
+func (s *State) PreviewUpdate(update *Update) (*Preview, error) {
 	c, err := s.prepareChange(update)
 	if err != nil {
 		return nil, err
@@ -32,14 +32,8 @@ func (s *Reader) PreviewUpdate(update *Update) (*Preview, error) {
 	preview.Remainder.Lineage = c.lineage.buildDeclarations(preview.Lineage)
 
 	var affected []*epochRow
-	signers := s.listNodesBelow(c.lineage.lateEdges)
-	for _, id := range c.facts.RevokedSigners {
-		if node, found := s.graph.FindNode(id); found {
-			signers = append(signers, node)
-		}
-	}
-	selection := s.selectSigners(signers)
-	selection.visitRows(func(row *epochRow) {
+	below := s.selectEpochsBelow(c.lineage.lateEdges)
+	below.visitRows(func(row *epochRow) {
 		if !row.isSealed() {
 			affected = append(affected, row)
 		}

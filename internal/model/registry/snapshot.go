@@ -4,29 +4,23 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 )
 
-// The format version must change with the layout below, and with any change to
+// snapshotFormatVersion must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const (
-	// snapshotFormatVersion appends the revoked signers and the prune horizon to
-	// basicSnapshotFormatVersion, which remains the format of a state that has neither.
-	snapshotFormatVersion      = 5
-	basicSnapshotFormatVersion = 4
-)
+const snapshotFormatVersion = 4
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
-func (s *Reader) AppendSnapshot(buffer []byte) []byte { return codec.Append(buffer, (*snapshot)(s)) }
+func (s *State) AppendSnapshot(buffer []byte) []byte { return codec.Append(buffer, (*snapshot)(s)) }
 
 // LoadSnapshot returns the state that AppendSnapshot encoded. It checks the format
 // version and the mesh, but not the content: the caller must authenticate data.
 func LoadSnapshot(genesis Genesis, data []byte) (*State, error) {
 	s := NewState(genesis)
-	if err := codec.Decode(data, (*snapshot)(&s.Reader)); err != nil {
+	if err := codec.Decode(data, (*snapshot)(s)); err != nil {
 		return nil, fmt.Errorf("registry snapshot: %w", err)
 	}
 	s.memberships.rebuild(&s.epochs)
@@ -34,17 +28,14 @@ func LoadSnapshot(genesis Genesis, data []byte) (*State, error) {
 }
 
 // snapshot is a State without its indexes and caches, which decoding rebuilds.
-type snapshot Reader
+type snapshot State
 
 func (p *snapshot) Code(c *codec.Coder) {
-	s := (*Reader)(p)
-	version, genesisHead := basicSnapshotFormatVersion, s.genesisHead
-	if len(s.revokedSigners) > 0 || s.pruneHorizon != (PruneHorizon{}) {
-		version = snapshotFormatVersion
-	}
+	s := (*State)(p)
+	version, genesisHead := snapshotFormatVersion, s.genesisHead
 	codec.Uint(c, &version)
-	if version != basicSnapshotFormatVersion && version != snapshotFormatVersion {
-		c.Fail("format version is %d, expected %d or %d", version, basicSnapshotFormatVersion, snapshotFormatVersion)
+	if version != snapshotFormatVersion {
+		c.Fail("format version is %d, expected %d", version, snapshotFormatVersion)
 	}
 	c.Array(genesisHead[:])
 	if genesisHead != s.genesisHead {
@@ -70,10 +61,6 @@ func (p *snapshot) Code(c *codec.Coder) {
 	s.codeRevocations(c)
 	codec.Uint(c, &s.lastBarrierID)
 	codePointers(c, &s.barriers, func(barrier *pendingBarrier) { s.codeBarrier(barrier, c) })
-	if version == snapshotFormatVersion {
-		s.codeRevokedSigners(c)
-		s.pruneHorizon.Code(c)
-	}
 }
 
 func codePointers[T any](c *codec.Coder, values *[]*T, codeValue func(*T)) {
@@ -85,7 +72,7 @@ func codePointers[T any](c *codec.Coder, values *[]*T, codeValue func(*T)) {
 	})
 }
 
-func (s *Reader) codeEvidence(c *codec.Coder) {
+func (s *State) codeEvidence(c *codec.Coder) {
 	codePointers(c, &s.evidence, func(logged *LoggedEvidence) {
 		codec.Evidence(&logged.Evidence, c)
 		c.Bool(&logged.Stored)
@@ -95,21 +82,7 @@ func (s *Reader) codeEvidence(c *codec.Coder) {
 	})
 }
 
-// codeRevokedSigners also codes the keys that each pending barrier revokes.
-func (s *Reader) codeRevokedSigners(c *codec.Coder) {
-	codePointers(c, &s.revokedSigners, func(revoked *RevokedSigner) {
-		c.Array(revoked.PublicKey[:])
-		c.Bool(&revoked.Stored)
-		if c.IsDecoding() {
-			setMapEntry(&s.revokedByKey, revoked.PublicKey, revoked)
-		}
-	})
-	for _, barrier := range s.barriers {
-		codec.Slice(c, &barrier.revokedKeys, func(publicKey *certificate.PublicKey, c *codec.Coder) { c.Array(publicKey[:]) })
-	}
-}
-
-func (s *Reader) codeRevocations(c *codec.Coder) {
+func (s *State) codeRevocations(c *codec.Coder) {
 	names := s.revocations
 	codeStrings(c, &names)
 	if c.IsDecoding() {
@@ -119,7 +92,7 @@ func (s *Reader) codeRevocations(c *codec.Coder) {
 	}
 }
 
-func (s *Reader) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
+func (s *State) codeBarrier(barrier *pendingBarrier, c *codec.Coder) {
 	codec.Uint(c, &barrier.ID)
 	codec.Uint(c, &barrier.Size)
 	codeIntegers(c, &barrier.Groups)

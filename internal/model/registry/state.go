@@ -40,11 +40,8 @@ type LoggedUpdate struct {
 }
 
 // State is everything that follows from a registry log, without its entries. It is
-// not safe for concurrent use, even by readers.
-type State struct{ Reader }
-
-// Reader is a State without the methods that append to it. Callers must not modify what its methods return.
-type Reader struct {
+// not safe for concurrent use, even by readers. Callers must not modify what its methods return.
+type State struct {
 	genesis     Genesis
 	genesisHead [32]byte
 	entries     []entrySummary
@@ -59,7 +56,6 @@ type Reader struct {
 	everMembers  nodeSet
 	memberships  membershipIndex
 	pruneVersion uint64
-	pruneHorizon PruneHorizon
 	// compactedEpoch stands in for all compacted epochs. Its Version is that of the last compaction.
 	compactedEpoch Epoch
 	views          viewCache
@@ -68,8 +64,6 @@ type Reader struct {
 
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence
-	revokedSigners   []*RevokedSigner
-	revokedByKey     map[certificate.PublicKey]*RevokedSigner
 	revocations      []string
 	revokedNodes     []topology.NodeID
 	isRevoked        map[string]bool
@@ -81,7 +75,7 @@ type Reader struct {
 
 // NewState returns the state of an empty log.
 func NewState(genesis Genesis) *State {
-	s := &State{Reader{genesis: genesis, groups: make([]group, genesis.GroupCount)}}
+	s := &State{genesis: genesis, groups: make([]group, genesis.GroupCount)}
 	s.compactedEpoch = Epoch{ID: CompactedEpochID, logged: compactedClosure.logged}
 	s.genesisHead = sha256.Sum256(codec.Append(append(make([]byte, 0, 96), genesisDomain...), &s.genesis))
 	return s
@@ -140,16 +134,16 @@ func (s *State) applyUpdate(signed authority.Signed) error {
 }
 
 // GetAuthorityChain returns the chain that the next update must extend.
-func (s *Reader) GetAuthorityChain() authority.Chain { return s.authorityChain }
+func (s *State) GetAuthorityChain() authority.Chain { return s.authorityChain }
 
 // Size returns the number of entries.
-func (s *Reader) Size() uint64 { return uint64(len(s.entries)) }
+func (s *State) Size() uint64 { return uint64(len(s.entries)) }
 
 // Checkpoint identifies the whole log.
-func (s *Reader) Checkpoint() Checkpoint { return s.CheckpointAt(s.Size()) }
+func (s *State) Checkpoint() Checkpoint { return s.CheckpointAt(s.Size()) }
 
 // CheckpointAt identifies the first size entries, where size is at most Size.
-func (s *Reader) CheckpointAt(size uint64) Checkpoint {
+func (s *State) CheckpointAt(size uint64) Checkpoint {
 	if size == 0 {
 		return Checkpoint{Head: s.genesisHead}
 	}
@@ -157,18 +151,18 @@ func (s *Reader) CheckpointAt(size uint64) Checkpoint {
 }
 
 // ListUpdates returns the log's updates in order.
-func (s *Reader) ListUpdates() []LoggedUpdate { return slices.Clip(s.updates) }
+func (s *State) ListUpdates() []LoggedUpdate { return slices.Clip(s.updates) }
 
 // Resolve returns the lineage relations among the members of epoch. The result
 // is cached until an ancestor of a member gets a new parent.
-func (s *Reader) Resolve(epoch *Epoch) *lineage.Relations {
+func (s *State) Resolve(epoch *Epoch) *lineage.Relations {
 	if epoch.relations == nil {
 		s.cacheRelations(epoch)
 	}
 	return epoch.relations
 }
 
-func (s *Reader) cacheRelations(epoch *Epoch) {
+func (s *State) cacheRelations(epoch *Epoch) {
 	var nodes [certificate.MaxMembers]lineage.Node
 	for index := range epoch.Members {
 		nodes[index], _ = s.graph.FindNode(epoch.Members[index].ID)
@@ -177,10 +171,10 @@ func (s *Reader) cacheRelations(epoch *Epoch) {
 }
 
 // Lineage returns the lineage graph.
-func (s *Reader) Lineage() *lineage.Graph { return &s.graph }
+func (s *State) Lineage() *lineage.Graph { return &s.graph }
 
 // FindSignerID returns the lineage ID under which publicKey is declared.
-func (s *Reader) FindSignerID(publicKey certificate.PublicKey) (string, bool) {
+func (s *State) FindSignerID(publicKey certificate.PublicKey) (string, bool) {
 	if node, found := s.graph.FindSigner(publicKey); found {
 		return s.graph.GetID(node), true
 	}
@@ -188,30 +182,27 @@ func (s *Reader) FindSignerID(publicKey certificate.PublicKey) (string, bool) {
 }
 
 // IsNodeRevoked reports whether the log revokes the name of node.
-func (s *Reader) IsNodeRevoked(node topology.NodeID) bool {
+func (s *State) IsNodeRevoked(node topology.NodeID) bool {
 	return slices.Contains(s.revokedNodes, node)
 }
 
-// IsIdentityRevoked reports whether the log revokes the identity name.
-func (s *Reader) IsIdentityRevoked(name string) bool { return s.isRevoked[name] }
-
 // Revocations returns the revoked identity names in log order.
-func (s *Reader) Revocations() []string { return slices.Clip(s.revocations) }
+func (s *State) Revocations() []string { return slices.Clip(s.revocations) }
 
 // GroupCount returns the number of groups, drained ones included.
-func (s *Reader) GroupCount() int { return len(s.groups) }
+func (s *State) GroupCount() int { return len(s.groups) }
 
 // IsDrained reports whether the group gets no stripes of new epochs.
-func (s *Reader) IsDrained(id topology.GroupID) bool { return s.getGroup(id).isDrained }
+func (s *State) IsDrained(id topology.GroupID) bool { return s.getGroup(id).isDrained }
 
 // GetRestoreID returns the ID of the group's last restore, or 0.
-func (s *Reader) GetRestoreID(id topology.GroupID) uint64 { return s.getGroup(id).restoreID }
+func (s *State) GetRestoreID(id topology.GroupID) uint64 { return s.getGroup(id).restoreID }
 
 // GetGroupUsage returns how many epochs have a stripe on the group.
-func (s *Reader) GetGroupUsage(id topology.GroupID) GroupUsage { return s.getGroup(id).usage }
+func (s *State) GetGroupUsage(id topology.GroupID) GroupUsage { return s.getGroup(id).usage }
 
 // getGroup returns the zero group for an ID that the log has not added yet.
-func (s *Reader) getGroup(id topology.GroupID) group {
+func (s *State) getGroup(id topology.GroupID) group {
 	if int(id) >= len(s.groups) {
 		return group{}
 	}

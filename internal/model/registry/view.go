@@ -25,7 +25,7 @@ type viewCache struct {
 }
 
 // FindEpoch returns a committee epoch, or nil if it is not registered.
-func (s *Reader) FindEpoch(committee string, epoch uint64) *Epoch {
+func (s *State) FindEpoch(committee string, epoch uint64) *Epoch {
 	if view := s.views.byKey[epochKey{committee, epoch}]; view != nil {
 		return view
 	}
@@ -38,7 +38,7 @@ func (s *Reader) FindEpoch(committee string, epoch uint64) *Epoch {
 
 // FindEpochByID returns nil for an ID that is not assigned yet. For a compacted epoch
 // it returns a stand-in without a name or members, in which all rounds are pruned.
-func (s *Reader) FindEpochByID(id uint32) *Epoch {
+func (s *State) FindEpochByID(id uint32) *Epoch {
 	if view := s.views.byID[id]; view != nil {
 		return view
 	}
@@ -51,12 +51,12 @@ func (s *Reader) FindEpochByID(id uint32) *Epoch {
 	return nil
 }
 
-func (s *Reader) buildRowView(row *epochRow) *Epoch {
+func (s *State) buildRowView(row *epochRow) *Epoch {
 	return s.buildView(s.epochs.getKey(row), row.definition, row)
 }
 
 // buildView describes an epoch as of now. Its row is nil if it is compacted.
-func (s *Reader) buildView(key epochKey, packed packedDefinition, row *epochRow) *Epoch {
+func (s *State) buildView(key epochKey, packed packedDefinition, row *epochRow) *Epoch {
 	d := packed.unpack()
 	view := &Epoch{
 		ID: CompactedEpochID, Name: key.name, Number: key.number,
@@ -76,7 +76,7 @@ func (s *Reader) buildView(key epochKey, packed packedDefinition, row *epochRow)
 }
 
 // refreshView sets the fields that later entries can change.
-func (s *Reader) refreshView(view *Epoch) {
+func (s *State) refreshView(view *Epoch) {
 	current := compactedClosure
 	view.Version = s.Size()
 	if row := s.epochs.findRow(view.ID); row != nil {
@@ -90,16 +90,10 @@ func (s *Reader) refreshView(view *Epoch) {
 				view.Quarantined |= bitset.Only(index)
 			}
 		}
-		if revoked := s.FindRevokedSigner(view.Members[index].PublicKey); revoked != nil && revoked.Stored {
-			view.Revoked |= bitset.Only(index)
-		} else if revoked != nil {
-			view.RevocationPending |= bitset.Only(index)
-		}
 	}
-	view.RevocationPending &^= view.Revoked
 }
 
-func (s *Reader) cacheView(view *Epoch) *Epoch {
+func (s *State) cacheView(view *Epoch) *Epoch {
 	v := &s.views
 	if len(v.queue) >= spareViewCount+2*len(s.epochs.committees) {
 		v.removeFromIndexes(v.queue[0])

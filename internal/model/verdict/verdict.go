@@ -12,7 +12,7 @@ import (
 
 // Facts is everything that a verdict depends on.
 type Facts struct {
-	// Epoch supplies the threshold, the seal, and the evidence and revocations in the registry log.
+	// Epoch supplies the threshold, the seal and the evidence in the registry log.
 	Epoch     *registry.Epoch
 	Relations *lineage.Relations
 	Round     uint64
@@ -33,15 +33,16 @@ type Decision struct {
 
 // Evaluate decides a certificate. More facts can only lower its weight.
 func Evaluate(facts *Facts) Decision {
-	eligible := facts.Valid &^ facts.Epoch.Accused &^ facts.Epoch.Revoked &^ facts.Conflicting
-	counted := facts.Relations.SelectIndependent(eligible &^ facts.Unlogged &^ facts.Epoch.RevocationPending)
+	eligible := facts.Valid &^ facts.Epoch.Accused &^ facts.Conflicting
+	counted := facts.Relations.SelectIndependent(eligible &^ facts.Unlogged)
 	switch threshold := facts.Epoch.Threshold; {
 	case facts.Epoch.IsSealed(facts.Round):
 		return Decision{certificate.VerdictRefuse, certificate.ReasonSealed, counted}
 	case counted.Count() >= threshold:
 		return Decision{certificate.VerdictAccept, certificate.ReasonQuorumMet, counted}
 	case facts.Relations.SelectIndependent(eligible).Count() >= threshold:
-		// A verifier that lacks the unlogged proofs or the pending revocations would accept.
+		// A verifier that lacks the unlogged proofs would accept, so a refusal
+		// would not be final.
 		return Decision{certificate.VerdictHold, certificate.ReasonEvidencePending, counted}
 	}
 	return Decision{certificate.VerdictRefuse, certificate.ReasonBelowThreshold, counted}
@@ -61,9 +62,7 @@ func (f *Facts) DescribeMember(index int, decision Decision) certificate.SignerR
 		signer.Status = certificate.SignerStatusCounted
 	case f.Epoch.Quarantined.Has(index):
 		signer.Status = certificate.SignerStatusQuarantined
-	case f.Epoch.Revoked.Has(index):
-		signer.Status = certificate.SignerStatusRevoked
-	case (f.GetPending() | f.Epoch.RevocationPending).Has(index):
+	case f.GetPending().Has(index):
 		signer.Status = certificate.SignerStatusEvidencePending
 	case !f.Valid.Has(index):
 		signer.Status = certificate.SignerStatusInvalidSignature

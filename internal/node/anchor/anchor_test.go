@@ -158,3 +158,14 @@ func BenchmarkRead(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkWriteBySystemCall is the alternative to the mapping.
+func BenchmarkWriteBySystemCall(b *testing.B) {
+	file := openFile(b, filepath.Join(b.TempDir(), "anchor"))
+	defer file.Close()
+	for progress := (wire.Progress{Incarnation: 1}); b.Loop(); progress.Position++ {
+		if _, err := file.file.WriteAt(file.encodeCopy(0, progress), 0); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

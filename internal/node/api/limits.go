@@ -13,12 +13,10 @@ import (
 )
 
 // The memory of an open request without its headers and messages: goroutines,
-// buffers and the state of net/http. A call has 16 KiB of heap and stack.
+// buffers and the state of net/http.
 const (
-	callMemoryBytes   = residentPerLiveByte * 16 << 10
+	callMemoryBytes   = 10 << 10
 	streamMemoryBytes = 96 << 10
-	// residentPerLiveByte includes the garbage that the collector lets accumulate for each live byte.
-	residentPerLiveByte = 2
 )
 
 // Callers applies Policy to HTTP requests. It never removes an entry: there is one
@@ -32,7 +30,7 @@ type Callers struct {
 func (c *Callers) GetCaller(name string) *Caller {
 	caller, isKnown := c.byName.Load(name)
 	if !isKnown {
-		caller, _ = c.byName.LoadOrStore(name, &Caller{Account: c.Policy.GetAccount(name), sharesCPU: true})
+		caller, _ = c.byName.LoadOrStore(name, &Caller{Account: c.Policy.GetAccount(name)})
 	}
 	return caller.(*Caller)
 }
@@ -40,8 +38,6 @@ func (c *Callers) GetCaller(name string) *Caller {
 // Caller is one identity's use of the HTTP API. It is safe for concurrent use.
 type Caller struct {
 	*admission.Account
-	// sharesCPU is set at a verifier. At a gateway, no caller makes another's CPU time count.
-	sharesCPU bool
 	// These queues have the requests that wait for the identity's own earlier ones to end.
 	permits, reads, streamMemory waitQueue
 	// permitCount is guarded by the mutex of permits.
@@ -66,8 +62,8 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 		return
 	}
 	defer c.Release(resource, 1)
-	headerBytes, headerMemoryBytes := measureHeaders(r)
-	memoryBytes += headerMemoryBytes + getChunkMemory(r)
+	headerBytes := countHeaderBytes(r)
+	memoryBytes += headerBytes
 	if !c.acquireOrReject(w, r, admission.Memory, memoryBytes) {
 		return
 	}
@@ -79,7 +75,6 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 
 	ctx := context.WithValue(r.Context(), callerKey{}, c)
 	if isStream {
-		defer beginRequest(ctx)()
 		sleep(ctx.Done(), delay)
 		r = r.WithContext(ctx)
 		if r.ProtoMajor == 2 { // Connect rejects a bidirectional stream over HTTP/1.1
@@ -91,8 +86,6 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 
 	body := c.readBody(r.Body, maxBodyBytes)
 	defer body.release()
-	discardUnreadBody(r)
-	defer beginRequest(ctx)()
 	sleep(ctx.Done(), time.Until(receivedAt.Add(delay)))
 	switch {
 	case body.isDenied:
@@ -127,13 +120,10 @@ func (c *Caller) acquireOrReject(w http.ResponseWriter, r *http.Request, resourc
 // that is never read occupies a goroutine too, so beyond a bound the request is reset.
 func (c *Caller) reject(w http.ResponseWriter, r *http.Request, resource admission.Resource) {
 	c.ChargeAlways(time.Now(), admission.CostShed)
-	discardUnreadBody(r)
-	_, headerMemoryBytes := measureHeaders(r)
-	units := 1 + (headerMemoryBytes+callMemoryBytes/2)/callMemoryBytes // a unit is the memory of a call
-	if !c.Acquire(admission.Rejections, units) {
+	if !c.Acquire(admission.Rejections, 1) {
 		panic(http.ErrAbortHandler)
 	}
-	defer c.Release(admission.Rejections, units)
+	defer c.Release(admission.Rejections, 1)
 	WriteError(w, r, connect.CodeUnavailable, c.DescribeDenial(resource))
 	flushResponse(w, r)
 }
@@ -143,7 +133,6 @@ func (c *Caller) reject(w http.ResponseWriter, r *http.Request, resource admissi
 // Over HTTP/1.1 the connection counts instead.
 func flushResponse(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 2 {
-		discardUnreadBody(r)
 		_ = http.NewResponseController(w).Flush() // fails only if the client has gone
 	}
 }

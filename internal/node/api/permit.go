@@ -59,7 +59,7 @@ func getReadUnits(path string) int {
 
 // acquireRead waits until the identity may run a call other than Verify.
 func (c *Caller) acquireRead(ctx context.Context, path string) (release func(), isAcquired bool) {
-	if c.sharesCPU && (path == qcmeshv1connect.VerifierServiceGetRecordProcedure || path == qcmeshv1connect.VerifierServiceListEvidenceProcedure) {
+	if path == qcmeshv1connect.VerifierServiceGetRecordProcedure || path == qcmeshv1connect.VerifierServiceListEvidenceProcedure {
 		c.RecordActivity(time.Now())
 	}
 	// An identity's only read takes no more than its share. Otherwise a few slow readers

@@ -40,10 +40,9 @@ func TestCallWaitsForAPermitUpToTheMaximum(t *testing.T) {
 func TestPermitsFollowTheCongestionLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		callers := newTestCallers()
-		callers.Policy.RecordLatency(time.Second)
-		callers.Policy.AdjustLimit(time.Now())
+		callers.Policy.SetCongestionLimit(100)
 		callers.GetCaller("busy").Acquire(admission.Certificates, 1) // as the coordinator does
-		for range callers.Policy.GetCongestionLimit() / 2 {
+		for range 50 {
 			requirePermitWait(t, callers.GetCaller("busy"), 0)
 		}
 		requirePermitWait(t, callers.GetCaller("busy"), maxPermitWait)

@@ -4,7 +4,8 @@
 package config
 
 import (
-	"crypto/x509"
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/base/jsonfile"
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -167,9 +168,6 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckGenesis(directory, config.Genesis, config.Credentials.GetLeaf()); err != nil {
-		return nil, err
-	}
 	config.Credentials.RequireMesh(FormatMeshURI(config.Genesis))
 	if name := config.Credentials.Identity().Name; name != id.String() {
 		return nil, fmt.Errorf("%s holds the identity %q, expected %q", directory, name, id)
@@ -192,7 +190,7 @@ func ReadAddressBook(directory string, anchor authority.Anchor, book *topology.A
 		return nil, err
 	}
 	if err := anchor.Open(signed, book); err != nil {
-		return nil, fmt.Errorf(`%s does not open with "mesh" (%q) and "authorityPublicKey" of %s: %w`, path, anchor.Mesh, filepath.Join(directory, SettingsFile), err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return signed, nil
 }
@@ -200,29 +198,18 @@ func ReadAddressBook(directory string, anchor authority.Anchor, book *topology.A
 // ReadSettings decodes the config.json in directory into settings, and validates them.
 func ReadSettings(directory string, settings interface{ Validate() error }) error {
 	path := filepath.Join(directory, SettingsFile)
-	if err := jsonfile.Read(path, settings); err != nil {
-		return err
-	}
-	if err := settings.Validate(); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-// CheckGenesis compares genesis, which is from the config.json in directory, with what
-// the CA states in leaf. A node with a wrong group size would take a minority for a majority.
-func CheckGenesis(directory string, genesis registry.Genesis, leaf *x509.Certificate) error {
-	path := filepath.Join(directory, SettingsFile)
-	replicas, err := credentials.GetReplicas(leaf)
+	content, err := textfile.Read(path)
 	if err != nil {
 		return err
 	}
-	if replicas != 0 && replicas != genesis.Replicas {
-		return fmt.Errorf(`%s: "replicas" is %d, but the certificate of %s states groups of %d`, path, genesis.Replicas, leaf.Subject.CommonName, replicas)
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(settings)
+	if err == nil {
+		err = settings.Validate()
 	}
-	if err := credentials.CheckMeshURI(leaf, FormatMeshURI(genesis)); err != nil {
-		return fmt.Errorf(`%s: "mesh" (%q), "authorityPublicKey", "replicas" (%d) or "initialGroupCount" (%d) is not that of this mesh: %w`,
-			path, genesis.Anchor.Mesh, genesis.Replicas, genesis.GroupCount, err)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }

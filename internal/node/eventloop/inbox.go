@@ -5,12 +5,12 @@ import (
 	"sync"
 
 	"github.com/wilhaven/qcmesh/internal/protocol"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
 // event is a request from another goroutine, or a function to run.
 type event struct {
-	request *intake.Request
+	request *coordinator.Request
 	run     func()
 }
 
@@ -66,7 +66,7 @@ func (i *inbox) close() {
 func (l *Loop) post(run func()) { l.inbox.add(event{run: run}) }
 
 // Verify hands request to the coordinator. It blocks while the loop is behind, so never call it on the loop.
-func (l *Loop) Verify(request *intake.Request) { l.inbox.addBounded(event{request: request}) }
+func (l *Loop) Verify(request *coordinator.Request) { l.inbox.addBounded(event{request: request}) }
 
 // Submit runs handle on the loop. It blocks like Verify.
 func (l *Loop) Submit(handle func(v *protocol.Verifier)) {

@@ -1,13 +1,19 @@
 package eventloop
 
 import (
+	"context"
+	"log/slog"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/signature"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -25,13 +31,41 @@ func (c verdictChannel) Respond(result *certificate.Result) { c <- result.Verdic
 func (c verdictChannel) Redirect(topology.GroupID, time.Time) { c <- 0 }
 
 func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
-	t.Parallel()
-	loop := startTestLoop(t, Config{Intake: intake.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
+	directory := t.TempDir()
+	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: meshdirectory.DefaultMesh, BasePort: 7000}))
+	mesh, err := meshdirectory.LoadMesh(directory)
+	meshtest.RequireNoError(t, err)
+	node, err := config.Load(directory, 0)
+	meshtest.RequireNoError(t, err)
+
+	// A single node has no peers, so the loop opens no connection.
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	loop, err := New(ctx, Config{Node: node, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
+	meshtest.RequireNoError(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- loop.Run(ctx) }()
+	defer func() {
+		cancel()
+		meshtest.RequireNoError(t, <-stopped)
+		loop.Close()
+	}()
+
+	for isServing := false; !isServing; {
+		isServing, err = Call(ctx, loop, func(v *protocol.Verifier, done func(bool, error)) { done(v.Replica.IsServing(), nil) })
+		meshtest.RequireNoError(t, err)
+	}
+	committee := demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
+	_, err = Call(ctx, loop, func(v *protocol.Verifier, done func(any, error)) {
+		v.Log.ApplyUpdate(mesh.Authority.Sign(committee.BuildUpdate()), func(err error) { done(nil, err) })
+	})
+	meshtest.RequireNoError(t, err)
+
 	const requestCount = 16
 	verdicts := make(verdictChannel, requestCount)
 	loop.post(func() {
 		for round := range uint64(requestCount) {
-			loop.verifier.Coordinator.Verify(&intake.Request{Certificate: *meshtest.SignFirst(loop.committee, round), Responder: verdicts})
+			loop.verifier.Coordinator.Verify(&coordinator.Request{Certificate: *meshtest.SignFirst(committee, round), Responder: verdicts})
 		}
 		loop.workers.hasSeveralThreads, loop.workers.isLoadHigh = true, true // so that no batch runs on the loop
 		loop.verifier.Fail(syscall.EIO)
@@ -40,7 +74,7 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 		select {
 		case verdict := <-verdicts:
 			meshtest.RequireEqual(t, "verdict", verdict, certificate.VerdictHold)
-		case <-loop.ctx.Done():
+		case <-ctx.Done():
 			t.Fatalf("%d of %d requests were answered", index, requestCount)
 		}
 	}

@@ -1,14 +1,12 @@
 package eventloop
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,12 +23,14 @@ const (
 	// probationTime is how long a dialed link must stay open to count as working. In TLS 1.3 a
 	// client's handshake ends before the server has checked its certificate.
 	probationTime = time.Second
-	// maxAcceptedLinks bounds the links, and so the buffers, of one node key. A node dials one.
-	// The others allow for a second copy of it, and for links that its restarts left half open.
-	maxAcceptedLinks = 4
 )
 
 var peerProtocol = &transport.Protocol{Name: wire.Protocol, MaxFrameBytes: 16 << 20, MaxQueuedBytes: 16 << 20, MaxReadBytes: 256 << 10}
+
+// environment implements host.Environment.
+type environment struct{ loop *Loop }
+
+func (e environment) Send(to host.Peer, message wire.Encoded) { e.loop.network.send(to, message) }
 
 // network holds the links to other nodes. A node sends its requests on links
 // that it dials when first needed, and its replies on the links it accepted.
@@ -62,7 +62,6 @@ type link struct {
 	keyGeneration topology.KeyGeneration
 	conn          *transport.Conn
 	hasReceived   bool
-	stall         stallDetector
 }
 
 func (n *network) initialize(ctx context.Context, loop *Loop) {
@@ -77,10 +76,6 @@ func (n *network) newLink(peer host.Peer) *link {
 
 func (n *network) send(to host.Peer, message wire.Encoded) {
 	target := n.links[to]
-	if target != nil && target.stall.isStalled(n.loop.verifier.Now(), target.conn) {
-		target.conn.Close()
-		return
-	}
 	if target == nil {
 		target = n.dial(to)
 		if target == nil {
@@ -95,7 +90,7 @@ func (n *network) send(to host.Peer, message wire.Encoded) {
 
 func (n *network) dial(to host.Peer) *link {
 	addresses := n.loop.GetAddressBook().Nodes
-	if to.Link != 0 || int(to.Node) >= len(addresses) || addresses[to.Node].IsRetired() || !n.redials.isDialDue(to.Node, n.loop.verifier.Now()) {
+	if to.Link != 0 || int(to.Node) >= len(addresses) || addresses[to.Node].IsRetired() || !n.redials.isDialDue(to.Node, n.loop.verifier.Now) {
 		return nil
 	}
 	dialed := n.newLink(to)
@@ -192,18 +187,6 @@ func (n *network) serve(conn *tls.Conn) error {
 	return nil
 }
 
-// listExcessLinks returns the accepted links of added's key, other than the newest maxAcceptedLinks.
-func (n *network) listExcessLinks(added *link) []*link {
-	var links []*link
-	for peer, open := range n.links {
-		if peer.Link != 0 && peer.Node == added.peer.Node && open.keyGeneration == added.keyGeneration {
-			links = append(links, open)
-		}
-	}
-	slices.SortFunc(links, func(a, b *link) int { return cmp.Compare(a.peer.Link, b.peer.Link) })
-	return links[:max(len(links)-maxAcceptedLinks, 0)]
-}
-
 func (k *link) HandleFrame(payload []byte) error {
 	k.network.received.Push(payload)
 	return nil
@@ -214,9 +197,6 @@ func (k *link) HandleIdle() {
 	if k.peer.Link != 0 && n.links[k.peer] == nil {
 		n.links[k.peer] = k
 		n.redials.allowDial(k.peer.Node)
-		for _, excess := range n.listExcessLinks(k) {
-			excess.conn.Close()
-		}
 	}
 	if n.received.Len() > 0 {
 		k.handleMessages(&n.received)
@@ -227,14 +207,13 @@ func (k *link) HandleIdle() {
 func (k *link) handleMessages(messages *wire.Queue) {
 	v := k.network.loop.verifier
 	// The connection's timer misses a step of the wall clock.
-	if credentials.CheckExpiry(k.leaf, v.Now()) != nil {
+	if credentials.CheckExpiry(k.leaf, v.Now) != nil {
 		k.conn.Close()
 		return
 	}
 	k.network.markReceived(k.peer.Node)
 	isFirst := !k.hasReceived
 	k.hasReceived = true
-	k.stall.recordMessage(v.Now())
 	if !v.AdmitPeer(k.peer, k.keyGeneration) {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 
 // GetPacing returns the overload policy's pacing of background work, or nil without a policy.
 func (l *Loop) GetPacing() pacing.Policy {
-	policy := l.Intake.Policy
+	policy := l.Coordinator.Policy
 	if policy == nil {
 		return nil
 	}

@@ -27,7 +27,7 @@ func (l *Loop) publish() {
 		p.store.Store(l.store.Store)
 		p.revokedCount = 0 // The verifier is a new start, whose registry log may be shorter.
 	}
-	book, names := l.verifier.Log.GetAddressBook(), l.verifier.GetRegistry().Revocations()[p.revokedCount:]
+	book, names := l.verifier.Log.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]
 	if book == p.addressBook.Load() && len(names) == 0 {
 		return
 	}
@@ -38,7 +38,7 @@ func (l *Loop) publish() {
 	for node := range topology.NodeID(len(book.Nodes)) {
 		p.nodeKeys.RevokeBelow(node.String(), l.verifier.Log.GetKeys(node).MinGeneration)
 	}
-	l.adoptAuthorityGeneration()
+	l.saveAuthorityGeneration()
 	p.addressBook.Store(book)
 	l.network.closeMovedLinks(book)
 }

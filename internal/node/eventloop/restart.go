@@ -1,11 +1,14 @@
 package eventloop
 
 import (
+	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/node/anchor"
+	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -16,45 +19,46 @@ func IsDiskFault(err error) bool {
 		errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
 }
 
-// restartState is the progress of the replacement of a failed verifier.
-type restartState struct {
-	reopenAt time.Time
-	// isStoreSetAside keeps a repeated reopen from moving the new store too.
-	isStoreSetAside bool
-	// loaded or loadErr is set once the disk was reopened, or that has failed.
-	loaded  *loadedVerifier
-	loadErr error
-}
-
-// disk is the open files of one start of the verifier.
-type disk struct {
-	store  *committingStore
-	anchor *anchor.File
-}
-
-func (d disk) closeFiles() error { return errors.Join(d.store.Close(), d.anchor.Close()) }
-
-// openDisk may run off the loop.
-func (l *Loop) openDisk() (disk, error) {
+// open replaces the verifier with a new start from the disk.
+func (l *Loop) open() error {
 	setAsideDirectory, err := finishSetAside(l.FileSystem, l.Node.DataDirectory, time.Now())
 	if err != nil {
-		return disk{}, err
+		return err
 	}
 	if setAsideDirectory != "" {
 		l.Logger.Warn("moved the obsolete store; the node will not read it again", "directory", setAsideDirectory)
 	}
-	store, err := l.openStore()
+	var started *protocol.Verifier // set before any event can run
+	store, err := l.openStore(func(err error) { l.post(func() { started.Fail(err) }) })
 	if err != nil {
-		return disk{}, err
+		return err
 	}
 	if store.GetOrigin() == storage.OriginSalvaged {
 		l.Logger.Warn("the data directory was corrupt; kept the records that verify, and copying the rest from peers")
 	}
-	anchorFile, err := l.openAnchor()
+	machine, err := openMachine(l.Node.GetAnchorPath(), host.NewIdentity(l.Node.Genesis, l.Node.ID), l.Logger)
 	if err != nil {
-		return disk{}, errors.Join(err, store.Close())
+		return errors.Join(err, store.Close())
 	}
-	return disk{store, anchorFile}, nil
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	started = protocol.New(protocol.Config{
+		Host: host.Config{
+			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: environment{l}, Machine: machine,
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
+		},
+		Coordinator:    l.Coordinator,
+		AddressBook:    l.initialAddressBook,
+		FingerprintKey: l.Node.FingerprintKey,
+		KeyGeneration:  l.Node.Credentials.Identity().KeyGeneration,
+	}, time.Now())
+	if err := started.Err(); err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), machine.close(), store.Close())
+	}
+	l.store, l.machine, l.verifier, l.isStoreSetAside = store, machine, started, false
+	l.poller.Wake() // for the first Flush
+	l.publish()
+	return nil
 }
 
 // recoverFromFailure restarts the verifier from its disk, as after a crash,
@@ -62,76 +66,49 @@ func (l *Loop) openDisk() (disk, error) {
 // It returns only host.ErrSuperseded, which is permanent.
 func (l *Loop) recoverFromFailure() error {
 	cause := l.verifier.Err()
-	if cause == nil || l.blockingCalls.unfinishedCount > 0 {
-		return nil
-	}
-	if errors.Is(cause, host.ErrSuperseded) {
+	if cause == nil || errors.Is(cause, host.ErrSuperseded) {
 		return cause
 	}
-	r, now := &l.restart, time.Now()
-	if r.reopenAt.IsZero() && !errors.Is(cause, host.ErrObsoleteDisk) {
+	now := time.Now()
+	if l.reopenAt.IsZero() && !errors.Is(cause, host.ErrObsoleteDisk) {
 		message := "storage failed; acknowledging nothing until it works again"
 		if errors.Is(cause, host.ErrResumed) {
 			message = "acknowledging nothing until the node has recovered again"
 		}
 		l.Logger.Error(message, "error", cause)
-		r.reopenAt = now.Add(reopenDelay)
-		if errors.Is(cause, storage.ErrCorrupt) {
-			r.reopenAt = now // The repair runs while the open requests time out.
-		}
+		l.reopenAt = now.Add(reopenDelay)
 	}
-	if r.loaded == nil && r.loadErr == nil {
-		if now.Before(r.reopenAt) {
-			return nil
-		}
-		l.reopenDisk(cause)
-	}
-	if l.verifier.Intake.HasOpenRequests() {
+	if now.Before(l.reopenAt) || l.verifier.Coordinator.HasOpenRequests() {
 		return nil
 	}
-	if err := l.startVerifier(r.loaded, r.loadErr); errors.Is(err, host.ErrSuperseded) {
+	l.reopenAt = time.Time{}
+	if err := l.reopen(cause); errors.Is(err, host.ErrSuperseded) {
 		return err
 	} else if err != nil {
 		l.Logger.Error("cannot open the data directory; retrying", "error", err)
-		r.loaded, r.loadErr = nil, nil
-		r.reopenAt = now.Add(reopenDelay)
+		l.reopenAt = now.Add(reopenDelay)
 	}
 	return nil
 }
 
-// reopenDisk sets l.restart.loaded or loadErr. The verifier that stopped with cause keeps answering if that
-// takes long, as a salvage or a large registry does.
-func (l *Loop) reopenDisk(cause error) {
-	closeDisk := l.detachDisk()
-	isStoreSetAside, addressBook := l.restart.isStoreSetAside, l.initialAddressBook
-	var loaded *loadedVerifier
-	l.blockingCalls.runCall(func() (err error) {
-		closeDisk()
-		if errors.Is(cause, host.ErrObsoleteDisk) && !isStoreSetAside {
-			l.Logger.Warn("setting the store aside, and refilling the data directory from peers", "reason", cause)
-			if err := beginSetAside(l.FileSystem, l.Node.DataDirectory); err != nil {
-				return err
-			}
-			isStoreSetAside = true
+// reopen replaces the verifier that stopped with cause.
+func (l *Loop) reopen(cause error) error {
+	l.closeStore()
+	if errors.Is(cause, host.ErrObsoleteDisk) && !l.isStoreSetAside {
+		l.Logger.Warn("setting the store aside, and refilling the data directory from peers", "reason", cause)
+		if err := beginSetAside(l.FileSystem, l.Node.DataDirectory); err != nil {
+			return err
 		}
-		loaded, err = l.loadVerifier(addressBook)
-		return err
-	}, func(err error) {
-		l.restart.isStoreSetAside = isStoreSetAside
-		l.restart.loaded, l.restart.loadErr = loaded, err
-	})
+		l.isStoreSetAside = true
+	}
+	return l.open()
 }
 
-// detachDisk ends the loop's use of the open files. Its result closes them, and may run off the loop.
-func (l *Loop) detachDisk() (closeDisk func()) {
-	if l.store.isDetached {
-		return func() {}
+func (l *Loop) closeStore() {
+	if l.store.isClosed {
+		return
 	}
-	l.store.detachPoller()
-	detached, hasFailed := disk{l.store, l.machine.anchor}, l.verifier.Err() != nil
-	return func() {
-		if err := detached.closeFiles(); err != nil && !hasFailed {
-			l.Logger.Error("cannot close the data directory", "error", err)
-		}
+	if err := errors.Join(l.store.Close(), l.machine.close()); err != nil && l.verifier.Err() == nil {
+		l.Logger.Error("cannot close the data directory", "error", err)
 	}
 }

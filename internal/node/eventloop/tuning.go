@@ -3,7 +3,7 @@ package eventloop
 import (
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
 // The loop is behind while it has worked for maxBusyDuration without a wait, or if CPU work
@@ -22,18 +22,9 @@ const (
 	// maxInboxEvents is the backlog at which other goroutines wait for the loop.
 	maxInboxEvents = 2048
 	// reopenDelay lets the open requests of a failed verifier time out.
-	reopenDelay = intake.RequestTimeout + 100*time.Millisecond
-	// maxWriteDuration is the wait for a write after which the node is not ready: its requests have timed out.
-	maxWriteDuration = 2 * time.Second
+	reopenDelay = coordinator.RequestTimeout + 100*time.Millisecond
 	// anchorCheckInterval keeps the system calls that notice a deleted anchor off most passes.
 	anchorCheckInterval = time.Second
-)
-
-// Once per takeoverCheckInterval, a new goroutine takes over a loop that has been in one file
-// system call for over maxBlockingDuration. Each check wakes a thread.
-const (
-	takeoverCheckInterval = 200 * time.Millisecond
-	maxBlockingDuration   = 10 * time.Millisecond
 )
 
 // A closed link is redialed after 1/outageFraction of the time for which the peer has been

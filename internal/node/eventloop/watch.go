@@ -22,9 +22,11 @@ type watcher struct {
 	isMajorityLost    bool
 }
 
-// Watch logs changes of the verifier's state, and samples writes for IsDiskStalled, until ctx ends.
-// Start it before Run.
+// Watch logs a fallback from io_uring, and then changes of the verifier's state until ctx ends. Start it before Run.
 func (l *Loop) Watch(ctx context.Context) {
+	if err := l.store.GetUringError(); err != nil {
+		l.Logger.Warn("io_uring is unavailable, so a commit of the writer goroutine blocks a thread", "error", err)
+	}
 	w := &watcher{loop: l}
 	l.post(w.logChanges)
 	go func() {
@@ -32,7 +34,6 @@ func (l *Loop) Watch(ctx context.Context) {
 			select {
 			case <-ticks:
 				l.post(w.logChanges)
-				l.post(l.sampleWrites)
 			case <-ctx.Done():
 				return
 			}
@@ -51,13 +52,13 @@ func (w *watcher) logQuarantines() {
 	if isNewStart {
 		w.verifier, w.evidenceCount, w.pending = v, 0, nil
 	}
-	logged := v.GetRegistry().ListEvidence()
+	logged := v.Registry.ListEvidence()
 	w.pending, w.evidenceCount = append(w.pending, logged[w.evidenceCount:]...), len(logged)
 	var publicKeys, ids []string
 	pendingCount := len(w.pending)
 	w.pending = slices.DeleteFunc(w.pending, func(proof *registry.LoggedEvidence) bool {
 		if proof.Stored && len(ids) < maxLoggedSigners {
-			id, _ := v.GetRegistry().FindSignerID(proof.PublicKey)
+			id, _ := v.Registry.FindSignerID(proof.PublicKey)
 			publicKeys, ids = append(publicKeys, proof.PublicKey.String()), append(ids, id)
 		}
 		return proof.Stored
@@ -71,22 +72,22 @@ func (w *watcher) logQuarantines() {
 func (w *watcher) logMajority() {
 	v := w.loop.verifier
 	// An idle owner reports to one of its peers each second, in round robin.
-	maxMissedCheckCount := 2 * v.GetLayout().Replicas
+	maxMissedCheckCount := 2 * v.Layout.Replicas
 	var unresponsive []string
-	for slot := range v.GetLayout().Replicas {
+	for slot := range v.Layout.Replicas {
 		w.missedCheckCounts[slot]++
-		if hasReceived := &w.loop.network.hasReceived[slot]; *hasReceived || slot == v.GetSlot() {
+		if hasReceived := &w.loop.network.hasReceived[slot]; *hasReceived || slot == v.Slot {
 			w.missedCheckCounts[slot], *hasReceived = 0, false
 		}
 		if w.missedCheckCounts[slot] > maxMissedCheckCount {
-			unresponsive = append(unresponsive, v.GetLayout().Owner(v.GetGroup(), slot).String())
+			unresponsive = append(unresponsive, v.Layout.Owner(v.Group, slot).String())
 		}
 	}
-	isLost := v.GetLayout().Replicas-len(unresponsive) < v.GetLayout().Majority()
+	isLost := v.Layout.Replicas-len(unresponsive) < v.Layout.Majority()
 	if isLost && !w.isMajorityLost {
-		w.loop.Logger.Error("lost contact with a majority of the group", "group", v.GetGroup(), "unresponsive", unresponsive)
+		w.loop.Logger.Error("lost contact with a majority of the group", "group", v.Group, "unresponsive", unresponsive)
 	} else if !isLost && w.isMajorityLost {
-		w.loop.Logger.Info("regained contact with a majority of the group", "group", v.GetGroup(), "unresponsive", unresponsive)
+		w.loop.Logger.Info("regained contact with a majority of the group", "group", v.Group, "unresponsive", unresponsive)
 	}
 	w.isMajorityLost = isLost
 }

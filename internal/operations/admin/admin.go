@@ -1,46 +1,51 @@
-// Package admin opens a mesh directory, and connects the subpackages that inspect and change its running mesh.
-// Each imports only those in earlier lines:
-//
-//	connection, journal, confirmation
-//	health, evidence, logreader, markscan   have a connection, but no journal and no signing key
-//	registryclient                          keeps the journal and the log consistent
-//	report, membership
-//	retention, restore, authoritykey, pki
+// Package admin inspects and changes a running mesh. An Observer reads with any
+// identity; an Admin also holds the authority's keys.
 package admin
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
 
+	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/authoritykey"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/connection"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/journal"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/logreader"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/markscan"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/membership"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/pki"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/registryclient"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/report"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/restore"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/retention"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
-// Admin has the parts that work on one mesh directory. They share Connection and its options.
-type Admin struct {
-	Connection   *connection.Connection
-	Registry     *registryclient.Client
-	Reports      *report.Reporter
-	Retention    *retention.Pruner
-	Topology     *membership.Manager
-	Recovery     *restore.Restorer
-	Authority    *authoritykey.Rotator
-	Certificates *pki.Manager
+// DefaultTimeout is the default of Options.Timeout.
+const DefaultTimeout = 30 * time.Second
 
-	mesh *meshdirectory.Mesh
+// Options control how operations wait.
+type Options struct {
+	// Timeout bounds each step of an operation, with its retries.
+	Timeout time.Duration
+	// ReportProgress receives lines about long operations, possibly concurrently.
+	ReportProgress func(format string, arguments ...any)
+}
+
+// Observer reads a mesh through its public API.
+type Observer struct {
+	Options
+	layout    topology.Layout
+	addresses []topology.Address
+	http      *http.Client
+}
+
+// Admin acts as a mesh's authority.
+type Admin struct {
+	Observer
+	mesh     *meshdirectory.Mesh
+	identity credentials.Identity
+	// isReader is set if there is no admin directory, and so no key and no journal.
+	isReader bool
 }
 
 // Open loads the admin directory of meshDirectory. It contacts no node.
@@ -48,68 +53,73 @@ func Open(meshDirectory string) (*Admin, error) {
 	return openWith(meshdirectory.LoadMesh, meshDirectory)
 }
 
-// OpenWithoutAuthorityKey is Open for RotateAuthority.
-func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
-	return openWith(meshdirectory.LoadMeshWithoutKeys, meshDirectory)
-}
-
-// OpenOffline is Open for operations on certificates and CAs only. It reads neither the authority's
-// key nor the administrator's own identity, so that it can replace a lost identity.
-func OpenOffline(meshDirectory string) (*Admin, error) {
-	mesh, err := meshdirectory.LoadMeshWithoutKeys(meshDirectory)
-	if err != nil {
-		return nil, err
-	}
-	return newAdmin(mesh, connection.New(topology.Layout{Replicas: mesh.Genesis.Replicas}, mesh.AddressBook.Nodes), openJournal(mesh)), nil
-}
-
-// OpenReader is Open for Reports only. Without an admin directory it uses the client
-// directory, which must be an auditor's or an administrator's, and keeps no journal.
-func OpenReader(ctx context.Context, meshDirectory string, options connection.Options) (*Admin, error) {
-	if meshdirectory.HasAdminDirectory(meshDirectory) {
-		return Open(meshDirectory)
-	}
-	mesh, err := meshdirectory.LoadReaderMesh(meshDirectory)
-	if err != nil {
-		return nil, err
-	}
-	c, err := connection.Open(ctx, meshDirectory, options)
-	if err != nil {
-		return nil, err
-	}
-	return newAdmin(mesh, c, nil), nil
-}
-
 func openWith(loadMesh func(string) (*meshdirectory.Mesh, error), meshDirectory string) (*Admin, error) {
 	mesh, err := loadMesh(meshDirectory)
 	if err != nil {
 		return nil, err
 	}
-	c, err := connection.OpenAdministrator(mesh)
+	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(meshDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("%w; run `qcmesh identity issue administrator/NAME --output DIR`, and copy its cert.pem and key.pem to the admin directory", err)
+	}
+	admin := newAdmin(mesh)
+	admin.useCredentials(tlsCredentials)
+	return admin, nil
+}
+
+// newAdmin returns an administrator without credentials.
+func newAdmin(mesh *meshdirectory.Mesh) *Admin {
+	return &Admin{mesh: mesh, Observer: Observer{
+		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
+		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
+		addresses: mesh.AddressBook.Nodes,
+		http:      newHTTPClient(nil),
+	}}
+}
+
+// OpenObserver uses the admin directory if meshDirectory has one. Otherwise it
+// uses the client directory, and asks the mesh for its topology.
+func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*Observer, error) {
+	if meshdirectory.HasAdminDirectory(meshDirectory) {
+		admin, err := Open(meshDirectory)
+		if err != nil {
+			return nil, err
+		}
+		admin.Options = options
+		return &admin.Observer, nil
+	}
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(meshDirectory))
+	if err != nil {
+		return nil, fmt.Errorf("load the mesh in directory %s: %w", meshDirectory, err)
+	}
+	observer := &Observer{Options: options, http: newHTTPClient(config.TLS)}
+	for _, endpoint := range config.Endpoints {
+		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
+	}
+	response, err := observer.FetchTopology(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return newAdmin(mesh, c, openJournal(mesh)), nil
+	observer.layout, observer.addresses = topology.Layout{Replicas: int(response.Replicas)}, nil
+	for _, node := range response.Nodes {
+		address := topology.Address{API: node.Endpoint, Site: node.Site}
+		if slices.Contains(response.RetiredGroups, node.Group) {
+			address = topology.Address{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}
+		}
+		observer.addresses = append(observer.addresses, address)
+	}
+	return observer, nil
 }
 
-func openJournal(mesh *meshdirectory.Mesh) *journal.Journal {
-	return journal.New(meshdirectory.GetAdminDirectory(mesh.Directory), mesh.Genesis.Anchor)
-}
-
-func newAdmin(mesh *meshdirectory.Mesh, c *connection.Connection, updates *journal.Journal) *Admin {
-	log, scanner, publisher := logreader.New(c, mesh.Genesis), markscan.New(c), membership.NewPublisher(c, mesh)
-	a := &Admin{Connection: c, Registry: registryclient.New(c, mesh, updates, log, scanner), mesh: mesh}
-	a.Reports = report.New(c, a.Registry, log, scanner)
-	a.Retention = retention.New(c, a.Registry, log, scanner, a.Reports)
-	a.Topology = membership.New(c, mesh, a.Registry, publisher)
-	a.Recovery = restore.New(c, mesh, updates, log, a.Registry, publisher, a.Topology)
-	a.Authority = authoritykey.New(c, mesh, a.Registry, publisher)
-	a.Certificates = pki.New(c, mesh, updates, a.Registry, a.Topology)
-	return a
+func newHTTPClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true, TLSHandshakeTimeout: DefaultTimeout}}
 }
 
 // Close closes the connections.
-func (a *Admin) Close() error { return a.Connection.Close() }
+func (o *Observer) Close() error {
+	o.http.CloseIdleConnections()
+	return nil
+}
 
 // CA returns the mesh's certificate authority.
 func (a *Admin) CA() *ca.CA { return a.mesh.CA }
@@ -117,10 +127,58 @@ func (a *Admin) CA() *ca.CA { return a.mesh.CA }
 // Mesh returns the mesh's name.
 func (a *Admin) Mesh() string { return a.mesh.Authority.Mesh }
 
-// DeriveSecret returns a secret for purpose that is the same in every copy of the
-// admin directory. It reveals nothing about the authority's key.
-func (a *Admin) DeriveSecret(purpose string) []byte {
-	mac := hmac.New(sha256.New, a.mesh.Authority.PrivateKey.Seed())
-	mac.Write([]byte("qcmesh/derived-secret/v1\n" + purpose))
-	return mac.Sum(nil)
+// nodeClient calls one node.
+type nodeClient struct {
+	qcmeshv1connect.VerifierServiceClient
+	qcmeshv1connect.AdminServiceClient
+}
+
+func (o *Observer) getNodeClient(id topology.NodeID) nodeClient {
+	url := "https://" + o.addresses[id].API
+	return nodeClient{qcmeshv1connect.NewVerifierServiceClient(o.http, url), qcmeshv1connect.NewAdminServiceClient(o.http, url)}
+}
+
+// listGroups omits the retired groups.
+func (o *Observer) listGroups() []topology.GroupID {
+	var groups []topology.GroupID
+	for group := range topology.GroupID(o.getGroupCount()) {
+		if !o.isRetired(group) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func listNodeRange(first topology.NodeID, count int) []topology.NodeID {
+	ids := make([]topology.NodeID, count)
+	for offset := range ids {
+		ids[offset] = first + topology.NodeID(offset)
+	}
+	return ids
+}
+
+// listNodes omits the nodes of retired groups.
+func (o *Observer) listNodes() []topology.NodeID {
+	return slices.DeleteFunc(listNodeRange(0, len(o.addresses)), func(id topology.NodeID) bool { return o.addresses[id].IsRetired() })
+}
+
+func (o *Observer) listOwners(group topology.GroupID) []topology.NodeID {
+	return listNodeRange(o.layout.Owner(group, 0), o.layout.Replicas)
+}
+
+// ParseNodeID parses the ID of a node of this mesh.
+func (o *Observer) ParseNodeID(text string) (topology.NodeID, error) {
+	id, err := topology.ParseNodeID(text)
+	if err == nil && int(id) >= len(o.addresses) {
+		return 0, fmt.Errorf("%s does not exist, expected node-0 to node-%d", id, len(o.addresses)-1)
+	}
+	if err == nil && o.addresses[id].IsRetired() {
+		return 0, fmt.Errorf("%s is in group %d, which is retired", id, o.layout.Group(id))
+	}
+	return id, err
+}
+
+// FetchTopology returns the nodes, and no placements, as the first node to answer knows them.
+func (o *Observer) FetchTopology(ctx context.Context) (*qcmeshv1.GetTopologyResponse, error) {
+	return callAny(ctx, o, o.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32})
 }

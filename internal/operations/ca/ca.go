@@ -168,11 +168,8 @@ func (ca *CA) buildTemplate(subject credentials.Identity, hosts []string) *x509.
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		hosts = slices.Concat(hosts, ca.ExtraHosts)
 		if ca.Replicas != 0 {
-			template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatReplicasURI(ca.Replicas), ""))
+			template.URIs = append(template.URIs, buildURI(credentials.FormatReplicasURI(ca.Replicas)))
 		}
-	}
-	if ca.MeshURI != "" {
-		template.URIs = append(template.URIs, credentials.BuildURI(ca.MeshURI, ""))
 	}
 	for _, host := range hosts {
 		switch address := net.ParseIP(host); {

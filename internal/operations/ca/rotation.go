@@ -41,23 +41,21 @@ func Add(directory string) error {
 	return prependTrust(directory, added.trust.Certificates)
 }
 
-// AddExternal is Add for the CA in the file at path, which may also hold that CA's issuers and reissues.
+// AddExternal is Add for the CA in the file at path, which may also hold that CA's issuers.
 func AddExternal(directory, path string) error {
 	bundle, err := credentials.ReadTrust(path)
 	if err != nil {
 		return err
 	}
-	issuer := bundle.SelectCurrent(func(candidate *x509.Certificate) bool {
-		chain := credentials.NewTrust(listChain(bundle, candidate)...)
-		return !slices.ContainsFunc(bundle.Certificates, func(other *x509.Certificate) bool { return !chain.ContainsCA(other) })
-	})
-	if issuer == nil {
-		return fmt.Errorf("%s has %d certificates that are not one chain, expected the issuing CA and its issuers", path, len(bundle.Certificates))
+	for _, candidate := range bundle.Certificates {
+		if chain := listChain(bundle, candidate); len(chain) == len(bundle.Certificates) {
+			if credentials.IsOwnCA(candidate) {
+				return fmt.Errorf("%s holds a CA that qcmesh created, expected an external one", path)
+			}
+			return prependTrust(directory, chain)
+		}
 	}
-	if err := checkIssuingCA(issuer); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return prependTrust(directory, slices.Concat(listChain(bundle, issuer), bundle.Certificates))
+	return fmt.Errorf("%s has %d certificates that are not one chain, expected the issuing CA and its issuers", path, len(bundle.Certificates))
 }
 
 func listChain(trust *credentials.Trust, certificate *x509.Certificate) []*x509.Certificate {

@@ -14,7 +14,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
-	"github.com/wilhaven/qcmesh/internal/operations/admin/evidence"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
@@ -84,7 +83,7 @@ func Run(ctx context.Context, executable string, output io.Writer) ([]Step, erro
 		fmt.Fprintf(output, "\n%d. %s.\n", index+1, scenario.title)
 		committee := NewCommittee(r.authority.Mesh(), scenario.committee)
 		committee.Parent = scenario.parent
-		if _, err := r.authority.Registry.Apply(ctx, committee.BuildUpdate()); err != nil {
+		if _, err := r.authority.Apply(ctx, committee.BuildUpdate()); err != nil {
 			return nil, err
 		}
 		if err := scenario.run(ctx, committee); err != nil {
@@ -111,7 +110,7 @@ func (r *runner) showEquivocation(ctx context.Context, committee *Committee) err
 	if err := r.verifyAt(ctx, 8, "release D, signed by members 4 to 10", second, certificate.ReasonBelowThreshold); err != nil {
 		return err
 	}
-	list, err := evidence.FetchProofs(ctx, r.authority.Connection)
+	list, err := r.authority.FetchEvidence(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,7 +129,7 @@ func (r *runner) showEquivocation(ctx context.Context, committee *Committee) err
 
 func (r *runner) showOldDisk(ctx context.Context, committee *Committee) error {
 	first, second := committee.SignRelease(1, "E", 0, Threshold), committee.SignRelease(1, "F", MemberCount-Threshold, MemberCount)
-	record, err := evidence.FetchRecord(ctx, r.authority.Connection, first.Key)
+	record, err := r.authority.FetchRecord(ctx, first.Key)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func InstallExample(ctx context.Context, meshDirectory string) (*Example, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := authority.Registry.Apply(ctx, update); err != nil {
+	if _, err := authority.Apply(ctx, update); err != nil {
 		return nil, err
 	}
 	return example, errors.Join(

@@ -4,7 +4,6 @@ package keyformat
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
@@ -22,7 +21,6 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/fileformat"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/signature"
 )
@@ -34,12 +32,8 @@ const (
 
 var lineIndentation = regexp.MustCompile(`(?m)^[ \t]+`)
 
-// pointHeaders can precede the key in the PKCS #11 attribute CKA_EC_POINT. Tokens
-// encode it as nothing but the key, as a DER OCTET STRING, or as a DER BIT STRING.
-var pointHeaders = [][]byte{nil, {0x04, ed25519.PublicKeySize}, {0x03, ed25519.PublicKeySize + 1, 0}}
-
-// vaultPrefix starts a signature from the transit engine of Vault or OpenBao.
-var vaultPrefix = regexp.MustCompile(`^vault:v\d+:`)
+// octetStringHeader precedes the key in the PKCS #11 attribute CKA_EC_POINT.
+var octetStringHeader = []byte{0x04, ed25519.PublicKeySize}
 
 var errPrivateKey = errors.New("found a private key, expected a public key; export that with `openssl pkey -pubout` or `ssh-keygen -y`")
 
@@ -59,13 +53,12 @@ func ReadPublicKey(path string) (certificate.PublicKey, error) {
 	})
 }
 
-// ReadSignature reads 64 bytes in binary, hex or base64, the last also with Vault's prefix.
+// ReadSignature reads 64 bytes in binary, hex or base64.
 func ReadSignature(path string) (certificate.SignatureBytes, error) {
 	return readFile(path, func(content []byte, text string) (certificate.SignatureBytes, error) {
-		decoded := decodeBytes(content, vaultPrefix.ReplaceAllString(text, ""))
+		decoded := decodeBytes(content, text)
 		if len(decoded) != ed25519.SignatureSize {
-			return certificate.SignatureBytes{}, fmt.Errorf("found %s, expected %d bytes of an Ed25519 signature in binary, hex or base64",
-				describeFormat(decoded, text), ed25519.SignatureSize)
+			return certificate.SignatureBytes{}, fmt.Errorf("signature has %d bytes, expected %d in binary, hex or base64", len(decoded), ed25519.SignatureSize)
 		}
 		return certificate.SignatureBytes(decoded), nil
 	})
@@ -124,7 +117,7 @@ func parseKey(content []byte, text string) (any, error) {
 		}
 		return key.(ssh.CryptoPublicKey).CryptoPublicKey(), nil
 	}
-	return parseBinary(decodeBytes(content, text), text)
+	return parseBinary(decodeBytes(content, text))
 }
 
 func parsePEM(text string) (any, error) {
@@ -136,16 +129,17 @@ func parsePEM(text string) (any, error) {
 	}
 	block, _ := pem.Decode([]byte(lineIndentation.ReplaceAllString(text, "")))
 	if block == nil {
-		return nil, fmt.Errorf("found %s, expected a public key or a certificate", cmp.Or(fileformat.Describe([]byte(text)), "a truncated or damaged PEM block"))
+		return nil, errors.New("the PEM block is truncated or damaged")
 	}
-	return parseBinary(block.Bytes, text)
+	return parseBinary(block.Bytes)
 }
 
-func parseBinary(data []byte, text string) (any, error) {
-	for _, header := range pointHeaders {
-		if point, found := bytes.CutPrefix(data, header); found && len(point) == ed25519.PublicKeySize {
-			return ed25519.PublicKey(point), nil
-		}
+func parseBinary(data []byte) (any, error) {
+	if len(data) == ed25519.PublicKeySize {
+		return ed25519.PublicKey(data), nil
+	}
+	if point, found := bytes.CutPrefix(data, octetStringHeader); found && len(point) == ed25519.PublicKeySize {
+		return ed25519.PublicKey(point), nil
 	}
 	if key, err := x509.ParsePKIXPublicKey(data); err == nil {
 		return key, nil
@@ -156,10 +150,5 @@ func parseBinary(data []byte, text string) (any, error) {
 	if _, err := x509.ParsePKCS8PrivateKey(data); err == nil {
 		return nil, errPrivateKey
 	}
-	return nil, fmt.Errorf("found %s, expected an Ed25519 public key as PEM, DER, hex, base64, OpenSSH or 32 bytes", describeFormat(data, text))
-}
-
-// describeFormat names the format of a file that has text, which decodes to data.
-func describeFormat(data []byte, text string) string {
-	return cmp.Or(fileformat.Describe([]byte(text)), fileformat.Describe(data), fmt.Sprintf("%d bytes in no known format", len(data)))
+	return nil, fmt.Errorf("found %d bytes in no known format, expected an Ed25519 public key as PEM, DER, hex, base64, OpenSSH or 32 bytes", len(data))
 }

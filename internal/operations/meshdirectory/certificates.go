@@ -12,10 +12,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
-	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // extraHostsFile lists, one per line, the host names that every node's certificate has beside its own.
@@ -36,17 +34,6 @@ func (m *Mesh) LoadCA() error {
 	}
 	loaded.Profile = ca.Profile{Replicas: m.Genesis.Replicas, MeshURI: config.FormatMeshURI(m.Genesis), ExtraHosts: strings.Fields(string(content))}
 	m.CA = loaded
-	return nil
-}
-
-// checkCertifiedGenesis is config.CheckGenesis for the certificate in identityDirectory. It skips a
-// certificate that is unreadable or not from a CA of directory, so that a command can still replace it.
-func checkCertifiedGenesis(directory string, genesis registry.Genesis, identityDirectory string) error {
-	trust, trustErr := credentials.ReadTrust(filepath.Join(directory, credentials.CAFile))
-	leaf, leafErr := credentials.ReadLeaf(filepath.Join(identityDirectory, credentials.CertificateFile))
-	if trustErr == nil && leafErr == nil && trust.CheckMember(leaf, "") == nil {
-		return config.CheckGenesis(directory, genesis, leaf)
-	}
 	return nil
 }
 
@@ -74,9 +61,6 @@ func (m *Mesh) ChangeCA(change func(adminDirectory string) error) error {
 			return err
 		}
 		if err := m.LoadCA(); err != nil {
-			return err
-		}
-		if err := m.CA.NameMeshInHistory(GetAdminDirectory(m.Directory)); err != nil {
 			return err
 		}
 		for _, directory := range m.ListIdentityDirectories() {

@@ -163,11 +163,10 @@ func generateMesh(options Options) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	issuer.Profile = ca.Profile{Replicas: replicas, MeshURI: config.FormatMeshURI(settings.GetGenesis())}
 	return &Mesh{
 		Genesis:     settings.GetGenesis(),
 		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
-		CA:          issuer,
+		CA:          issuer.WithReplicas(replicas),
 		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
 		settings:    settings,
 	}, nil

@@ -54,12 +54,6 @@ func LoadMeshWithoutKeys(meshDirectory string) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory or, if %s is from another mesh, take that from a backup", err, config.AddressBookFile, config.SettingsFile)
 	}
-	// An administrator's certificate may predate the URIs that node-0's has.
-	for _, identityDirectory := range []string{config.GetNodeDirectory(meshDirectory, 0), directory} {
-		if err := checkCertifiedGenesis(directory, mesh.Genesis, identityDirectory); err != nil {
-			return nil, err
-		}
-	}
 	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, Chain: authority.GetChain(signed)}
 	return mesh, nil
 }

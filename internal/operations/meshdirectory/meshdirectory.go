@@ -38,8 +38,6 @@ type clientSettings struct {
 	// Endpoints lists the API addresses in node order.
 	Endpoints []string `json:"endpoints"`
 	Replicas  int      `json:"replicas"`
-	// Coordinated is only ever set by a user; see client.Config.
-	Coordinated bool `json:"coordinated,omitempty"`
 	// Genesis is present for an auditor or an administrator.
 	Genesis *genesisSettings `json:"genesis,omitempty"`
 }

@@ -34,12 +34,8 @@ func LoadReaderMesh(meshDirectory string) (*Mesh, error) {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, config.SettingsFile), err)
 	}
 	anchor := authority.Anchor{Mesh: genesis.Mesh, PublicKey: genesis.AuthorityPublicKey}
-	mesh := &Mesh{
+	return &Mesh{
 		Directory: meshDirectory, Authority: authority.Signer{Mesh: genesis.Mesh},
 		Genesis: registry.Genesis{Anchor: anchor, Replicas: settings.Replicas, GroupCount: genesis.InitialGroupCount},
-	}
-	if err := checkCertifiedGenesis(directory, mesh.Genesis, directory); err != nil {
-		return nil, err
-	}
-	return mesh, nil
+	}, nil
 }

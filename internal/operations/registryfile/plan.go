@@ -17,8 +17,7 @@ import (
 // Pending facts are included, so that the caller waits for their barriers.
 //
 // There is a warning for each committee epoch that cannot reach its threshold,
-// if update defines it, revokes a member or adds to a member's ancestry. A last one
-// names the lineage IDs that may be misspelled.
+// if update defines it or adds to its members' ancestry.
 //
 // If review is not nil, Plan calls it with the effects of a valid update, and fails if it does.
 func Plan(state *registry.State, update *registry.Update, review func(*Effects) error) (parts []*registry.Update, warnings []string, err error) {
@@ -34,8 +33,7 @@ func Plan(state *registry.State, update *registry.Update, review func(*Effects) 
 			return nil, nil, err
 		}
 	}
-	warnings = listWarnings(newWeigher(state, preview), slices.Concat(update.Committees, preview.Reweighted))
-	warnings = append(warnings, listSpellingWarnings(state.Lineage(), update.Lineage)...)
+	warnings = listWarnings(preview.Lineage, slices.Concat(update.Committees, preview.Reweighted))
 	return splitUpdate(&preview.Remainder, state.Lineage()), warnings, nil
 }
 

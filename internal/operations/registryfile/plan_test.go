@@ -181,20 +181,3 @@ func BenchmarkFile(b *testing.B) {
 		})
 	}
 }
-
-func TestMisspelledCloneGetsAWarning(t *testing.T) {
-	log := registrytest.NewLog(t, 1)
-	applyPlan(t, log, &registry.Update{Lineage: []registry.Declaration{{ID: "bank-05", PublicKey: registrytest.DerivePublicKey("bank-05")}}})
-	image := []string{"image"}
-	update := &registry.Update{Lineage: []registry.Declaration{
-		{ID: "image"}, {ID: "bank-05", Parents: image},
-		{ID: "hsm", Parents: image}, {ID: "bank-06", Parents: []string{"hsm"}}, {ID: "bank-06", PublicKey: registrytest.DerivePublicKey("bank-06")},
-	}}
-	if _, warnings := planUpdate(t, log, update); warnings != nil {
-		t.Errorf("warnings are %q, expected none for IDs that lead to a signer", warnings)
-	}
-	update.Lineage[1].ID = "bank-5"
-	if _, warnings := planUpdate(t, log, update); len(warnings) != 1 || !strings.Contains(warnings[0], `"bank-5" is new`) {
-		t.Errorf("warnings are %q, expected one about bank-5", warnings)
-	}
-}

@@ -35,8 +35,8 @@ func (s *splitter) reserveItem(item codec.Value) *registry.Update {
 }
 
 // splitUpdate orders the facts of a registry.Preview's remainder so that each
-// follows those that it depends on. All lineage and revocations precede all committees, so an
-// interrupted apply never leaves a new committee with incomplete ancestry, or counting a revoked signer.
+// follows those that it depends on. All lineage precedes all committees, so an
+// interrupted apply never leaves a new committee with incomplete ancestry.
 func splitUpdate(remainder *registry.Update, declared *lineage.Graph) []*registry.Update {
 	var s splitter
 	if remainder.GroupCount != 0 {
@@ -51,10 +51,6 @@ func splitUpdate(remainder *registry.Update, declared *lineage.Graph) []*registr
 		part.Revocations = append(part.Revocations, name)
 	}
 	s.addLineage(remainder.Lineage, declared)
-	for index, id := range remainder.RevokedSigners {
-		part := s.reserveItem(&registry.Update{RevokedSigners: remainder.RevokedSigners[index : index+1]})
-		part.RevokedSigners = append(part.RevokedSigners, id)
-	}
 	for _, committee := range remainder.Committees {
 		part := s.reserveItem(&committee)
 		part.Committees = append(part.Committees, committee)

@@ -36,7 +36,7 @@ func Write(w io.Writer, update *registry.Update) error {
 	isRestored := func(committee registry.Committee) bool { return committee.Restored }
 	if update.GroupCount != 0 || len(update.Drains)+len(update.Revocations)+len(update.Restores) > 0 ||
 		slices.ContainsFunc(update.Committees, isRestored) {
-		return errors.New("a registry file cannot express group counts, drains, identity revocations or restores")
+		return errors.New("a registry file cannot express group counts, drains, revocations or restores")
 	}
 	buffered := bufio.NewWriter(w)
 	encoder := json.NewEncoder(buffered)
@@ -58,11 +58,8 @@ func Write(w io.Writer, update *registry.Update) error {
 	for _, committee := range update.Committees {
 		writeLine(registry.KindCommittee, committeeFields{
 			Name: committee.Name, Epoch: committee.Epoch, Threshold: committee.Threshold,
-			Members: append([]string{}, committee.Members...), StripeCount: committee.StripeCount,
+			Members: committee.Members, StripeCount: committee.StripeCount,
 		})
-	}
-	for _, id := range update.RevokedSigners {
-		writeLine(registry.KindRevoke, map[string]string{"signer": id})
 	}
 	for _, seal := range update.Seals {
 		writeLine(registry.KindSeal, convertRange(seal))

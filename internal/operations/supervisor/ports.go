@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"strconv"
 	"sync"
 
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
-// Temporary meshes take blocks of ports. A listener on a block's lock port reserves the block across processes.
+// Temporary meshes take blocks of ports below Linux's ephemeral range, which
+// starts at 32768, so no outgoing connection can occupy the port of a stopped
+// node. A listener on a block's lock port reserves the block across processes.
 const (
 	firstBlockPort = 12000
 	portsPerBlock  = 100
@@ -31,11 +32,7 @@ type PortRange struct {
 func ReservePorts(nodeCount int) (*PortRange, error) {
 	portCount := nodeCount * meshdirectory.PortsPerNode
 	blockCount := (portCount + portsPerBlock - 1) / portsPerBlock
-	firstEphemeralPort, err := readFirstEphemeralPort()
-	if err != nil {
-		return nil, err
-	}
-	for _, firstBlock := range orderFirstBlocks(blockCount, firstEphemeralPort) {
+	for _, firstBlock := range rand.Perm(max(0, portBlockCount-blockCount+1)) {
 		ports := &PortRange{BasePort: firstBlockPort + firstBlock*portsPerBlock}
 		if ports.tryAcquire(firstBlock, blockCount) {
 			return ports, nil
@@ -43,28 +40,6 @@ func ReservePorts(nodeCount int) (*PortRange, error) {
 		ports.Release()
 	}
 	return nil, fmt.Errorf("found no %d consecutive free ports from %d to %d", portCount, firstBlockPort, firstLockPort-1)
-}
-
-func readFirstEphemeralPort() (port int, err error) {
-	portRange, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
-	if err == nil {
-		_, err = fmt.Sscan(string(portRange), &port)
-	}
-	return port, err
-}
-
-// orderFirstBlocks shuffles the blocks at which blockCount blocks can start. Ranges below firstEphemeralPort come
-// first, because there no outgoing connection can occupy the port of a stopped node.
-func orderFirstBlocks(blockCount, firstEphemeralPort int) []int {
-	var below, overlapping []int
-	for _, block := range rand.Perm(max(0, portBlockCount-blockCount+1)) {
-		if firstBlockPort+(block+blockCount)*portsPerBlock <= firstEphemeralPort {
-			below = append(below, block)
-		} else {
-			overlapping = append(overlapping, block)
-		}
-	}
-	return append(below, overlapping...)
 }
 
 func (r *PortRange) tryAcquire(firstBlock, blockCount int) bool {

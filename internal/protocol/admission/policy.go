@@ -6,11 +6,8 @@
 //   - What a request consumes (CPU time, disk writes) passes a token bucket. An identity
 //     in debt is not read, so its excess waits in its own sockets, unparsed (rate.go).
 //
-// When all identities together ask for too much, the verifier tells them to send less (limit.go), and
-// declines or holds requests (overload.go).
-//
-// The package has no goroutine, clock or I/O, so the simulator runs it too. Only the event loop may call RecordIdleTime,
-// RecordLatency, AdjustLimit and AdmitOptional. All else is safe for concurrent use. journal/isolation.md has the measurements.
+// The package has no goroutine, clock or I/O, so the simulator runs it too. All
+// methods are safe for concurrent use. journal/isolation.md has the measurements.
 package admission
 
 import (
@@ -38,9 +35,9 @@ type Policy struct {
 	cpuRate rate.Limit
 	pools   [resourceCount]pool
 	// accounts never loses an entry: there is one per identity that the CA issued.
-	accounts    sync.Map
-	limit       adaptiveLimit
-	utilization utilization
+	accounts sync.Map
+	// congestionLimit is the number of undecided certificates at which senders should wait.
+	congestionLimit atomic.Int64
 	// pausedNanoseconds sums the pauses of all identities.
 	pausedNanoseconds atomic.Int64
 
@@ -58,7 +55,7 @@ func NewPolicy(config Config) *Policy {
 	}
 	connections := &p.pools[Connections]
 	connections.capacity = min(connections.capacity, cmp.Or(int64(config.ConnectionCount), connections.capacity))
-	p.limit.value.Store(maxLimit)
+	p.SetCongestionLimit(MaxCertificates)
 	return p
 }
 
@@ -78,14 +75,11 @@ type Account struct {
 func (p *Policy) GetAccount(name string) *Account {
 	account, isKnown := p.accounts.Load(name)
 	if !isKnown {
-		account, _ = p.accounts.LoadOrStore(name, p.NewAccount(name))
+		account, _ = p.accounts.LoadOrStore(name, &Account{
+			Name: name, policy: p, cpu: rate.NewLimiter(p.cpuRate, int(cpuBurst)), sealedWrites: NewWriteLimiter(),
+		})
 	}
 	return account.(*Account)
-}
-
-// NewAccount returns an account that the policy does not retain, for a party without an identity.
-func (p *Policy) NewAccount(name string) *Account {
-	return &Account{Name: name, policy: p, cpu: rate.NewLimiter(p.cpuRate, int(cpuBurst)), sealedWrites: NewWriteLimiter()}
 }
 
 // RecordActivity notes that the identity waits for an answer about a key, which makes

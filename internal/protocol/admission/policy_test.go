@@ -91,7 +91,7 @@ func BenchmarkAdmitCertificate(b *testing.B) {
 	account := NewPolicy(Config{}).GetAccount("client")
 	for b.Loop() {
 		account.RecordActivity(start)
-		if account.Acquire(Certificates, 1) && account.GetWindow() > 0 {
+		if account.GetCertificateShare(MaxCertificates) > 0 && account.Acquire(Certificates, 1) && account.GetWindow() > 0 {
 			account.Release(Certificates, 1)
 		}
 	}

@@ -20,7 +20,6 @@ const (
 	Forwards
 	Lookups
 	Reads
-	UnreadBodies
 	resourceCount
 )
 
@@ -42,7 +41,6 @@ var resources = [resourceCount]struct {
 	Forwards:     {"forwards", "forwarded certificates", 8192, 0},
 	Lookups:      {"lookups", "requests for unknown epochs", 512, 0},
 	Reads:        {"reads", "units of running reads", 1024, 0},
-	UnreadBodies: {"unread_body_bytes", "bytes of unread request bodies", 128 << 20, 0},
 }
 
 // String returns the resource's label in metrics.
@@ -105,6 +103,24 @@ func (a *Account) add(resource Resource, amount int64) (held, used int64) {
 // GetHeld returns the amount of resource that the identity holds.
 func (a *Account) GetHeld(resource Resource) int { return int(a.held[resource].Load()) }
 
+// GetCertificateShare returns the identity's share of limit undecided certificates. That
+// limit adapts to the latency, so it can fall below what other identities already hold. The
+// share is therefore at least an equal part, or this identity would be held for their excess.
+func (a *Account) GetCertificateShare(limit int) int {
+	p := &a.policy.pools[Certificates]
+	share := getShare(int64(limit), p.used.Load()-a.held[Certificates].Load())
+	return int(max(share, int64(limit)/(p.holderCount.Load()+1)))
+}
+
+// SetCongestionLimit sets the number of undecided certificates that GetWindow divides.
+func (p *Policy) SetCongestionLimit(limit int) { p.congestionLimit.Store(int64(limit)) }
+
+// GetWindow returns how many certificates the identity should keep undecided. A Go client
+// learns it from the load in its responses, and the HTTP API applies it for other clients.
+func (a *Account) GetWindow() int {
+	return a.GetCertificateShare(int(a.policy.congestionLimit.Load()))
+}
+
 // ReleaseAll returns all of resource, after the state machine that held it was discarded.
 func (p *Policy) ReleaseAll(resource Resource) {
 	for _, value := range p.accounts.Range {
@@ -136,3 +152,6 @@ func (p *Policy) ListUsage() []Usage {
 	}
 	return usage
 }
+
+// GetCongestionLimit returns the value of the last SetCongestionLimit.
+func (p *Policy) GetCongestionLimit() int { return int(p.congestionLimit.Load()) }

@@ -60,7 +60,6 @@ const (
 	kindAuditReply
 	kindLookup
 	kindLookupReply
-	kindAuditReplyWithVector
 )
 
 // Append appends the frame of message to buffer.
@@ -82,10 +81,6 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 	if len(frame) == 0 {
 		return nil, fmt.Errorf("%w: the frame is empty", codec.ErrMalformed)
 	}
-	// A client retains votes and rejections for each of its open calls.
-	if len(frame) > MaxRequestBytes && kind(frame[0]) != kindLookupReply {
-		return nil, fmt.Errorf("%w: the frame of kind %d has %d bytes, expected at most %d", codec.ErrMalformed, frame[0], len(frame), MaxRequestBytes)
-	}
 	var message Message
 	switch kind(frame[0]) {
 	case kindVoteRequest:
@@ -100,8 +95,6 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 		message = new(AuditRequest)
 	case kindAuditReply:
 		message = new(AuditReply)
-	case kindAuditReplyWithVector:
-		message = &AuditReply{HasVector: true}
 	case kindLookup:
 		message = new(Lookup)
 	case kindLookupReply:

@@ -11,10 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/tally"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -38,7 +34,6 @@ func TestVerdictNeedsThreeDistinctOwners(t *testing.T) {
 	require.Equal(t, "isDone after two owners have each voted twice", call.isDone, false)
 	h.endorse(requests[2:3], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
-	h.advanceTime(linkpool.MinSpareDialDelay + linkpool.SpareDialJitter + linkpool.SpareDialInterval) // the background dials end
 	_, hasTimer := h.GetNextTick()
 	require.Equal(t, "hasTimer of an idle collector", hasTimer, false)
 }
@@ -47,7 +42,7 @@ func TestVotesOfAnEndedAttemptDoNotCountInTheNext(t *testing.T) {
 	h := newConnectedHarness(t)
 	call := h.startCall(true, time.Minute)
 	first := h.takeRequests()
-	h.advanceTime(timing.AttemptTimeout)
+	h.advanceTime(AttemptTimeout)
 	h.answerLookups(h.takeRequests())
 	h.endorse(h.waitForRequests()[:2], clientwire.LoadNormal)
 	h.endorse(first, clientwire.LoadNormal)
@@ -55,7 +50,7 @@ func TestVotesOfAnEndedAttemptDoNotCountInTheNext(t *testing.T) {
 }
 
 func TestCallEndsExactlyAtItsDeadline(t *testing.T) {
-	for _, timeout := range []time.Duration{time.Millisecond, timing.AttemptTimeout, timing.AttemptTimeout + time.Millisecond, time.Minute} {
+	for _, timeout := range []time.Duration{time.Millisecond, AttemptTimeout, AttemptTimeout + time.Millisecond, time.Minute} {
 		for _, isCoordinated := range []bool{false, true} {
 			h := newConnectedHarness(t)
 			h.IsCoordinated = isCoordinated
@@ -122,7 +117,7 @@ func TestCancelAndCloseEndACallOnceInEveryState(t *testing.T) {
 				h.endorse(selectRequests[*clientwire.VoteRequest](requests), clientwire.LoadNormal)
 				h.advanceTime(time.Hour)
 				require.Equal(t, "the number of later requests", len(h.requests), 0)
-				require.Equal(t, "the number of timers and attempts", len(h.clock.ListHandlers())+len(h.attempts.byID), 0)
+				require.Equal(t, "the number of timers and attempts", len(h.timers)+len(h.byID), 0)
 			})
 		}
 	}
@@ -134,7 +129,7 @@ func TestRejectionIsFinalUnlessOtherOwnersServeTheCall(t *testing.T) {
 	requests := h.takeRequests()
 	h.endorse(requests[:2], clientwire.LoadNormal)
 	h.abstain(requests[2:], rejection)
-	requireError(t, rejected, outcome.ErrRejected)
+	requireError(t, rejected, ErrRejected)
 
 	retried := h.startCall(true, time.Minute)
 	requests = h.takeRequests()
@@ -147,11 +142,9 @@ func TestRejectionIsFinalUnlessOtherOwnersServeTheCall(t *testing.T) {
 
 	alone := h.startCall(true, time.Minute)
 	requests = h.takeRequests()
-	for closing := requests[1:]; len(closing) > 0; closing = h.takeRequests() { // each is dialed again once
-		h.closeLinks(closing)
-	}
+	h.closeLinks(requests[1:])
 	h.abstain(requests[:1], rejection)
-	requireError(t, alone, outcome.ErrRejected)
+	requireError(t, alone, ErrRejected)
 }
 
 func TestFalseVotesCannotProlongARepair(t *testing.T) {
@@ -169,7 +162,7 @@ func TestFalseVotesCannotProlongARepair(t *testing.T) {
 		}
 	}
 	h.requireReason(call, certificate.ReasonNoMajority)
-	require.Equal(t, "the number of requests", sentCount, 1+2*tally.MaxRequestsPerOwner)
+	require.Equal(t, "the number of requests", sentCount, 1+2*maxRequestsPerOwner)
 }
 
 func TestCoordinatorIsAbandonedOnlyWhenUnresponsive(t *testing.T) {
@@ -178,15 +171,15 @@ func TestCoordinatorIsAbandonedOnlyWhenUnresponsive(t *testing.T) {
 	slow := h.startCall(false, time.Minute)
 	require.Equal(t, "the number of requests", len(h.takeRequests()), 1)
 	for range 3 {
-		h.advanceTime(linkpool.CoordinatorTimeout / 2)
+		h.advanceTime(coordinatorTimeout / 2)
 		h.startCall(false, time.Minute)
 		to := h.takeRequests()[0]
 		h.deliverFrame(to.link, codec.Append(nil, &clientwire.Response{ID: to.id, Result: new(certificate.NewHold(certificate.ReasonOverloaded))}))
 	}
-	lastAnswerAt := h.clock.Now()
+	lastAnswerAt := h.now
 	h.endorse(h.waitForRequests(), clientwire.LoadNormal)
 	h.requireReason(slow, certificate.ReasonQuorumMet)
-	if elapsed := h.clock.Now().Sub(lastAnswerAt); elapsed < linkpool.CoordinatorTimeout || elapsed >= 2*linkpool.CoordinatorTimeout {
-		t.Errorf("the call asked for votes after %v without an answer, expected %v to %v", elapsed, linkpool.CoordinatorTimeout, 2*linkpool.CoordinatorTimeout)
+	if elapsed := h.now.Sub(lastAnswerAt); elapsed < coordinatorTimeout || elapsed >= 2*coordinatorTimeout {
+		t.Errorf("the call asked for votes after %v without an answer, expected %v to %v", elapsed, coordinatorTimeout, 2*coordinatorTimeout)
 	}
 }

@@ -9,104 +9,101 @@
 //
 // A call (call.go) takes these steps, and repeats them after a hold if it may retry:
 //
-//  1. Find the key's group (packages directory and lookup).
-//  2. Wait for room in the window for that group (package flow).
-//  3. Ask the owners (voting.go, optional.go, stall.go) or one coordinator (coordinated.go), on the links of package linkpool.
-//  4. Count their votes, and repair a disagreement (package tally).
-//  5. If a majority of the owners has restarted, check it for a rollback (package audit, audit.go, recheck.go).
-//
-// Each of those packages owns its state. This one has the calls and their attempts.
+//  1. Find the key's group (directory.go, lookup.go).
+//  2. Wait for room in the window for that group (flow.go).
+//  3. Ask the owners (attempt.go, link.go), or one coordinator (coordinated.go).
+//  4. Count their votes (count.go), and repair a disagreement (repair.go).
+//  5. If a majority of the owners has restarted, check it for a rollback (audit.go).
 package collector
 
 import (
+	"errors"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/base/reuse"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/directory"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/lookup"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/tally"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
-
-// The drivers need only these names of the collector's components.
-type (
-	Config      = linkpool.Config
-	Environment = linkpool.Environment
-	Link        = linkpool.Link
-	Directory   = directory.Directory
-	GroupSize   = directory.GroupSize
-)
-
-// AttemptTimeout bounds one try for a verdict.
-const AttemptTimeout = timing.AttemptTimeout
 
 // ErrRejected is wrapped by the error of a call that no verifier will serve.
-var ErrRejected = outcome.ErrRejected
+var ErrRejected = errors.New("request rejected")
 
-// NewDirectory is directory.New.
-func NewDirectory(seeds []string, certifiedReplicas int) *Directory {
-	return directory.New(seeds, certifiedReplicas)
+// Environment performs a collector's I/O. No method blocks or calls the collector.
+type Environment interface {
+	// Open starts to connect link. The driver later calls HandleConnect,
+	// HandleFrame and HandleClose for it.
+	Open(link *Link)
+	// Send queues a frame, also before link is connected. It does not retain frame.
+	Send(link *Link, frame []byte)
+	// Close closes link. The collector ignores its later events.
+	Close(link *Link)
 }
 
-// Collector holds the calls of one identity, and takes each through its steps.
+// Config holds a collector's inputs.
+type Config struct {
+	Directory   *Directory
+	Environment Environment
+	Random      *rand.Rand
+	// IsCoordinated sends each call to one owner, which asks the others.
+	IsCoordinated bool
+}
+
+// Collector holds the calls and connections of one identity.
 type Collector struct {
 	Config
-	clock          timing.Clock
-	isClosed       bool
-	links          *linkpool.Pool
-	lookups        *lookup.Resolver[*Call]
-	groups         map[topology.GroupID]*group
-	attempts       attemptTable
-	abandoned      *flow.AbandonedAttempts
-	proofs         tally.ProofCache
+	now      time.Time
+	isClosed bool
+	timers   timerHeap
+	groups   map[topology.GroupID]*group
+	// endpointLinks serve lookups at the seeds, and calls with an Endpoint.
+	endpointLinks map[linkAddress]*Link
+	lookups       lookupState
+	// attempts has the open attempts, and byID indexes them.
+	attempts []*attempt
+	byID     map[clientwire.RequestID]*attempt
+	lastID   clientwire.RequestID
+	// verifiedProofs spares the calls that share a new equivocator a second check.
+	verifiedProofs map[certificate.Evidence]struct{}
 	finished       []*Call
 	lastResultAt   time.Time
 	signatureCheck *SignatureCheck
 
 	// These are reused, so that a call allocates little more than its result.
-	coder       codec.Coder
-	decoder     clientwire.Decoder
-	voteRequest clientwire.VoteRequest
-	frame       []byte
+	idleAttempts []*attempt
+	coder        codec.Coder
+	decoder      clientwire.Decoder
+	voteRequest  clientwire.VoteRequest
+	frame        []byte
 }
 
 // New returns a collector without connections.
 func New(config Config) *Collector {
-	c := &Collector{
-		Config: config,
-		groups: make(map[topology.GroupID]*group),
+	return &Collector{
+		Config:         config,
+		groups:         make(map[topology.GroupID]*group),
+		endpointLinks:  make(map[linkAddress]*Link),
+		byID:           make(map[clientwire.RequestID]*attempt),
+		verifiedProofs: make(map[certificate.Evidence]struct{}),
 	}
-	c.abandoned = flow.NewAbandonedAttempts(&c.clock)
-	c.links = linkpool.New(&c.Config, &c.clock)
-	c.lookups = lookup.NewResolver(c.links, &c.clock, c.resumeAfterLookup)
-	return c
 }
 
 // SetTime sets the time of the following events.
-func (c *Collector) SetTime(now time.Time) { c.clock.SetTime(now) }
+func (c *Collector) SetTime(now time.Time) { c.now = now }
 
-// GetNextTick returns when Tick must run, or false if nothing waits.
-func (c *Collector) GetNextTick() (time.Time, bool) { return c.clock.GetNextTick() }
+func (c *Collector) isDue(deadline time.Time) bool { return !c.now.Before(deadline) }
 
-// Tick handles the timeouts that are due.
-func (c *Collector) Tick() { c.clock.Tick() }
-
-// Refresh reads the addresses and the placements that are not entirely sealed. It calls done once, during an event.
-func (c *Collector) Refresh(done func(error)) { c.lookups.Refresh(done) }
-
-// CheckDescriptorLimit returns an error if DescriptorLimit is too low to reach every known group.
-func (c *Collector) CheckDescriptorLimit() error { return c.links.CheckDescriptorLimit() }
+func (c *Collector) newRequestID() clientwire.RequestID {
+	c.lastID++
+	return c.lastID
+}
 
 // Start begins call.
 func (c *Collector) Start(call *Call) {
-	call.collector, call.timer.Handler = c, (*callHandle)(call)
+	call.timer.owner = call
 	c.route(call)
 }
 
@@ -116,30 +113,23 @@ func (c *Collector) Cancel(call *Call, cause error) { c.finish(call, cause) }
 // Close ends the open calls, and makes later ones fail. The driver closes the links.
 func (c *Collector) Close() {
 	c.isClosed = true
-	c.links.Close()
-	for _, handler := range c.clock.ListHandlers() { // every open call has a timer
-		if call, isCall := handler.(*callHandle); isCall {
-			c.finish((*Call)(call), net.ErrClosed)
+	for _, pending := range slices.Clone(c.timers) { // every open call has a timer
+		if call, isCall := pending.owner.(*Call); isCall {
+			c.finish(call, net.ErrClosed)
 		}
 	}
-	c.lookups.Close()
+	for _, open := range slices.Clone(c.lookups.open) {
+		c.endLookup(open, outcome{err: net.ErrClosed})
+	}
 }
 
 // TakeFinished appends to calls those that have finished since it was last called.
 func (c *Collector) TakeFinished(calls []*Call) []*Call {
 	calls = append(calls, c.finished...)
 	clear(c.finished)
-	c.finished = reuse.ShrinkSlice(c.finished[:0])
+	c.finished = c.finished[:0]
 	return calls
 }
 
 // CountOpenAttempts returns the number of calls that wait for verifiers' replies.
-func (c *Collector) CountOpenAttempts() int { return len(c.attempts.open) }
-
-// IsDraining reports whether closing now could keep a decided certificate from an
-// owner that did not vote in time, typically because its handshake is still running.
-// Such an owner would lack the key until anti-entropy, and might endorse a second digest
-// meanwhile. That is safe, but refusals would list that digest as possibly accepted.
-func (c *Collector) IsDraining() bool {
-	return !c.clock.IsDue(c.lastResultAt.Add(maxDrainTime)) && c.links.HasOpenVoteRequests()
-}
+func (c *Collector) CountOpenAttempts() int { return len(c.attempts) }

@@ -3,38 +3,47 @@ package collector
 import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 )
+
+func (g *group) openVerifyLink(c *Collector, slot int) *Link {
+	return g.openOwnerLink(c, slot, &g.owners[slot].verifyLink, clientwire.VerifyProtocol, false)
+}
+
+// isUnresponsive reports whether link has open requests, and has answered none for coordinatorTimeout.
+func (c *Collector) isUnresponsive(link *Link) bool {
+	return link.openCount > 0 && c.isDue(link.activeAt.Add(coordinatorTimeout))
+}
 
 // askCoordinator sends a to one owner, or returns false if none is usable.
 func (c *Collector) askCoordinator(a *attempt) bool {
-	g := a.group
-	chosen := g.ChooseCoordinator()
+	g := a.flow.group
+	var chosen *Link
+	for offset := 0; offset < len(g.owners) && (chosen == nil || chosen.openCount >= spillThreshold); offset++ {
+		link := g.openVerifyLink(c, (g.coordinatorSlot+offset)%len(g.owners))
+		if link != nil && !c.isUnresponsive(link) && (chosen == nil || link.openCount < chosen.openCount) {
+			chosen = link
+		}
+	}
 	if chosen == nil {
 		return false
 	}
-	c.sendCoordinated(a, g.Layout.Slot(chosen.Node), chosen)
-	c.clock.SetTimer(&a.call.timer, getEarlier(a.deadline, c.clock.Now().Add(linkpool.CoordinatorTimeout)))
+	c.sendCoordinated(a, g.layout.Slot(chosen.Node), chosen)
+	c.setTimer(&a.call.timer, getEarlier(a.deadline, c.now.Add(coordinatorTimeout)))
 	return true
 }
 
 // askEndpoint starts the attempt of a call that names its verifier.
 func (c *Collector) askEndpoint(call *Call) {
-	a := c.openAttempt(call)
+	a := c.openAttempt(call, nil)
 	a.deadline = call.Deadline // the verifier may itself spend AttemptTimeout on votes
-	c.clock.SetTimer(&call.timer, a.deadline)
-	if link := c.links.OpenEndpointLink(linkpool.Address{Endpoint: call.Endpoint, Protocol: clientwire.VerifyProtocol}); link != nil {
-		c.sendCoordinated(a, 0, link)
-	} else {
-		c.endAttempt(a, outcome.Outcome{Err: c.links.NewLimitError()})
-	}
+	c.setTimer(&call.timer, a.deadline)
+	c.sendCoordinated(a, 0, c.openEndpointLink(linkAddress{call.Endpoint, clientwire.VerifyProtocol}))
 }
 
 func (c *Collector) sendCoordinated(a *attempt, slot int, link *Link) {
 	a.phase, a.awaited[slot] = phaseCoordinated, link
 	c.frame = c.coder.Append(c.frame[:0], &clientwire.Request{ID: a.id, Certificate: a.call.Certificate})
-	c.links.Send(link, c.frame)
+	c.sendRequest(link, c.frame)
 }
 
 func (c *Collector) handleResponse(link *Link, frame []byte) error {
@@ -42,43 +51,49 @@ func (c *Collector) handleResponse(link *Link, frame []byte) error {
 	if err := c.coder.Decode(frame, &response); err != nil {
 		return err
 	}
-	c.links.RecordReply(link)
-	a, slot := c.attempts.takeAnswer(link, response.ID)
+	c.recordReply(link)
+	a, slot := c.takeAnswer(link, response.ID)
 	switch {
 	case a == nil:
-		c.abandoned.HandleAnswer(response.ID, response.Load)
 	case response.Rejection != "":
 		c.endAttempt(a, newRejection(link, response.Rejection))
 	case response.Result.Reason == certificate.ReasonNoMajority:
-		c.failSlot(a, slot, outcome.Outcome{Result: response.Result}, response.Load)
+		c.failSlot(a, slot, outcome{result: response.Result}, response.Load)
 	default:
 		isMisdirected := response.IsForwarded && a.flow != nil
 		if isMisdirected {
-			a.group.AvoidCoordinator(slot)
+			a.flow.group.avoidCoordinator(slot)
 		}
 		c.succeed(a, response.Result, response.Load)
-		c.lookups.RefreshIfDue(isMisdirected)
+		c.refreshIfDue(isMisdirected)
 	}
 	return nil
+}
+
+func (g *group) avoidCoordinator(slot int) {
+	if g.coordinatorSlot == slot {
+		g.coordinatorSlot = (slot + 1) % len(g.owners)
+	}
 }
 
 // checkCoordinator abandons the coordinator of a if it is unresponsive, and otherwise schedules the next check.
 func (c *Collector) checkCoordinator(a *attempt) {
 	slot := a.getAwaited().First()
-	if link := a.awaited[slot]; link.IsUnresponsive(linkpool.CoordinatorTimeout) {
+	if link := a.awaited[slot]; c.isUnresponsive(link) {
 		c.abandonCoordinator(a, slot)
 	} else {
-		c.clock.SetTimer(&a.call.timer, getEarlier(a.deadline, c.clock.Now().Add(linkpool.CoordinatorTimeout)))
+		c.setTimer(&a.call.timer, getEarlier(a.deadline, c.now.Add(coordinatorTimeout)))
 	}
 }
 
-// abandonCoordinator continues a with direct votes. The deadline stays, because it bounds the time to a hold.
+// abandonCoordinator continues a with direct votes.
 func (c *Collector) abandonCoordinator(a *attempt, slot int) {
 	if a.flow == nil {
 		c.failAttempt(a)
 		return
 	}
-	a.group.AvoidCoordinator(slot)
-	c.clock.SetTimer(&a.call.timer, a.deadline)
+	a.flow.group.avoidCoordinator(slot)
+	a.deadline = c.limitToAttempt(a.call.Deadline)
+	c.setTimer(&a.call.timer, a.deadline)
 	c.startVoting(a)
 }

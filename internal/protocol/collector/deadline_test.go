@@ -6,15 +6,14 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
 func TestRetryThatTheDeadlineInterruptsKeepsTheLastHold(t *testing.T) {
 	h := newConnectedHarness(t)
-	call := h.startCall(true, timing.AttemptTimeout)
+	call := h.startCall(true, AttemptTimeout)
 	h.abstain(h.takeRequests(), clientwire.Abstention{Reason: certificate.ReasonOverloaded})
 	h.endorse(h.waitForRequests()[:2], clientwire.LoadNormal)
-	h.advanceTime(timing.AttemptTimeout)
+	h.advanceTime(AttemptTimeout)
 	h.requireReason(call, certificate.ReasonOverloaded)
 }
 

@@ -27,12 +27,9 @@ type request struct {
 // harness is the environment and the driver of a collector. A test plays the verifiers.
 type harness struct {
 	*Collector
-	t              *testing.T
-	requests       []request
-	links          []*Link
-	stalledLinks   []*Link
-	lastRound      uint64
-	connectedLinks map[*Link]bool
+	t        *testing.T
+	requests []request
+	links    []*Link
 	// addressBookVersion and minKeyGenerations are what the verifiers report.
 	addressBookVersion uint64
 	minKeyGenerations  map[topology.NodeID]topology.KeyGeneration
@@ -49,7 +46,7 @@ func newHarness(t *testing.T, replicas, seedCount int) *harness {
 	for id := range topology.NodeID(seedCount) {
 		seeds = append(seeds, id.String())
 	}
-	h := &harness{t: t, addressBookVersion: 1, connectedLinks: make(map[*Link]bool)}
+	h := &harness{t: t, addressBookVersion: 1}
 	h.Collector = New(Config{Directory: NewDirectory(seeds, replicas), Environment: environment{h}, Random: rand.New(rand.NewPCG(1, 2))})
 	h.SetTime(time.Unix(1_800_000_000, 0))
 	return h
@@ -72,8 +69,6 @@ func (e environment) Open(link *Link) { e.links = append(e.links, link) }
 
 func (environment) Close(*Link) {}
 
-func (e environment) IsStalled(link *Link) bool { return slices.Contains(e.stalledLinks, link) }
-
 func (e environment) Send(link *Link, frame []byte) {
 	sent := request{link: link}
 	if link.Protocol == clientwire.VerifyProtocol {
@@ -93,26 +88,6 @@ func (e environment) Send(link *Link, frame []byte) {
 		}
 	}
 	e.requests = append(e.requests, sent)
-}
-
-// HandleConnect also records a successful handshake.
-func (h *harness) HandleConnect(link *Link, node topology.NodeID, generation topology.KeyGeneration) error {
-	err := h.Collector.HandleConnect(link, node, generation)
-	if err == nil {
-		h.connectedLinks[link] = true
-	}
-	return err
-}
-
-func (h *harness) isConnected(link *Link) bool { return h.connectedLinks[link] }
-
-func (h *harness) takeRound() uint64 {
-	h.lastRound++
-	return h.lastRound
-}
-
-func (h *harness) listOpenLinks() []*Link {
-	return slices.DeleteFunc(slices.Clone(h.links), func(link *Link) bool { return !link.IsOpen() })
 }
 
 func (h *harness) requireNoError(err error) {
@@ -136,7 +111,7 @@ func (h *harness) endEvent() {
 
 // advanceTime runs each timer at its deadline.
 func (h *harness) advanceTime(duration time.Duration) {
-	end := h.clock.Now().Add(duration)
+	end := h.now.Add(duration)
 	for next, isWaiting := h.GetNextTick(); isWaiting && !next.After(end); next, isWaiting = h.GetNextTick() {
 		h.SetTime(next)
 		h.endEvent()
@@ -152,7 +127,7 @@ func (h *harness) waitForRequests() []request {
 		if !isWaiting {
 			h.t.Fatal("the collector has no timer, expected it to send a request")
 		}
-		h.advanceTime(next.Sub(h.clock.Now()))
+		h.advanceTime(next.Sub(h.now))
 	}
 	return h.takeRequests()
 }
@@ -172,9 +147,9 @@ func (h *harness) startCallInEpoch(epoch uint64, retries bool, timeout time.Dura
 	call := new(testCall)
 	call.Call = Call{
 		Certificate: &certificate.Certificate{
-			Key: certificate.Key{Committee: "payments", Epoch: epoch, Round: h.takeRound()}, Signatures: make([]certificate.Signature, 1),
+			Key: certificate.Key{Committee: "payments", Epoch: epoch, Round: uint64(h.lastID)}, Signatures: make([]certificate.Signature, 1),
 		},
-		Deadline: h.clock.Now().Add(timeout), Retries: retries,
+		Deadline: h.now.Add(timeout), Retries: retries,
 		Done: func(*certificate.Result, error) {
 			require.Equal(h.t, "isDone before Done", call.isDone, false)
 			call.isDone = true
@@ -192,7 +167,7 @@ func (h *harness) getNode(link *Link) topology.NodeID {
 }
 
 func (h *harness) deliverFrame(link *Link, frame []byte) {
-	if !h.isConnected(link) {
+	if !link.isConnected {
 		h.requireNoError(h.HandleConnect(link, h.getNode(link), 0))
 	}
 	h.requireNoError(h.HandleFrame(link, frame))

@@ -11,9 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/directory"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/lookup"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -21,7 +18,7 @@ func TestCallsShareALookupThatEndsAtItsFirstReply(t *testing.T) {
 	h := newHarness(t, 0, testReplicas)
 	h.startCalls(10)
 	lookups := h.takeRequests()
-	require.Equal(t, "the number of lookup requests", len(lookups), lookup.FanOut)
+	require.Equal(t, "the number of lookup requests", len(lookups), lookupFanOut)
 	h.answerLookups(lookups[2:])
 	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 10)
 }
@@ -50,7 +47,7 @@ func TestRejectedLookupIsReportedAlthoughASeedIsDown(t *testing.T) {
 	lookups := h.takeRequests()
 	h.abstain(lookups[:2], rejection)
 	h.closeLinks(lookups[2:])
-	requireError(t, call, outcome.ErrRejected)
+	requireError(t, call, ErrRejected)
 }
 
 func TestOneRejectedLookupDoesNotEndACall(t *testing.T) {
@@ -64,11 +61,10 @@ func TestOneRejectedLookupDoesNotEndACall(t *testing.T) {
 
 func TestSmallGroupSizeNeedsConfirmation(t *testing.T) {
 	h := newHarness(t, 0, testReplicas)
-	claimants := make(map[string]bool)
 	claimOneReplica := func(lookups []request) {
 		for _, to := range lookups {
 			reply := h.buildLookupReply(to)
-			reply.Replicas, claimants[to.link.Endpoint] = 1, true
+			reply.Replicas = 1
 			h.reply(to, reply)
 		}
 	}
@@ -76,13 +72,13 @@ func TestSmallGroupSizeNeedsConfirmation(t *testing.T) {
 	lookups := h.takeRequests()
 	claimOneReplica(lookups[:2])
 	h.closeLinks(lookups[2:])
-	if call.err == nil || !strings.Contains(call.err.Error(), "identity renew") {
-		t.Fatalf("the call has result %+v and error %v, expected an error that names the remedy", call.result, call.err)
+	if call.err == nil || !strings.Contains(call.err.Error(), `set "replicas"`) {
+		t.Fatalf("the call has result %+v and error %v, expected an error that names the setting", call.result, call.err)
 	}
 	for h.startCall(true, time.Minute); h.CountOpenAttempts() == 0; {
 		claimOneReplica(h.waitForRequests())
 	}
-	require.Equal(t, "the number of claimants", len(claimants) >= 3, true)
+	require.Equal(t, "the number of claimants", len(h.Directory.claimants) >= 3, true)
 }
 
 func TestMisroutedCallLooksItsEpochUpAgain(t *testing.T) {
@@ -119,10 +115,10 @@ func TestRevokedNodeCannotHideItsRevocation(t *testing.T) {
 	for _, isCoordinated := range []bool{false, true} {
 		for revoked := range topology.NodeID(testReplicas) {
 			h := newHarness(t, testReplicas, 1)
-			h.IsCoordinated, h.Directory = isCoordinated, NewDirectory([]string{revoked.String()}, testReplicas)
-			interval := directory.MinRefreshInterval
+			h.IsCoordinated, h.Directory.seeds = isCoordinated, []string{revoked.String()}
+			interval := minRefreshInterval
 			if isCoordinated {
-				interval = directory.MaxRefreshInterval // a coordinator's response has no address book version
+				interval = maxRefreshInterval // a coordinator's response has no address book version
 			}
 			for range 10 {
 				h.startCall(false, time.Minute)
@@ -135,7 +131,7 @@ func TestRevokedNodeCannotHideItsRevocation(t *testing.T) {
 			h.startCall(false, time.Minute)
 			h.startCallInEpoch(2, false, time.Minute)
 			for _, to := range h.takeRequests() {
-				if h.isConnected(to.link) && to.link.Node == revoked {
+				if to.link.isConnected && to.link.Node == revoked {
 					t.Errorf("isCoordinated %t: %T went to %s on the connection with its revoked key", isCoordinated, to.message, revoked)
 				}
 			}

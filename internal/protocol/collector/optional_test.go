@@ -6,8 +6,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -43,19 +41,19 @@ func (h *harness) startDeclinedCall() (call *testCall, required []request) {
 func TestDeclinedRequestsAreNotRepeatedWhileAllOwnersAreEquallySlow(t *testing.T) {
 	h := newConnectedHarness(t)
 	call, required := h.startDeclinedCall()
-	h.advanceTime(4 * minHedgeDelay)
+	h.advanceTime(4 * minFallbackDelay)
 	h.endorse(required[:1], clientwire.LoadNormal)
-	h.advanceTime(3 * minHedgeDelay)
+	h.advanceTime(3 * minFallbackDelay)
 	h.endorse(required[1:], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 	h.requireVoteRequests(0, 0)
-	require.Equal(t, "whether the window has shrunk", h.groups[0].flows.GetStatuses()[""].Window < flow.InitialWindow, false)
+	require.Equal(t, "whether the window has shrunk", h.groups[0].flows[""].window < initialWindow, false)
 }
 
 func TestDeclinedRequestsAreRepeatedWhenNeeded(t *testing.T) {
 	// Each case leaves the first required owner's endorsement as the only usable vote.
 	for name, failOwners := range map[string]func(*harness, []request){
-		"unresponsive": func(h *harness, _ []request) { h.advanceTime(minHedgeDelay) },
+		"unresponsive": func(h *harness, _ []request) { h.advanceTime(minFallbackDelay) },
 		"disconnected": (*harness).closeLinks,
 		"recovering": func(h *harness, requests []request) {
 			h.abstain(requests, clientwire.Abstention{Reason: certificate.ReasonNoMajority})
@@ -86,11 +84,11 @@ func TestDeclinedOwnersResolveADisagreement(t *testing.T) {
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
 
-func TestAttemptKeepsItsDeadlineAfterAHedge(t *testing.T) {
+func TestAttemptKeepsItsDeadlineAfterTheFallback(t *testing.T) {
 	h := newConnectedHarness(t)
 	call, required := h.startDeclinedCall()
 	h.endorse(required[:1], clientwire.LoadNormal)
-	h.advanceTime(timing.AttemptTimeout - 1)
+	h.advanceTime(AttemptTimeout - 1)
 	require.Equal(t, "isDone before the deadline", call.isDone, false)
 	h.advanceTime(1)
 	h.requireReason(call, certificate.ReasonNoMajority)

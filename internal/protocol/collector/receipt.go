@@ -6,8 +6,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 )
 
 // VoteChecker verifies one vote of a receipt, as receipt.Checker does.
@@ -42,15 +43,15 @@ func (c *Collector) deferToSignatureCheck(link *Link, vote *clientwire.Vote) boo
 	if vote.Verdict != certificate.VerdictAccept {
 		return false
 	}
-	a, _ := c.attempts.findAwaiting(link, vote.ID)
+	a, _ := c.findAwaiting(link, vote.ID)
 	if a == nil || a.phase != phaseVoting || !a.call.IncludeReceipt {
 		return false
 	}
 	check, attested := &SignatureCheck{link: link, vote: *vote}, new(clientwire.Attestation)
 	check.vote.Marks, check.vote.Signers, check.vote.Attestation, check.vote.Attested = nil, bytes.Clone(vote.Signers), nil, attested
 	check.err = codec.Decode(bytes.Clone(vote.Attestation), attested)
-	attested.FillFromVote(a.call.Certificate, a.group.Layout, link.Node, vote)
-	attested.Vote.KeyGeneration = uint64(link.GetKeyGeneration())
+	attested.FillFromVote(a.call.Certificate, a.flow.group.layout, link.Node, vote)
+	attested.Vote.KeyGeneration = uint64(link.keyGeneration)
 	a.checks.waiting = append(a.checks.waiting, check)
 	c.startSignatureCheck(a)
 	return true
@@ -60,7 +61,7 @@ func (c *Collector) deferToSignatureCheck(link *Link, vote *clientwire.Vote) boo
 // The end of each check calls it again, so none waits forever.
 func (c *Collector) startSignatureCheck(a *attempt) {
 	q := &a.checks
-	if len(q.waiting) > 0 && (q.runningCount == 0 || a.tally.GetVoted().Count()+q.runningCount < a.group.Layout.Majority()) {
+	if len(q.waiting) > 0 && (q.runningCount == 0 || a.voted.Count()+q.runningCount < a.flow.group.layout.Majority()) {
 		c.signatureCheck, q.waiting = q.waiting[0], q.waiting[1:]
 		q.runningCount++
 	}
@@ -79,11 +80,33 @@ func (c *Collector) TakeSignatureCheck() *SignatureCheck {
 func (c *Collector) HandleSignatureCheck(check *SignatureCheck) {
 	if check.err == nil {
 		c.handleVote(check.link, &check.vote)
-	} else if a, slot := c.attempts.takeAnswer(check.link, check.vote.ID); a != nil {
-		c.failSlot(a, slot, outcome.Outcome{Err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)}, clientwire.LoadNormal)
+	} else if a, slot := c.takeAnswer(check.link, check.vote.ID); a != nil {
+		c.failSlot(a, slot, outcome{err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)}, clientwire.LoadNormal)
 	}
-	if a := c.attempts.byID[check.vote.ID]; a != nil {
+	if a := c.byID[check.vote.ID]; a != nil {
 		a.checks.runningCount--
 		c.startSignatureCheck(a)
 	}
+}
+
+// canShareReceipt reports whether the offline check would let b count beside a.
+// Each is nil unless its vote is a verified endorsement for a receipt.
+func canShareReceipt(a, b *clientwire.Attestation) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return attestation.IsSameAcceptance(&a.Acceptance, &b.Acceptance) && attestation.CheckPair(a.Acceptance.Replicas, &a.Vote, &b.Vote) == nil
+}
+
+// buildReceipt returns nil unless the deciding votes are signed.
+func buildReceipt(votes []clientwire.Vote, deciding quorum.Slots) *certificate.Receipt {
+	first := votes[deciding.First()].Attested
+	if first == nil {
+		return nil
+	}
+	receipt := &certificate.Receipt{Acceptance: first.Acceptance, Votes: make([]certificate.ReceiptVote, 0, deciding.Count())}
+	for slot := range deciding.All() {
+		receipt.Votes = append(receipt.Votes, votes[slot].Attested.Vote)
+	}
+	return receipt
 }

@@ -2,16 +2,71 @@ package collector
 
 import "time"
 
-// maxDrainTime is how long after the last verdict a closing client waits for the other owners.
-const maxDrainTime = 250 * time.Millisecond
+// Timeouts and retries.
+const (
+	// AttemptTimeout lets an owner use its full 1.5 s, within the promised 2 s.
+	AttemptTimeout = 1700 * time.Millisecond
+	// The delay before a retry starts at firstRetryDelay, so a short outage costs little.
+	// It doubles up to maxRetryDelay, so a long one gets few requests.
+	firstRetryDelay = 100 * time.Millisecond
+	maxRetryDelay   = time.Second
+	// coordinatorTimeout is how long a coordinator may answer nothing before its attempts
+	// ask for votes. An overloaded one keeps answering, and is not abandoned.
+	coordinatorTimeout = 500 * time.Millisecond
+	// linkTimeout closes a link that has answered none of its requests for this long. A working
+	// verifier answers each within 2 s.
+	linkTimeout = 10 * time.Second
+	// maxDrainTime is how long after the last verdict a closing client waits for the other owners.
+	maxDrainTime = 250 * time.Millisecond
+	// maxRequestsPerOwner ends a repair that false votes would prolong.
+	maxRequestsPerOwner = 8
+)
 
-// slowHandshakeTime is how long an attempt waits for a handshake before it dials another owner.
-const slowHandshakeTime = 500 * time.Millisecond
+// Flow control (flow.go).
+const (
+	// initialWindow lets a new client send a burst without waiting for the window to grow.
+	initialWindow = 512
+	// maxWindow exceeds what a group admits, so only the group's own signals limit a client.
+	maxWindow = 8192
+	// Each verdict changes the window by one of these, so it is stable when a fifth of the
+	// verdicts report congestion.
+	windowDecrease, windowIncrease = 0.5, 0.125
+	// flowRetention is how long a verifier keeps the idle flow of one of its clients.
+	flowRetention = time.Minute
+	// maxLag is how many requests of ended attempts an owner may leave unanswered. A
+	// slower one is skipped, so it costs no memory and catches up by anti-entropy.
+	maxLag = 512
+	// spillThreshold is the number of open requests at one coordinator from which a second
+	// owner coordinates too. That keeps connections few and frames coalesced.
+	spillThreshold = 32
+)
 
-// An attempt that has skipped busy owners asks them after hedgeLatencyFactor times the group's usual latency,
-// and at least minHedgeDelay. Earlier hedges add to the load of a saturated group.
-const hedgeLatencyFactor, minHedgeDelay = 3, 8 * time.Millisecond
+// The directory and its lookups.
+const (
+	// lookupFanOut verifiers get each lookup for which a call waits, so that no
+	// single one delays it. That many also confirm a small group size.
+	lookupFanOut = 3
+	// minRefreshInterval bounds the background reads of the directory that votes can cause.
+	minRefreshInterval = 250 * time.Millisecond
+	// maxRefreshInterval bounds the age of the directory while calls arrive.
+	maxRefreshInterval = time.Minute
+	// A directory forgets a committee's lowest epoch beyond maxEpochsPerCommittee,
+	// and all placements beyond maxCommittees. Either costs one lookup.
+	maxEpochsPerCommittee = 4
+	maxCommittees         = 1 << 16
+	// defaultReplicas is the smallest group size that the client believes from a single
+	// verifier. A smaller one needs fewer votes, so other verifiers must confirm it.
+	defaultReplicas = 5
+)
 
-// An owner signals congestion when requests wait for minCongestedLatency. A faster verdict takes the signal only from
-// its last vote, or a lying owner that answers early could slow the client to one call a second.
-const minCongestedLatency = 50 * time.Millisecond
+const (
+	// maxVerifiedProofs bounds the cache of proofs that need no second check.
+	maxVerifiedProofs = 256
+	// sampleAgeBits makes each acceptance that an audit remembers about 32 times as old as the
+	// one before, so that a few of them cover both short and long rollbacks.
+	sampleAgeBits = 5
+)
+
+// minFallbackDelay is the least time between an attempt's first vote and the repeat of its declined
+// requests. The queues of busy owners differ by tens of milliseconds, and a repeat adds to them.
+const minFallbackDelay = 100 * time.Millisecond

@@ -6,93 +6,40 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
-	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
 )
 
-// coordination is an unanswered request for a verdict. It implements intake.Handler and ReplyHandler.
-type coordination struct {
-	intake.Operation
-	coordinator *Coordinator
-	merge       Merge
-}
-
-// Start sends the first attempt. A certificate that needs quota first waits for this node's record.
-func (o *coordination) Start() {
-	c := o.coordinator
-	if facts := c.getFacts(o); o.NeedsQuota(verdict.Evaluate(&facts)) {
-		c.intake.LoadRecordLater(&o.Operation, o.startWithinQuota)
-	} else {
-		c.StartAttempt(&o.merge)
-	}
-}
-
-func (o *coordination) startWithinQuota(stored *record.Record) {
-	c := o.coordinator
-	o.merge.IsUnrecorded = len(stored.Sets) == 0 && !c.intake.AllowNewRecord(&o.Operation)
-	if o.merge.IsUnrecorded && !o.Epoch.IsSealed(o.Certificate.Round) {
-		c.intake.Hold(&o.Operation, certificate.ReasonOverloaded)
-	} else {
-		c.StartAttempt(&o.merge)
-	}
-}
-
-func (o *coordination) Advance() {
-	if isAnswered := o.coordinator.decide(o); !isAnswered {
-		o.coordinator.ResendIfDue(&o.merge)
-	}
-}
-
-func (o *coordination) HandleMergeReply() { o.coordinator.decide(o) }
-
-func (o *coordination) Recycle() {
-	o.coordinator.StopMerge(&o.merge)
-	o.coordinator.idle.Add(o)
-}
-
-func (c *Coordinator) getFacts(o *coordination) verdict.Facts {
-	return verdict.Facts{
-		Epoch:       o.Epoch,
-		Relations:   c.host.GetRegistry().Resolve(o.Epoch),
-		Round:       o.Certificate.Round,
-		Valid:       o.Statements.Members,
-		Conflicting: o.Conflicts.GetConflicting(),
-		Unlogged:    c.log.GetUnlogged(o.Epoch),
-	}
-}
-
-// decide answers o once a majority of the owners supports one decision. If a majority has
-// replied but too few support it, decide starts another attempt, which carries the conflicts
-// that the other owners lack.
-func (c *Coordinator) decide(o *coordination) (isAnswered bool) {
-	a, majority := &o.merge.attempt, c.host.GetLayout().Majority()
-	if o.merge.IsOutdated() {
-		c.StartAttempt(&o.merge)
-		return false
+// decide answers a coordinated request once a majority of the owners supports one
+// decision. If a majority has replied but too few support it, decide starts another
+// attempt, which carries the conflicts that the other owners lack.
+func (c *Coordinator) decide(o *operation) {
+	a, majority := &o.attempt, c.host.Layout.Majority()
+	// The registry has changed the epoch since the attempt started, so the replies may rest
+	// on old facts. This also catches an owner whose log was ahead, because its reply is
+	// delivered only after this node has pulled that owner's entries about the epoch.
+	if a.version != o.epoch.Version {
+		c.startAttempt(o)
+		return
 	}
 	valid := a.tally.GetValid()
 	if valid.Count() < majority || c.log.GetSplitView() != nil {
-		return false
+		return
 	}
-	c.intake.SampleLatency(&o.Operation)
-	c.intake.EndFlight(&o.Operation)
+	c.sampleLatency(o)
+	c.clearInFlight(o)
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)
 	if (valid & a.getSupporters(&facts, decision)).Count() < majority {
-		c.StartAttempt(&o.merge)
-		return false
+		c.startAttempt(o)
+		return
 	}
-	if c.intake.IsAwaitingEvidence(&o.Operation, facts.GetPending()) {
-		return false
+	if c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
+		return
 	}
-	if merged := o.Statements.Members; decision.Counted&^merged != 0 {
+	if merged := o.statements.Members; decision.Counted&^merged != 0 {
 		panic(fmt.Sprintf("%s: counted members %b, but merged only %b", o.Certificate.Key, decision.Counted, merged))
 	}
-	c.intake.Release(&o.Operation)
-	o.Responder.Respond(c.buildResult(o, &facts, decision))
-	o.Close()
-	return true
+	c.finish(o, c.buildResult(o, &facts, decision))
 }
 
 // getSupporters returns the owners whose durable state backs decision. For a
@@ -115,4 +62,17 @@ func (a *attempt) getSupporters(facts *verdict.Facts, decision verdict.Decision)
 		}
 	}
 	return supporters
+}
+
+// isAwaitingEvidence reports whether the answer to o must wait for the evidence against
+// the members in pending to be stored. The wait lets the caller's next request see the
+// quarantine at any verifier.
+func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool {
+	for index := range pending.All() {
+		since := c.log.GetPendingSince(o.epoch.Members[index].PublicKey)
+		if !c.host.IsDue(since.Add(maxEvidenceWait)) && !c.host.IsDue(o.deadline) {
+			return true
+		}
+	}
+	return false
 }

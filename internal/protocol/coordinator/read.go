@@ -12,7 +12,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -60,28 +59,28 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 			r := &read{
 				request:  &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRequestID(), Key: storage.Key{Space: epoch.ID, Round: key.Round}},
 				view:     RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key)},
-				deadline: h.Now().Add(intake.RequestTimeout),
-				settleAt: h.Now().Add(allOwnersTimeout),
+				deadline: h.Now.Add(RequestTimeout),
+				settleAt: h.Now.Add(allOwnersTimeout),
 				done:     done,
 			}
 			c.reads = append(c.reads, r)
 			c.sendRead(r)
 		}
 	}
-	if epoch := h.GetRegistry().FindEpoch(key.Committee, key.Epoch); epoch != nil {
+	if epoch := h.Registry.FindEpoch(key.Committee, key.Epoch); epoch != nil {
 		start(epoch, nil)
 	} else {
-		c.intake.SyncEpoch(c.intake.GetPolicy().GetAccount(readerAccountName), key, intake.RequestTimeout, start)
+		c.syncEpoch(c.Policy.GetAccount(readerAccountName), key, RequestTimeout, start)
 	}
 }
 
 func (c *Coordinator) sendRead(r *read) {
-	r.nextSend = c.host.Now().Add(resendInterval)
+	r.nextSend = c.host.Now.Add(resendInterval)
 	c.host.Broadcast(r.view.Group, r.tally.GetValid(), r.request)
 }
 
 func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
-	layout := c.host.GetLayout()
+	layout := c.host.Layout
 	index := slices.IndexFunc(c.reads, func(r *read) bool { return r.request.ID == m.ID && r.view.Group == layout.Group(from.Node) })
 	if index < 0 {
 		return
@@ -96,9 +95,9 @@ func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
 
 // finishRead answers r if it has enough replies, and reports whether it did.
 func (c *Coordinator) finishRead(r *read) bool {
-	requiredCount := c.host.GetLayout().Replicas
+	requiredCount := c.host.Layout.Replicas
 	if c.host.IsDue(r.settleAt) {
-		requiredCount = c.host.GetLayout().Majority()
+		requiredCount = c.host.Layout.Majority()
 	}
 	if r.tally.GetValid().Count() < requiredCount {
 		return false
@@ -109,10 +108,7 @@ func (c *Coordinator) finishRead(r *read) bool {
 }
 
 func (c *Coordinator) revisitReads() {
-	// A finished read may start another, as those of an audit do.
-	revisited := c.reads
-	c.reads = nil
-	revisited = slices.DeleteFunc(revisited, func(r *read) bool {
+	c.reads = slices.DeleteFunc(c.reads, func(r *read) bool {
 		if c.finishRead(r) {
 			return true
 		}
@@ -125,5 +121,4 @@ func (c *Coordinator) revisitReads() {
 		}
 		return false
 	})
-	c.reads = append(revisited, c.reads...)
 }

@@ -1,22 +1,69 @@
 package coordinator
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 )
 
-// buildResult returns the answer to o, which is valid until the next one.
-func (c *Coordinator) buildResult(o *coordination, facts *verdict.Facts, decision verdict.Decision) *certificate.Result {
-	result, signers := &c.result, o.AppendSigners(c.result.Signers[:0], facts, decision)
-	*result = certificate.NewHold(decision.Reason)
+// buildHold returns a hold in the coordinator's reused result, which is valid until the next one.
+func (c *Coordinator) buildHold(reason certificate.Reason) *certificate.Result {
+	return c.resetResult(reason)
+}
+
+// resetResult clears the reused result, but keeps the memory of its signers. The
+// verdict is a hold until the caller sets another.
+func (c *Coordinator) resetResult(reason certificate.Reason) *certificate.Result {
+	signers := c.result.Signers[:0]
+	c.result = certificate.NewHold(reason)
+	c.result.Signers = signers
+	return &c.result
+}
+
+// buildResult returns the answer to a coordinated request, in the reused result.
+func (c *Coordinator) buildResult(o *operation, facts *verdict.Facts, decision verdict.Decision) *certificate.Result {
+	result := c.resetResult(decision.Reason)
 	if decision.Verdict != certificate.VerdictHold {
 		result.Verdict, result.RetryAfter = decision.Verdict, 0
 	}
-	result.Weight, result.Threshold, result.Signers = decision.Counted.Count(), o.Epoch.Threshold, signers
+	result.Weight, result.Threshold = decision.Counted.Count(), o.epoch.Threshold
+	c.fillSigners(o, facts, decision)
 	if decision.Verdict == certificate.VerdictRefuse {
-		result.PossiblyAcceptedDigests = verdict.CompactMarks(o.merge.AppendMarks(nil))
-		result.HistoryIncomplete = o.Epoch.MayLackHistory(o.Certificate.Round)
-		result.Reason = verdict.RefineReason(result.Reason, o.Certificate.HeadDigest, result.PossiblyAcceptedDigests)
+		o.reportHistory(result)
 	}
 	return result
+}
+
+// fillSigners fills c.result.Signers with the status of each signature, and returns it.
+func (c *Coordinator) fillSigners(o *operation, facts *verdict.Facts, decision verdict.Decision) *[]certificate.SignerResult {
+	result := &c.result
+	result.Signers = result.Signers[:0]
+	for index := range o.Certificate.Signatures {
+		var signer certificate.SignerResult
+		if memberIndex := int(o.members[index]); memberIndex < 0 {
+			signer.PublicKey, signer.Status = o.Certificate.Signatures[index].PublicKey, certificate.SignerStatusNotMember
+		} else {
+			signer = facts.DescribeMember(memberIndex, decision)
+			if int(o.chosen[memberIndex]) != index {
+				signer.Status, signer.SharedAncestor = certificate.SignerStatusDuplicate, ""
+			}
+		}
+		result.Signers = append(result.Signers, signer)
+	}
+	return &result.Signers
+}
+
+// reportHistory adds to a refusal the digests that may have been accepted, and so paid.
+func (o *operation) reportHistory(result *certificate.Result) {
+	if o.isMarked {
+		o.marks = append(o.marks, o.Certificate.HeadDigest)
+	}
+	slices.SortFunc(o.marks, func(a, b certificate.Digest) int { return bytes.Compare(a[:], b[:]) })
+	result.PossiblyAcceptedDigests = slices.Compact(o.marks)
+	result.HistoryIncomplete = o.epoch.MayLackHistory(o.Certificate.Round)
+	if result.Reason == certificate.ReasonBelowThreshold && slices.Contains(result.PossiblyAcceptedDigests, o.Certificate.HeadDigest) {
+		result.Reason = certificate.ReasonQuorumLost
+	}
 }

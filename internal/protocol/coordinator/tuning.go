@@ -1,15 +1,90 @@
 package coordinator
 
-import "time"
+import (
+	"time"
 
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
+)
+
+// Timeouts.
 const (
+	// RequestTimeout is the time after which an undecided request is held. It leaves
+	// 500 ms of the promised 2 s to the network.
+	RequestTimeout = 1500 * time.Millisecond
 	// resendInterval separates the transmissions of a merge or a read. Connections are
 	// reliable, so a resend matters only after one broke or an owner restarted. A short
 	// interval would add load when the mesh is already slow.
 	resendInterval = 400 * time.Millisecond
+	// maxEvidenceWait is how long evidence may be pending before requests stop waiting
+	// for it to be stored, so that they are answered while the registry group is down.
+	maxEvidenceWait = time.Second
+	// maxLogWait is how long a vote waits for the registry entries that the collector saw
+	// at another owner. The collector may be wrong, so the owner then votes anyway.
+	maxLogWait = 200 * time.Millisecond
+	// minAnnounceInterval bounds the rate at which such votes make the owner ask its peers.
+	minAnnounceInterval = 25 * time.Millisecond
 	// allOwnersTimeout is how long a read waits for all owners before a majority suffices.
 	// It bounds what a failed owner adds to the read.
 	allOwnersTimeout = 100 * time.Millisecond
+)
+
+// Batches of signature checks (check.go).
+const (
+	// minSplitBatchSize is the number of certificates below which a second worker would
+	// cost more than it saves.
+	minSplitBatchSize = 8
+	// maxBatchSize bounds the certificates that wait for one another in a batch.
+	maxBatchSize = 64
+	// pipelineDepth is about the number of batches in flight under load; see getMinBatchSize.
+	pipelineDepth = 2
+	// maxPipelineDelayCount bounds the requests that wait although a worker is free. A
+	// longer queue therefore shows that the workers are behind.
+	maxPipelineDelayCount = 4 * maxBatchSize
+	// checksPerQueue ends a batch at this many signature checks per waiting queue. A batch
+	// cannot be interrupted, so this bounds how long one client delays another.
+	checksPerQueue = 128
+	// checksPerProof is the cost of a proof, in signature checks of a batch.
+	checksPerProof = 16
+)
+
+// Bounds on open requests. A request beyond one of them is answered at once.
+const (
+	// maxPerKey keeps a flood for one key from taking the node's capacity.
+	maxPerKey = 128
+	// maxPerKeyAndClient leaves part of maxPerKey to the key's other clients.
+	maxPerKeyAndClient = 32
 	// maxOpenReads bounds the memory of reads, and the linear search for a reply's read.
 	maxOpenReads = 1024
+)
+
+// The adaptive limits on open requests (capacity.go).
+const (
+	// softTargetLatency and hardTargetLatency are the mean times to a majority that the two
+	// limits maintain. They are long enough for full batches, and far below RequestTimeout.
+	softTargetLatency = 200 * time.Millisecond
+	hardTargetLatency = 600 * time.Millisecond
+	// adjustmentInterval lets requests finish under one limit before the next is chosen.
+	adjustmentInterval = 200 * time.Millisecond
+	// minLimit leaves room for one full batch, however slow the node is.
+	minLimit = 64
+	// maxSoftLimit is below the highest hard limit, so clients are slowed before they are held.
+	maxSoftLimit = admission.MaxCertificates * 15 / 16
+	// minAdjustment and maxAdjustment bound the factor of one adjustment, so that a single
+	// stall cannot take the limits to minLimit.
+	minAdjustment, maxAdjustment = 0.5, 4
+)
+
+// Under overload, a request is held once it has waited for its signature checks for a time
+// between minQueueTime and maxQueueTime, by its priority (shed.go). Unlike the adaptive
+// limits, this rule acts at the start of a burst. The hold also arrives before a Go client
+// abandons its coordinator, at 500 ms.
+const minQueueTime, maxQueueTime = 250 * time.Millisecond, 400 * time.Millisecond
+
+// Optional requests for a vote (decline.go).
+const (
+	// maxOptionalBacklog is how long requests may be queued without interruption before optional
+	// ones are declined. It exceeds a commit, for which getMinBatchSize may hold them.
+	maxOptionalBacklog = 10 * time.Millisecond
+	// maxLightQueueCount is the number of waiting queues that delay even a light client by a batch.
+	maxLightQueueCount = maxBatchSize / 2
 )

@@ -9,8 +9,8 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
-	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -40,10 +40,6 @@ type Peer struct {
 	// Zero means the address in the address book.
 	Link uint32
 }
-
-// WithoutLink returns the process at the address of p.Node in the address book,
-// whichever copy of the node p is.
-func (p Peer) WithoutLink() Peer { return Peer{Node: p.Node} }
 
 // Environment performs the effects other than storage. No method blocks.
 type Environment interface {
@@ -82,17 +78,21 @@ type Config struct {
 
 // Host is the shared state of one start of a verifier.
 type Host struct {
-	config   Config
-	layout   topology.Layout
-	group    topology.GroupID
-	slot     int
-	registry *registry.Reader
-	// isRegistryBound is false while registry is the empty one that New created.
-	isRegistryBound bool
+	Config
+	Layout   topology.Layout
+	Group    topology.GroupID
+	Slot     int
+	Registry *registry.State
+	// Now is the time of the current event. Only timeouts and audit fields use it.
+	Now time.Time
+	// Active is set once recovery has finished. Until then the node counts in
+	// no majority.
+	Active bool
+	// Vector points to the incarnations that this node has fenced.
+	Vector *quorum.Vector
+	// RestoreID points to the ID of the group's latest restore order.
+	RestoreID *uint64
 
-	clock *Clock
-	// membership is nil while the node loads its registry log.
-	membership     Membership
 	err            error
 	isStopping     bool
 	lastRequestID  wire.RequestID
@@ -108,15 +108,15 @@ type Host struct {
 }
 
 // New returns an inactive host with an empty registry.
-func New(config Config, clock *Clock) *Host {
+func New(config Config, now time.Time) *Host {
 	layout := topology.Layout{Replicas: config.Genesis.Replicas}
 	return &Host{
-		config:        config,
-		layout:        layout,
-		group:         layout.Group(config.ID),
-		slot:          layout.Slot(config.ID),
-		registry:      &registry.NewState(config.Genesis).Reader,
-		clock:         clock,
+		Config:        config,
+		Layout:        layout,
+		Group:         layout.Group(config.ID),
+		Slot:          layout.Slot(config.ID),
+		Registry:      registry.NewState(config.Genesis),
+		Now:           now,
 		lastRequestID: wire.RequestID(config.Random.Uint64() >> 1),
 		durableEnd:    config.Store.GetEnd(),
 	}
@@ -125,7 +125,7 @@ func New(config Config, clock *Clock) *Host {
 // Fail stops the node: it sends and writes nothing more. The first error wins.
 func (h *Host) Fail(err error) {
 	if h.err == nil {
-		h.err = err
+		h.err, h.Active = err, false
 	}
 }
 
@@ -138,24 +138,22 @@ func (h *Host) NewRequestID() wire.RequestID {
 	return h.lastRequestID
 }
 
+// IsDue reports whether deadline has been reached.
+func (h *Host) IsDue(deadline time.Time) bool { return !h.Now.Before(deadline) }
+
 // GetGroupCount returns the number of groups that this node knows to exist. A
 // node of an added group starts before it has the entry that adds the group.
-func (h *Host) GetGroupCount() int { return max(h.registry.GroupCount(), int(h.group)+1) }
+func (h *Host) GetGroupCount() int { return max(h.Registry.GroupCount(), int(h.Group)+1) }
 
 // GetOwner returns the address-book peer at slot of group.
 func (h *Host) GetOwner(group topology.GroupID, slot int) Peer {
-	return Peer{Node: h.layout.Owner(group, slot)}
-}
-
-// GetOtherOwners returns the slots of this node's group, except its own.
-func (h *Host) GetOtherOwners() quorum.Slots {
-	return (bitset.Only(h.layout.Replicas) - 1) &^ bitset.Only(h.slot)
+	return Peer{Node: h.Layout.Owner(group, slot)}
 }
 
 // DependOn returns the dependency on the first size entries of the registry log.
 func (h *Host) DependOn(size uint64) wire.Dependency {
-	return wire.Dependency{Checkpoint: h.registry.CheckpointAt(size)}
+	return wire.Dependency{Checkpoint: h.Registry.CheckpointAt(size)}
 }
 
-// FindEpoch returns the committee epoch of a record's key, as Reader.FindEpochByID does.
-func (h *Host) FindEpoch(key storage.Key) *registry.Epoch { return h.registry.FindEpochByID(key.Space) }
+// FindEpoch returns the committee epoch of a record's key, as State.FindEpochByID does.
+func (h *Host) FindEpoch(key storage.Key) *registry.Epoch { return h.Registry.FindEpochByID(key.Space) }

@@ -39,7 +39,7 @@ func (i *Identity) Code(c *codec.Coder) {
 func (i Identity) CheckOwner(expected Identity) error {
 	switch {
 	case i.GenesisHash != expected.GenesisHash:
-		return fmt.Errorf("belongs to %s of another mesh (genesis hash %x, expected %x)", i.Node, [8]byte(i.GenesisHash[:]), [8]byte(expected.GenesisHash[:]))
+		return fmt.Errorf("belongs to %s of another mesh (genesis hash %x, expected %x)", i.Node, i.GenesisHash[:8], expected.GenesisHash[:8])
 	case i.Node != expected.Node:
 		return fmt.Errorf("belongs to %s, expected %s", i.Node, expected.Node)
 	}
@@ -53,7 +53,7 @@ func (h *Host) CheckIdentity() (hasIdentity bool) {
 	if !h.Load(identityKey, &stored) {
 		return false
 	}
-	if err := stored.CheckOwner(NewIdentity(h.config.Genesis, h.config.ID)); err != nil {
+	if err := stored.CheckOwner(NewIdentity(h.Genesis, h.ID)); err != nil {
 		h.RejectStore(err)
 	}
 	return true
@@ -64,9 +64,9 @@ func (h *Host) RejectStore(cause error) {
 	h.Fail(fmt.Errorf("the data directory %w: %w", cause, ErrForeignStore))
 }
 
-// SaveIdentity names this node as the store's owner. Every start calls it, because
-// a salvage may have lost the identity.
+// SaveIdentity names this node as the store's owner. Every start calls it, so
+// that a salvage is unlikely to lose all copies.
 func (h *Host) SaveIdentity() {
-	identity := NewIdentity(h.config.Genesis, h.config.ID)
+	identity := NewIdentity(h.Genesis, h.ID)
 	h.Put(identityKey, 0, &identity)
 }

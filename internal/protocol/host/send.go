@@ -35,7 +35,7 @@ func (h *Host) Send(to Peer, message wire.Message) { h.transmit(to, h.encode(mes
 // at this node's address in the address book, which may be another copy of it.
 func (h *Host) SendToOwnAddress(message wire.Message) {
 	if h.err == nil {
-		h.config.Environment.Send(Peer{Node: h.config.ID}, h.encode(message))
+		h.Environment.Send(Peer{Node: h.ID}, h.encode(message))
 	}
 }
 
@@ -47,17 +47,17 @@ func (h *Host) encode(message wire.Message) wire.Encoded {
 func (h *Host) transmit(to Peer, message wire.Encoded) {
 	switch {
 	case h.err != nil || h.isStopping:
-	case to == Peer{Node: h.config.ID}:
+	case to == Peer{Node: h.ID}:
 		h.loopback.Push(message)
 	default:
-		h.config.Environment.Send(to, message)
+		h.Environment.Send(to, message)
 	}
 }
 
 // Broadcast sends message to the owners of group, except those in answered.
 func (h *Host) Broadcast(group topology.GroupID, answered quorum.Slots, message wire.Message) {
 	encoded := h.encode(message)
-	for slot := range h.layout.Replicas {
+	for slot := range h.Layout.Replicas {
 		if !answered.Has(slot) {
 			h.transmit(h.GetOwner(group, slot), encoded)
 		}
@@ -67,7 +67,7 @@ func (h *Host) Broadcast(group topology.GroupID, answered quorum.Slots, message 
 // SendWhenDurable sends message once every write so far is durable. That covers
 // the reply to a duplicate request whose first write is still syncing.
 func (h *Host) SendWhenDurable(to Peer, message wire.Message) {
-	if end := h.config.Store.GetEnd(); end <= h.durableEnd {
+	if end := h.Store.GetEnd(); end <= h.durableEnd {
 		h.Send(to, message)
 	} else if len(h.outbox) < maxOutboxMessages {
 		h.outbox = append(h.outbox, envelope{end, to})
@@ -77,7 +77,7 @@ func (h *Host) SendWhenDurable(to Peer, message wire.Message) {
 
 // RunWhenDurable calls run once every write so far is durable.
 func (h *Host) RunWhenDurable(run func()) {
-	if end := h.config.Store.GetEnd(); end <= h.durableEnd {
+	if end := h.Store.GetEnd(); end <= h.durableEnd {
 		run()
 	} else {
 		h.continuations = append(h.continuations, continuation{end, run})
@@ -104,7 +104,7 @@ func (h *Host) HandleDurable(end storage.Position) {
 func (h *Host) GetDurableEnd() storage.Position { return h.durableEnd }
 
 // IsBacklogged reports that the disk is too far behind to take more records.
-func (h *Host) IsBacklogged() bool { return h.config.Store.GetEnd()-h.durableEnd > maxUnsyncedBytes }
+func (h *Host) IsBacklogged() bool { return h.Store.GetEnd()-h.durableEnd > maxUnsyncedBytes }
 
 // DeliverLoopback passes the messages that this node sent to itself to handle,
 // and reports whether there were any.
@@ -112,7 +112,7 @@ func (h *Host) DeliverLoopback(handle func(Peer, *wire.Queue)) bool {
 	hasMessages := h.loopback.Len() > 0
 	for h.loopback.Len() > 0 {
 		h.loopback, h.delivering = h.delivering, h.loopback
-		handle(Peer{Node: h.config.ID}, &h.delivering)
+		handle(Peer{Node: h.ID}, &h.delivering)
 		h.delivering.Drop(h.delivering.Len())
 	}
 	return hasMessages

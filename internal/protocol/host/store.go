@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -12,8 +13,8 @@ import (
 
 // Store is a key-value log; storage.Store documents the methods. A crash keeps
 // a prefix of the writes, so whatever is durable implies all earlier writes.
-// Only Prefetch, GetCopy, HasStored, ListSpaces, SummarizeSpans, SplitSpan, Scan,
-// ReadRecords and GetRelocationEnd may run off the loop.
+// Only Prefetch, GetCopy, HasStored, ScanSummaries, ReadRecords and
+// GetRelocationEnd may run off the loop.
 type Store interface {
 	GetOrigin() storage.Origin
 	ClearOrigin()
@@ -27,10 +28,7 @@ type Store interface {
 	Put(key storage.Key, fingerprint uint64, value []byte) storage.Position
 	Commit()
 	GetEnd() storage.Position
-	ListSpaces(end storage.Position, firstSpace, lastSpace uint32, limit int) (spaces []storage.SpaceSummary, hasTimes bool, err error)
-	SummarizeSpans(end storage.Position, spans []storage.Span) ([]storage.SpanSummary, error)
-	SplitSpan(end storage.Position, span storage.Span, maxPartCount int) ([]storage.SpanSummary, error)
-	Scan(buffer []storage.Summary, selection storage.Selection, from, to storage.Position, limit int) (storage.ScanPage, error)
+	ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error)
 	ReadRecords(positions []storage.Position, visit func(key storage.Key, value []byte)) error
 	Prune(keys storage.KeySet)
 	GetRelocationEnd() storage.Position
@@ -92,7 +90,7 @@ func (h *Host) read(key storage.Key, get func(Store, storage.Key) ([]byte, error
 	if h.err != nil {
 		return nil, false
 	}
-	data, err := get(h.config.Store, key)
+	data, err := get(h.Store, key)
 	if err != nil && !errors.Is(err, storage.ErrNotCached) {
 		h.Fail(fmt.Errorf("read key %+v: %w", key, err))
 	}
@@ -118,7 +116,7 @@ func (h *Host) Load(key storage.Key, value codec.Value) bool {
 // Put writes a value that this node may acknowledge.
 func (h *Host) Put(key storage.Key, fingerprint uint64, value codec.Value) {
 	h.PutUnreported(key, fingerprint, value)
-	h.progressEnd = h.config.Store.GetEnd()
+	h.progressEnd = h.Store.GetEnd()
 }
 
 // PutUnreported writes a value without advancing GetProgressEnd. It is for state
@@ -128,9 +126,15 @@ func (h *Host) PutUnreported(key storage.Key, fingerprint uint64, value codec.Va
 	// A failed node writes nothing: after a failed read, value may lack part of what the disk holds.
 	if h.err == nil {
 		h.encoded = h.coder.Append(h.encoded[:0], value)
-		h.config.Store.Put(key, fingerprint, h.encoded)
+		h.Store.Put(key, fingerprint, h.encoded)
 	}
 }
 
 // GetProgressEnd returns the end of the last Put.
 func (h *Host) GetProgressEnd() storage.Position { return h.progressEnd }
+
+// ScanRecords is Store.ScanSummaries without the metadata. It may run off the loop.
+func ScanRecords(store Store, buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
+	summaries, next, err := store.ScanSummaries(buffer, from, to, limit)
+	return slices.DeleteFunc(summaries, func(s storage.Summary) bool { return s.Key.Space >= FirstMetadataSpace }), next, err
+}

@@ -1,42 +1,89 @@
 package registrylog
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// InstallAddressBook stores and gossips a signed address book, if it is newer than the current one.
+var addressBookKey = storage.Key{Space: host.SpaceAddressBook}
+
+// addressBook is the newest address book, decoded and as gossiped.
+type addressBook struct {
+	book    *topology.AddressBook
+	message wire.AddressBook
+	chain   authority.Chain
+}
+
+func (l *Log) loadAddressBook(initial authority.Signed) {
+	l.addressBook.book = new(topology.AddressBook)
+	_, err := l.adoptAddressBook(initial)
+	if stored := new(wire.AddressBook); err == nil && l.host.Load(addressBookKey, stored) {
+		_, err = l.adoptAddressBook(stored.Signed)
+		if errors.Is(err, authority.ErrSuperseded) || errors.Is(err, authority.ErrConflict) {
+			err = nil // The disk is older than the configuration, whose chain prevails.
+		}
+	}
+	if err != nil {
+		l.host.Fail(fmt.Errorf("load address book: %w", err))
+	}
+	l.stopIfChainsConflict()
+}
+
+func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error) {
+	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.addressBook.chain, signed)
+	if err != nil {
+		return false, err
+	}
+	if l.addressBook.message.Signed != nil && book.Version <= l.addressBook.book.Version {
+		return false, nil
+	}
+	id, known := int(l.host.ID), l.addressBook.book.Nodes
+	if id < min(len(known), len(book.Nodes)) && known[id].Peer != book.Nodes[id].Peer && book.Nodes[id].Keys.MinGeneration == 0 {
+		// The first release replaced a node without revoking its key. The old
+		// machine must not fence its replacement when it boots again.
+		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, book.Nodes[id].Peer, host.ErrSuperseded))
+	}
+	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}, authority.GetChain(signed)}
+	return true, nil
+}
+
+// InstallAddressBook stores and gossips a signed address book, if it is newer
+// than the current one.
 func (l *Log) InstallAddressBook(signed authority.Signed) error {
-	isNewer, err := l.addresses.Install(signed)
+	if bytes.Equal(signed, l.addressBook.message.Signed) {
+		return nil
+	}
+	if _, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), signed); err != nil {
+		return err
+	}
+	isNewer, err := l.adoptAddressBook(signed)
+	if err == nil && !isNewer {
+		return l.checkAddressBookConflict(signed)
+	}
 	if isNewer {
-		message := l.addresses.GetSigned()
-		l.overlay.SendToNeighbors(&message)
+		l.host.Put(addressBookKey, 0, &l.addressBook.message)
+		l.sendToNeighbors(&l.addressBook.message)
 	}
 	return err
 }
 
-func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
-	err := l.InstallAddressBook(m.Signed)
-	if err != nil && !errors.Is(err, authority.ErrSuperseded) { // A peer may just be behind.
-		l.host.GetLogger().Warn("rejected an address book", "peer", from.Node, "error", err)
+// checkAddressBookConflict fails if signed has the current version but other nodes.
+func (l *Log) checkAddressBookConflict(signed authority.Signed) error {
+	var book topology.AddressBook
+	err := l.host.Genesis.Anchor.Open(signed, &book)
+	if current := l.addressBook.book; err == nil && book.Version == current.Version && !slices.Equal(book.Nodes, current.Nodes) {
+		return fmt.Errorf("this node has a different address book with version %d, from another copy of the admin directory", book.Version)
 	}
+	return err
 }
 
-// GetAddressBook is [addressbook.Keeper.GetBook].
-func (l *Log) GetAddressBook() *topology.AddressBook { return l.addresses.GetBook() }
-
-// GetSignedAddressBook is [addressbook.Keeper.GetSigned].
-func (l *Log) GetSignedAddressBook() wire.AddressBook { return l.addresses.GetSigned() }
-
-// SendAddressBook is [addressbook.Keeper.SendBook].
-func (l *Log) SendAddressBook(to host.Peer) { l.addresses.SendBook(to) }
-
-// GetKeys is [addressbook.Keeper.GetKeys].
-func (l *Log) GetKeys(node topology.NodeID) topology.KeyState { return l.addresses.GetKeys(node) }
-
-// GetAuthorityChain is [addressbook.Keeper.GetAuthorityChain].
-func (l *Log) GetAuthorityChain() authority.Chain { return l.addresses.GetAuthorityChain() }
+// GetAddressBook returns the newest address book, which is immutable.
+func (l *Log) GetAddressBook() *topology.AddressBook { return l.addressBook.book }

@@ -1,184 +1,163 @@
-// Package registrylog replicates the registry: one hash-chained log of rare facts that
-// every verifier has in full on its disk. Each subpackage owns one part of the state:
+// Package registrylog replicates the registry: one hash-chained log of rare
+// facts that every verifier has in full on its disk (entries.go). A start replays
+// only the entries after the last snapshot of the derived state (snapshot.go).
 //
-//   - paxos chooses each entry among the owners of the registry group.
-//   - gossip carries it to all nodes, and fork handles logs that differ.
-//   - logstore stores and applies it, and takes snapshots.
-//   - barrier finds when a majority of every affected group holds it.
-//   - proofcheck verifies proofs of equivocation, and proofpool spreads them ahead of the log.
-//   - addressbook has the nodes' addresses and keys.
-//
-// This package connects them, decides when the node may vote, and keeps the callers that wait.
+// The owners of the registry group choose each entry by Multi-Paxos
+// (acceptor.go, proposer.go), and gossip carries it to all nodes (gossip.go, pull.go).
+// Gossip alone gives no real-time guarantee, so a fact that lowers a weight is
+// only pending until a majority of every affected group holds it; then a marker
+// makes it stored (barrier.go, relay.go). New proofs of equivocation spread ahead
+// of the log (proofs.go, proofcheck.go, proofsend.go).
 package registrylog
 
 import (
-	"github.com/wilhaven/qcmesh/certificate"
+	"errors"
+
 	"github.com/wilhaven/qcmesh/internal/model/authority"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/addressbook"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/barrier"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/fork"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/gossip"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/logstore"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/paxos"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/proofcheck"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/proofpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// Log is one node's part in the replication of the registry. Other packages reach its
-// components only through its methods, so none of them can append an entry.
+// Log is one node's part in the replication of the registry. It is the only
+// writer of host.Registry.
 type Log struct {
-	host        *host.Host
-	flushedSize uint64
+	host         *host.Host
+	splitView    error
+	pruneVersion uint64
+	flushedSize  uint64
 
-	snapshots   *logstore.Snapshots
-	entries     *logstore.Entries
-	addresses   *addressbook.Keeper
-	overlay     *gossip.Overlay
-	heartbeat   *gossip.Heartbeat
-	replicator  *gossip.Replicator
-	forks       *fork.Detector
-	checker     *proofcheck.Checker
-	proofs      *proofpool.Pool
-	proofSender *proofpool.Sender
-	waiters     *waiterList
-	reader      *majorityReader
-	revocations revocationTimes
+	recentEntries     [][]byte
+	unsavedPlacements []unsavedValue
+	snapshots         snapshotState
+
+	addressBook addressBook
+	gossip      gossipState
+	fork        forkState
+	proofs      proofPool
+	sync        syncState
+	waiters     []*waiter
 
 	// Used in the registry group only.
-	acceptor *paxos.Acceptor
-	proposer *paxos.Proposer
-	barriers *barrier.Tracker
-	relay    *barrier.Relay
+	acceptor wire.AcceptorState
+	proposer proposerState
+	barriers []*entryBarriers
+	relay    relayState
 }
 
 // New loads the log from the store. initialBook is the address book in the
 // node's configuration. An error stops the host.
 func New(h *host.Host, initialBook authority.Signed) *Log {
-	l := &Log{host: h, revocations: make(revocationTimes)}
-	l.snapshots = logstore.LoadSnapshots(h)
-	l.entries = logstore.ReplayEntries(h, l.snapshots, func(evidence *certificate.Evidence) bool { return l.proofs.IsVerified(evidence) })
-	l.acceptor = paxos.LoadAcceptor(h)
-	l.addresses = addressbook.Load(h, initialBook)
-	l.overlay = gossip.NewOverlay(h, l.addresses)
-	l.checker = proofcheck.New(h)
-	l.proofSender = proofpool.NewSender(h, l.overlay.Flood)
-	l.proofs = proofpool.Load(h, l.checker, l.proofSender)
-	l.forks = fork.NewDetector(h, l.proofs.ListUnloggedProofs)
-	l.heartbeat = gossip.NewHeartbeat(h, l.addresses, l.overlay)
-	l.replicator = gossip.NewReplicator(h, l.entries, l.addresses, l.overlay, l.forks)
-	l.waiters = &waiterList{host: h, forks: l.forks}
-	l.reader = &majorityReader{host: h, waiters: l.waiters}
-	l.barriers = barrier.NewTracker(h, l.replicator, l.addresses)
-	l.relay = barrier.NewRelay(h, l.replicator)
-	l.proposer = paxos.NewProposer(h, l.acceptor, pendingWork{l.proofs, l.barriers, l.waiters}, l.entries.Append)
+	l := &Log{host: h}
+	l.loadSnapshot()
+	l.replayEntries()
+	h.Load(acceptorKey, &l.acceptor)
+	l.loadAddressBook(initialBook)
+	l.loadProofs()
+	l.gossip.pushedSize = h.Registry.Size()
 	return l
 }
 
 // FinishLoading makes the writes that New has postponed. Call it once the store is known to
 // be this node's, and before its origin is cleared, which is the only other trace of a salvage.
 func (l *Log) FinishLoading() {
-	l.snapshots.FinishLoading()
-	l.proofs.FinishLoading()
-	l.entries.FinishLoading()
+	if l.snapshots.mustEraseHeader {
+		l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))
+	}
+	l.savePlacements()
 }
+
+// canVote reports whether this node counts in majorities.
+func (l *Log) canVote() bool { return l.host.Active && l.splitView == nil }
+
+func (l *Log) isAcceptor() bool { return l.host.Group == topology.RegistryGroup && l.canVote() }
 
 // Handle processes a message of this package's protocols and ignores any other.
 func (l *Log) Handle(from host.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Gossip:
-		l.replicator.HandleGossip(from, m)
+		l.handleGossip(from, m)
 	case *wire.LogPull:
-		l.replicator.HandlePull(from, m)
+		l.handlePull(from, m)
 	case *wire.LogEntries:
-		l.replicator.HandleEntries(from, m)
+		l.handleEntries(from, m)
 	case *wire.Fork:
-		l.forks.HandleFork(from, m)
+		l.handleFork(from, m)
 	case *wire.Proofs:
-		l.proofs.HandleProofs(from, m)
+		l.handleProofs(from, m)
 	case *wire.AddressBook:
-		l.handleAddressBook(from, m)
+		err := l.InstallAddressBook(m.Signed)
+		if err != nil && !errors.Is(err, authority.ErrSuperseded) { // A peer may just be behind.
+			l.host.Logger.Warn("rejected an address book", "peer", from.Node, "error", err)
+		}
 	case *wire.Proposal:
 		l.handleProposal(from, m)
 	case *wire.ProposalReply:
-		l.proposer.HandleReply(from, m)
+		l.handleProposalReply(from, m)
 	case *wire.Sync:
 		l.handleSync(from, m)
 	case *wire.SyncReply:
-		l.reader.handleReply(from, m)
+		l.handleSyncReply(from, m)
 	case *wire.Barrier:
 		l.handleBarrier(from)
 	case *wire.BarrierReply:
-		confirmation := wire.Confirmation{Node: from.Node, Reply: *m}
-		l.barriers.AddConfirmation(confirmation)
-		l.relay.QueueConfirmation(confirmation)
+		l.handleBarrierReply(from, m)
 	case *wire.Relay:
-		if l.forks.GetConfirmedSplitView() == nil {
-			l.relay.HandleRequest(from, m)
-		}
+		l.handleRelay(from, m)
 	case *wire.RelayReply:
-		l.barriers.HandleRelayReply(from, m)
+		l.handleRelayReply(from, m)
 	}
 }
 
 // Flush acts on everything that changed in a batch of events.
 func (l *Log) Flush() {
-	l.heartbeat.AnnounceOnce()
-	if size := l.host.GetRegistry().Size(); size != l.flushedSize {
+	l.announceOnce()
+	if size := l.host.Registry.Size(); size != l.flushedSize {
 		l.flushedSize = size
-		l.addresses.StopIfChainsConflict()
-		l.replicator.PushEntries(l.proofSender.ListSubmitters())
-		l.proofs.Reconcile()
-		l.barriers.Reconcile(l.proposer.GetTakeoverDelay())
+		l.stopIfChainsConflict()
+		l.pushEntries()
+		l.reconcileProofs()
+		l.reconcileBarriers()
 		l.driveBarriers()
-		l.waiters.pollWaiters()
-		l.entries.PruneRecords()
+		l.pollWaiters()
+		l.pruneStore()
 	}
-	l.relay.ForwardConfirmations()
-	l.checker.StartBatch()
-	l.proofSender.PushProofs()
-	l.reader.driveRounds()
-	if l.isAcceptor() {
-		l.proposer.Drive()
+	l.forwardConfirmations()
+	l.startChecks()
+	l.pushProofs()
+	l.driveSync()
+	l.driveProposer()
+	l.saveSnapshot()
+}
+
+// pruneStore applies a prune only after its barrier. The store never forgets a
+// pruned range, but corruption can erase the entry, and then recovery must find
+// it at a peer. Otherwise the node would endorse anything in that range.
+func (l *Log) pruneStore() {
+	state := l.host.Registry
+	if state.GetPruneVersion() == l.pruneVersion {
+		return
 	}
-	l.snapshots.SaveChunk()
+	l.pruneVersion = state.GetPruneVersion()
+	var pruned storage.KeySet
+	for _, stored := range state.ListStoredPrunes() {
+		pruned = append(pruned, storage.KeyRange{FirstSpace: stored.FirstID, LastSpace: stored.LastID, ThroughRound: stored.ThroughRound})
+	}
+	// A crash must not leave records deleted and the entry that seals them lost.
+	l.host.RunWhenDurable(func() { l.host.Store.Prune(pruned) })
 }
 
 // Tick handles timeouts and periodic work.
 func (l *Log) Tick() {
-	l.replicator.ResumePull()
-	l.heartbeat.Tick(l.proofs.RepeatProofs)
-	l.proofSender.ResendProofs()
+	l.tickGossip()
+	l.resendProofs()
 	l.driveBarriers()
-	l.waiters.expireWaiters()
+	l.expireWaiters()
 }
 
 // IsBusy reports whether a resend or a deadline is pending, so that Tick must run more often.
 func (l *Log) IsBusy() bool {
-	return !l.waiters.isEmpty() || l.proofSender.IsSubmitting() || l.replicator.HasQueuedPull() ||
-		l.isAcceptor() && (l.proofs.HasUnlogged() || l.barriers.HasPending() || l.proposer.IsProposing() || l.acceptor.HasValue())
+	return len(l.waiters) > 0 || l.hasProofWork() || l.gossip.nextSource != nil ||
+		l.isAcceptor() && (len(l.barriers) > 0 || l.proposer.request != nil || l.advanceAcceptor().HasValue())
 }
-
-// ReadEntries is [logstore.Entries.Read].
-func (l *Log) ReadEntries(start uint64, maxBytes int, done func([][]byte, error)) {
-	l.entries.Read(start, maxBytes, done)
-}
-
-// GetSnapshotHeader describes the newest stored snapshot.
-func (l *Log) GetSnapshotHeader() logstore.SnapshotHeader { return l.snapshots.GetHeader() }
-
-// Observe is [gossip.Replicator.Observe].
-func (l *Log) Observe(from host.Peer, checkpoint *registry.Checkpoint) bool {
-	return l.replicator.Observe(from, checkpoint)
-}
-
-// AnnounceToGroup is [gossip.Heartbeat.AnnounceToGroup].
-func (l *Log) AnnounceToGroup() { l.heartbeat.AnnounceToGroup() }
-
-// GetSplitView is [fork.Detector.GetSplitView].
-func (l *Log) GetSplitView() error { return l.forks.GetSplitView() }
-
-// ObserveRestoreOrder is [fork.Detector.ObserveRestoreOrder].
-func (l *Log) ObserveRestoreOrder(restoreID uint64) { l.forks.ObserveRestoreOrder(restoreID) }

@@ -9,62 +9,42 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/paxos"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/proofcheck"
-	"github.com/wilhaven/qcmesh/internal/protocol/registrylog/proofpool"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
-	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // emptyStore discards writes.
 type emptyStore struct{ host.Store }
 
-func (emptyStore) GetOrigin() storage.Origin                        { return storage.OriginFormatted }
 func (emptyStore) Get(storage.Key) ([]byte, error)                  { return nil, nil }
 func (emptyStore) GetEnd() storage.Position                         { return 0 }
 func (emptyStore) Put(storage.Key, uint64, []byte) storage.Position { return 0 }
 
-// recoveringMembership is that of a node which has fenced nothing.
-type recoveringMembership struct{}
-
-func (recoveringMembership) IsRecovering() bool       { return true }
-func (recoveringMembership) GetVector() quorum.Vector { return quorum.Vector{} }
-func (recoveringMembership) GetRestoreID() uint64     { return 0 }
-
 // proofNode is an owner of group 1 whose peers never answer.
 type proofNode struct {
 	*Log
-	clock     *host.Clock
 	offloaded []func()
 	// sentCounts counts, by signer, the proofs that node 0 was sent.
-	sentCounts   map[certificate.PublicKey]int
-	lastProposal wire.Proposal
+	sentCounts map[certificate.PublicKey]int
 }
 
 func newProofNode(t *testing.T) *proofNode {
-	n := &proofNode{clock: host.NewClock(time.Unix(1, 0)), sentCounts: make(map[certificate.PublicKey]int)}
-	log := registrytest.NewLog(t, 2)
-	h := host.New(host.Config{
-		ID: 6, Genesis: log.Genesis, Store: emptyStore{}, Environment: n,
+	n := &proofNode{sentCounts: make(map[certificate.PublicKey]int)}
+	n.Log = &Log{host: host.New(host.Config{
+		ID: 6, Genesis: registrytest.NewLog(t, 2).Genesis, Store: emptyStore{}, Environment: n,
 		Random: rand.New(rand.NewPCG(0, 0)), Logger: slog.New(slog.DiscardHandler),
-	}, n.clock)
-	h.BindMembership(recoveringMembership{})
-	n.Log = New(h, log.Authority.Sign(&topology.AddressBook{Version: 1}))
-	require.NoError(t, h.Err())
+	}, time.Unix(1, 0))}
+	n.addressBook.book = new(topology.AddressBook)
+	n.loadProofs()
 	return n
 }
 
 func (n *proofNode) Send(to host.Peer, encoded wire.Encoded) {
 	message, _ := wire.Decode(new(codec.Coder), encoded)
-	if proposal, isProposal := message.(*wire.Proposal); isProposal {
-		n.lastProposal = *proposal
-	}
 	if proofs, isProofs := message.(*wire.Proofs); isProofs && to.Node == 0 {
 		for _, proof := range proofs.Evidence {
 			n.sentCounts[proof.PublicKey]++
@@ -77,28 +57,10 @@ func (n *proofNode) Offload(_ host.WorkKind, work, done func()) {
 }
 
 func (n *proofNode) finishOffloads() {
-	for n.checker.StartBatch(); len(n.offloaded) > 0; n.offloaded = n.offloaded[1:] {
+	for n.startChecks(); len(n.offloaded) > 0; n.offloaded = n.offloaded[1:] {
 		n.offloaded[0]()
 	}
-	n.proofSender.PushProofs()
-}
-
-// fixedWork always has the same entry to propose.
-type fixedWork []byte
-
-func (fixedWork) HasLocalWork() bool   { return true }
-func (fixedWork) HasSharedWork() bool  { return false }
-func (w fixedWork) BuildEntry() []byte { return w }
-
-// proposeEntry brings the proposer to phase 2 with entry, and returns the ID of that request.
-func (n *proofNode) proposeEntry(entry []byte) wire.RequestID {
-	n.proposer = paxos.NewProposer(n.host, n.acceptor, fixedWork(entry), n.entries.Append)
-	n.proposer.Drive()
-	promise := wire.ProposalReply{ID: n.lastProposal.ID, State: wire.AcceptorState{Promised: n.lastProposal.Ballot}}
-	for slot := range n.host.GetLayout().Majority() {
-		n.proposer.HandleReply(n.host.GetOwner(topology.RegistryGroup, slot), &promise)
-	}
-	return n.lastProposal.ID
+	n.pushProofs()
 }
 
 func (n *proofNode) countTransmissions() (total int) {
@@ -125,18 +87,18 @@ func buildProofs(count int) []certificate.Evidence {
 
 func TestEachProofIsSentOnceAndResentInBoundedRounds(t *testing.T) {
 	const roundCount = 4
-	n, proofs := newProofNode(t), buildProofs(roundCount*proofcheck.MaxProofsPerMessage)
+	n, proofs := newProofNode(t), buildProofs(roundCount*maxProofsPerMessage)
 	for index := range proofs {
 		n.SubmitProof(&proofs[index])
 		n.finishOffloads()
 	}
 	for round := range roundCount + 1 {
-		if actual, expected := n.countTransmissions(), len(proofs)+round*proofcheck.MaxProofsPerMessage; actual != expected {
+		if actual, expected := n.countTransmissions(), len(proofs)+round*maxProofsPerMessage; actual != expected {
 			t.Fatalf("%d transmissions after %d resends, expected %d", actual, round, expected)
 		}
-		n.clock.SetTime(n.host.Now().Add(proofpool.ResendInterval))
-		n.proofSender.ResendProofs()
-		n.proofSender.ResendProofs()
+		n.host.Now = n.host.Now.Add(proofResendInterval)
+		n.resendProofs()
+		n.resendProofs()
 	}
 	for index := range proofs {
 		if count := n.sentCounts[proofs[index].PublicKey]; count < 2 {
@@ -150,15 +112,13 @@ func TestMessagesWaitForTheCheckOfTheirProofs(t *testing.T) {
 	entry := codec.Append(nil, &registry.Entry{Evidence: proofs})
 	for _, message := range []wire.Message{
 		&wire.Proofs{Evidence: proofs}, &wire.MergeReply{Proofs: proofs}, &wire.FenceReply{Proofs: proofs},
-		&wire.LogEntries{Entries: [][]byte{entry}}, &wire.ProposalReply{},
+		&wire.LogEntries{Entries: [][]byte{entry}}, &wire.ProposalReply{ID: 1},
 	} {
 		n, handledCount := newProofNode(t), 0
-		if reply, isReply := message.(*wire.ProposalReply); isReply {
-			reply.ID = n.proposeEntry(entry)
-		}
+		n.proposer.request = &wire.Proposal{ID: 1, Value: entry}
 		var handle func(host.Peer, wire.Encoded)
 		handle = func(from host.Peer, encoded wire.Encoded) {
-			if !n.DeferMessage(from, message, encoded, handle) && n.proofs.IsVerified(&proofs[0]) && n.proofs.IsVerified(&proofs[1]) {
+			if !n.DeferMessage(from, message, encoded, handle) && n.isProofVerified(&proofs[0]) && n.isProofVerified(&proofs[1]) {
 				handledCount++
 			}
 		}
@@ -189,7 +149,7 @@ func TestEvidenceListHasTheResultsOfSeparateChecks(t *testing.T) {
 
 // BenchmarkVerifyProofs checks one message's worth of proofs.
 func BenchmarkVerifyProofs(b *testing.B) {
-	proofs := buildProofs(proofcheck.MaxProofsPerMessage)
+	proofs := buildProofs(maxProofsPerMessage)
 	b.Run("separately", func(b *testing.B) {
 		for b.Loop() {
 			for index := range proofs {

@@ -2,17 +2,80 @@ package registrylog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
 // maxSignedUpdateBytes allows for the envelope and the signature around an update.
 const maxSignedUpdateBytes = registry.MaxUpdateBytes + authority.MaxOverheadBytes
+
+// waiter is a caller that waits for a condition on the log.
+type waiter struct {
+	subject  string
+	deadline time.Time
+	poll     func() (isDone bool, err error)
+	done     func(error)
+	// newUpdate is set while the waiter has an update to propose.
+	newUpdate authority.Signed
+}
+
+func (l *Log) addWaiter(w *waiter) {
+	switch isDone, err := w.poll(); {
+	case l.host.Err() != nil:
+		// The driver may discard a failed verifier before the waiter's deadline.
+		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.host.Err()))
+	case l.splitView != nil:
+		w.done(fmt.Errorf("%w: %w", host.ErrUnavailable, l.splitView))
+	case isDone || err != nil:
+		w.done(err)
+	case len(l.waiters) >= MaxWaiters:
+		w.done(fmt.Errorf("%w: %d requests already wait for the registry log", host.ErrUnavailable, MaxWaiters))
+	default:
+		l.waiters = append(l.waiters, w)
+	}
+}
+
+// completeWaiters ends the waiters that check selects. A callback may add one.
+func (l *Log) completeWaiters(check func(*waiter) (bool, error)) {
+	var completions []func()
+	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
+		isDone, err := check(w)
+		if isDone || err != nil {
+			completions = append(completions, func() { w.done(err) })
+		}
+		return isDone || err != nil
+	})
+	for _, complete := range completions {
+		complete()
+	}
+}
+
+func (l *Log) pollWaiters() {
+	l.completeWaiters(func(w *waiter) (bool, error) { return w.poll() })
+}
+
+func (l *Log) expireWaiters() {
+	l.completeWaiters(func(w *waiter) (bool, error) {
+		if l.host.IsDue(w.deadline) {
+			return true, fmt.Errorf("%w: timed out waiting for %s", host.ErrUnavailable, w.subject)
+		}
+		return false, nil
+	})
+}
+
+func (l *Log) findNewUpdate() authority.Signed {
+	for _, w := range l.waiters {
+		if w.newUpdate != nil {
+			return w.newUpdate
+		}
+	}
+	return nil
+}
 
 // ApplyUpdate proposes a signed update and calls done once it is stored. An
 // error that does not wrap host.ErrUnavailable means that it is invalid.
@@ -22,24 +85,24 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		done(fmt.Errorf("signedUpdate has %d bytes, at most %d are allowed", len(signed), maxSignedUpdateBytes))
 		return
 	}
-	chain, err := l.host.GetGenesis().Anchor.OpenCurrent(l.GetAuthorityChain(), signed, update)
+	chain, err := l.host.Genesis.Anchor.OpenCurrent(l.GetAuthorityChain(), signed, update)
 	if err != nil {
 		done(err)
 		return
 	}
 	if !l.isAcceptor() {
-		done(fmt.Errorf("%w: %s is not an active owner of the registry group", host.ErrUnavailable, l.host.GetID()))
+		done(fmt.Errorf("%w: %s is not an active owner of the registry group", host.ErrUnavailable, l.host.ID))
 		return
 	}
-	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now().Add(storeTimeout), done: done}
+	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
 	w.poll = func() (bool, error) {
 		// A rotation may arrive while the update waits.
 		if err := chain.CheckExtends(l.GetAuthorityChain()); err != nil {
 			w.newUpdate = nil
 			return false, err
 		}
-		status, err := l.host.GetRegistry().CheckUpdate(update)
-		if err == nil && len(chain) > len(l.host.GetRegistry().GetAuthorityChain()) {
+		status, err := l.host.Registry.CheckUpdate(update)
+		if err == nil && len(chain) > len(l.host.Registry.GetAuthorityChain()) {
 			status = registry.UpdateNew
 		}
 		w.newUpdate = nil
@@ -49,7 +112,7 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		return status == registry.UpdateStored, err
 	}
 	if _, err := w.poll(); err == nil {
-		l.waiters.addWaiter(w)
+		l.addWaiter(w)
 		return
 	}
 	// The update may rely on an entry that has not reached this owner yet.
@@ -58,55 +121,37 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 			done(err)
 			return
 		}
-		l.waiters.addWaiter(w)
+		l.addWaiter(w)
 	})
 }
 
 // ImportEvidence verifies proofs from outside the mesh and calls done once all
 // their signers are quarantined. If one is invalid, none is imported.
 func (l *Log) ImportEvidence(proofs []certificate.Evidence, done func(error)) {
-	if err := l.checker.CheckCapacity(); err != nil {
-		done(err)
+	if l.proofs.checker.queuedCount >= maxQueuedProofs {
+		done(fmt.Errorf("%w: %d proofs already wait for verification", host.ErrUnavailable, l.proofs.checker.queuedCount))
 		return
 	}
-	l.checker.Enqueue(proofs, func(*certificate.Evidence) bool { return true }, func() { l.finishImport(proofs, done) })
-	l.checker.StartBatch() // a failed verifier is not flushed, and must still answer
+	l.checkLater(proofs, func(*certificate.Evidence) bool { return true }, func() { l.finishImport(proofs, done) })
+	l.startChecks() // a failed verifier is not flushed, and must still answer
 }
 
 func (l *Log) finishImport(proofs []certificate.Evidence, done func(error)) {
-	if err := l.proofs.Import(proofs); err != nil {
-		done(err)
-		return
+	for index := range proofs {
+		if err := l.checkProof(&proofs[index]); err != nil {
+			done(fmt.Errorf("evidence[%d]: %w", index, err))
+			return
+		}
+	}
+	l.JoinProofs(l.host.ID, proofs)
+	for index := range proofs {
+		l.reportProof(&proofs[index])
 	}
 	poll := func() (bool, error) {
-		for len(proofs) > 0 && isQuarantined(l.host.GetRegistry(), proofs[0].PublicKey) {
+		for len(proofs) > 0 && l.isQuarantined(proofs[0].PublicKey) {
 			proofs = proofs[1:]
 		}
 		return len(proofs) == 0, nil
 	}
-	l.waiters.addWaiter(&waiter{subject: "the evidence to be stored", deadline: l.host.Now().Add(storeTimeout), poll: poll, done: done})
-}
-
-func isQuarantined(state *registry.Reader, signer certificate.PublicKey) bool {
-	logged := state.FindEvidence(signer)
-	return logged != nil && logged.Stored
-}
-
-// Sync calls done once the local log holds every entry that was chosen before
-// this call, or with host.ErrUnavailable.
-func (l *Log) Sync(done func(error)) { l.reader.startRead(syncTimeout, done) }
-
-// SyncEvidence is SyncComplete with the timeout of Sync.
-func (l *Log) SyncEvidence(done func(error)) { l.SyncComplete(syncTimeout, done) }
-
-// SyncComplete is Sync for a reader that reports what the log lacks, with a timeout of at most
-// syncTimeout. It also fails during a restore of the registry group, which replays lost
-// epochs and imports lost proofs before its entry.
-func (l *Log) SyncComplete(timeout time.Duration, done func(error)) {
-	l.reader.startRead(timeout, func(err error) {
-		if restoreID := l.reader.getRestoreID(); err == nil && l.host.GetRegistry().GetRestoreID(topology.RegistryGroup) < restoreID {
-			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so epochs and evidence may be missing", host.ErrUnavailable, restoreID)
-		}
-		done(err)
-	})
+	l.addWaiter(&waiter{subject: "the evidence to be stored", deadline: l.host.Now.Add(storeTimeout), poll: poll, done: done})
 }

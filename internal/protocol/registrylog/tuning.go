@@ -2,6 +2,64 @@ package registrylog
 
 import (
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+)
+
+// Paxos and barriers.
+const (
+	// resendInterval separates the transmissions of a proposal, a barrier or a majority read.
+	// It is short because answers wait for new evidence to be stored.
+	resendInterval = 100 * time.Millisecond
+	// takeoverStep separates the times at which successive owners take over from the
+	// preferred proposer. It exceeds resendInterval, so one lost message causes no takeover.
+	takeoverStep = 150 * time.Millisecond
+	// maxPreemptionBackoff bounds the random delay that separates competing proposers.
+	maxPreemptionBackoff = 200 * time.Millisecond
+	// maxBarrierResendInterval is the limit to which resends slow down while a group is unreachable.
+	maxBarrierResendInterval = time.Second
+	// maxRelayLag is how many entries a registry owner may lack and still be used as
+	// a relay. Mistaking a slow one for a failed one doubles the requester's packets.
+	maxRelayLag = 2
+	// relayVisitsPerHeartbeat connects a relay to 120 groups within 15 s.
+	relayVisitsPerHeartbeat = 8
+)
+
+// Gossip of entries.
+const (
+	// heartbeatInterval separates the comparisons with one peer that repair a lost push.
+	heartbeatInterval = time.Second
+	// suspicionTimeout lets a suspected split view end once the other node has stopped.
+	// It is several heartbeats, each of which can show the difference again.
+	suspicionTimeout = 5 * heartbeatInterval
+	// pullTimeout is how long a node waits for one pull before it may ask another peer.
+	pullTimeout = 100 * time.Millisecond
+	// maxPushBytes is small because a node receives each push from several neighbors.
+	// It pulls larger entries, from one.
+	maxPushBytes = 8 << 10
+	// maxPullBytes has room for any one entry.
+	maxPullBytes = 1<<20 + registry.MaxUpdateBytes
+	// maxOpenPulls bounds the memory for peers that pull old entries. The others ask again.
+	maxOpenPulls = 4
+	// maxRecentEntryCount and maxRecentBytes bound the newest entries, which stay in memory
+	// so that pushes and most pulls need no disk read.
+	maxRecentEntryCount = 8
+	maxRecentBytes      = 1 << 20
+)
+
+// Proofs.
+const (
+	// proofResendInterval separates the submissions of a proof that is not in the log yet.
+	proofResendInterval = 250 * time.Millisecond
+	// maxProofsPerMessage bounds the checks that one message or one entry causes.
+	maxProofsPerMessage = 256
+	// maxQueuedProofs is the queue length from which messages with new proofs are dropped.
+	maxQueuedProofs = 1 << 16
+	// maxChecksPerBatch bounds the callbacks of one event.
+	maxChecksPerBatch = 256
+	// maxProofsPerOffload takes about 1.5 ms, for which a node with one thread
+	// reads no connection.
+	maxProofsPerOffload = 32
 )
 
 // Callers that wait for the log.
@@ -18,3 +76,8 @@ const (
 	syncInterval = 50 * time.Millisecond
 	maxSyncBurst = 32
 )
+
+// A snapshot is due when the entries since the last one have 1/snapshotRatio of
+// its size. Snapshots therefore cost a constant factor of the log, and a start
+// replays little. All nodes take them at the same log sizes.
+const snapshotRatio = 4

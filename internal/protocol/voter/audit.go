@@ -9,7 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -20,26 +19,21 @@ func (v *Voter) handleAudit(session Session, m *clientwire.AuditRequest) {
 	if account == nil {
 		return
 	}
-	account.ChargeAlways(v.host.Now(), clientwire.MaxAuditedAcceptances*admission.CostDiskRead)
+	account.ChargeAlways(v.host.Now, clientwire.MaxAuditedAcceptances*admission.CostDiskRead)
 	if count := len(m.Acceptances); count > clientwire.MaxAuditedAcceptances {
 		rejection := fmt.Sprintf("the audit has %d acceptances, at most %d are allowed", count, clientwire.MaxAuditedAcceptances)
 		session.Send(&clientwire.Abstention{ID: m.ID, Rejection: rejection})
 		return
 	}
-	for _, accepted := range m.Acceptances {
-		if !checkKeyLength(session, m.ID, accepted.Key) {
-			return
-		}
-	}
-	state := v.host.GetRegistry()
-	reply := &clientwire.AuditReply{ID: m.ID, Vector: v.host.GetVector(), HasVector: m.ID.HasCheckedGroupSize()}
+	state := v.host.Registry
+	reply := &clientwire.AuditReply{ID: m.ID}
 	reply.HasCheckpoint = m.Checkpoint.Size <= state.Size() && clientwire.Checkpoint(state.CheckpointAt(m.Checkpoint.Size)) == m.Checkpoint
 	v.continueAudit(session, m.Acceptances, 0, reply)
 }
 
 // continueAudit checks the acceptances from index on, with one read at a time.
 func (v *Voter) continueAudit(session Session, acceptances []clientwire.Acceptance, index int, reply *clientwire.AuditReply) {
-	if !v.replica.IsServingNewKeys() {
+	if !v.replica.IsServing() {
 		session.Send(&clientwire.Abstention{ID: reply.ID, Reason: certificate.ReasonNoMajority})
 		return
 	}
@@ -54,27 +48,16 @@ func (v *Voter) continueAudit(session Session, acceptances []clientwire.Acceptan
 		}
 		v.continueAudit(session, acceptances, index+1, reply)
 	}
-	epoch := v.host.GetRegistry().FindEpoch(accepted.Key.Committee, accepted.Key.Epoch)
+	epoch := v.host.Registry.FindEpoch(accepted.Key.Committee, accepted.Key.Epoch)
 	if epoch == nil {
 		proceed(false)
 		return
 	}
-	checkRecord := func(stored *record.Record) {
+	isQueued := v.replica.LoadRecordLater(storage.Key{Space: epoch.ID, Round: accepted.Key.Round}, func(stored *record.Record) {
 		proceed(epoch.MayLackHistory(accepted.Key.Round) ||
 			slices.ContainsFunc(stored.Marks, func(mark record.Mark) bool { return mark.Digest == accepted.Digest }))
-	}
-	switch key := (storage.Key{Space: epoch.ID, Round: accepted.Key.Round}); {
-	case !v.replica.IsServingKey(key):
-		// A client audits the owners whose votes decide, and fails the call if one abstains. An
-		// owner that is catching up therefore answers from a majority of its peers.
-		v.coordinator.ReadRecord(accepted.Key, func(view *coordinator.RecordView, err error) {
-			if err != nil {
-				session.Send(&clientwire.Abstention{ID: reply.ID, Reason: certificate.ReasonNoMajority})
-				return
-			}
-			checkRecord(&view.Record)
-		})
-	case !v.replica.LoadRecordLater(key, checkRecord):
+	})
+	if !isQueued {
 		session.Send(&clientwire.Abstention{ID: reply.ID, Reason: certificate.ReasonOverloaded})
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
 // maxPageStripes and maxPagePlacements bound a page of placements to about 50 KB, and
@@ -29,10 +29,8 @@ const maxDebt = 10 * time.Millisecond
 // Pausing the connection would not suffice: one socket read can bring thousands of requests.
 func (v *Voter) admitRead(session Session, id clientwire.RequestID) *admission.Account {
 	client, _ := session.Authorize("") // the caller has checked the error
-	account := v.intake.GetPolicy().GetAccount(client)
-	if account.ChargeAlways(v.host.Now(), admission.CostReply) > maxDebt {
-		// On a slow CPU a hold takes longer than CostReply, which alone would never pause the identity.
-		account.ChargeAlways(v.host.Now(), admission.CostShed)
+	account := v.coordinator.Policy.GetAccount(client)
+	if account.ChargeAlways(v.host.Now, admission.CostReply) > maxDebt {
 		session.Send(&clientwire.Abstention{ID: id, Reason: certificate.ReasonOverloaded})
 		return nil
 	}
@@ -41,21 +39,21 @@ func (v *Voter) admitRead(session Session, id clientwire.RequestID) *admission.A
 
 func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 	account := v.admitRead(session, m.ID)
-	if account == nil || !checkKeyLength(session, m.ID, m.Key) {
+	if account == nil {
 		return
 	}
 	if m.Key.Committee == "" {
 		page := v.buildPage(m)
-		account.ChargeAlways(v.host.Now(), admission.CostShed+time.Duration(len(page.Nodes)+len(page.Placements))*costPerPageEntry)
+		account.ChargeAlways(v.host.Now, admission.CostShed+time.Duration(len(page.Nodes)+len(page.Placements))*costPerPageEntry)
 		session.Send(page)
 		return
 	}
-	v.intake.FindEpoch(account, m.Key, intake.RequestTimeout, func(epoch *registry.Epoch, failure certificate.Reason) {
+	v.coordinator.FindEpoch(account, m.Key, coordinator.RequestTimeout, func(epoch *registry.Epoch, failure certificate.Reason) {
 		if epoch == nil {
 			session.Send(&clientwire.Abstention{ID: m.ID, Reason: failure})
 			return
 		}
-		reply, layout := v.newLookupReply(m), v.host.GetLayout()
+		reply, layout := v.newLookupReply(m), v.host.Layout
 		reply.Placements = []clientwire.Placement{getPlacement(epoch)}
 		first := int(layout.Owner(epoch.Stripes.Locate(m.Key), 0))
 		reply.Nodes = ListNodes(v.log.GetAddressBook(), first, first+layout.Replicas)
@@ -65,8 +63,8 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 
 func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
 	return &clientwire.LookupReply{
-		ID: m.ID, Replicas: v.host.GetLayout().Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
-		EpochCount: v.host.GetRegistry().EpochCount(),
+		ID: m.ID, Replicas: v.host.Layout.Replicas, AddressBookVersion: v.log.GetAddressBook().Version,
+		EpochCount: v.host.Registry.EpochCount(),
 	}
 }
 
@@ -77,7 +75,7 @@ func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
 	}
 	reply.NextEpochID = reply.EpochCount
 	stripeCount := 0
-	for id, placement := range v.host.GetRegistry().GetCurrentPlacements(m.FirstEpochID) {
+	for id, placement := range v.host.Registry.GetCurrentPlacements(m.FirstEpochID) {
 		if stripeCount >= maxPageStripes || len(reply.Placements) == maxPagePlacements {
 			reply.NextEpochID = id
 			break

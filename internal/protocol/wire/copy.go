@@ -29,8 +29,6 @@ type Scan struct {
 	From, To Cursor
 	// Limit is the most summaries that the reply may have.
 	Limit uint32
-	// Selection restricts the scan to some keys, unless it is empty.
-	Selection []locator.Span
 }
 
 func (*Scan) Kind() Kind { return kindScan }
@@ -40,7 +38,6 @@ func (m *Scan) Code(c *codec.Coder) {
 	m.From.Code(c)
 	m.To.Code(c)
 	codec.Uint(c, &m.Limit)
-	codec.Slice(c, &m.Selection, codeSpan)
 }
 
 // CopyHeader is common to the replies of a copy. It depends on the sender's
@@ -48,15 +45,15 @@ func (m *Scan) Code(c *codec.Coder) {
 type CopyHeader struct {
 	Dependency
 	ID RequestID
-	// MinEnd is how far the copy must scan to find the records that the reply omits,
-	// because pruning moved them or a later version replaced them.
-	MinEnd locator.Position
+	// RelocationEnd is how far the copy must read to find the records that
+	// pruning moved to the end of the log.
+	RelocationEnd locator.Position
 }
 
 func (h *CopyHeader) Code(c *codec.Coder) {
 	h.Checkpoint.Code(c)
 	h.ID.Code(c)
-	codec.Uint(c, &h.MinEnd)
+	codec.Uint(c, &h.RelocationEnd)
 }
 
 // ScanReply answers a Scan up to position Next.

@@ -78,23 +78,20 @@ type ReserveReply struct {
 	ID          RequestID
 	Incarnation quorum.Incarnation
 	State       GroupState
-	// IsComplete means that the sender's recovery has ended. KnownStale matters only until then.
-	IsComplete bool
-	KnownStale bool
-	// DiskProgress is the sender's last report if it is active.
+	Active      bool
+	// KnownStale matters only if the sender is not active. If it is active,
+	// DiskProgress is its last report.
+	KnownStale   bool
 	DiskProgress Progress
 }
 
 func (*ReserveReply) Kind() Kind { return kindReserveReply }
 
-// IsActive reports whether the sender is complete or catching up.
-func (m *ReserveReply) IsActive() bool { return m.DiskProgress.Incarnation == m.Incarnation }
-
 func (m *ReserveReply) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	codec.Uint64(c, &m.Incarnation)
 	m.State.Code(c)
-	c.Bool(&m.IsComplete)
+	c.Bool(&m.Active)
 	c.Bool(&m.KnownStale)
 	m.DiskProgress.Code(c)
 }
@@ -117,7 +114,6 @@ type FenceReply struct {
 	// AddressBook keeps an old disk from restoring trust in a revoked key.
 	AddressBook AddressBook
 	End         Cursor
-	KnownStale  bool
 }
 
 func (*FenceReply) Kind() Kind { return kindFenceReply }
@@ -131,15 +127,12 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	codec.Slice(c, &m.Proofs, codec.Evidence)
 	m.AddressBook.Code(c)
 	m.End.Code(c)
-	c.Bool(&m.KnownStale)
 }
 
 // Report tells peers and witnesses how far an active node's log is durable.
 type Report struct {
 	Incarnation quorum.Incarnation
 	End         Cursor
-	// IsComplete lets peers copy the log. Before that, it has mostly their own records.
-	IsComplete bool
 }
 
 func (*Report) Kind() Kind { return kindReport }
@@ -147,7 +140,6 @@ func (*Report) Kind() Kind { return kindReport }
 func (m *Report) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Incarnation)
 	m.End.Code(c)
-	c.Bool(&m.IsComplete)
 }
 
 // Superseded tells an active node that a peer has fenced its incarnation.

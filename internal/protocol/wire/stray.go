@@ -12,7 +12,7 @@ type Fork struct {
 	Checkpoint registry.Checkpoint
 	// RestoreID is the registry group's latest restore that the sender knows of.
 	RestoreID uint64
-	// Active means that the sender counts in majorities.
+	// Active means that the sender has finished recovery.
 	Active bool
 	// IsReply means that the receiver does not answer with its own Fork.
 	IsReply bool

@@ -14,7 +14,7 @@ import (
 )
 
 // Protocol is the ALPN name of this version of the peer protocol.
-const Protocol = "qcmesh-peer/5"
+const Protocol = "qcmesh-peer/4"
 
 // Message is one of this package's message types.
 type Message interface {
@@ -59,10 +59,6 @@ const (
 	kindFork
 	kindAddressProbe
 	kindAddressInUse
-	kindRoundQuery
-	kindRoundReply
-	kindSplit
-	kindSplitReply
 )
 
 var constructors = [...]func() Message{
@@ -98,10 +94,6 @@ var constructors = [...]func() Message{
 	kindFork:          construct[Fork],
 	kindAddressProbe:  construct[AddressProbe],
 	kindAddressInUse:  construct[AddressInUse],
-	kindRoundQuery:    construct[RoundQuery],
-	kindRoundReply:    construct[RoundReply],
-	kindSplit:         construct[Split],
-	kindSplitReply:    construct[SplitReply],
 }
 
 func construct[T any, P interface {

@@ -84,17 +84,6 @@ func TestParseEvidence(t *testing.T) {
 	}
 }
 
-func TestParseEvidenceLines(t *testing.T) {
-	line := strings.ReplaceAll(evidenceJSON, "\n", "")
-	content := line + "\r\n\n" + line + "\n"
-	if proofs, err := (document{"f", []byte(content)}).parseEvidence(); err != nil || len(proofs) != 2 {
-		t.Errorf("got %d proofs with error %v, expected 2", len(proofs), err)
-	}
-	if _, err := (document{"f", []byte(content + line[:40])}).parseEvidence(); err == nil || !strings.HasPrefix(err.Error(), "f:4: ") {
-		t.Errorf("error for a truncated line is %v, expected one for f:4", err)
-	}
-}
-
 func FuzzParse(f *testing.F) {
 	for _, seed := range []string{certificateJSON, evidenceJSON, `{"certificate": null}`, `{"evidence": [null]}`, "null", "{"} {
 		f.Add([]byte(seed))

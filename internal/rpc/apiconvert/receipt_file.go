@@ -1,7 +1,6 @@
 package apiconvert
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/tidwall/gjson"
@@ -18,19 +17,11 @@ func ReadReceipt(path string) (*certificate.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseReceiptText(path, content)
+	return ParseReceipt(path, content)
 }
 
 // ParseReceipt is ReadReceipt for a file's content. Errors refer to it as name.
 func ParseReceipt(name string, content []byte) (*certificate.Receipt, error) {
-	text, err := textfile.Decode(name, bytes.NewReader(content))
-	if err != nil {
-		return nil, err
-	}
-	return parseReceiptText(name, text)
-}
-
-func parseReceiptText(name string, content []byte) (*certificate.Receipt, error) {
 	d, response := document{name, content}, &qcmeshv1.VerifyResponse{Receipt: &qcmeshv1.Receipt{}}
 	message, prefix := proto.Message(response.Receipt), ""
 	if gjson.GetBytes(content, "receipt").Exists() || gjson.GetBytes(content, "verdict").Exists() {

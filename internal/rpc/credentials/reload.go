@@ -1,7 +1,6 @@
 package credentials
 
 import (
-	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -85,7 +84,7 @@ func (c *Credentials) adoptFiles() error {
 	}
 	// A node reads its files each second, so it sees every step of a rotation. A client may not.
 	previous := c.GetTrust()
-	if c.identity.Role == RoleNode && !slices.ContainsFunc(trust.Certificates, previous.ContainsCA) {
+	if c.identity.Role == RoleNode && !slices.ContainsFunc(trust.Certificates, previous.Contains) {
 		return fmt.Errorf("%s: the CA is %q, expected %q among its certificates", filepath.Join(c.directory, CAFile),
 			trust.Certificates[0].Subject.CommonName, previous.Certificates[0].Subject.CommonName)
 	}
@@ -102,8 +101,8 @@ func (c *Credentials) adoptFiles() error {
 // checkLeaf makes the checks that the other end of a handshake would make now.
 // The caller has verified that a CA of trust signed leaf.
 func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
-	if err := CheckMeshURI(leaf, cmp.Or(c.requiredMeshURI, GetMeshURI(c.keyPair.Load().Leaf))); err != nil {
-		return err
+	if actual := GetMeshURI(leaf); actual != "" && c.requiredMeshURI != "" && actual != c.requiredMeshURI {
+		return fmt.Errorf("the certificate is for %s, expected %s", actual, c.requiredMeshURI)
 	}
 	subject, err := FromCertificate(leaf)
 	if err != nil {
@@ -113,7 +112,7 @@ func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
 		return fmt.Errorf("the certificate is for %q, expected %q", subject.Name, c.identity.Name)
 	}
 	now := time.Now()
-	for _, certificate := range trust.listWithIssuer(leaf) {
+	for _, certificate := range append([]*x509.Certificate{leaf}, trust.listIssuersByName(leaf)...) {
 		// The messages omit the current time, so that an unchanged fault has an unchanged text.
 		name := certificate.Subject.CommonName
 		if now.Before(certificate.NotBefore) {

@@ -12,14 +12,14 @@ func (blockingReader) adoptConn(c *Conn) {
 	go func() {
 		err := c.getError()
 		if err == nil {
-			err = (&blockingBackend{socket: c.socket, closed: make(chan struct{})}).readConn(c)
+			err = (&blockingCarrier{socket: c.socket, closed: make(chan struct{})}).readConn(c)
 		}
 		c.finish(err)
 	}()
 }
 
-// blockingBackend uses the socket's net.Conn. socket.mutex guards its fields.
-type blockingBackend struct {
+// blockingCarrier uses the socket's net.Conn. socket.mutex guards its fields.
+type blockingCarrier struct {
 	socket *socket
 	closed chan struct{}
 	// drainingBytes is what the drain goroutine is writing, if one runs.
@@ -27,9 +27,9 @@ type blockingBackend struct {
 	resumeAt      time.Time
 }
 
-func (b *blockingBackend) readConn(c *Conn) error {
+func (b *blockingCarrier) readConn(c *Conn) error {
 	const bufferBytes = 4 << 10
-	ciphertext, buffers := make([]byte, bufferBytes), newReadBuffers(bufferBytes)
+	ciphertext, buffers := make([]byte, bufferBytes), &readBuffers{plaintext: make([]byte, bufferBytes)}
 	if err := c.startFraming(b, buffers); err != nil {
 		return err
 	}
@@ -51,13 +51,13 @@ func (b *blockingBackend) readConn(c *Conn) error {
 	}
 }
 
-func (b *blockingBackend) getPause() time.Duration {
+func (b *blockingCarrier) getPause() time.Duration {
 	b.socket.mutex.Lock()
 	defer b.socket.mutex.Unlock()
 	return time.Until(b.resumeAt)
 }
 
-func (b *blockingBackend) pauseReading(until time.Time) {
+func (b *blockingCarrier) pauseReading(until time.Time) {
 	b.socket.mutex.Lock()
 	defer b.socket.mutex.Unlock()
 	if until.After(b.resumeAt) {
@@ -65,14 +65,12 @@ func (b *blockingBackend) pauseReading(until time.Time) {
 	}
 }
 
-func (*blockingBackend) isRetransmitting() bool { return false }
-
-func (b *blockingBackend) interrupt() {
+func (b *blockingCarrier) interrupt() {
 	close(b.closed)
 	b.socket.Conn.Close()
 }
 
-func (b *blockingBackend) transmit() int {
+func (b *blockingCarrier) transmit() int {
 	s := b.socket
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -84,7 +82,7 @@ func (b *blockingBackend) transmit() int {
 }
 
 // drain writes taken, and then the queue until it is empty.
-func (b *blockingBackend) drain(taken pooledBuffer) {
+func (b *blockingCarrier) drain(taken pooledBuffer) {
 	for s := b.socket; len(taken.data) > 0; {
 		if _, err := s.Conn.Write(taken.data); err != nil {
 			s.Close() // the reader reports the failure

@@ -42,17 +42,3 @@ func TestIdleConnectionClosesWhenTheServerCertificateExpires(t *testing.T) {
 		t.Fatalf("closed with %v, expected an expiring certificate", err)
 	}
 }
-
-func TestIdleConnectionClosesWhenItsSessionEnds(t *testing.T) {
-	network := transporttest.NewNetwork(t, protocol)
-	closed := make(chan error, 1)
-	address := network.AcceptConnections(func(established *tls.Conn) {
-		conn := transport.NewConn(protocol)
-		conn.SetSessionEnd(time.Now().Add(50 * time.Millisecond))
-		conn.Serve(t.Context(), established, transporttest.Handler{OnClose: func(err error) { closed <- err }})
-	})
-	go transport.NewConn(protocol).Dial(t.Context(), address, network.ClientTLS, transporttest.Handler{})
-	if err := <-closed; !strings.Contains(err.Error(), "session has expired") {
-		t.Fatalf("closed with %v, expected an expired session", err)
-	}
-}

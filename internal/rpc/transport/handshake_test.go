@@ -16,9 +16,9 @@ func TestPriorityHandshakeOvertakesThoseThatHaveNotStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		type priorityKey struct{}
 		var permitHasPriority []bool
-		releasePermits := make(chan struct{})
+		gate := make(chan struct{})
 		limiter := NewHandshakeLimiter(func(ctx context.Context) error {
-			<-releasePermits
+			<-gate
 			permitHasPriority = append(permitHasPriority, ctx.Value(priorityKey{}) != nil)
 			return context.Canceled
 		})
@@ -35,7 +35,7 @@ func TestPriorityHandshakeOvertakesThoseThatHaveNotStarted(t *testing.T) {
 			start(t.Context(), limiter.Handshake)
 		}
 		start(context.WithValue(t.Context(), priorityKey{}, true), limiter.HandshakeWithPriority)
-		close(releasePermits)
+		close(gate)
 		handshakes.Wait()
 		// One handshake has the permit, and one has entered the queue for it.
 		if index := slices.Index(permitHasPriority, true); index != 2 {

@@ -10,18 +10,16 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
-	_ "github.com/wilhaven/qcmesh/internal/rpc/transport/tlsbuffer" // The tests cover the configuration of a verifier.
 	"github.com/wilhaven/qcmesh/internal/rpc/transport/transporttest"
 )
 
 // pollerServer is a server whose passes the test runs itself.
 type pollerServer struct {
 	*transport.Poller
-	t          *testing.T
-	network    *transporttest.Network
-	address    string
-	payloads   [][]byte
-	closeCount int
+	t        *testing.T
+	network  *transporttest.Network
+	address  string
+	payloads [][]byte
 }
 
 func startPollerServer(t *testing.T) *pollerServer {
@@ -35,7 +33,7 @@ func startPollerServer(t *testing.T) *pollerServer {
 		poller.NewConn(protocol).Serve(t.Context(), established, transporttest.Handler{OnFrame: func(payload []byte) error {
 			s.payloads = append(s.payloads, bytes.Clone(payload))
 			return nil
-		}, OnClose: func(error) { s.closeCount++ }})
+		}})
 	})
 	return s
 }

@@ -1,59 +1,27 @@
 package transport
 
 import (
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 )
 
-// RecordBuffer is memory for TLS records that the connections of one reader use in turn.
-type RecordBuffer interface {
-	// AttachBuffer precedes the reads of conn.
-	AttachBuffer(conn *tls.Conn)
-	// DetachBuffer follows a Read that failed for lack of input, so that no plaintext is left in the buffer.
-	DetachBuffer(conn *tls.Conn)
-}
-
-// unsharedRecords leaves each connection the buffers of crypto/tls.
-type unsharedRecords struct{}
-
-func (unsharedRecords) AttachBuffer(*tls.Conn) {}
-func (unsharedRecords) DetachBuffer(*tls.Conn) {}
-
-var newRecordBuffer = func() RecordBuffer { return unsharedRecords{} }
-
-// RegisterRecordBuffer makes every reader use a buffer from create. Call it only from an init function.
-func RegisterRecordBuffer(create func() RecordBuffer) { newRecordBuffer = create }
-
-// readBuffers is the memory that a reader uses for the connection that it is reading.
-type readBuffers struct {
-	plaintext []byte
-	records   RecordBuffer
-}
-
-func newReadBuffers(plaintextBytes int) *readBuffers {
-	return &readBuffers{plaintext: make([]byte, plaintextBytes), records: newRecordBuffer()}
-}
+// maxRecordBytes is the largest plaintext of one TLS record.
+const maxRecordBytes = 16 << 10
 
 // receive decrypts ciphertext and passes its frames to the handler. Only the connection's reader calls it.
 func (c *Conn) receive(ciphertext []byte, buffers *readBuffers) error {
 	defer c.handler.HandleIdle()
 	c.socket.input = ciphertext
-	buffers.records.AttachBuffer(c.tls)
-	previousFrameCount := c.splitter.frameCount
+	buffers.lendTo(c.tls)
 	for plaintext := buffers.plaintext; ; {
 		count, readErr := c.tls.Read(plaintext)
-		c.socket.records.subtractPlaintext(count)
 		if err := c.splitter.splitFrames(plaintext[:count], c.protocol.MaxFrameBytes, c.handler); err != nil {
 			return err
 		}
 		if errors.Is(readErr, errNoInput) {
-			buffers.records.DetachBuffer(c.tls)
-			if c.socket.records.unreadBytes > 0 {
-				c.transmitControlMessages()
-			}
-			return c.retainInput(c.splitter.frameCount > previousFrameCount)
+			buffers.reclaimFrom(c.tls)
+			return nil
 		}
 		if readErr != nil {
 			return readErr
@@ -62,10 +30,7 @@ func (c *Conn) receive(ciphertext []byte, buffers *readBuffers) error {
 }
 
 // frameSplitter cuts a byte stream into frames. It copies only a frame that spans several calls.
-type frameSplitter struct {
-	partial    pooledBuffer
-	frameCount uint64
-}
+type frameSplitter struct{ partial pooledBuffer }
 
 // splitFrames passes handler each frame that data completes.
 func (s *frameSplitter) splitFrames(data []byte, maxFrameBytes int, handler Handler) error {
@@ -90,7 +55,6 @@ func (s *frameSplitter) splitFrames(data []byte, maxFrameBytes int, handler Hand
 				return err
 			}
 			s.partial.release()
-			s.frameCount++
 		}
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+const keepAliveInterval = time.Minute
+
 // errNoInput ends a tls.Conn's Read when the input is used up. crypto/tls keeps a
 // partial record, and allows another Read, after a temporary net.Error.
 var errNoInput net.Error = noInputError{}
@@ -18,20 +20,18 @@ func (noInputError) Error() string   { return "no input is buffered" }
 func (noInputError) Timeout() bool   { return false }
 func (noInputError) Temporary() bool { return true }
 
-// backend moves ciphertext between a socket's buffers and the kernel, once the handshake is over.
-// It uses epoll (polledSocket) or goroutines (blockingBackend). No method blocks.
-type backend interface {
+// carrier moves ciphertext between a socket's buffers and the kernel, once the handshake is over.
+// It uses epoll (polledSocket) or goroutines (blockingCarrier). No method blocks.
+type carrier interface {
 	// transmit starts to send the socket's queue, and returns how many bytes must wait.
 	transmit() (waitingBytes int)
 	pauseReading(until time.Time)
-	// isRetransmitting is false if the system does not tell.
-	isRetransmitting() bool
 	// interrupt makes the reader finish the connection. It requires socket.mutex.
 	interrupt()
 }
 
 // socket is the TCP connection under TLS. It is an ordinary net.Conn until
-// startFraming. From then on Read and Write only use buffers, which a backend fills and empties.
+// startFraming. From then on Read and Write only use buffers, which a carrier fills and empties.
 type socket struct {
 	net.Conn
 	// isFraming is atomic, because tls.Conn.Close may write an alert from any goroutine.
@@ -39,37 +39,26 @@ type socket struct {
 	// handshake is set during HandshakeLimiter.Handshake.
 	handshake *limitedHandshake
 	// input is the ciphertext that Read has yet to return. The reader owns it.
-	input   []byte
-	records recordCounter
+	input []byte
 
 	mutex    sync.Mutex
 	queue    pooledBuffer
-	backend  backend
+	carrier  carrier
 	isClosed bool
 }
 
-func (s *socket) startFraming(next backend) error {
+func (s *socket) startFraming(next carrier) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return net.ErrClosed
 	}
-	s.backend = next
-	s.records.startLimit()
+	s.carrier = next
 	s.isFraming.Store(true)
 	return nil
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	if s.records.isOverLimit() {
-		return 0, errControlMessages
-	}
-	count, err := s.readCiphertext(buffer)
-	s.records.addCiphertext(buffer[:count])
-	return count, err
-}
-
-func (s *socket) readCiphertext(buffer []byte) (int, error) {
 	switch {
 	case s.handshake != nil:
 		return s.handshake.read(s.Conn, buffer)
@@ -101,17 +90,17 @@ func (s *socket) Close() error {
 		return net.ErrClosed
 	}
 	s.isClosed = true
-	if s.backend == nil {
+	if s.carrier == nil {
 		return s.Conn.Close()
 	}
-	s.backend.interrupt()
+	s.carrier.interrupt()
 	return nil
 }
 
 // Listen returns a TCP listener whose connections, once wrapped in TLS, may be
 // passed to Conn.Serve or used for any other protocol.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	inner, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(ctx, "tcp", address)
+	inner, err := (&net.ListenConfig{KeepAlive: keepAliveInterval}).Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -12,17 +12,14 @@ import (
 )
 
 func TestWriteSignalsItsDescriptorAndARejectedOneLeavesNoResult(t *testing.T) {
-	event, err := NewEvent()
+	event, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	require.NoError(t, err)
-	defer event.Close()
-	for name, context := range map[string]*Context{"default": New(event), "failed io_setup": {completed: event, setupError: unix.EAGAIN}} {
-		t.Run(name, func(t *testing.T) { checkWrites(t, context) })
+	defer unix.Close(event)
+	context, err := New(event)
+	if err != nil {
+		t.Skipf("asynchronous I/O is unavailable: %v", err)
 	}
-}
-
-func checkWrites(t *testing.T, context *Context) {
 	defer context.Close()
-	context.completed.Reset()
 	path := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(path, []byte("0123456789"), 0o600))
 
@@ -37,9 +34,7 @@ func checkWrites(t *testing.T, context *Context) {
 	require.NoError(t, err)
 	defer file.Close()
 	require.NoError(t, context.SubmitWrite(file, []byte("abc"), 4))
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		_, err = unix.Poll([]unix.PollFd{{Fd: int32(context.completed), Events: unix.POLLIN}}, -1)
-	}
+	_, err = unix.Read(event, make([]byte, 8))
 	require.NoError(t, err)
 	if !context.PollCompletion() {
 		t.Fatal("the descriptor was signaled without a completion")

@@ -9,10 +9,6 @@
 // A run has stages (stage.go). Each is a load with faults inside the fault model,
 // and an audit. Between two stages, a majority of a group's disks or more is
 // rolled back and restored (rollback.go).
-//
-// A memory snapshot is a stopped process that resumes after a copy of its machine has run with a later incarnation,
-// so only the simulator reverts a node within one incarnation. A majority is rolled back while no request is open,
-// so that the exported evidence is complete.
 package chaos
 
 import (
@@ -155,9 +151,6 @@ func (i *injector) completeReport() error {
 		}
 		for _, seal := range s.seals {
 			s.History.Seals = append(s.History.Seals, *seal)
-		}
-		for _, revocation := range s.revocations {
-			s.History.Revocations = append(s.History.Revocations, *revocation)
 		}
 		histories = append(histories, s.History)
 	}

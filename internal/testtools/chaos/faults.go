@@ -91,7 +91,6 @@ var faultKinds = []faultKind{
 	replacedNode,
 	revokedNode,
 	revokedClient,
-	revokedSigner,
 	newSealCommand("seal"),
 	newSealCommand("prune"),
 }

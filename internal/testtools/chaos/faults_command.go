@@ -27,7 +27,6 @@ var (
 	}
 	revokedNode   = faultKind{name: "revoked node", scope: scopeRecoveredOwner, inject: startNodeRevocation, next: &replacedNode}
 	revokedClient = faultKind{name: "revoked client", scope: scopeRegistry, inject: startClientRevocation}
-	revokedSigner = faultKind{name: "revoked signer", scope: scopeRegistry, inject: startSignerRevocation}
 )
 
 func startReplacement(i *injector, fault *Fault) error {
@@ -36,7 +35,7 @@ func startReplacement(i *injector, fault *Fault) error {
 	fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
 		i.addressBookMutex.Lock()
 		defer i.addressBookMutex.Unlock()
-		if err := i.retryCommand(ctx, "", "topology", "replace", n.id.String(), "--yes", commandTimeout); err != nil {
+		if err := i.retryCommand(ctx, "", "topology", "replace", n.id.String(), commandTimeout); err != nil {
 			return err
 		}
 		return i.copyIssuedDirectory(n)
@@ -65,7 +64,7 @@ func startNodeRevocation(i *injector, fault *Fault) error {
 	fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
 		i.addressBookMutex.Lock()
 		defer i.addressBookMutex.Unlock()
-		if _, err := i.runCommand(ctx, "", "identity", "revoke", n.id.String(), "--force", "--yes", commandTimeout); err != nil {
+		if _, err := i.runCommand(ctx, "", "identity", "revoke", n.id.String(), "--force", commandTimeout); err != nil {
 			fmt.Fprintf(i.config.Progress, "          %v\n", err)
 		}
 		return nil
@@ -109,41 +108,13 @@ func checkClientIsRejected(ctx context.Context, clientDirectory string) error {
 	})
 }
 
-// chooseUpcomingKey returns a key that is about to be requested: a valid one, usually of a busy committee, or a contested one.
-func (i *injector) chooseUpcomingKey() (committee uint32, round uint64) {
-	current := i.getStage()
-	kind := [...]history.Kind{history.KindNew, history.KindConflict}[i.random.IntN(2)]
-	committee, round, _ = current.FindScheduledKey(kind, time.Since(current.start)+i.chooseDuration(0, time.Second))
-	return committee, round
-}
-
-// startApply applies the registry file lines, and writes the time of its confirmation to end.
-func (i *injector) startApply(lines string, end *time.Duration) *task {
-	return startTask(i.network.ctx, func(ctx context.Context) error {
-		err := i.retryCommand(ctx, lines, "registry", "apply", "-", "--yes", commandTimeout)
-		if err == nil {
-			*end = time.Since(i.start)
-		}
-		return err
-	})
-}
-
-// startSignerRevocation revokes a member of the committee of an upcoming key, who may also equivocate.
-func startSignerRevocation(i *injector, fault *Fault) error {
-	current := i.getStage()
-	committee, _ := i.chooseUpcomingKey()
-	members := current.History.Committees[committee].Members
-	revocation := &history.Revocation{Start: time.Since(i.start), End: math.MaxInt64, Signer: members[i.random.IntN(len(members))]}
-	current.revocations = append(current.revocations, revocation)
-	fault.task = i.startApply(fmt.Sprintf(`{"revoke": {"signer": %q}}`, current.History.Lineage[revocation.Signer].ID), &revocation.End)
-	return nil
-}
-
-// newSealCommand returns the fault "seal" or "prune". Its range ends at an upcoming key.
+// newSealCommand returns the fault "seal" or "prune". Its range ends at a key that
+// is about to be requested: a valid one, usually of a busy committee, or a contested one.
 func newSealCommand(name string) faultKind {
 	inject := func(i *injector, fault *Fault) error {
 		current := i.getStage()
-		committee, round := i.chooseUpcomingKey()
+		kind := [...]history.Kind{history.KindNew, history.KindConflict}[i.random.IntN(2)]
+		committee, round, _ := current.FindScheduledKey(kind, time.Since(current.start)+i.chooseDuration(0, time.Second))
 		seal := &history.Seal{Start: time.Since(i.start), End: math.MaxInt64, Committee: committee, ThroughRound: round}
 		key := current.History.GetKey(committee, round)
 		sealedRange := fmt.Sprintf(`{"committee": %q, "epoch": %d, "throughRound": %d}`, key.Committee, key.Epoch, key.Round)
@@ -152,7 +123,13 @@ func newSealCommand(name string) faultKind {
 			lines, seal.ErasedGroups = lines+`{"prune": `+sealedRange+"}\n", current.GetStripes(committee)
 		}
 		current.seals = append(current.seals, seal)
-		fault.task = i.startApply(lines, &seal.End)
+		fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
+			err := i.retryCommand(ctx, lines, "registry", "apply", "-", commandTimeout)
+			if err == nil {
+				seal.End = time.Since(i.start)
+			}
+			return err
+		})
 		return nil
 	}
 	return faultKind{name: name, scope: scopeRegistry, inject: inject}

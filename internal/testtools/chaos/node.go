@@ -17,7 +17,6 @@ import (
 	nodeprocess "github.com/wilhaven/qcmesh/internal/node"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/storage"
-	"github.com/wilhaven/qcmesh/internal/storage/aio"
 )
 
 // NodeCommand is the subcommand that must call RunNode with its only argument.
@@ -74,20 +73,36 @@ func (f faultyFS) wrapFile(file storage.File, err error) (storage.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return faultyFile{file, f}, nil
+	return faultyFile{file, file, f}, nil
 }
 
-func (f faultyFS) OpenDirect(path string, completed aio.Event) (storage.DirectFile, error) {
-	buffered, err := f.OSFS.Open(path)
+func (f faultyFS) OpenDirect(path string) (storage.WritableFile, error) {
+	file, err := f.OSFS.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	direct, err := f.OSFS.OpenDirect(path, completed)
+	direct, err := f.OSFS.OpenDirect(path)
 	if err != nil {
-		return nil, errors.Join(err, buffered.Close())
+		return nil, errors.Join(err, file.Close())
 	}
-	return faultyDirectFile{direct, faultyFile{buffered, f}}, nil
+	return faultyDirectFile{faultyFile{file, direct, f}}, nil
 }
+
+type faultyDirectFile struct{ faultyFile }
+
+// Sync writes half of the batches that fail. Recovery must tolerate a batch that was
+// written, and only a lost one exposes an acknowledgement despite the error.
+func (f faultyDirectFile) Sync() error {
+	if !f.fileSystem.hasMarker(failingSyncMarker) {
+		return f.writer.Sync()
+	}
+	if rand.N(2) == 0 {
+		return errors.Join(syscall.EIO, f.writer.Sync())
+	}
+	return syscall.EIO
+}
+
+func (f faultyDirectFile) Close() error { return errors.Join(f.writer.Close(), f.File.Close()) }
 
 func (f faultyFS) hasMarker(name string) bool {
 	_, err := os.Stat(filepath.Join(f.markerDirectory, name))
@@ -96,12 +111,14 @@ func (f faultyFS) hasMarker(name string) bool {
 
 type faultyFile struct {
 	storage.File
+	// writer is File, or a direct handle on the same file. A torn write always uses File.
+	writer     storage.WritableFile
 	fileSystem faultyFS
 }
 
-// injectWriteFault waits before the write, so a kill on a slow disk loses the write, as a
+// WriteAt waits before it writes, so a kill on a slow disk loses the write, as a
 // power loss would. A slow Sync would leave it in the page cache.
-func (f faultyFile) injectWriteFault(data []byte, offset int64) (writtenCount int, err error) {
+func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
 	if f.fileSystem.hasMarker(slowDiskMarker) {
 		time.Sleep(rand.N(maxDiskDelay))
 	}
@@ -112,52 +129,12 @@ func (f faultyFile) injectWriteFault(data []byte, offset int64) (writtenCount in
 		count, _ := f.File.WriteAt(data[:len(data)/2], offset)
 		return count, syscall.ENOSPC
 	}
-	return 0, nil
-}
-
-func (f faultyFile) injectSyncFault() error {
-	if f.fileSystem.hasMarker(failingSyncMarker) {
-		return syscall.EIO
-	}
-	return nil
-}
-
-func (f faultyFile) WriteAt(data []byte, offset int64) (int, error) {
-	if count, err := f.injectWriteFault(data, offset); err != nil {
-		return count, err
-	}
-	return f.File.WriteAt(data, offset)
+	return f.writer.WriteAt(data, offset)
 }
 
 func (f faultyFile) Sync() error {
-	if err := f.injectSyncFault(); err != nil {
-		return err
+	if f.fileSystem.hasMarker(failingSyncMarker) {
+		return syscall.EIO
 	}
-	return f.File.Sync()
+	return f.writer.Sync()
 }
-
-// faultyDirectFile injects faults around the production submission and completion of a write.
-type faultyDirectFile struct {
-	storage.DirectFile
-	// buffered is a second handle on the file, which can tear a write within a sector.
-	buffered faultyFile
-}
-
-// SubmitWrite drops half of the writes that fail. Recovery must tolerate one that reached
-// the disk, and only a lost one exposes an acknowledgement despite the error.
-func (f faultyDirectFile) SubmitWrite(data []byte, offset int64) error {
-	if _, err := f.buffered.injectWriteFault(data, offset); err != nil {
-		return err
-	}
-	if err := f.buffered.injectSyncFault(); err != nil && rand.N(2) == 0 {
-		return err
-	}
-	return f.DirectFile.SubmitWrite(data, offset)
-}
-
-func (f faultyDirectFile) TakeResult() (int, error) {
-	count, err := f.DirectFile.TakeResult()
-	return count, errors.Join(err, f.buffered.injectSyncFault())
-}
-
-func (f faultyDirectFile) Close() error { return errors.Join(f.DirectFile.Close(), f.buffered.Close()) }

@@ -42,14 +42,13 @@ const (
 	situationIsolated           Situation = "requests sent to a verifier that was down or cut off from a working majority"
 	situationPendingEvidence    Situation = "answers with evidence that was not stored yet"
 	situationQuarantine         Situation = "quorums refused because of evidence from another committee"
-	situationRevoked            Situation = "answers with a revoked signer"
 	situationQuorumLost         Situation = "refusals of a quorum that may have been accepted earlier"
 )
 
 var situations = []Situation{
 	situationOverlap, situationStaleRecovery, situationExit, situationRevertedSnapshot, situationHold, situationInterruptedRestore, situationSealed,
 	situationRollback, situationRace,
-	situationNoMajority, situationIsolatedClient, situationIsolated, situationPendingEvidence, situationQuarantine, situationRevoked, situationQuorumLost,
+	situationNoMajority, situationIsolatedClient, situationIsolated, situationPendingEvidence, situationQuarantine, situationQuorumLost,
 }
 
 // Report is the outcome of a run.
@@ -116,7 +115,6 @@ func (r *Report) countRequestSituations(layout topology.Layout, h *history.Histo
 		r.recordSituation(situationIsolated, o.Verifier != history.AnyVerifier && hasOutage(o.Verifier, false))
 		r.recordSituation(situationPendingEvidence, o.EvidencePending != 0)
 		r.recordSituation(situationQuarantine, o.Kind == history.KindProbe && o.IsRefused() && o.Reason != certificate.ReasonSealed)
-		r.recordSituation(situationRevoked, o.Revoked != 0)
 		r.recordSituation(situationSealed, o.Kind != history.KindUntimed && o.Reason == certificate.ReasonSealed)
 		r.recordSituation(situationQuorumLost, o.Reason == certificate.ReasonQuorumLost && o.Valid.Count() >= int(o.Threshold))
 		if pair := contested[o.Committee]; o.Kind == history.KindConflict && pair[o.Digest] == nil {

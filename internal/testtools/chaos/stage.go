@@ -25,9 +25,8 @@ const listingInterval = 250 * time.Millisecond
 type stage struct {
 	*loadgen.Run
 	start time.Time
-	// These are the commands on the stage's committees and signers. A running task may write an End.
-	seals       []*history.Seal
-	revocations []*history.Revocation
+	// seals has the commands on the stage's committees. A running task may write its End.
+	seals []*history.Seal
 }
 
 // recordRestore adds seal for each committee that one of its erased groups serves.

@@ -16,6 +16,28 @@ const DefaultClockSkew = 100 * time.Millisecond
 
 const maxExamplesPerRule = 5
 
+// Rule names a property that every history must have.
+type Rule string
+
+// The rules. docs/testing.md says what breaks each one.
+const (
+	RuleSingleAcceptance   Rule = "P1"
+	RuleMajority           Rule = "P2"
+	RuleQuarantine         Rule = "P3"
+	RuleSameVerdict        Rule = "P4"
+	RuleDurability         Rule = "P5"
+	RuleFalseAcceptance    Rule = "false-acceptance"
+	RuleFalseRefusal       Rule = "false-refusal"
+	RuleReversedRefusal    Rule = "reversed-refusal"
+	RuleFalseEvidence      Rule = "false-evidence"
+	RuleLostEvidence       Rule = "lost-evidence"
+	RuleMissedEquivocation Rule = "missed-equivocation"
+	RuleMissingDigest      Rule = "missing-possibly-accepted"
+	RuleImpossibleDigest   Rule = "false-possibly-accepted"
+	RuleIgnoredSeal        Rule = "ignored-seal"
+	RuleHistoryIncomplete  Rule = "wrong-history-incomplete"
+)
+
 // Violation is one breach of a rule.
 type Violation struct {
 	Rule    Rule   `json:"rule"`
@@ -74,7 +96,6 @@ type checker struct {
 	// By signer. The first pass writes these under mutex; later ones only read.
 	equivocatedSince []earliest // a second digest was sent
 	storedSince      []earliest // a response showed the evidence as stored
-	revokedSince     []earliest // a command or a response confirmed a revocation
 }
 
 // validateShards checks that histories are different shards of one run.
@@ -109,7 +130,6 @@ func newChecker(histories []*History, clockSkew time.Duration, findings *Finding
 		hasUnrecordedRestore: hasUnrecordedRestore(histories),
 		equivocatedSince:     make([]earliest, len(histories[0].Lineage)),
 		storedSince:          make([]earliest, len(histories[0].Lineage)),
-		revokedSince:         make([]earliest, len(histories[0].Lineage)),
 	}
 	for _, committee := range c.Committees {
 		c.relations = append(c.relations, findRelations(c.Lineage, committee))
@@ -164,7 +184,6 @@ func (c *checker) visitKeys(visit func(events []event)) {
 
 func (c *checker) checkRules() {
 	c.visitKeys(c.collectEvidence)
-	c.collectRevocations()
 	c.checkListings()
 	c.visitKeys(func(events []event) {
 		for _, event := range events {
@@ -173,7 +192,6 @@ func (c *checker) checkRules() {
 				c.checkSeals(event)
 				c.checkVerdict(event)
 				c.checkQuarantine(event)
-				c.checkPendingRevocations(event)
 				c.checkMajority(event)
 			}
 		}

@@ -19,8 +19,8 @@ func (c *checker) checkKey(events []event) {
 	}
 }
 
-// checkAcceptedDigest checks that no other digest was accepted, and that every refusal
-// that started after an acceptance lists the digest. A refusal as sealed must list it in any order.
+// checkAcceptedDigest checks that no other digest was accepted, and that every
+// refusal that started after an acceptance lists the digest.
 func (c *checker) checkAcceptedDigest(events []event, accepted DigestID) {
 	var acceptedSince earliest
 	for _, e := range events {
@@ -32,30 +32,23 @@ func (c *checker) checkAcceptedDigest(events []event, accepted DigestID) {
 	}
 	for _, e := range events {
 		if e.IsRefused() && !e.HistoryIncomplete && e.PossiblyAccepted&accepted.AsSet() == 0 &&
-			(e.isSealed() || c.isAnyBefore(acceptedSince, e.getStart())) {
-			c.reportEvent(RuleMissingDigest, e, "possiblyAcceptedDigests lacks digest %d, which was accepted", accepted)
+			c.isAnyBefore(acceptedSince, e.getStart()) {
+			c.reportEvent(RuleMissingDigest, e, "possiblyAcceptedDigests lacks digest %d, which was accepted earlier", accepted)
 		}
 	}
 }
 
 // checkRefusalsAreFinal checks that no acceptance started after the refusal of
-// the same signatures, or of a superset, or after any refusal of the key as sealed.
+// the same signatures, or of a superset.
 func (c *checker) checkRefusalsAreFinal(events []event, digest DigestID) {
 	refusedSince := make(map[Members]earliest)
-	var sealedSince earliest
 	for _, e := range events {
-		if e.isSealed() {
-			sealedSince = sealedSince.add(e.getEnd())
-		} else if e.IsRefused() && e.Digest == digest {
+		if e.IsRefused() && e.Digest == digest {
 			refusedSince[e.Valid] = refusedSince[e.Valid].add(e.getEnd())
 		}
 	}
 	for _, e := range events {
 		if !e.IsAccepted() || e.Digest != digest {
-			continue
-		}
-		if c.isAnyBefore(sealedSince, e.getStart()) {
-			c.reportEvent(RuleReversedRefusal, e, "the key was refused as sealed earlier")
 			continue
 		}
 		for refused, since := range refusedSince {

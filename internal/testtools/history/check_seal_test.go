@@ -54,26 +54,6 @@ func TestCheckSeals(t *testing.T) {
 	}
 }
 
-func TestCheckRequiresThatASealedRefusalIsFinal(t *testing.T) {
-	sealed := sendRequest(20, 30, 0, 1).withSeal()
-	concurrent, later := sendRequest(25, 40, 0, low).withAcceptance(0), sendRequest(31, 40, 0, low).withAcceptance(0)
-	for name, test := range map[string]struct {
-		refusal, acceptance step
-		expected            []Rule
-	}{
-		"concurrent and listed":    {sealed.withListed(1), concurrent, nil},
-		"concurrent, but unlisted": {sealed, concurrent, []Rule{RuleMissingDigest}},
-		"later, although listed":   {sealed.withListed(1), later, []Rule{RuleReversedRefusal}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			history := newHistory(test.refusal, test.acceptance)
-			history.RecordsSeals = true
-			history.Seals = []Seal{{End: math.MaxInt64, ThroughRound: 5}}
-			assertBrokenRules(t, test.expected, history)
-		})
-	}
-}
-
 func TestCheckAllowsUnrecordedSealsOnlyBesideARestore(t *testing.T) {
 	sealed := sendRequest(20, 30, 0, low).withSeal()
 	assertBrokenRules(t, []Rule{RuleFalseRefusal}, newHistory(sealed))

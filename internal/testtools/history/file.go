@@ -16,8 +16,7 @@ import (
 )
 
 const (
-	formatLine         = "qcmesh/history/v2\n"
-	formatLineV1       = "qcmesh/history/v1\n"
+	formatLine         = "qcmesh/history/v1\n"
 	operationsPerBlock = 4096
 	maxBlockBytes      = 1 << 20
 )
@@ -26,18 +25,7 @@ type block []Operation
 
 func (b *block) Code(c *codec.Coder) { codec.Slice(c, (*[]Operation)(b), codeOperation) }
 
-type blockV1 []Operation
-
-func (b *blockV1) Code(c *codec.Coder) { codec.Slice(c, (*[]Operation)(b), codeOperationV1) }
-
 func codeOperation(o *Operation, c *codec.Coder) {
-	codeOperationV1(o, c)
-	codec.Uint(c, &o.ClientStart)
-	c.Bool(&o.LacksDescriptors)
-	codec.Uint(c, &o.Revoked)
-}
-
-func codeOperationV1(o *Operation, c *codec.Coder) {
 	sendLag, responseTime := o.Start-o.Scheduled, o.End-o.Start
 	codec.Uint(c, &o.Scheduled)
 	codec.Uint(c, &sendLag)
@@ -87,10 +75,6 @@ func (h *History) Write(output io.Writer) error {
 	return binary.Write(output, binary.BigEndian, uint32(0))
 }
 
-func isFormatLine(line []byte) bool {
-	return string(line) == formatLine || string(line) == formatLineV1
-}
-
 // FileFormat recognizes a history by its first line.
 var FileFormat = outputfile.Format{Name: "a history", Recognize: func(path string) error {
 	file, err := os.Open(path)
@@ -98,7 +82,7 @@ var FileFormat = outputfile.Format{Name: "a history", Recognize: func(path strin
 		return err
 	}
 	defer file.Close()
-	if line, _ := bufio.NewReader(file).ReadSlice('\n'); !isFormatLine(line) {
+	if line, _ := bufio.NewReader(file).ReadSlice('\n'); string(line) != formatLine {
 		return fmt.Errorf("the first line is not %q", formatLine)
 	}
 	return nil
@@ -124,9 +108,7 @@ func ReadFile(path string) (*History, error) {
 // Read is the inverse of Write. It rejects truncated input.
 func Read(input io.Reader) (*History, error) {
 	reader := bufio.NewReader(input)
-	line, _ := reader.ReadSlice('\n')
-	isVersion1 := string(line) == formatLineV1
-	if !isFormatLine(line) {
+	if line, _ := reader.ReadSlice('\n'); string(line) != formatLine {
 		return nil, fmt.Errorf("the first line is %.40q, expected %q", line, formatLine)
 	}
 	history := new(History)
@@ -137,7 +119,7 @@ func Read(input io.Reader) (*History, error) {
 	if err != nil {
 		return nil, fmt.Errorf("header: %w", err)
 	}
-	if err := history.readOperations(reader, isVersion1); err != nil {
+	if err := history.readOperations(reader); err != nil {
 		return nil, fmt.Errorf("block after %d operations: %w", len(history.Operations), err)
 	}
 	if _, err := reader.ReadByte(); err == nil {
@@ -149,13 +131,9 @@ func Read(input io.Reader) (*History, error) {
 	return history, nil
 }
 
-func (h *History) readOperations(reader io.Reader, isVersion1 bool) error {
+func (h *History) readOperations(reader io.Reader) error {
 	var buffer []byte
 	var operations block
-	decodeBlock := func() error { return codec.Decode(buffer, &operations) }
-	if isVersion1 {
-		decodeBlock = func() error { return codec.Decode(buffer, (*blockV1)(&operations)) }
-	}
 	for {
 		var length uint32
 		if err := binary.Read(reader, binary.BigEndian, &length); err != nil || length == 0 {
@@ -168,7 +146,7 @@ func (h *History) readOperations(reader io.Reader, isVersion1 bool) error {
 		if _, err := io.ReadFull(reader, buffer); err != nil {
 			return err
 		}
-		if err := decodeBlock(); err != nil {
+		if err := codec.Decode(buffer, &operations); err != nil {
 			return err
 		}
 		h.Operations = append(h.Operations, operations...)
@@ -196,11 +174,6 @@ func (h *History) validate() error {
 		if len(committee.Members) > certificate.MaxMembers || slices.ContainsFunc(committee.Members, isUndeclared) {
 			return fmt.Errorf("committee %q has members %v, expected at most %d declared signers",
 				committee.Name, committee.Members, certificate.MaxMembers)
-		}
-	}
-	for _, revocation := range h.Revocations {
-		if isUndeclared(revocation.Signer) {
-			return fmt.Errorf("a revocation has the undeclared signer %d", revocation.Signer)
 		}
 	}
 	for index := range h.Operations {

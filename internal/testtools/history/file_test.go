@@ -18,22 +18,12 @@ func TestFileRoundTrip(t *testing.T) {
 	expected := newHistory(acceptedX, refusedY)
 	for round := range uint64(2 * operationsPerBlock) {
 		expected.Operations = append(expected.Operations,
-			Operation{1, 2, 3, 9, round, 1, 4, 5, 6, 7, 8, KindProbe, true, Answer{1, 2, 3, 4, true, 5, 6, 7, 8, 9, 10, ForeignDigest}})
+			Operation{1, 2, 3, round, 1, 4, 5, 6, 7, 8, KindProbe, Answer{1, 2, 3, 4, true, 5, 6, 7, 8, 9, ForeignDigest}})
 	}
 	expected.Listings = []Listing{{1, 2, []ListedEvidence{newStoredProof(4)}}}
 	actual, err := Read(bytes.NewReader(encodeHistory(t, expected)))
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("the history changed in a round trip (error: %v)", err)
-	}
-}
-
-func TestReadAcceptsVersion1(t *testing.T) {
-	recorded, err := ReadFile("testdata/version1.history")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if report, err := Check([]*History{recorded}, Options{}); err != nil || report.AcceptedCount != 10 || report.ViolationCount != 0 {
-		t.Errorf("expected 10 acceptances and no violation (error: %v):\n%s", err, report)
 	}
 }
 

@@ -6,12 +6,10 @@
 //
 // A history file is:
 //
-//	"qcmesh/history/v2\n"
+//	"qcmesh/history/v1\n"
 //	History as one line of JSON, without the operations
 //	blocks: uint32 big-endian length | codec slice of operations
 //	uint32 0
-//
-// An operation of version 1 lacks ClientStart, LacksDescriptors and Revoked.
 package history
 
 import (
@@ -39,11 +37,10 @@ type History struct {
 	Population
 	Listings []Listing
 	Outages  []Outage
-	// Seals and Revocations are complete if RecordsSeals is set. Otherwise an operator
-	// may have run a restore, or revoked a signer, beside the load.
-	Revocations  []Revocation `json:",omitempty"`
-	Seals        []Seal       `json:",omitempty"`
-	RecordsSeals bool         `json:",omitempty"`
+	// Seals is complete if RecordsSeals is set. Otherwise an operator may have run
+	// a restore that the history does not know.
+	Seals        []Seal `json:",omitempty"`
+	RecordsSeals bool   `json:",omitempty"`
 	Usage        []NodeUsage
 	// GeneratorCPU is the CPU time of the generator process in the timed part.
 	GeneratorCPU time.Duration
@@ -170,8 +167,6 @@ func (k Kind) String() string {
 // does not scan a history.
 type Operation struct {
 	Scheduled, Start, End time.Duration
-	// ClientStart is when a deployment created the sending client, or 0 for an initial client.
-	ClientStart time.Duration
 
 	Round     uint64
 	Committee uint32 // index into Population.Committees
@@ -181,8 +176,6 @@ type Operation struct {
 	Group         topology.GroupID
 	Verifier      Verifier
 	Kind          Kind
-	// LacksDescriptors means that the request ended undecided while the generator had no file descriptor left.
-	LacksDescriptors bool
 
 	Answer
 }
@@ -194,8 +187,8 @@ type Answer struct {
 	Weight, Threshold uint8
 	HistoryIncomplete bool
 	// The members by reported status.
-	Counted, SharedLineage, Quarantined, EvidencePending, Revoked, InvalidSignature Members
-	PossiblyAccepted                                                                DigestSet
+	Counted, SharedLineage, Quarantined, EvidencePending, InvalidSignature Members
+	PossiblyAccepted                                                       DigestSet
 }
 
 // IsAccepted reports whether the verdict is an acceptance.
@@ -207,13 +200,11 @@ func (a *Answer) IsRefused() bool { return a.Verdict == certificate.VerdictRefus
 // IsDecided reports whether the verdict is final.
 func (a *Answer) IsDecided() bool { return a.IsAccepted() || a.IsRefused() }
 
-func (a *Answer) getAccused() Members  { return a.Quarantined | a.EvidencePending | a.Revoked }
+func (a *Answer) getAccused() Members  { return a.Quarantined | a.EvidencePending }
 func (a *Answer) getEligible() Members { return a.Counted | a.SharedLineage }
 
 // IsSingleAttempt reports whether the request is not retried after a hold.
 func (o *Operation) IsSingleAttempt() bool { return o.Verifier != AnyVerifier || o.Kind == KindSpray }
-
-func (o *Operation) isValidLoad() bool { return o.Kind == KindNew || o.Kind == KindRecheck }
 
 // GetKey returns the decision key of a round of the committee at an index.
 func (p *Population) GetKey(committee uint32, round uint64) certificate.Key {

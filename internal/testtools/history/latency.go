@@ -56,11 +56,6 @@ type Second struct {
 }
 
 func computeFigures(histories []*History, isSelected func(*Operation) bool) Figures {
-	return computeRelativeFigures(histories, func(h *History, o *Operation) (time.Duration, bool) { return h.TimedStart, isSelected(o) })
-}
-
-// computeRelativeFigures counts each selected operation's seconds in the timeline from its own origin.
-func computeRelativeFigures(histories []*History, selectOperation func(*History, *Operation) (origin time.Duration, isSelected bool)) Figures {
 	var figures Figures
 	var samples [][]time.Duration // by second
 	findSecond := func(offset time.Duration) int {
@@ -75,17 +70,16 @@ func computeRelativeFigures(histories []*History, selectOperation func(*History,
 	for _, history := range histories {
 		for index := range history.Operations {
 			operation := &history.Operations[index]
-			origin, isSelected := selectOperation(history, operation)
-			if !isSelected {
+			if !isSelected(operation) {
 				continue
 			}
-			second := findSecond(operation.Scheduled - origin)
+			second := findSecond(operation.Scheduled - history.TimedStart)
 			samples[second] = append(samples[second], operation.End-operation.Scheduled)
 			switch {
 			case operation.IsAccepted():
 				figures.AcceptedCount++
 				elapsed = max(elapsed, operation.End-history.TimedStart)
-				second = findSecond(operation.End - origin)
+				second = findSecond(operation.End - history.TimedStart)
 				figures.Timeline[second].Goodput++
 			case operation.IsRefused():
 				figures.RefusedCount++

@@ -32,13 +32,10 @@ type Report struct {
 	// UnresolvedCount counts the timed requests of any kind that were retried
 	// until their timeout.
 	UnresolvedCount int `json:"unresolvedCount"`
-	// DescriptorFailureCount counts the requests with Operation.LacksDescriptors.
-	DescriptorFailureCount int `json:"descriptorFailureCount,omitempty"`
 	Figures
 	Kinds map[string]Figures `json:"kinds"`
 	// Affected describes the new certificates and re-checks of the selected groups.
-	Affected   *Figures           `json:"affected,omitempty"`
-	Deployment *DeploymentFigures `json:"deployment,omitempty"`
+	Affected *Figures `json:"affected,omitempty"`
 	// ConflictToStored runs, per equivocator, from the conflicting request to the
 	// first response that showed the evidence as stored.
 	ConflictToStored Distribution `json:"conflictToStored"`
@@ -99,7 +96,6 @@ func Summarize(histories []*History, affectedNodes []topology.NodeID) *Report {
 		func() { report.addKinds(histories) },
 		func() { report.addGeneratorFigures(histories) },
 		func() { report.addAffected(histories, affectedNodes) },
-		func() { report.Deployment = computeDeploymentFigures(histories) },
 		func() { report.BusiestGroupOverMean = computeImbalance(histories) },
 	}
 	parallel.ProcessEach(len(tasks), func(index int) { tasks[index]() })
@@ -132,11 +128,7 @@ func (r *Report) addGeneratorFigures(histories []*History) {
 	for _, history := range histories {
 		cpuTime += history.GeneratorCPU
 		for index := range history.Operations {
-			operation := &history.Operations[index]
-			if operation.LacksDescriptors {
-				r.DescriptorFailureCount++
-			}
-			if operation.Kind != KindUntimed {
+			if operation := &history.Operations[index]; operation.Kind != KindUntimed {
 				lags = append(lags, operation.Start-operation.Scheduled)
 				if !operation.IsDecided() && !operation.IsSingleAttempt() {
 					r.UnresolvedCount++
@@ -162,15 +154,12 @@ func (r *Report) addAffected(histories []*History, nodes []topology.NodeID) {
 	}
 	if len(groups) > 0 {
 		r.Affected = new(computeFigures(histories, func(o *Operation) bool {
-			return o.isValidLoad() && groups[o.Group]
+			return (o.Kind == KindNew || o.Kind == KindRecheck) && groups[o.Group]
 		}))
 	}
 }
 
-// printedSecondCount is how much of the new clients' timeline String includes.
-const printedSecondCount = 10
-
-// String formats the report for a terminal.
+// String formats the report for a terminal, without the timelines.
 func (r *Report) String() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
@@ -187,13 +176,6 @@ func (r *Report) String() string {
 	if r.Affected != nil {
 		writeRow("affected", *r.Affected)
 	}
-	if d := r.Deployment; d != nil {
-		writeRow("running clients", d.RunningClients)
-		writeRow("new clients", d.NewClients)
-		for _, s := range d.NewClients.Timeline[:min(len(d.NewClients.Timeline), printedSecondCount)] {
-			fmt.Fprintf(table, "  second %d (%d requests)\t\t\t\t%.2f\t%.2f\t%.2f\t%.2f\n", s.Second, s.Count, s.P50Ms, s.P99Ms, s.P999Ms, s.MaxMs)
-		}
-	}
 	table.Flush()
 	fmt.Fprintf(&text, "\nRate: %.0f new certificates a second; the busiest group has %.2f times the mean\n", r.AchievedRate, r.BusiestGroupOverMean)
 	fmt.Fprintf(&text, "Conflict to stored: p50 %.2f ms, p99 %.2f ms over %d signers (%d unconfirmed)\n",
@@ -207,9 +189,6 @@ func (r *Report) String() string {
 			u.CPUMicrosecondsPerCertificate, u.PeerMessagesPerCertificate, u.SyncsPerCertificate)
 		fmt.Fprintf(&text, "Per verifier (%d answered): RSS %.0f MiB (max %.0f), %.1f peer and %.1f client connections\n",
 			u.NodeCount, u.MeanResidentMiB, u.MaxResidentMiB, u.PeerConnectionsPerNode, u.ClientConnectionsPerNode)
-	}
-	if r.DescriptorFailureCount > 0 {
-		fmt.Fprintf(&text, "Out of file descriptors: %d requests failed in the generator; raise `ulimit -n`, lower --clients or add shards\n", r.DescriptorFailureCount)
 	}
 	if r.MissingShardCount > 0 {
 		fmt.Fprintf(&text, "Incomplete: %d of the run's shards are not included\n", r.MissingShardCount)

@@ -58,7 +58,7 @@ func (r *Run) registerEpochs(ctx context.Context) error {
 	dayCount, reportedAt := 0, time.Now()
 	for update := range r.generateRegistrations() {
 		// The warnings are about clone committees and aged epochs, which need no quorum.
-		if _, err := r.administrator.Registry.Apply(ctx, update); err != nil {
+		if _, err := r.administrator.Apply(ctx, update); err != nil {
 			return err
 		}
 		if time.Since(reportedAt) >= agingProgressInterval && dayCount > 0 {

@@ -93,29 +93,21 @@ func TestShardsRollOverOnAgedMesh(t *testing.T) {
 
 	recorded, err := history.ReadFile(paths[1])
 	meshtest.RequireNoError(t, err)
-	countsByEpoch, expected, lastGroups := map[uint64]int{}, map[uint64]int{}, map[topology.GroupID]bool{}
+	countsByEpoch, lastGroups := map[uint64]int{}, map[topology.GroupID]bool{}
 	for _, operation := range recorded.Operations {
 		if epoch := recorded.Committees[operation.Committee].Epoch; operation.Kind == history.KindNew {
 			countsByEpoch[epoch]++
-			switch offset := operation.Scheduled - recorded.TimedStart; {
-			case offset < 300*time.Millisecond:
-				expected[4]++
-			case offset < 700*time.Millisecond:
-				expected[5]++
-			default:
-				expected[6]++
-			}
 			lastGroups[operation.Group] = lastGroups[operation.Group] || epoch == 6
 		}
 	}
-	if len(expected) != 3 || !maps.Equal(countsByEpoch, expected) {
+	if expected := map[uint64]int{4: 30, 5: 40, 6: 30}; !maps.Equal(countsByEpoch, expected) {
 		t.Errorf("new certificates by epoch are %v, expected %v", countsByEpoch, expected)
 	}
 	if !lastGroups[0] || !lastGroups[1] {
 		t.Errorf("the last epoch's operations have groups %v, expected both", lastGroups)
 	}
 
-	state, err := mesh.OpenAdmin().Registry.FetchRegistry(t.Context())
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
 	for _, committee := range recorded.Committees[:20] {
 		for number := uint64(1); number <= 6; number++ {

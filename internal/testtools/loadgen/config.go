@@ -9,7 +9,6 @@ package loadgen
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -57,7 +56,6 @@ type Config struct {
 	// valid load starts its next epoch, which is registered RolloverLead earlier.
 	RolloverOffsets []time.Duration
 	RolloverLead    time.Duration
-	Deployment      Deployment
 
 	// ConflictRate is the number of contested keys per second.
 	ConflictRate float64
@@ -120,7 +118,6 @@ func (c *Config) Validate() error {
 		validateRange("aged epoch count", c.AgedEpochCount, 0, maxAgedEpochCount),
 		c.validateRollovers(),
 		c.validateSpray(),
-		c.validateDeployment(),
 	)
 	if err != nil {
 		return err
@@ -158,17 +155,6 @@ func (c *Config) computeShare(total int) int {
 
 func (c *Config) countPerShard(rate float64, duration time.Duration) int {
 	return c.computeShare(int(rate*duration.Seconds() + 0.5))
-}
-
-// DrawArrivals returns this shard's send times within duration, in ascending order. They are those of
-// a Poisson process at Rate that has its expected count, as independent payments have.
-func (c *Config) DrawArrivals(random *rand.Rand, duration time.Duration) []time.Duration {
-	offsets := make([]time.Duration, c.countPerShard(c.Rate, duration))
-	for index := range offsets {
-		offsets[index] = time.Duration(random.Int64N(int64(duration)))
-	}
-	slices.Sort(offsets)
-	return offsets
 }
 
 // computeOffset returns the time of this shard's request at index, in an evenly

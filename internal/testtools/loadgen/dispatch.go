@@ -2,12 +2,10 @@ package loadgen
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +31,6 @@ type Call struct {
 	Done func(*certificate.Result, error)
 
 	request    *request
-	sender     *instance // nil unless Run.Submit sent the call
 	signatures [memberCount]certificate.Signature
 }
 
@@ -136,10 +133,6 @@ func (d *dispatcher) finishCall(call *Call, result *certificate.Result, err erro
 	call.Operation.End = time.Since(d.workload.History.Origin)
 	if err == nil {
 		recordAnswer(call.Operation, &call.Certificate, result)
-	}
-	call.Operation.LacksDescriptors = errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
-	if call.sender != nil {
-		call.sender.openCalls.Done()
 	}
 	if index := int(call.request.followUp) - 1; index >= 0 {
 		go d.startCall(&d.followUps[index], &d.operations[len(d.requests)+index], call.Operation.End)

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/client"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
@@ -49,16 +48,13 @@ func Prepare(ctx context.Context, meshDirectory string, config Config, progress 
 	if err != nil {
 		return nil, err
 	}
-	template, err := client.New(clientConfig)
+	run.control, err = client.New(clientConfig)
 	if err != nil {
 		return nil, err
 	}
-	// Unlike template, a copy opens no connection to every verifier, whose descriptors the load needs.
-	run.control = template.WithIdentity(clientConfig.TLS)
-	_ = template.Close()
 	err = run.registerPopulation(ctx)
 	if err == nil {
-		err = run.connectClients(ctx, administrator.CA(), clientConfig)
+		err = run.connectClients(ctx, administrator.CA())
 	}
 	if err != nil {
 		run.Close()
@@ -106,7 +102,7 @@ func (r *Run) waitForPlacements(ctx context.Context, committees []history.Commit
 func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []history.Committee) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	placements := make(map[registry.EpochName]topology.Stripes)
+	placements := make(map[admin.EpochName]topology.Stripes)
 	// The first call skips an old mesh's history. A later one reads what was registered since.
 	request := &qcmeshv1.GetTopologyRequest{PlacementOffset: r.epochCount, CurrentOnly: r.stripes == nil}
 	var response *qcmeshv1.GetTopologyResponse
@@ -117,7 +113,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 			return err
 		}
 		for _, placement := range response.Placements {
-			name := registry.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
+			name := admin.EpochName{Committee: placement.Committee, Epoch: placement.Epoch}
 			for _, group := range placement.Groups {
 				placements[name] = append(placements[name], topology.GroupID(group))
 			}
@@ -125,7 +121,7 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 	}
 	stripes := make([]topology.Stripes, len(committees))
 	for index, committee := range committees {
-		stripes[index] = placements[registry.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]
+		stripes[index] = placements[admin.EpochName{Committee: committee.Name, Epoch: committee.Epoch}]
 		if stripes[index] == nil {
 			return fmt.Errorf("%s does not know committee %q epoch %d", endpoint, committee.Name, committee.Epoch)
 		}
@@ -135,24 +131,23 @@ func (r *Run) fetchTopology(ctx context.Context, endpoint string, committees []h
 	return nil
 }
 
-func (r *Run) connectClients(ctx context.Context, authority *ca.CA, config client.Config) error {
+func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	for index := range max(1, r.config.computeShare(r.config.ClientCount)) {
 		name := fmt.Sprintf("load-%s-%d-%d", r.History.RunID, r.config.ShardIndex, index)
 		tlsCredentials, err := authority.NewCredentials(credentials.Identity{Role: credentials.RoleClient, Name: name})
 		if err != nil {
 			return err
 		}
-		config.TLS = tlsCredentials.ClientConfig()
-		r.services = append(r.services, &service{config: config, current: &instance{Client: r.control.WithIdentity(config.TLS)}})
+		r.clients = append(r.clients, r.control.WithIdentity(tlsCredentials.ClientConfig()))
 	}
-	fmt.Fprintf(r.progress, "Connecting %d clients to %d groups\n", len(r.services), r.History.GroupCount)
+	fmt.Fprintf(r.progress, "Connecting %d clients to %d groups\n", len(r.clients), r.History.GroupCount)
 	var connectors errgroup.Group
 	connectors.SetLimit(connectConcurrency)
-	for _, s := range r.services {
+	for _, c := range r.clients {
 		connectors.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 			defer cancel()
-			return s.current.Connect(ctx)
+			return c.Connect(ctx)
 		})
 	}
 	if err := connectors.Wait(); err != nil {

@@ -67,7 +67,7 @@ func (r *Run) registerRollovers(ctx context.Context, start time.Time) error {
 		if err := SleepUntil(ctx, due); err != nil {
 			return err
 		}
-		if _, err := r.administrator.Registry.Apply(ctx, update); err != nil {
+		if _, err := r.administrator.Apply(ctx, update); err != nil {
 			return fmt.Errorf("register the epochs of the rollover at %v: %w", offset, err)
 		}
 		fmt.Fprintf(r.progress, "Registered %d epochs for the rollover at %v in %v\n", len(update.Committees), offset, time.Since(due).Round(time.Millisecond))

@@ -33,7 +33,7 @@ type Run struct {
 	progress      io.Writer
 	administrator *admin.Admin
 	control       *client.Client // for every call but Verify
-	services      []*service
+	clients       []*client.Client
 	endpoints     []string           // by node ID, unless a group is retired
 	stripes       []topology.Stripes // by committee, without the rollovers' until the timed part has ended
 	// epochCount is the registry's when stripes was last extended.
@@ -45,8 +45,8 @@ type Run struct {
 // Close closes all connections.
 func (r *Run) Close() error {
 	var err error
-	for _, s := range r.services {
-		err = errors.Join(err, s.current.Close())
+	for _, c := range r.clients {
+		err = errors.Join(err, c.Close())
 	}
 	return errors.Join(err, r.control.Close(), r.administrator.Close())
 }
@@ -76,7 +76,6 @@ func (r *Run) Execute(ctx context.Context) error {
 	cpuBefore := getProcessCPUTime()
 	timed, timedContext := errgroup.WithContext(ctx)
 	timed.Go(func() error { return r.registerRollovers(timedContext, start) })
-	timed.Go(func() error { return r.deployClients(timedContext, start) })
 	timed.Go(func() error { return r.SendTimed(timedContext, start, r.Submit) })
 	if err := timed.Wait(); err != nil {
 		return err
@@ -117,8 +116,7 @@ func (r *Run) tryEndpoints(ctx context.Context, attempt func(ctx context.Context
 
 // Submit is the SubmitFunc that sends a call to the mesh, from a random client.
 func (r *Run) Submit(call *Call) {
-	sender := r.services[rand.IntN(len(r.services))].acquireInstance()
-	call.sender, call.Operation.ClientStart = sender, sender.start
+	sender := r.clients[rand.IntN(len(r.clients))]
 	r.setOperationGroup(call.Operation)
 	switch {
 	case call.request.direct:
@@ -132,7 +130,7 @@ func (r *Run) Submit(call *Call) {
 	case call.Operation.Kind == history.KindSpray:
 		sender.SubmitOnce(&call.Certificate, call.Deadline, call.Done)
 	case r.config.RetryWithoutBackoff:
-		submitWithoutBackoff(sender.Client, call)
+		submitWithoutBackoff(sender, call)
 	case r.config.Receipts:
 		sender.SubmitWithReceipt(&call.Certificate, call.Deadline, call.Done)
 	default:

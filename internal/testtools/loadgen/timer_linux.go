@@ -1,20 +1,21 @@
 package loadgen
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// preciseTimer sleeps on a runtime timer. An idle Go process rounds those up to a millisecond,
-// so a timerfd in Go's network poller wakes the process on time. A read deadline would do both,
-// but each change of one makes the runtime scan all its timers, and each connection has a timer.
+// preciseTimer sleeps on a timerfd and on a runtime timer at once. An idle Go
+// process rounds its timers up to a millisecond, and a busy one polls its file
+// descriptors as rarely as every 10 ms.
 type preciseTimer struct {
 	descriptor int
 	file       *os.File
+	buffer     [8]byte
 }
 
 func newPreciseTimer() (*preciseTimer, error) {
@@ -26,12 +27,15 @@ func newPreciseTimer() (*preciseTimer, error) {
 }
 
 func (t *preciseTimer) sleep(duration time.Duration) error {
-	deadline, setting := time.Now().Add(duration), unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
-	// An ordinary system call would wake the runtime's monitor thread.
-	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(t.descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0); errno != 0 {
-		return fmt.Errorf("timerfd_settime: %w", errno)
+	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, nil); err != nil {
+		return fmt.Errorf("timerfd_settime: %w", err)
 	}
-	time.Sleep(time.Until(deadline))
+	if err := t.file.SetReadDeadline(time.Now().Add(duration)); err != nil {
+		return err
+	}
+	if _, err := t.file.Read(t.buffer[:]); !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
 	return nil
 }
 

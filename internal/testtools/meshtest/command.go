@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -25,10 +24,7 @@ import (
 // Timeout bounds each command and each wait. It only ends a test that hangs.
 const Timeout = 90 * time.Second
 
-var (
-	buildDirectory string
-	prebuiltPath   = flag.String("qcmesh", "", "`path` of the binary to test (default: build it)")
-)
+var buildDirectory string
 
 // Main runs the tests and then deletes the binary. It fails if a child process reported a data race.
 func Main(m *testing.M) {
@@ -52,9 +48,6 @@ func runTests(m *testing.M) (err error) {
 }
 
 var buildExecutable = sync.OnceValues(func() (string, error) {
-	if *prebuiltPath != "" {
-		return filepath.Abs(*prebuiltPath)
-	}
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call meshtest.Main")
 	}
@@ -75,7 +68,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	return path, nil
 })
 
-// GetExecutable returns the path of the qcmesh binary, which it builds once unless -qcmesh names one.
+// GetExecutable returns the path of the qcmesh binary, which it builds once.
 func GetExecutable(t testing.TB) string {
 	t.Helper()
 	path, err := buildExecutable()

@@ -15,8 +15,6 @@ type Gateway struct {
 	*exec.Cmd
 	// Network and Address are arguments for net.Dial.
 	Network, Address string
-	// MetricsAddress is empty without --metrics-listen.
-	MetricsAddress string
 }
 
 // NewSocketPath returns a path in a new directory. The directories of t.TempDir can
@@ -30,23 +28,19 @@ func NewSocketPath(t testing.TB) string {
 }
 
 // StartGateway returns a listening gateway, which is killed when the test ends.
-func StartGateway(t testing.TB, clientDirectory, listenAddress string, flags ...string) *Gateway {
+func StartGateway(t testing.TB, clientDirectory, listenAddress string) *Gateway {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), GetExecutable(t), "gateway", "--client-directory", clientDirectory, "--listen", listenAddress)
-	command.Args = append(command.Args, flags...)
 	log, err := command.StderrPipe()
 	RequireNoError(t, err)
 	RequireNoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
 	lines := bufio.NewScanner(log)
-	var metricsAddress string
 	for lines.Scan() {
 		var entry struct{ Msg, Network, Address string }
-		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.Msg == "serving metrics" {
-			metricsAddress = entry.Address
-		} else if entry.Msg == "listening" {
+		if json.Unmarshal(lines.Bytes(), &entry) == nil && entry.Msg == "listening" {
 			go func() { _, _ = io.Copy(io.Discard, log) }()
-			return &Gateway{command, entry.Network, entry.Address, metricsAddress}
+			return &Gateway{command, entry.Network, entry.Address}
 		}
 		t.Log(lines.Text())
 	}

@@ -102,7 +102,7 @@ func (m *Mesh) OpenAdmin() *admin.Admin {
 	m.t.Helper()
 	opened, err := admin.Open(m.Directory)
 	RequireNoError(m.t, err)
-	opened.Connection.Timeout = Timeout
+	opened.Timeout = Timeout
 	m.t.Cleanup(func() { _ = opened.Close() })
 	return opened
 }
@@ -110,7 +110,7 @@ func (m *Mesh) OpenAdmin() *admin.Admin {
 // ApplyUpdate returns once update is stored.
 func (m *Mesh) ApplyUpdate(update *registry.Update) {
 	m.t.Helper()
-	_, err := m.OpenAdmin().Registry.Apply(m.t.Context(), update)
+	_, err := m.OpenAdmin().Apply(m.t.Context(), update)
 	RequireNoError(m.t, err)
 }
 
@@ -135,7 +135,7 @@ func SignConflict(committee *demo.Committee, round uint64) *certificate.Certific
 // FindRound returns the lowest round of committee that group owns.
 func (m *Mesh) FindRound(committee *demo.Committee, group topology.GroupID) uint64 {
 	m.t.Helper()
-	state, err := m.OpenAdmin().Registry.FetchRegistry(m.t.Context())
+	state, err := m.OpenAdmin().FetchRegistry(m.t.Context())
 	RequireNoError(m.t, err)
 	stripes := state.FindEpoch(committee.Name, committee.Epoch).Stripes
 	for round := range uint64(1000) {

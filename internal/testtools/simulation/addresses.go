@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -88,10 +87,6 @@ func (n *node) switchOffIsolatedCopy() {
 			n.switchOff(d)
 			return
 		}
-		if errors.Is(d.process.verifier.Err(), host.ErrObsoleteDisk) {
-			// The copy is about to lose its stored address book.
-			n.mesh.schedule(maxExitDelay, n.switchOffIsolatedCopy)
-		}
 	}
 }
 
@@ -115,7 +110,7 @@ func (n *node) switchOff(d *disk) {
 // A superseded copy thereby becomes a stale disk, which the bound must allow.
 func (p *process) detectRepeatedRecovery() {
 	m, n := p.mesh, p.node
-	if p.activationEnd == 0 || p.verifier.IsActive() || p.verifier.Err() != nil {
+	if p.activationEnd == 0 || p.verifier.Active || p.verifier.Err() != nil {
 		return
 	}
 	m.logf("%s recovers again", p)
@@ -123,8 +118,7 @@ func (p *process) detectRepeatedRecovery() {
 		p.verifier.Fail(host.ErrSuperseded)
 		return
 	}
-	p.activationEnd, p.completionEnd = 0, 0
-	p.hasRecovered, p.hasBeenActive = false, true
+	p.activationEnd, p.hasRecovered, p.hasBeenActive = 0, false, true
 }
 
 // checkCopiesSettled returns nil if no stray copy runs, and no owner has fenced a voter.
@@ -132,7 +126,7 @@ func (m *mesh) checkCopiesSettled() error {
 	for _, n := range m.listUnretiredNodes() {
 		voter := n.findVoter().verifier
 		for _, owner := range m.getOwners(n.group) {
-			if owner.findVoter().verifier.GetVector()[voter.GetSlot()] > voter.GetVector()[voter.GetSlot()] {
+			if owner.findVoter().verifier.Vector[voter.Slot] > voter.Vector[voter.Slot] {
 				return fmt.Errorf("%s has fenced %s, which still runs", owner.id, n.id)
 			}
 		}

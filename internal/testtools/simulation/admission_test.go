@@ -7,7 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
-	"github.com/wilhaven/qcmesh/internal/storage/locator"
 )
 
 func TestSealedKeysAreRefusedBeyondTheirWriteQuota(t *testing.T) {
@@ -27,9 +26,9 @@ func TestSealedKeysAreRefusedBeyondTheirWriteQuota(t *testing.T) {
 				s.requireReason(c, certificate.ReasonSealed)
 			}
 		}
-		page, err := p.verifier.GetStore().Scan(nil, storage.Selection{locator.SpanSpaces(0, host.FirstMetadataSpace-1)}, 0, p.verifier.GetDurableEnd(), 2*keyCount)
-		if err != nil || len(page.Summaries) > maxRecordCount {
-			s.t.Fatalf("%d sealed keys left %d records and error %v, expected at most %d records", keyCount, len(page.Summaries), err, maxRecordCount)
+		records, _, err := host.ScanRecords(p.verifier.Store, []storage.Summary{}, 0, p.verifier.GetDurableEnd(), 2*keyCount)
+		if err != nil || len(records) > maxRecordCount {
+			s.t.Fatalf("%d sealed keys left %d records and error %v, expected at most %d records", keyCount, len(records), err, maxRecordCount)
 		}
 		// A known key still reports its acceptance, and still yields evidence.
 		if listed := s.requireReason(p.submit(certificateY), certificate.ReasonSealed).PossiblyAcceptedDigests; len(listed) != 1 {

@@ -9,7 +9,9 @@ import (
 // requireAlarm also requires that the alarm lasts.
 func (s *scenario) requireAlarm(client *service, submitted submission) {
 	for range 3 {
-		s.checkAlarm(client, submitted)
+		if result := s.waitForResult(client.submit(submitted)); result.Reason != certificate.ReasonRollbackDetected {
+			reportViolation("the rollback audit", "%s answered %s with %+v, expected an alarm", client, submitted, result)
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ func (s *scenario) expectStored(result *error) {
 func TestRegistryOwnersAskOnlyTheirOwnSlot(t *testing.T) {
 	runScenario(t, 5, 4, func(s *scenario) {
 		s.prepareBallot(s.nodes[0])
-		s.dropPackets(hasType[*wire.Barrier], func(p *packet) bool { return p.from.verifier.GetSlot() != s.layout.Slot(p.to.Node) })
+		s.dropPackets(hasType[*wire.Barrier], func(p *packet) bool { return p.from.verifier.Slot != s.layout.Slot(p.to.Node) })
 		s.expectStored(s.proposeLateParent(s.nodes[0], "first"))
 	})
 }

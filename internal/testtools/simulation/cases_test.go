@@ -57,7 +57,7 @@ func TestOppositeOrdersGiveOneProof(t *testing.T) {
 		s.repairMesh()
 		s.expectQuarantined(selectSigners(5, 7))
 		for _, n := range s.nodes {
-			for _, logged := range n.getProcess().verifier.GetRegistry().ListEvidence() {
+			for _, logged := range n.getProcess().verifier.Registry.ListEvidence() {
 				s.expectCanonicalProofs(logged.Evidence)
 			}
 		}

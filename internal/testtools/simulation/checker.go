@@ -24,12 +24,9 @@ type checker struct {
 	compactions    []compaction
 	histories      []*keyHistory
 	equivocators   signerSet
-	marks          markSet
 }
 
-func newChecker(m *mesh) *checker {
-	return &checker{mesh: m, log: registry.NewState(m.genesis), marks: make(markSet)}
-}
+func newChecker(m *mesh) *checker { return &checker{mesh: m, log: registry.NewState(m.genesis)} }
 
 func (k *checker) getOrAddHistory(key certificate.Key) *keyHistory {
 	index := slices.IndexFunc(k.histories, func(h *keyHistory) bool { return h.key == key })
@@ -104,28 +101,12 @@ func (k *checker) checkResult(c *call) {
 		k.checkAcceptance(c, history)
 		history.accepted = c
 		k.checkMarkDurability(history)
-		k.checkSealedRefusals(history)
 		k.mesh.markIf(acceptanceWithStaleDisk, k.mesh.countStale(k.locateKey(c.key)) > 0)
 	case certificate.VerdictRefuse:
 		k.checkWeight(c, counted)
 		k.checkRefusal(c, history)
 		k.checkListedDigests(c, history)
 		history.refused = append(history.refused, c)
-		k.checkSealedRefusals(history)
-	case certificate.VerdictHold:
-		k.mesh.markIf(pendingRevocation, c.result.Reason == certificate.ReasonEvidencePending && c.valid&k.logged.revoked&^k.stored.revoked != 0)
-	}
-}
-
-// checkSealedRefusals requires that each refusal as sealed lists the key's accepted digest,
-// whichever of the two answers came first.
-func (k *checker) checkSealedRefusals(history *keyHistory) {
-	for _, refused := range history.refused {
-		result, accepted := refused.result, history.accepted
-		if accepted != nil && refused.isSealed() && !result.HistoryIncomplete && !slices.Contains(result.PossiblyAcceptedDigests, accepted.digest) {
-			reportViolation("seal finality", "%s refused %s as sealed without listing %s, which %s accepted",
-				refused.decider, refused.submission, accepted.submission, accepted.decider)
-		}
 	}
 }
 
@@ -142,10 +123,7 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 			isJustified = k.stored.accused&signer != 0
 		case certificate.SignerStatusEvidencePending:
 			k.mesh.mark(pendingEvidence)
-			isJustified = (k.equivocators|k.logged.revoked)&signer != 0
-		case certificate.SignerStatusRevoked:
-			k.mesh.mark(revokedSigner)
-			isJustified = k.stored.revoked&signer != 0
+			isJustified = k.equivocators&signer != 0
 		case certificate.SignerStatusSharedLineage:
 			k.mesh.mark(sharedLineage)
 			isJustified = k.logged.related[signer.First()]&c.valid&^signer != 0
@@ -164,9 +142,6 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 func (k *checker) checkWeight(c *call, counted signerSet) {
 	if quarantined := counted & c.start.weighed.accused; quarantined != 0 {
 		reportViolation("P3", "%s counted the quarantined signer %d for %s", c.decider, quarantined.First(), c.submission)
-	}
-	if revoked := counted & c.start.weighed.revoked; revoked != 0 {
-		reportViolation("P3", "%s counted the revoked signer %d for %s", c.decider, revoked.First(), c.submission)
 	}
 	if proven := counted & c.decider.getProvenSigners(); proven != 0 {
 		reportViolation("pending evidence", "%s counted signer %d for %s, although it had a proof", c.decider, proven.First(), c.submission)
@@ -189,21 +164,18 @@ func (k *checker) checkAcceptance(c *call, history *keyHistory) {
 		reportViolation("the verdict rule", "%s accepted %s, which is sealed or below its threshold", c.decider, c.submission)
 	}
 	for _, refused := range c.start.refused {
-		if refused.isSealed() || refused.digest == c.digest && c.valid&^refused.valid == 0 {
+		if refused.digest == c.digest && c.valid&^refused.valid == 0 {
 			reportViolation("refusal finality", "%s refused %s, then %s accepted %s", refused.decider, refused.submission, c.decider, c.submission)
 		}
 	}
 }
 
 func (k *checker) checkRefusal(c *call, history *keyHistory) {
-	grounds := k.logged
-	grounds.revoked = k.stored.revoked // a certificate that needs a signer with a pending revocation is held
-	isJustified := grounds.computeWeight(c.valid&^history.equivocators) < k.logged.getThreshold(c.key)
+	isJustified := k.logged.computeWeight(c.valid&^history.equivocators) < k.logged.getThreshold(c.key)
 	if c.result.Reason == certificate.ReasonSealed {
 		k.mesh.mark(sealedKey)
 		k.mesh.markIf(compactedEpoch, k.findEpoch(c.key).ID == registry.CompactedEpochID)
 		isJustified = k.logged.isSealed(c.key) || k.findEpoch(c.key).IsRestored()
-		k.checkSealDurability(c)
 	}
 	if !isJustified {
 		reportViolation("the verdict rule", "%s refused %s as %s", c.decider, c.submission, c.result.Reason)
@@ -224,13 +196,7 @@ func (k *checker) checkListedDigests(c *call, history *keyHistory) {
 		k.mesh.markIf(refusalAfterAcceptance, accepted.digest != c.digest)
 	}
 	threshold := k.logged.getThreshold(c.key)
-	if isLost := c.result.Reason == certificate.ReasonQuorumLost; !c.isSealed() && isLost != slices.Contains(listed, c.digest) {
-		reportViolation(property, "%s refused %s as %s with the list %x", c.decider, c.submission, c.result.Reason, listed)
-	}
 	for _, digest := range listed {
-		if !k.marks.hasMark(c.key, digest) {
-			reportViolation(property, "%s listed digest %x for %s, but no owner has endorsed it", c.decider, digest[:2], c.key)
-		}
 		if !slices.ContainsFunc(history.calls, func(other *call) bool { return other.digest == digest && other.valid.Count() >= threshold }) {
 			reportViolation(property, "%s listed digest %x for %s, but it never had a quorum", c.decider, digest[:2], c.key)
 		}
@@ -241,9 +207,7 @@ func (k *checker) checkRead(key certificate.Key, start promises, view *coordinat
 	switch {
 	case errors.Is(err, coordinator.ErrUnknownCommittee) && start.stored.getThreshold(key) > 0:
 		reportViolation("majority reads", "%s was registered before a read that reported: %v", key, err)
-	case err == nil && view.HistoryIncomplete && !k.mayLackHistory(key):
-		reportViolation("majority reads", "a read reported an incomplete history for %s", key)
-	case err != nil, start.accepted == nil, view.HistoryIncomplete:
+	case err != nil, start.accepted == nil, view.HistoryIncomplete && k.mayLackHistory(key):
 	case !hasMark(&view.Record, start.accepted.digest):
 		reportViolation("majority reads", "a read lacks the mark of %s", start.accepted.submission)
 	}

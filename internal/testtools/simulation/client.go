@@ -12,7 +12,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
 )
 
 var (
@@ -32,7 +31,7 @@ type decider interface {
 	getProvenSigners() signerSet
 }
 
-// call is one request for a verdict. It implements intake.Responder.
+// call is one request for a verdict. It implements coordinator.Responder.
 type call struct {
 	submission
 	mesh    *mesh
@@ -81,8 +80,6 @@ func (c *call) isDecided() bool {
 	return c.result != nil && c.result.Verdict != certificate.VerdictHold
 }
 
-func (c *call) isSealed() bool { return c.result.Reason == certificate.ReasonSealed }
-
 // countReachedOwners implements decider. A coordinator always reaches itself.
 func (p *process) countReachedOwners(c *call) int {
 	count := 1
@@ -114,7 +111,7 @@ func (p *process) serve(s submission, onResult func(*call)) *call {
 
 func (p *process) verify(c *call, built certificate.Certificate) *call {
 	p.runEvent(func() {
-		p.verifier.Coordinator.Verify(&intake.Request{Certificate: built, Client: "client", Responder: c})
+		p.verifier.Coordinator.Verify(&coordinator.Request{Certificate: built, Client: "client", Responder: c})
 	})
 	return c
 }
@@ -175,23 +172,4 @@ func (m *mesh) decideAll(submissions ...submission) []*call {
 		return err
 	})
 	return calls
-}
-
-// moveToUnusedRound keeps the certificate's group, and gives it a later key that no call has had.
-func (m *mesh) moveToUnusedRound(moved submission) submission {
-	group := m.checker.locateKey(moved.key)
-	for moved.key.Round++; m.checker.locateKey(moved.key) != group || len(m.checker.getOrAddHistory(moved.key).calls) > 0; {
-		moved.key.Round++
-	}
-	return moved
-}
-
-// requireReason reports any other result as a lack of progress. The checker has
-// already reported one that is unsafe.
-func (m *mesh) requireReason(c *call, expected certificate.Reason) *certificate.Result {
-	result := m.waitForResult(c)
-	if result.Reason != expected {
-		reportViolation("progress", "%s answered %s with %+v, expected %s", c.decider, c.submission, result, expected)
-	}
-	return result
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -32,10 +31,6 @@ type connection struct {
 type stream struct {
 	steps       []func()
 	isScheduled bool
-	// stalledAt is when a cut first dropped the next step, or 0.
-	stalledAt time.Duration
-	// readyAt is the end of the handshake's computation.
-	readyAt time.Duration
 }
 
 // cut stalls the connections between a service and some nodes.
@@ -71,7 +66,6 @@ func (n *node) getHostName() string { return n.id.String() }
 func (s *service) Open(link *collector.Link) {
 	c := &connection{service: s, link: link}
 	link.Connection, s.connections = c, append(s.connections, c)
-	c.toServer.readyAt = s.mesh.now + s.handshakeDuration
 	address := link.Endpoint
 	for _, n := range s.mesh.nodes {
 		if address == n.getHostName() {
@@ -95,11 +89,7 @@ func (c *connection) connect(address string) {
 		return
 	}
 	s.runEvent(func() {
-		err := s.directory.GroupSize.AddCertified(c.node.id, s.certifiedReplicas)
-		if err == nil {
-			err = s.collector.HandleConnect(c.link, c.node.id, c.server.disk.keyGeneration)
-		}
-		if err != nil {
+		if err := s.collector.HandleConnect(c.link, c.node.id, c.server.disk.keyGeneration); err != nil {
 			c.closeWithError(err)
 		}
 	})
@@ -110,11 +100,6 @@ func (s *service) Close(link *collector.Link) {
 	c := link.Connection.(*connection)
 	c.isClosed = true
 	s.connections = slices.DeleteFunc(slices.Clone(s.connections), func(other *connection) bool { return other == c })
-}
-
-// IsStalled implements collector.Environment.
-func (s *service) IsStalled(link *collector.Link) bool {
-	return link.Connection.(*connection).toServer.stalledAt != 0
 }
 
 // closeWithError must run in an event of the service.
@@ -148,11 +133,9 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 			request.Repair.Proofs = append(request.Repair.Proofs, forgeProofs(&request.Certificate)...)
 		}
 	case *clientwire.AuditRequest:
-		if request.Checkpoint.Size > 0 { // not a probe
-			s.observeAudit(request.ID)
-		}
+		s.observeAudit(request.ID)
 	}
-	sent, replies := c.encodeRequest(message)
+	sent := clientwire.Append(&c.coder, nil, message)
 	c.pushRequest(func(p *process) {
 		if s.mesh.liars.answer(c, message) {
 			return
@@ -162,7 +145,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 			return
 		}
 		p.runEvent(func() {
-			requireDecoded(sent, p.verifier.Voter.HandleFrame(replies, sent))
+			requireDecoded(sent, p.verifier.Voter.HandleFrame(session{c}, sent))
 			clear(sent) // exposes a handler that retains the bytes
 		})
 	})
@@ -250,32 +233,17 @@ func (c *connection) resumeStream(direction *stream) {
 	}
 	m, count := c.service.mesh, len(direction.steps)
 	direction.isScheduled = true
-	delay := max(direction.readyAt-m.now, c.getRetransmissionDelay(direction))
-	m.schedule(delay+m.drawNetworkDelay(), func() {
+	m.schedule(m.drawNetworkDelay(), func() {
 		for ; count > 0 && !c.isClosed && !c.isStalled(direction); count-- {
 			step := direction.steps[0]
-			direction.steps, direction.stalledAt = direction.steps[1:], 0
+			direction.steps = direction.steps[1:]
 			step()
 		}
 		direction.isScheduled = false
 		if count == 0 {
 			c.resumeStream(direction)
-		} else if direction.stalledAt == 0 {
-			direction.stalledAt = m.now
 		}
 	})
-}
-
-// getRetransmissionDelay returns the time until TCP's exponential backoff next repeats a stalled step.
-func (c *connection) getRetransmissionDelay(direction *stream) time.Duration {
-	s, next := c.service, direction.stalledAt
-	if next == 0 || s.maxRetransmissionTimeout == 0 {
-		return 0
-	}
-	for timeout := 200 * time.Millisecond; next < s.mesh.now; timeout = min(2*timeout, s.maxRetransmissionTimeout) {
-		next += timeout
-	}
-	return next - s.mesh.now
 }
 
 func (c *connection) isStalled(direction *stream) bool {

@@ -13,11 +13,6 @@ const (
 	failedDisk
 	maximumStaleDisks
 	coldStart
-	crashWhileCatchingUp
-	voteWhileCatchingUp
-	rollbackWhileCatchingUp
-	resumedWhileCatchingUp
-	restoredWhileCatchingUp
 	twoActiveCopies
 	supersededCopy
 	obsoleteReply
@@ -26,19 +21,12 @@ const (
 	copiedVote
 	preemptedProposer
 	copyAfterRelocation
-	splitPart
-	selectedScan
-	comparisonDuringConversion
-	omittedVersion
-	tombstone
 	acceptanceWithStaleDisk
 	racingCertificates
 	refusalAfterAcceptance
 	lostQuorum
 	quarantinedSigner
 	pendingEvidence
-	revokedSigner
-	pendingRevocation
 	sharedLineage
 	sealedKey
 	compactedEpoch
@@ -74,83 +62,67 @@ const (
 	auditedGroup
 	batchedReceipt
 	declinedVote
-	rollbackAlarm
-	countedForgedVote
 	situationCount
 )
 
 var situationNames = [situationCount]string{
-	lostUnsyncedWrites:         "a crash lost unsynced writes",
-	crashDuringRecovery:        "a node crashed during recovery",
-	oldDisk:                    "a disk was rolled back",
-	emptyDisk:                  "a disk was erased",
-	corruptDisk:                "a disk was corrupted",
-	failedDisk:                 "a read or write error stopped a node",
-	maximumStaleDisks:          "a group had W-1 stale disks",
-	coldStart:                  "a stale disk recovered without R active peers",
-	crashWhileCatchingUp:       "a node crashed while it was catching up",
-	voteWhileCatchingUp:        "a half-filled disk acknowledged a write",
-	rollbackWhileCatchingUp:    "a half-filled disk was replaced or rolled back",
-	resumedWhileCatchingUp:     "a memory snapshot from during a refill was resumed",
-	restoredWhileCatchingUp:    "a restore finished before its copies",
-	twoActiveCopies:            "two copies of a node were active",
-	supersededCopy:             "a superseded copy exited",
-	obsoleteReply:              "a superseded incarnation's acknowledgement arrived",
-	repeatedReply:              "one reply answered several merges",
-	obsoleteFence:              "a stopped process's fence arrived",
-	copiedVote:                 "recovery copied an undecided Paxos value",
-	preemptedProposer:          "a proposer met another proposer's ballot",
-	copyAfterRelocation:        "a peer copied a log that pruning had relocated",
-	splitPart:                  "a comparison descended into several spans",
-	selectedScan:               "a copy scanned several selected spans",
-	comparisonDuringConversion: "a comparison met a converting store",
-	omittedVersion:             "a scan omitted a version that was replaced after its end",
-	tombstone:                  "a repair left a tombstone",
-	acceptanceWithStaleDisk:    "a group with a stale disk accepted",
-	racingCertificates:         "conflicting certificates were open at once",
-	refusalAfterAcceptance:     "a refusal listed another, accepted digest",
-	lostQuorum:                 "a marked digest lost its quorum",
-	quarantinedSigner:          "a certificate had a quarantined signer",
-	pendingEvidence:            "an answer preceded the storing of its evidence",
-	revokedSigner:              "a certificate had a revoked signer",
-	pendingRevocation:          "a certificate was held during a revocation",
-	sharedLineage:              "shared lineage lowered a weight",
-	sealedKey:                  "a sealed key was refused",
-	compactedEpoch:             "a key of a compacted epoch was refused",
-	startFromSnapshot:          "a node started from a registry snapshot",
-	evidenceAfterFaults:        "evidence was logged after the faults, without a request",
-	restoredGroup:              "a group was restored from a backup",
-	restoredRegistryGroup:      "the registry group was restored from a backup",
-	restoredMesh:               "the whole mesh was rolled back and restored",
-	retiredGroup:               "a group was retired",
-	shrunkToOneGroup:           "a mesh shrank to one group",
-	restoredAfterRetirement:    "a mesh was restored from before a retirement",
-	abandonedBackup:            "a node started from a backup that a restore had abandoned",
-	obsoleteDisk:               "a disk with abandoned registry entries was set aside",
-	strayCopy:                  "a stray copy of a node ran",
-	replacedMachine:            "a node moved to a new machine",
-	revokedCopy:                "a copy with a revoked key exited",
-	revokedSender:              "a message from a revoked key was dropped",
-	foreignDisk:                "a node was started on another node's or mesh's disk",
-	adoptedDisk:                "a node started on its own disk without an identity",
-	oldDiskWithAnchor:          "a data directory was rolled back without its anchor",
-	anchoredMajorityRollback:   "anchors revealed the rollback of a majority",
-	anchoredMeshRollback:       "anchors revealed the rollback of the whole mesh",
-	resumedSnapshot:            "a machine revealed a memory snapshot during faults",
-	reportedSnapshot:           "other nodes' reports revealed a memory snapshot",
-	directVerdict:              "a client decided on direct votes",
-	coordinatedVerdict:         "a client took a coordinator's verdict",
-	forwardedVerdict:           "a verifier decided on the votes that it had asked for",
-	votesAfterCoordinator:      "a coordinated client fell back to direct votes",
-	obsoleteVote:               "a superseded incarnation's vote arrived",
-	carriedProof:               "a client carried a proof to other owners",
-	repairedRegistryLog:        "a client asked owners for a longer registry log",
-	brokenConnection:           "a connection broke during a call",
-	auditedGroup:               "a client audited a group that had restarted",
-	batchedReceipt:             "a receipt had a vote that shared its signature",
-	declinedVote:               "an owner declined an optional request",
-	rollbackAlarm:              "only a client noticed a rollback",
-	countedForgedVote:          "an acceptance needed both honest and forged votes",
+	lostUnsyncedWrites:       "a crash lost unsynced writes",
+	crashDuringRecovery:      "a node crashed during recovery",
+	oldDisk:                  "a disk was rolled back",
+	emptyDisk:                "a disk was erased",
+	corruptDisk:              "a disk was corrupted",
+	failedDisk:               "a read or write error stopped a node",
+	maximumStaleDisks:        "a group had W-1 stale disks",
+	coldStart:                "a stale disk recovered without R active peers",
+	twoActiveCopies:          "two copies of a node were active",
+	supersededCopy:           "a superseded copy exited",
+	obsoleteReply:            "a superseded incarnation's acknowledgement arrived",
+	repeatedReply:            "one reply answered several merges",
+	obsoleteFence:            "a stopped process's fence arrived",
+	copiedVote:               "recovery copied an undecided Paxos value",
+	preemptedProposer:        "a proposer met another proposer's ballot",
+	copyAfterRelocation:      "a peer copied a log that pruning had relocated",
+	acceptanceWithStaleDisk:  "a group with a stale disk accepted",
+	racingCertificates:       "conflicting certificates were open at once",
+	refusalAfterAcceptance:   "a refusal listed another, accepted digest",
+	lostQuorum:               "a marked digest lost its quorum",
+	quarantinedSigner:        "a certificate had a quarantined signer",
+	pendingEvidence:          "an answer preceded the storing of its evidence",
+	sharedLineage:            "shared lineage lowered a weight",
+	sealedKey:                "a sealed key was refused",
+	compactedEpoch:           "a key of a compacted epoch was refused",
+	startFromSnapshot:        "a node started from a registry snapshot",
+	evidenceAfterFaults:      "evidence was logged after the faults, without a request",
+	restoredGroup:            "a group was restored from a backup",
+	restoredRegistryGroup:    "the registry group was restored from a backup",
+	restoredMesh:             "the whole mesh was rolled back and restored",
+	retiredGroup:             "a group was retired",
+	shrunkToOneGroup:         "a mesh shrank to one group",
+	restoredAfterRetirement:  "a mesh was restored from before a retirement",
+	abandonedBackup:          "a node started from a backup that a restore had abandoned",
+	obsoleteDisk:             "a disk with abandoned registry entries was set aside",
+	strayCopy:                "a stray copy of a node ran",
+	replacedMachine:          "a node moved to a new machine",
+	revokedCopy:              "a copy with a revoked key exited",
+	revokedSender:            "a message from a revoked key was dropped",
+	foreignDisk:              "a node was started on another node's or mesh's disk",
+	adoptedDisk:              "a node started on its own disk without an identity",
+	oldDiskWithAnchor:        "a data directory was rolled back without its anchor",
+	anchoredMajorityRollback: "anchors revealed the rollback of a majority",
+	anchoredMeshRollback:     "anchors revealed the rollback of the whole mesh",
+	resumedSnapshot:          "a machine revealed a memory snapshot during faults",
+	reportedSnapshot:         "other nodes' reports revealed a memory snapshot",
+	directVerdict:            "a client decided on direct votes",
+	coordinatedVerdict:       "a client took a coordinator's verdict",
+	forwardedVerdict:         "a verifier decided on the votes that it had asked for",
+	votesAfterCoordinator:    "a coordinated client fell back to direct votes",
+	obsoleteVote:             "a superseded incarnation's vote arrived",
+	carriedProof:             "a client carried a proof to other owners",
+	repairedRegistryLog:      "a client asked owners for a longer registry log",
+	brokenConnection:         "a connection broke during a call",
+	auditedGroup:             "a client audited a group that had restarted",
+	batchedReceipt:           "a receipt had a vote that shared its signature",
+	declinedVote:             "an owner declined an optional request",
 }
 
 func (s Situation) String() string { return situationNames[s] }

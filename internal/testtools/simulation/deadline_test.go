@@ -6,11 +6,11 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 )
 
 type reasonRecorder struct {
-	intake.Responder
+	coordinator.Responder
 	reasons []certificate.Reason
 }
 
@@ -24,22 +24,12 @@ func TestWaitTimeShortensEpochLookup(t *testing.T) {
 			owner.crash()
 		}
 		recorder, p := new(reasonRecorder), s.drawProcess(1)
-		request := &intake.Request{Certificate: certificateX.buildCertificate(), Responder: recorder, WaitTime: time.Second}
+		request := &coordinator.Request{Certificate: certificateX.buildCertificate(), Responder: recorder, WaitTime: time.Second}
 		request.Certificate.Committee = "unregistered"
 		p.runEvent(func() { p.verifier.Coordinator.Verify(request) })
-		timeout := intake.RequestTimeout - request.WaitTime + 200*time.Millisecond
+		timeout := coordinator.RequestTimeout - request.WaitTime + 200*time.Millisecond
 		if s.runFor(timeout); len(recorder.reasons) != 1 || recorder.reasons[0] != certificate.ReasonNoMajority {
 			t.Fatalf("reasons are %v after %v, expected only %v", recorder.reasons, timeout, certificate.ReasonNoMajority)
 		}
-	})
-}
-
-// service.runCall checks the latency.
-func TestCoordinatedHoldArrivesWithinItsBound(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		client := s.addConnectedService(serviceConfig{isCoordinated: true})
-		s.isolateNodes(s.nodes[2:]...)
-		client.addCut(cut{nodes: s.nodes[2:]})
-		s.requireReason(client.submitOnce(certificateX), certificate.ReasonNoMajority)
 	})
 }

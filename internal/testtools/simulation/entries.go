@@ -42,7 +42,7 @@ func (m *mesh) cloneLog(log *registry.State) *registry.State {
 // checkRegistry requires that p, whose log is complete, has every entry on its disk and
 // has the state of the checker, whatever snapshot it started from.
 func (k *checker) checkRegistry(p *process) {
-	if !bytes.Equal(p.verifier.GetRegistry().AppendSnapshot(nil), k.log.AppendSnapshot(nil)) {
+	if !bytes.Equal(p.verifier.Registry.AppendSnapshot(nil), k.log.AppendSnapshot(nil)) {
 		reportViolation("snapshots", "%s derived another state from the registry log", p)
 	}
 	for index := range k.log.Size() {

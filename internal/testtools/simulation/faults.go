@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -47,7 +48,7 @@ var faultKinds = []func(*faultGenerator, *process){
 // triggerMessages are the messages after which a fault is most dangerous.
 var triggerMessages = []wire.Message{
 	new(wire.Merge), new(wire.MergeReply), new(wire.Proposal), new(wire.ProposalReply), new(wire.BarrierReply), new(wire.LogEntries),
-	new(wire.ReserveReply), new(wire.Fence), new(wire.FenceReply), new(wire.RoundQuery), new(wire.RoundReply), new(wire.ScanReply),
+	new(wire.ReserveReply), new(wire.Fence), new(wire.FenceReply), new(wire.ScanReply),
 }
 
 // startFaults injects faults during the next duration.
@@ -80,10 +81,6 @@ func startFaults(m *mesh, duration time.Duration) {
 	}
 	for range 1 + m.random.IntN(16) {
 		m.schedule(m.drawDuration(duration), func() { g.injectFault(g.drawTarget()) })
-	}
-	// In a shorter schedule few nodes have the time to start catching up.
-	if duration >= 600*ms && m.drawBool(0.6) || m.drawBool(0.2) {
-		g.stallCopies()
 	}
 	g.startTriggers(m.now + duration)
 	g.startServiceFaults()
@@ -198,7 +195,7 @@ func (g *faultGenerator) corruptDisk(p *process) {
 	}
 	salvaged, lossRate := p.disk.image, drawElement(g.random, 0.1, 0.5)
 	salvaged.origin = storage.OriginSalvaged
-	salvaged.records = g.damageRecords(salvaged.records, lossRate)
+	salvaged.records = slices.DeleteFunc(slices.Clone(salvaged.records), func(logRecord) bool { return g.drawBool(lossRate) })
 	g.replaceDisk(p.node, salvaged, corruptDisk)
 }
 

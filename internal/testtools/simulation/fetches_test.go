@@ -28,8 +28,8 @@ func runTwoFetchScenario(t *testing.T, injectFault func(s *scenario, matchesRepl
 		for index := range 2 {
 			fetches := s.holdPackets(hasType[*wire.Fetch], matchSender(b))
 			b.restartFrom(emptyImage)
-			if s.runFor(shortWait); len(fetches.held) < 2 {
-				s.t.Fatalf("%s has %d open fetches, expected at least 2", b.id, len(fetches.held))
+			if s.runFor(shortWait); len(fetches.held) != 2 {
+				s.t.Fatalf("%s has %d open fetches, expected 2", b.id, len(fetches.held))
 			}
 			id := fetches.held[index].message.(*wire.Fetch).ID
 			s.network.removeFilter(fetches)

@@ -22,14 +22,14 @@ func (k *checker) observeUpdate(update *registry.Update) {
 
 // observeLog checks that p's registry log agrees with every log seen so far.
 func (k *checker) observeLog(p *process) {
-	local := p.verifier.GetRegistry()
+	local := p.verifier.Registry
 	if k.mesh.restores.isForkExpected || k.mesh.hasAbandonedLog(p) {
 		return
 	}
 	if size := min(local.Size(), k.log.Size()); local.CheckpointAt(size) != k.log.CheckpointAt(size) {
 		reportViolation("log agreement", "%s has another registry log of size %d", p, size)
 	}
-	if err := p.verifier.Log.GetSplitView(); err != nil && (p.verifier.IsActive() || k.mesh.restores.abandonedLog == nil) {
+	if err := p.verifier.Log.GetSplitView(); err != nil && (p.verifier.Active || k.mesh.restores.abandonedLog == nil) {
 		reportViolation("log agreement", "%s reported a %v", p, err)
 	}
 	if count := len(local.ListEvidence()); local.Size() == k.log.Size() && count != len(k.log.ListEvidence()) {
@@ -110,19 +110,9 @@ func (k *checker) checkDurability(group topology.GroupID) {
 func (k *checker) checkMarkDurability(history *keyHistory) {
 	accepted := history.accepted
 	if !k.mayLackHistory(history.key) && k.hasMajority(k.locateKey(history.key), func(p *process) bool {
-		return p.isServingKey(history.key) && !hasMark(k.loadDurableRecord(p.disk, history.key), accepted.digest)
+		return p.verifier.Replica.IsServing() && !hasMark(k.loadDurableRecord(p.disk, history.key), accepted.digest)
 	}) {
 		reportViolation("mark durability", "a majority of active owners has no durable mark for the accepted %s", accepted.submission)
-	}
-}
-
-func (k *checker) checkSealDurability(refused *call) {
-	key := refused.key
-	if k.hasMajority(k.locateRecord(key), func(p *process) bool {
-		epoch := p.verifier.GetRegistry().FindEpoch(key.Committee, key.Epoch)
-		return p.verifier.Replica.IsServingNewKeys() && epoch != nil && epoch.Stripes.Locate(key) == p.node.group && !epoch.IsSealed(key.Round)
-	}) {
-		reportViolation("seal finality", "%s refused %s as sealed, but a majority of active owners lacks the seal", refused.decider, refused.submission)
 	}
 }
 
@@ -131,7 +121,7 @@ func (k *checker) checkLogDurability(group topology.GroupID) {
 		return
 	}
 	for _, barrier := range k.storedBarriers {
-		if slices.Contains(barrier.Groups, group) && k.hasMajority(group, func(p *process) bool { return p.verifier.GetRegistry().Size() < barrier.Size }) {
+		if slices.Contains(barrier.Groups, group) && k.hasMajority(group, func(p *process) bool { return p.verifier.Registry.Size() < barrier.Size }) {
 			reportViolation("the barrier", "entry %d is stored, but a majority of group %d is active without it", barrier.Size-1, group)
 		}
 	}
@@ -160,7 +150,7 @@ func (k *checker) checkSettled() error {
 		if len(n.disks) > 1 {
 			return fmt.Errorf("%s has two copies", n.id)
 		}
-		if p := n.findVoter(); p == nil || !p.verifier.Replica.IsServing() || n.isHalfFilled {
+		if p := n.findVoter(); p == nil || !p.verifier.Replica.IsServing() {
 			return fmt.Errorf("%s waits for %s", n.id, n.findProcess(0).verifier.Replica.GetStatus().WaitingFor)
 		}
 		if n.findVoter().failingOffloadCount > 0 {
@@ -187,7 +177,7 @@ func (k *checker) checkSettled() error {
 
 func (k *checker) checkLogsEqual() error {
 	for _, n := range k.mesh.listUnretiredNodes() {
-		if size := n.findProcess(0).verifier.GetRegistry().Size(); size != k.log.Size() {
+		if size := n.findProcess(0).verifier.Registry.Size(); size != k.log.Size() {
 			return fmt.Errorf("%s has %d of %d registry log entries", n.id, size, k.log.Size())
 		}
 	}

@@ -9,17 +9,6 @@
 //
 // checker.go tests every answer against a model, invariants.go tests the nodes'
 // state, and schedule.go requires progress once the faults stop.
-//
-// TestRandomSchedules checks P1 to P5 of docs/guarantees.md. These scenarios each cover one promise:
-//
-//	P1  TestAcceptanceSurvivesImmediatePowerLoss, TestNothingIsAcceptedWhileSyncIsBlocked
-//	P2  TestThreeOwnersDecideAndTwoHold, in test/verdicts
-//	P3  TestEvidenceIsPendingWhileAnAffectedGroupIsUnreachable, TestRevocationBindsOwnersThatLackItsMarker
-//	P4  TestQuarantineIsIndependentOfOrderAndClocks
-//	P5  TestOwnerRestoredFromBackupDoesNotForget, TestForgottenAcknowledgementIsDiscarded
-//	P7  TestSprayOfDigestsHasBoundedDiskGrowth
-//	P8  TestWeightEqualsBruteForceOnRandomLineage, in test/verdicts
-//	P9  TestLiarsCannotMakeAClientAcceptAForgery
 package simulation
 
 import (
@@ -78,7 +67,6 @@ type meshConfig struct {
 	replicas, groupCount int
 	// addedGroupCount of the groups run from the start but are not in the genesis.
 	addedGroupCount int
-	copies          copyConfig
 }
 
 // conditions are the background behaviour of the network, disks and processors.
@@ -97,7 +85,6 @@ var healthyConditions = conditions{
 // mesh is the state of one run.
 type mesh struct {
 	conditions
-	copies   copyConfig
 	random   *rand.Rand
 	layout   topology.Layout
 	genesis  registry.Genesis
@@ -130,7 +117,6 @@ type mesh struct {
 func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 	m := &mesh{
 		conditions: healthyConditions,
-		copies:     config.copies,
 		random:     random,
 		layout:     topology.Layout{Replicas: config.replicas},
 		genesis: registry.Genesis{

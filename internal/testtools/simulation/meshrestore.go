@@ -73,7 +73,7 @@ func (m *mesh) restartSequentially(nodes ...*node) {
 // checkCopiesRecovered is the part of checkSettled that holds before a restore's seals.
 func (m *mesh) checkCopiesRecovered() error {
 	for _, n := range m.nodes {
-		if len(n.disks) > 1 || !n.isComplete() || n.findVoter().failingOffloadCount > 0 {
+		if voter := n.findVoter(); len(n.disks) > 1 || voter == nil || voter.failingOffloadCount > 0 {
 			return fmt.Errorf("%s has not recovered", n.id)
 		}
 	}
@@ -88,7 +88,6 @@ func (m *mesh) orderRestores(groupCount int) *registry.Update {
 		if !m.isRetired(group) {
 			update.Restores = append(update.Restores, restore)
 			m.orderRestore(restore)
-			m.waitForRecovery(m.getOwners(group)...)
 		}
 	}
 	return update
@@ -157,11 +156,11 @@ func (k *checker) clone() *checker {
 // hasAbandonedLog reports whether p has an entry that the restore abandoned. Such
 // a process must not be active.
 func (m *mesh) hasAbandonedLog(p *process) bool {
-	log, size, local := m.restores.abandonedLog, m.restores.sharedSize+1, p.verifier.GetRegistry()
+	log, size, local := m.restores.abandonedLog, m.restores.sharedSize+1, p.verifier.Registry
 	if log == nil || min(log.Size(), local.Size()) < size || local.CheckpointAt(size) != log.CheckpointAt(size) {
 		return false
 	}
-	if p.verifier.IsActive() {
+	if p.verifier.Active {
 		reportViolation("log agreement", "%s is active with an abandoned registry log", p)
 	}
 	return true

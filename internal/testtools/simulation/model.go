@@ -14,9 +14,9 @@ import (
 // the verifier. Its lineage has one level: signers and their parents. A copy is
 // a snapshot, because updates only grows.
 type facts struct {
-	accused, revoked signerSet
-	updates          []*registry.Update
-	related          [signerCount]signerSet
+	accused signerSet
+	updates []*registry.Update
+	related [signerCount]signerSet
 }
 
 func (f *facts) addUpdate(update *registry.Update) {
@@ -24,9 +24,6 @@ func (f *facts) addUpdate(update *registry.Update) {
 		return
 	}
 	f.updates = append(f.updates, update)
-	for _, id := range update.RevokedSigners {
-		f.revoked |= findSignerByID(id)
-	}
 	// Each update of buildParentUpdate has its own parent.
 	var siblings signerSet
 	for _, declaration := range update.Lineage {
@@ -41,7 +38,7 @@ func (f *facts) addUpdate(update *registry.Update) {
 
 // computeWeight returns the size of the largest subset without related signers.
 func (f *facts) computeWeight(candidates signerSet) int {
-	return refweight.Compute(f.related[:], candidates&^f.accused&^f.revoked)
+	return refweight.Compute(f.related[:], candidates&^f.accused)
 }
 
 // getThreshold returns 0 if key's committee epoch is not registered.

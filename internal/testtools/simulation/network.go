@@ -138,14 +138,13 @@ func (n *network) deliver(p *packet) {
 }
 
 func (n *network) observeDelivery(p *packet, receiver *process) {
-	m, slot := n.mesh, p.from.verifier.GetSlot()
+	m, slot := n.mesh, p.from.verifier.Slot
 	if vector := findAcknowledgementVector(p.message); vector != nil {
 		m.markIf(obsoleteReply, vector[slot] < p.from.node.incarnation)
 	}
 	switch message := p.message.(type) {
 	case *wire.MergeReply:
 		receiver.mergeReplyEvents[slot] = m.eventCount
-		m.markIf(voteWhileCatchingUp, p.from.isCatchingUp() && p.from.node.isHalfFilled)
 		m.markIf(repeatedReply, message.RepeatCount > 0)
 	case *wire.Proofs:
 		if !p.from.isRunning() {
@@ -156,13 +155,9 @@ func (n *network) observeDelivery(p *packet, receiver *process) {
 	case *wire.FenceReply:
 		m.markIf(copiedVote, message.Acceptor.HasValue())
 	case *wire.ProposalReply:
-		m.markIf(preemptedProposer, int(message.State.Promised.Slot) != receiver.verifier.GetSlot())
+		m.markIf(preemptedProposer, int(message.State.Promised.Slot) != receiver.verifier.Slot)
 	case *wire.ScanReply:
-		m.markIf(copyAfterRelocation, min(message.MinEnd, p.from.store.relocationEnd) > message.Next)
-	case *wire.Split:
-		m.markIf(splitPart, len(message.Spans) > 1)
-	case *wire.Scan:
-		m.markIf(selectedScan, len(message.Selection) > 1)
+		m.markIf(copyAfterRelocation, message.RelocationEnd > message.Next)
 	}
 }
 

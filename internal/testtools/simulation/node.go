@@ -26,12 +26,10 @@ type node struct {
 	// placement is that of the node's current machine.
 	placement
 	disks []*disk
-	// current is the disk on which incarnation, the node's highest, became
-	// active. It is nil once that disk is lost.
+	// current is the disk on which incarnation, the node's highest, finished
+	// recovery. It is nil once that disk is lost.
 	current     *disk
 	incarnation quorum.Incarnation
-	// isHalfFilled is set while current has not finished a recovery since it was stale.
-	isHalfFilled bool
 	// backups has every image that was ever durable, oldest first.
 	backups []image
 	// routes has one bit per sending node: the copy that the address leads it to.
@@ -58,7 +56,6 @@ func (n *node) removeDisk(d *disk) {
 func (n *node) replaceDisk(content image) {
 	n.crash()
 	n.mesh.logf("%s gets a disk with end %d and origin %d", n.id, content.end, content.origin)
-	n.mesh.markIf(rollbackWhileCatchingUp, n.isHalfFilled)
 	n.disks, n.current = nil, nil
 	n.addDisk(content)
 }
@@ -93,12 +90,12 @@ func (n *node) restartProcess() {
 	n.start()
 }
 
-// isStale reports whether the node counts toward its group's bound: its current disk
-// is lost or half filled, a replaced machine still has one, or another of its disks has
+// isStale reports whether the node counts toward its group's bound: it has lost
+// its current disk, a replaced machine still has one, or another of its disks has
 // yet to recover. A superseded copy
 // that still runs counts only in a group of two, where one peer holds its fence.
 func (n *node) isStale() bool {
-	return n.current == nil || n.isHalfFilled || slices.ContainsFunc(n.disks, func(d *disk) bool {
+	return n.current == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
 		return n.hasReplaced(d) || d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
 	})
 }
@@ -117,7 +114,7 @@ func (m *mesh) countOwners(group topology.GroupID, matches func(*node) bool) int
 
 // findVoter returns the active process on the current disk, or nil.
 func (n *node) findVoter() *process {
-	if d := n.current; d != nil && d.process != nil && d.process.hasRecovered && d.process.verifier.IsActive() {
+	if d := n.current; d != nil && d.process != nil && d.process.hasRecovered && d.process.verifier.Active {
 		return d.process
 	}
 	return nil

@@ -7,11 +7,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -51,30 +50,22 @@ type process struct {
 
 	// activationEnd is the end of the log when the verifier became active, or 0.
 	activationEnd storage.Position
-	// completionEnd is the end of the log when the verifier became complete, or 0.
-	completionEnd storage.Position
 	// hasRecovered is set once the log is durable up to activationEnd.
 	hasRecovered bool
 	// hasBeenActive is set when an active verifier begins to recover again.
 	hasBeenActive bool
-	// everStaleOwners has the slots whose disks were stale during a recovery of this process.
-	everStaleOwners quorum.Slots
-	// initialRestoreID is the group's last stored restore when the process started.
-	initialRestoreID uint64
 	// snapshotSize is the log size of the registry snapshot from which the process started.
 	snapshotSize uint64
 	// hadDuplicate is set if the node had a second disk during this process.
-	hadDuplicate   bool
-	isExiting      bool
-	boot           wire.BootID
-	checkedCursors [topology.MaxReplicas]wire.Cursor
+	hadDuplicate bool
+	isExiting    bool
 	// mergeReplyEvents has, by slot, the last event that delivered a merge reply.
 	mergeReplyEvents [topology.MaxReplicas]uint64
 }
 
 func startProcess(n *node, d *disk) *process {
 	m := n.mesh
-	p := &process{mesh: m, node: n, disk: d, clockBase: m.drawClockBase(), initialRestoreID: m.checker.getStoredRestoreID(n.group)}
+	p := &process{mesh: m, node: n, disk: d, clockBase: m.drawClockBase()}
 	m.processes = append(m.processes, p)
 	d.process, p.link, p.store = p, uint32(len(m.processes)), openStore(p)
 	for _, other := range n.disks {
@@ -88,13 +79,10 @@ func startProcess(n *node, d *disk) *process {
 			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
-		Intake:        intake.Config{Signatures: cachingVerifier{}, WorkerCount: 2},
-		Signer:        hashSigner{n.id},
+		Coordinator:   coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
 		AddressBook:   d.addressBook,
 		KeyGeneration: d.keyGeneration,
-		CopyLimits:    m.copies.limits,
 	}, p.getTime())
-	p.boot = p.verifier.Replica.GetStatus().Boot
 	p.snapshotSize = p.verifier.Log.GetSnapshotHeader().Checkpoint.Size
 	p.runEvent(func() {})
 	return p
@@ -126,20 +114,15 @@ func (p *process) runEvent(handle func()) {
 	p.stepCount = 0
 	v.StartBatch(p.getTime())
 	handle()
-	p.checkRestoreStatus() // A status request can be in any batch, and then precedes its Flush.
 	v.Flush()
 	m.checker.observeLog(p)
 	p.checkOwnKey()
-	p.checkCursors()
-	if v.IsActive() && p.disk.isStray() {
+	if v.Active && p.disk.isStray() {
 		reportViolation("fencing", "the stray copy %s became active", p)
 	}
 	p.detectRepeatedRecovery()
-	if v.IsActive() && p.activationEnd == 0 {
+	if v.Active && p.activationEnd == 0 {
 		p.activationEnd = p.store.end
-	}
-	if v.Replica.IsComplete() && p.completionEnd == 0 {
-		p.completionEnd = p.store.end
 	}
 	if v.Err() != nil && !p.isExiting {
 		p.beginExit(v.Err())
@@ -191,7 +174,6 @@ func (p *process) handleSync(synced image) {
 		p.node.backups = append(p.node.backups, synced)
 	}
 	p.detectRecovery()
-	p.detectCompletion()
 	p.runEvent(func() { p.verifier.HandleDurable(synced.end) })
 }
 
@@ -199,14 +181,13 @@ func (p *process) detectRecovery() {
 	if p.hasRecovered || p.activationEnd == 0 || p.disk.end < p.activationEnd {
 		return
 	}
-	m, n, incarnation := p.mesh, p.node, p.verifier.GetVector()[p.verifier.GetSlot()]
+	m, n, incarnation := p.mesh, p.node, p.verifier.Vector[p.verifier.Slot]
 	m.logf("%s has recovered as incarnation %d", p, incarnation)
 	activeCount := m.countOwners(n.group, func(owner *node) bool { return owner != n && owner.findVoter() != nil })
 	m.markIf(coldStart, n.isStale() && activeCount < m.layout.RecoveryQuorum())
 	m.markIf(twoActiveCopies, n.findVoter() != nil)
 	p.hasRecovered = true
 	if incarnation > n.incarnation || n.current == nil && !p.hadDuplicate {
-		n.isHalfFilled = n.isHalfFilled || n.current != p.disk
 		n.current, n.incarnation = p.disk, incarnation
 	}
 	m.checker.checkDurability(n.group)
@@ -250,7 +231,6 @@ func (p *process) crash() {
 	m, n := p.mesh, p.node
 	m.logf("%s stops", p)
 	m.markIf(crashDuringRecovery, !p.hasRecovered)
-	m.markIf(crashWhileCatchingUp, p.isCatchingUp())
 	p.store.crash()
 	p.stopConnections()
 	p.disk.process = nil

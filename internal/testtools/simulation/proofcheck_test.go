@@ -53,10 +53,10 @@ func TestSubmittedProofAppliesAndIsSavedBeforeItsCheck(t *testing.T) {
 		n.getProcess().submitProofs(s.declareEquivocation(1))
 		s.runFor(shortWait)
 		v := n.getProcess().verifier
-		if len(v.Log.ListVerifiedProofs(math.MaxInt)) > 0 || len(v.GetRegistry().ListEvidence()) > 0 {
+		if len(v.Log.ListVerifiedProofs(math.MaxInt)) > 0 || len(v.Registry.ListEvidence()) > 0 {
 			reportViolation("evidence", "a proof took full effect before its check")
 		}
-		if excluded := v.Log.GetUnlogged(v.GetRegistry().FindEpoch(scenarioKey.Committee, scenarioKey.Epoch)); excluded != 1 {
+		if excluded := v.Log.GetUnlogged(v.Registry.FindEpoch(scenarioKey.Committee, scenarioKey.Epoch)); excluded != 1 {
 			reportViolation("pending evidence", "the node excludes the members %b, expected the first", excluded)
 		}
 		s.maxOffloadDelay = offloadDelay

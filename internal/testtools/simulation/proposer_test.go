@@ -9,7 +9,7 @@ import (
 
 func (s *scenario) expectLogSize(n *node, expected uint64) {
 	s.t.Helper()
-	if size := n.getProcess().verifier.GetRegistry().Size(); size != expected {
+	if size := n.getProcess().verifier.Registry.Size(); size != expected {
 		s.t.Fatalf("the registry log of %s has size %d, expected %d", n.id, size, expected)
 	}
 }

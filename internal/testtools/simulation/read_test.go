@@ -7,7 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
-	"github.com/wilhaven/qcmesh/internal/protocol/intake"
 )
 
 // readMarks returns the marks of scenarioKey that a read at owner finds.
@@ -20,7 +19,7 @@ func (s *scenario) readMarks(owner *node) (marks []record.Mark) {
 			}
 		})
 	})
-	s.runFor(intake.RequestTimeout)
+	s.runFor(coordinator.RequestTimeout)
 	if len(marks) != 1 {
 		reportViolation("reads", "a read at %s found the marks %+v, expected one", owner.id, marks)
 	}

@@ -60,8 +60,8 @@ func TestRecoveryDoesNotWaitForSlowestCopy(t *testing.T) {
 		for _, slow := range s.nodes[1:] {
 			scans := s.holdPackets(hasType[*wire.ScanReply], matchSender(slow), matchReceiver(a))
 			a.restartFrom(emptyImage)
-			if s.runFor(longWait); !a.isComplete() {
-				s.t.Fatalf("%s is not complete, expected it to recover without %s", a.id, slow.id)
+			if s.runFor(longWait); !a.getProcess().verifier.Active {
+				s.t.Fatalf("%s is not active, expected it to recover without %s", a.id, slow.id)
 			}
 			s.releasePackets(scans)
 		}
@@ -69,8 +69,10 @@ func TestRecoveryDoesNotWaitForSlowestCopy(t *testing.T) {
 }
 
 func (s *scenario) expectStillRecovering(n *node) {
-	s.runFor(longWait)
-	s.requirePhase(n, "recovering")
+	s.t.Helper()
+	if s.runFor(longWait); n.getProcess().verifier.Active {
+		s.t.Fatalf("%s is active, expected it to wait for more peers", n.id)
+	}
 }
 
 func TestRecoveryRejectsPeerThatRestartedAfterReservation(t *testing.T) {

@@ -40,36 +40,3 @@ func TestClientFindsMovedOwnersAlthoughOutdatedNodesAnswerItsLookups(t *testing.
 		})
 	})
 }
-
-// Every verifier that the client knows is gone, except those that answered it last.
-func TestClientLearnsOfRetirementFromRecentVerifiers(t *testing.T) {
-	runScenario(t, 3, 3, func(s *scenario) {
-		client := s.addConnectedService(serviceConfig{})
-		old := s.acceptInNewEpoch(1)
-		s.requireReason(client.submit(old), certificate.ReasonQuorumMet)
-		s.emptyGroups(1, 2)
-		s.requireReason(client.submit(s.acceptInNewEpoch(0)), certificate.ReasonQuorumMet)
-		s.runFor(shortWait)
-		client.addCut(cut{nodes: append(s.getOwners(1), s.getOwners(2)...)})
-		s.installAddressBook(s.retireGroups(1, 2), s.getOwners(0)...)
-		s.waitForResult(client.submitOnce(old)) // fails, which starts the refresh
-		s.runFor(shortWait)
-		s.requireReason(client.submitOnce(old), certificate.ReasonSealed)
-	})
-}
-
-// The client has no recent verifier, and only one of the groups that it knows still runs.
-func TestRefreshAfterFailureAsksAnotherGroup(t *testing.T) {
-	runScenario(t, 3, 2, func(s *scenario) {
-		client := s.addConnectedService(serviceConfig{})
-		old := s.acceptInNewEpoch(1)
-		s.requireReason(client.submit(old), certificate.ReasonQuorumMet)
-		s.emptyGroups(1)
-		client.addCut(cut{nodes: s.getOwners(1)})
-		s.installAddressBook(s.retireGroups(1), s.getOwners(0)...)
-		client.resetConnections()
-		s.waitForResult(client.submitOnce(old))
-		s.runFor(shortWait)
-		s.requireReason(client.submitOnce(old), certificate.ReasonSealed)
-	})
-}

@@ -192,7 +192,7 @@ func TestEveryNodeRejectsDocumentsOfAnotherAuthority(t *testing.T) {
 		s.sendToAllNodes(&wire.AddressBook{Signed: forger.Sign(&topology.AddressBook{Version: 2})})
 		s.injectEntry(&registry.Entry{Updates: []authority.Signed{update}})
 		for _, n := range s.nodes {
-			if v := n.getProcess().verifier; v.GetRegistry().EpochCount() != 1 || v.Log.GetAddressBook().Version != 1 {
+			if v := n.getProcess().verifier; v.Registry.EpochCount() != 1 || v.Log.GetAddressBook().Version != 1 {
 				t.Errorf("%s applied a forged update or address book", n.id)
 			}
 		}

@@ -45,15 +45,13 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	})
 
 	restore := registry.Restore{ID: m.restores.chooseID(), Group: group}
-	isCopySlow := m.drawBool(0.5)
-	copies := m.network.dropPackets(func(p *packet) bool { return isCopySlow && isCopyReply(p) })
 	m.orderRestore(restore)
 	if m.drawBool(0.5) {
 		// The order must outlive the processes that received it.
 		for _, owner := range owners {
 			owner.restartProcess()
 		}
-		m.waitForActivation(owners...)
+		m.waitForRecovery(owners...)
 	}
 	conflicting := lost
 	conflicting.digest = buildDigest(1)
@@ -61,8 +59,6 @@ func (m *mesh) runRestore(group topology.GroupID) {
 		reportViolation("restore", "%s answered %s before its epochs were sealed", early.decider, early.result.Verdict)
 	}
 	m.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
-	m.markIf(restoredWhileCatchingUp, owners[0].findProcess(0).isCatchingUp())
-	m.network.removeFilter(copies)
 	m.waitUntilSettled()
 	if result := m.decideAll(conflicting)[0].result; result.Reason != certificate.ReasonSealed || !result.HistoryIncomplete {
 		reportViolation("restore", "an old key got %+v, expected a sealed key with an incomplete history", result)
@@ -73,7 +69,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	m.markIf(restoredRegistryGroup, group == topology.RegistryGroup)
 }
 
-// orderRestore returns once the owners are active on their stale disks.
+// orderRestore returns once the owners have recovered from their stale disks.
 func (m *mesh) orderRestore(restore registry.Restore) {
 	owners, order := m.getOwners(restore.Group), &registry.RestoreOrder{Restore: restore}
 	for _, owner := range owners {
@@ -88,19 +84,13 @@ func (m *mesh) orderRestore(restore registry.Restore) {
 			}
 		})
 	}
-	m.waitForActivation(owners...)
+	m.waitForRecovery(owners...)
 }
 
-func (m *mesh) waitForRecovery(nodes ...*node) { m.waitForNodes(nodes, (*node).isComplete) }
-
-func (m *mesh) waitForActivation(nodes ...*node) {
-	m.waitForNodes(nodes, func(n *node) bool { return n.findVoter() != nil })
-}
-
-func (m *mesh) waitForNodes(nodes []*node, hasRecovered func(*node) bool) {
+func (m *mesh) waitForRecovery(nodes ...*node) {
 	m.runUntil(func() error {
 		for _, n := range nodes {
-			if !hasRecovered(n) {
+			if n.isStale() || n.findVoter() == nil {
 				return fmt.Errorf("%s has not recovered", n.id)
 			}
 		}

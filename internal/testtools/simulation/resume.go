@@ -21,7 +21,6 @@ const (
 	noLocalEvidence resumeEvidence = iota
 	changedGeneration
 	retainedAnchor
-	changedDisruptionMarker
 )
 
 // isIdle reports whether p is active and has no closure waiting, which a memoryImage
@@ -29,7 +28,7 @@ const (
 func (p *process) isIdle() bool {
 	v := p.verifier
 	return p.isRunning() && p.node.findVoter() == p && !p.isPaused && p.offloadCount == 0 && p.store.end == p.disk.end &&
-		!v.Intake.HasOpenRequests() && !v.Coordinator.IsBusy() && !v.Log.IsBusy()
+		!v.Coordinator.HasOpenRequests() && !v.Coordinator.IsBusy() && !v.Log.IsBusy()
 }
 
 func (p *process) takeSnapshot() *processSnapshot {
@@ -49,7 +48,6 @@ func (s *processSnapshot) resumeProcess(evidence resumeEvidence) {
 	}
 	p.stopConnections()
 	s.memory.restoreMemory()
-	m.markIf(resumedWhileCatchingUp, p.isCatchingUp())
 	p.disk.image, p.store.image = s.disk, s.disk
 	p.store.records, p.store.isSyncing = slices.Clip(s.disk.records), false
 	p.resumeCount++
@@ -57,9 +55,6 @@ func (s *processSnapshot) resumeProcess(evidence resumeEvidence) {
 	p.node.current = nil
 	if evidence == changedGeneration {
 		machine.generation++
-	}
-	if evidence == changedDisruptionMarker {
-		machine.disruptionMarker++
 	}
 	if evidence != retainedAnchor {
 		machine.revertAnchor(s.anchorCount)
@@ -88,7 +83,7 @@ func (g *faultGenerator) revertToSnapshot(p *process) {
 		if n := p.node; len(n.disks) > 1 || n.findVoter() != p || !g.canBecomeStale(n) {
 			return
 		}
-		evidence := drawElement(g.random, changedGeneration, changedDisruptionMarker)
+		evidence := changedGeneration
 		if len(p.disk.machine.anchors) > snapshot.anchorCount && g.drawBool(0.5) {
 			evidence = retainedAnchor
 		}

@@ -18,7 +18,7 @@ func (p *process) isKeyRevoked() bool {
 }
 
 func (p *process) checkOwnKey() {
-	if p.verifier.IsActive() && p.verifier.Log.GetAddressBook().GetKeys(p.node.id).IsRevoked(p.disk.keyGeneration) {
+	if p.verifier.Active && p.verifier.Log.GetAddressBook().GetKeys(p.node.id).IsRevoked(p.disk.keyGeneration) {
 		reportViolation("revocation", "%s is active, although its address book revokes its key", p)
 	}
 }

@@ -89,7 +89,7 @@ func TestAnchorIsNeverAheadOfDisk(t *testing.T) {
 
 func (p *process) checkAnchor() {
 	anchor := p.disk.machine.getAnchor()
-	isOwn := p.verifier.IsActive() && anchor.Incarnation == p.verifier.GetVector()[p.verifier.GetSlot()]
+	isOwn := p.verifier.Active && anchor.Incarnation == p.verifier.Vector[p.verifier.Slot]
 	if anchor.Position > p.disk.end || isOwn && p.disk.end < p.activationEnd {
 		reportViolation("the anchor", "%s has the anchor %+v, but a power loss would leave its log at %d", p, anchor, p.disk.end)
 	}

@@ -145,7 +145,7 @@ func (s *scenario) expectQuarantined(expected signerSet) {
 	s.waitUntilSettled()
 	for _, n := range s.nodes {
 		var actual signerSet
-		proofs := n.getProcess().verifier.GetRegistry().ListEvidence()
+		proofs := n.getProcess().verifier.Registry.ListEvidence()
 		for _, proof := range proofs {
 			if proof.Stored {
 				actual |= findSignerByKey(proof.PublicKey)

@@ -21,8 +21,8 @@ type Outcome struct {
 
 // RunSchedule runs the random schedule of seed: requests under faults, and then
 // a repaired mesh that must settle and decide every certificate. Some schedules
-// then restore a group or the mesh, and repeat both phases; others retire groups, roll every
-// machine back, add liars, or block a revocation. If trace is not nil, it receives one line per event. Schedules may run concurrently.
+// then restore a group or the mesh, and repeat both phases; others retire groups. If trace is not
+// nil, it receives one line per event. Schedules may run concurrently.
 func RunSchedule(seed uint64, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(seed, seed))
 	config := meshConfig{replicas: drawElement(random, 3, 5), groupCount: drawElement(random, 1, 1, 2, 2, 3)}
@@ -32,7 +32,6 @@ func RunSchedule(seed uint64, trace io.Writer) Outcome {
 	if config.groupCount > 1 && random.IntN(8) == 0 {
 		config.addedGroupCount = 1
 	}
-	config.copies = drawCopyConfig(random)
 	m := newMesh(config, random, trace)
 	m.logf("%+v", config)
 	err := catchViolation(m.runSchedule)
@@ -74,15 +73,8 @@ func (m *mesh) runSchedule() {
 		return
 	}
 	if !m.drawBool(0.2) {
-		switch {
-		case m.getGroupCount() > 1 && m.drawBool(0.2):
+		if m.getGroupCount() > 1 && m.drawBool(0.2) {
 			w.runRetirement()
-		case m.drawBool(0.05):
-			m.runUnnoticedRollback()
-		case m.drawBool(0.1):
-			w.runFalseVotes()
-		case m.drawBool(0.15):
-			w.runPendingRevocation()
 		}
 		return
 	}
@@ -105,11 +97,7 @@ func (w *workload) runFaults() {
 	startFaults(m, duration)
 	w.start(duration)
 	m.runFor(duration)
-	w.repairAndCompareVerdicts()
-}
 
-func (w *workload) repairAndCompareVerdicts() {
-	m := w.mesh
 	m.stopFaults()
 	accused := m.checker.logged.accused
 	m.waitUntilSettled()

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 )
@@ -14,10 +13,7 @@ func (m *mesh) addServices() {
 	for range 1 + m.random.IntN(3) {
 		s := m.addService(serviceConfig{isCoordinated: m.drawBool(0.15), learnsReplicas: m.drawBool(0.3)})
 		s.asksForReceipts = len(m.clients) == 1 && !s.collector.IsCoordinated
-		s.hasUncheckedGroupSize = len(m.clients) == 2
 		s.isForgingProofs, s.isDeclined = m.drawBool(0.1), m.drawBool(0.3)
-		s.maxRetransmissionTimeout = drawElement(m.random, 0, 0, time.Second, 2*time.Minute)
-		s.handshakeDuration = drawElement(m.random, 0, 0, 0, 0, 20*time.Millisecond, 600*time.Millisecond)
 		m.clients = append(m.clients, s)
 	}
 }

@@ -81,13 +81,6 @@ func buildParentUpdate(parent string, children signerSet) *registry.Update {
 	return update
 }
 
-// buildRevokeUpdate declares the keys of revoked, and revokes them.
-func buildRevokeUpdate(revoked signerSet) *registry.Update {
-	update := buildCommitteeUpdate(registry.Committee{}, revoked)
-	update.RevokedSigners, update.Committees = update.Committees[0].Members, nil
-	return update
-}
-
 // submission describes a certificate in the model's terms.
 type submission struct {
 	key    certificate.Key
@@ -127,7 +120,7 @@ func (s submission) buildCertificate() certificate.Certificate {
 	return built
 }
 
-// cachingVerifier implements intake.SignatureVerifier.
+// cachingVerifier implements coordinator.SignatureVerifier.
 type cachingVerifier struct{}
 
 func (cachingVerifier) VerifyBatch(checks []signature.Check) {

@@ -24,7 +24,7 @@ func TestAddressThatStaysSplitLeavesOneActiveCopy(t *testing.T) {
 				}
 				s.expectUndisturbed(append(listProcesses(s.nodes[1:]), voter), func() { s.expectRefusalOfY(s.nodes[1].getProcess()) })
 				for _, d := range n.disks {
-					if p := d.process; p != nil && p != voter && p.verifier.IsActive() {
+					if p := d.process; p != nil && p != voter && p.verifier.Active {
 						t.Errorf("both %s and %s are active", voter, p)
 					}
 				}

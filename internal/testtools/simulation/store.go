@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -17,8 +16,6 @@ type logRecord struct {
 	storage.Summary
 	value []byte
 }
-
-func (r *logRecord) isTombstone() bool { return r.value == nil }
 
 // image is the content of a disk. Copies of an image share memory, so its
 // records and ranges are replaced, never modified.
@@ -35,11 +32,8 @@ func (i *image) findRecord(key storage.Key) *logRecord {
 		return nil
 	}
 	for index := len(i.records) - 1; index >= 0; index-- {
-		if found := &i.records[index]; found.Key == key {
-			if found.isTombstone() {
-				return nil
-			}
-			return found
+		if i.records[index].Key == key {
+			return &i.records[index]
 		}
 	}
 	return nil
@@ -51,10 +45,6 @@ type store struct {
 	image
 	process       *process
 	relocationEnd storage.Position
-	// removed has the records that pruning has freed during this process, for checkCursors.
-	removed []logRecord
-	// conversionEnd is the simulated time until which the store has no range fingerprints.
-	conversionEnd time.Duration
 	// buffer holds the result of Get, and is overwritten when that expires.
 	buffer    []byte
 	isSyncing bool
@@ -65,9 +55,6 @@ type store struct {
 func openStore(p *process) *store {
 	s := &store{image: p.disk.image, process: p}
 	s.records = slices.Clip(s.records)
-	if m := p.mesh; m.drawBool(m.copies.conversionRate) {
-		s.conversionEnd = m.now + m.drawDuration(time.Second)
-	}
 	return s
 }
 
@@ -126,9 +113,9 @@ func (s *store) HasStored(key storage.Key, fingerprint uint64) (bool, error) {
 		return false, errInjected
 	}
 	// As in storage.Store, a recent version matches even if it is superseded.
-	for _, recent := range slices.Backward(s.getRecentRecords()) {
-		if recent.Key == key && (recent.Fingerprint == fingerprint || recent.isTombstone()) {
-			return !recent.isTombstone(), nil
+	for _, recent := range s.getRecentRecords() {
+		if recent.Key == key && recent.Fingerprint == fingerprint {
+			return true, nil
 		}
 	}
 	found := s.findRecord(key)
@@ -151,7 +138,6 @@ func (s *store) getRecentRecords() []logRecord {
 }
 
 func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.Position {
-	s.process.mesh.checker.marks.checkWrite(s.process, key, value)
 	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value)})
 	s.end += storage.Position(recordHeaderSize + len(value))
 	clear(s.buffer)
@@ -191,7 +177,7 @@ func (s *store) crash() {
 	}
 }
 
-func (s *store) scanLog(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
+func (s *store) ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
 	if to > s.process.disk.end {
 		reportViolation("the store's contract", "scan to %d, but the log is durable to %d", to, s.process.disk.end)
 	}
@@ -199,7 +185,7 @@ func (s *store) scanLog(buffer []storage.Summary, from, to storage.Position, lim
 	limit = drawElement(s.process.mesh.random, limit, min(limit, 16))
 	summaries := buffer[:0]
 	for index := range s.records {
-		if summary := &s.records[index].Summary; from <= summary.Position && summary.Position < to && !s.records[index].isTombstone() {
+		if summary := &s.records[index].Summary; from <= summary.Position && summary.Position < to {
 			if len(summaries) == limit {
 				return summaries, summary.Position, nil
 			}
@@ -239,7 +225,6 @@ func (s *store) removePrefix(removedCount int) {
 			s.Put(removed.Key, removed.Fingerprint, removed.value)
 		}
 	}
-	s.removed = slices.Concat(s.removed, s.records[:removedCount])
 	s.records, s.relocationEnd = s.records[removedCount:], s.end
 	s.makeDurable(s.image)
 }

@@ -29,8 +29,6 @@ type workload struct {
 	committees  []committee
 	submissions []submission
 	parentCount int
-	// end is the simulated time after which no request starts.
-	end time.Duration
 }
 
 var requestKinds = []func(*workload){
@@ -42,9 +40,7 @@ var requestKinds = []func(*workload){
 	(*workload).readRecord,
 	(*workload).registerCommittee,
 	(*workload).declareParent,
-	(*workload).revokeSigner,
 	(*workload).sealRounds,
-	(*workload).raceSeal,
 	(*workload).raceUpdates,
 	(*workload).rollOver,
 	(*workload).submitRaceWithoutLog,
@@ -52,7 +48,6 @@ var requestKinds = []func(*workload){
 
 // start sends requests during the next duration, in a mix of its own.
 func (w *workload) start(duration time.Duration) {
-	w.end = w.now + duration
 	mix := []func(*workload){(*workload).submitCertificate, (*workload).submitAgain}
 	for range 1 + w.random.IntN(5) {
 		mix = append(mix, drawElement(w.random, requestKinds...))

@@ -680,9 +680,7 @@ type ScanMarksRequest struct {
 	MinUnixTimeMs int64 `protobuf:"varint,4,opt,name=min_unix_time_ms,json=minUnixTimeMs,proto3" json:"min_unix_time_ms,omitempty"`
 	// The node fails with unavailable if its registry log is shorter. So a scan
 	// has every mark that the node will ever write in the epochs that this prefix seals.
-	MinLogSize uint64 `protobuf:"varint,5,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
-	// Selects epoch_summaries instead of epoch_marks.
-	Summarize     bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
+	MinLogSize    uint64 `protobuf:"varint,5,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,13 +748,6 @@ func (x *ScanMarksRequest) GetMinLogSize() uint64 {
 		return x.MinLogSize
 	}
 	return 0
-}
-
-func (x *ScanMarksRequest) GetSummarize() bool {
-	if x != nil {
-		return x.Summarize
-	}
-	return false
 }
 
 // An epoch's ID is its index in the order of registration.
@@ -897,70 +888,6 @@ func (x *EpochMark) GetClient() string {
 	return ""
 }
 
-// The times in some of an epoch's records, by the clocks of the owners that wrote
-// them. An epoch may have several summaries, and has none if it has no mark.
-type EpochSummary struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	EpochId uint32                 `protobuf:"varint,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
-	// The earliest mark.
-	EarliestUnixTimeMs int64 `protobuf:"varint,2,opt,name=earliest_unix_time_ms,json=earliestUnixTimeMs,proto3" json:"earliest_unix_time_ms,omitempty"`
-	// The latest mark or recorded re-check.
-	LatestUnixTimeMs int64 `protobuf:"varint,3,opt,name=latest_unix_time_ms,json=latestUnixTimeMs,proto3" json:"latest_unix_time_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *EpochSummary) Reset() {
-	*x = EpochSummary{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EpochSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EpochSummary) ProtoMessage() {}
-
-func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
-func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *EpochSummary) GetEpochId() uint32 {
-	if x != nil {
-		return x.EpochId
-	}
-	return 0
-}
-
-func (x *EpochSummary) GetEarliestUnixTimeMs() int64 {
-	if x != nil {
-		return x.EarliestUnixTimeMs
-	}
-	return 0
-}
-
-func (x *EpochSummary) GetLatestUnixTimeMs() int64 {
-	if x != nil {
-		return x.LatestUnixTimeMs
-	}
-	return 0
-}
-
 type KeyMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Committee     string                 `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
@@ -973,7 +900,7 @@ type KeyMark struct {
 
 func (x *KeyMark) Reset() {
 	*x = KeyMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +912,7 @@ func (x *KeyMark) String() string {
 func (*KeyMark) ProtoMessage() {}
 
 func (x *KeyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +925,7 @@ func (x *KeyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMark.ProtoReflect.Descriptor instead.
 func (*KeyMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyMark) GetCommittee() string {
@@ -1030,20 +957,17 @@ func (x *KeyMark) GetMark() *Mark {
 }
 
 type ScanMarksResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Marks          []*KeyMark             `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
-	NextPageToken  string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	EpochMarks     []*EpochMark           `protobuf:"bytes,3,rep,name=epoch_marks,json=epochMarks,proto3" json:"epoch_marks,omitempty"`
-	EpochSummaries []*EpochSummary        `protobuf:"bytes,4,rep,name=epoch_summaries,json=epochSummaries,proto3" json:"epoch_summaries,omitempty"`
-	// The node's clock. It is 0 from a release that ignores summarize.
-	UnixTimeMs    int64 `protobuf:"varint,5,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Marks         []*KeyMark             `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	EpochMarks    []*EpochMark           `protobuf:"bytes,3,rep,name=epoch_marks,json=epochMarks,proto3" json:"epoch_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanMarksResponse) Reset() {
 	*x = ScanMarksResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +979,7 @@ func (x *ScanMarksResponse) String() string {
 func (*ScanMarksResponse) ProtoMessage() {}
 
 func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +992,7 @@ func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksResponse.ProtoReflect.Descriptor instead.
 func (*ScanMarksResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanMarksResponse) GetMarks() []*KeyMark {
@@ -1088,109 +1012,6 @@ func (x *ScanMarksResponse) GetNextPageToken() string {
 func (x *ScanMarksResponse) GetEpochMarks() []*EpochMark {
 	if x != nil {
 		return x.EpochMarks
-	}
-	return nil
-}
-
-func (x *ScanMarksResponse) GetEpochSummaries() []*EpochSummary {
-	if x != nil {
-		return x.EpochSummaries
-	}
-	return nil
-}
-
-func (x *ScanMarksResponse) GetUnixTimeMs() int64 {
-	if x != nil {
-		return x.UnixTimeMs
-	}
-	return 0
-}
-
-type ListUntrustedCallersRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In DER.
-	CaCertificates [][]byte `protobuf:"bytes,1,rep,name=ca_certificates,json=caCertificates,proto3" json:"ca_certificates,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *ListUntrustedCallersRequest) Reset() {
-	*x = ListUntrustedCallersRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListUntrustedCallersRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListUntrustedCallersRequest) ProtoMessage() {}
-
-func (x *ListUntrustedCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListUntrustedCallersRequest.ProtoReflect.Descriptor instead.
-func (*ListUntrustedCallersRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *ListUntrustedCallersRequest) GetCaCertificates() [][]byte {
-	if x != nil {
-		return x.CaCertificates
-	}
-	return nil
-}
-
-type ListUntrustedCallersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListUntrustedCallersResponse) Reset() {
-	*x = ListUntrustedCallersResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListUntrustedCallersResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListUntrustedCallersResponse) ProtoMessage() {}
-
-func (x *ListUntrustedCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListUntrustedCallersResponse.ProtoReflect.Descriptor instead.
-func (*ListUntrustedCallersResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *ListUntrustedCallersResponse) GetNames() []string {
-	if x != nil {
-		return x.Names
 	}
 	return nil
 }
@@ -1237,7 +1058,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x1aInstallAddressBookResponse\"8\n" +
 	"\x13BeginRestoreRequest\x12!\n" +
 	"\fsigned_order\x18\x01 \x01(\fR\vsignedOrder\"\x16\n" +
-	"\x14BeginRestoreResponse\"\xf3\x01\n" +
+	"\x14BeginRestoreResponse\"\xd5\x01\n" +
 	"\x10ScanMarksRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
@@ -1246,8 +1067,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\fepoch_ranges\x18\x03 \x03(\v2\x15.qcmesh.v1.EpochRangeR\vepochRanges\x12'\n" +
 	"\x10min_unix_time_ms\x18\x04 \x01(\x03R\rminUnixTimeMs\x12 \n" +
 	"\fmin_log_size\x18\x05 \x01(\x04R\n" +
-	"minLogSize\x12\x1c\n" +
-	"\tsummarize\x18\x06 \x01(\bR\tsummarize\"@\n" +
+	"minLogSize\"@\n" +
 	"\n" +
 	"EpochRange\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x17\n" +
@@ -1261,28 +1081,17 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"memberBits\x12 \n" +
 	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
 	"unixTimeMs\x12\x16\n" +
-	"\x06client\x18\x06 \x01(\tR\x06client\"\x8b\x01\n" +
-	"\fEpochSummary\x12\x19\n" +
-	"\bepoch_id\x18\x01 \x01(\rR\aepochId\x121\n" +
-	"\x15earliest_unix_time_ms\x18\x02 \x01(\x03R\x12earliestUnixTimeMs\x12-\n" +
-	"\x13latest_unix_time_ms\x18\x03 \x01(\x03R\x10latestUnixTimeMs\"x\n" +
+	"\x06client\x18\x06 \x01(\tR\x06client\"x\n" +
 	"\aKeyMark\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12#\n" +
-	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\x80\x02\n" +
+	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\x9c\x01\n" +
 	"\x11ScanMarksResponse\x12(\n" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x125\n" +
 	"\vepoch_marks\x18\x03 \x03(\v2\x14.qcmesh.v1.EpochMarkR\n" +
-	"epochMarks\x12@\n" +
-	"\x0fepoch_summaries\x18\x04 \x03(\v2\x17.qcmesh.v1.EpochSummaryR\x0eepochSummaries\x12 \n" +
-	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
-	"unixTimeMs\"F\n" +
-	"\x1bListUntrustedCallersRequest\x12'\n" +
-	"\x0fca_certificates\x18\x01 \x03(\fR\x0ecaCertificates\"4\n" +
-	"\x1cListUntrustedCallersResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names2\xc1\x06\n" +
+	"epochMarks2\xd8\x05\n" +
 	"\fAdminService\x12L\n" +
 	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
 	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
@@ -1291,8 +1100,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x14ReadRegistrySnapshot\x12&.qcmesh.v1.ReadRegistrySnapshotRequest\x1a'.qcmesh.v1.ReadRegistrySnapshotResponse\x12a\n" +
 	"\x12InstallAddressBook\x12$.qcmesh.v1.InstallAddressBookRequest\x1a%.qcmesh.v1.InstallAddressBookResponse\x12O\n" +
 	"\fBeginRestore\x12\x1e.qcmesh.v1.BeginRestoreRequest\x1a\x1f.qcmesh.v1.BeginRestoreResponse\x12F\n" +
-	"\tScanMarks\x12\x1b.qcmesh.v1.ScanMarksRequest\x1a\x1c.qcmesh.v1.ScanMarksResponse\x12g\n" +
-	"\x14ListUntrustedCallers\x12&.qcmesh.v1.ListUntrustedCallersRequest\x1a'.qcmesh.v1.ListUntrustedCallersResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
+	"\tScanMarks\x12\x1b.qcmesh.v1.ScanMarksRequest\x1a\x1c.qcmesh.v1.ScanMarksResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
 
 var (
 	file_qcmesh_v1_admin_proto_rawDescOnce sync.Once
@@ -1306,7 +1114,7 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ApplyUpdateRequest)(nil),           // 0: qcmesh.v1.ApplyUpdateRequest
 	(*ApplyUpdateResponse)(nil),          // 1: qcmesh.v1.ApplyUpdateResponse
@@ -1325,47 +1133,41 @@ var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ScanMarksRequest)(nil),             // 14: qcmesh.v1.ScanMarksRequest
 	(*EpochRange)(nil),                   // 15: qcmesh.v1.EpochRange
 	(*EpochMark)(nil),                    // 16: qcmesh.v1.EpochMark
-	(*EpochSummary)(nil),                 // 17: qcmesh.v1.EpochSummary
-	(*KeyMark)(nil),                      // 18: qcmesh.v1.KeyMark
-	(*ScanMarksResponse)(nil),            // 19: qcmesh.v1.ScanMarksResponse
-	(*ListUntrustedCallersRequest)(nil),  // 20: qcmesh.v1.ListUntrustedCallersRequest
-	(*ListUntrustedCallersResponse)(nil), // 21: qcmesh.v1.ListUntrustedCallersResponse
-	(*Evidence)(nil),                     // 22: qcmesh.v1.Evidence
-	(*Checkpoint)(nil),                   // 23: qcmesh.v1.Checkpoint
-	(*Mark)(nil),                         // 24: qcmesh.v1.Mark
+	(*KeyMark)(nil),                      // 17: qcmesh.v1.KeyMark
+	(*ScanMarksResponse)(nil),            // 18: qcmesh.v1.ScanMarksResponse
+	(*Evidence)(nil),                     // 19: qcmesh.v1.Evidence
+	(*Checkpoint)(nil),                   // 20: qcmesh.v1.Checkpoint
+	(*Mark)(nil),                         // 21: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
-	22, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	23, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	23, // 2: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	19, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	20, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	20, // 2: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
 	15, // 3: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
-	24, // 4: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
-	18, // 5: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
+	21, // 4: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	17, // 5: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
 	16, // 6: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
-	17, // 7: qcmesh.v1.ScanMarksResponse.epoch_summaries:type_name -> qcmesh.v1.EpochSummary
-	0,  // 8: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
-	2,  // 9: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
-	4,  // 10: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
-	6,  // 11: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
-	8,  // 12: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
-	10, // 13: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
-	12, // 14: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	14, // 15: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	20, // 16: qcmesh.v1.AdminService.ListUntrustedCallers:input_type -> qcmesh.v1.ListUntrustedCallersRequest
-	1,  // 17: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 18: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	5,  // 19: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	7,  // 20: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	9,  // 21: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
-	11, // 22: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	13, // 23: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	19, // 24: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	21, // 25: qcmesh.v1.AdminService.ListUntrustedCallers:output_type -> qcmesh.v1.ListUntrustedCallersResponse
-	17, // [17:26] is the sub-list for method output_type
-	8,  // [8:17] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	0,  // 7: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
+	2,  // 8: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
+	4,  // 9: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
+	6,  // 10: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
+	8,  // 11: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
+	10, // 12: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
+	12, // 13: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
+	14, // 14: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	1,  // 15: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 16: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	5,  // 17: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	7,  // 18: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	9,  // 19: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	11, // 20: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	13, // 21: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	18, // 22: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_admin_proto_init() }
@@ -1380,7 +1182,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -151,17 +151,14 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 type SignerStatus int32
 
 const (
-	SignerStatus_SIGNER_STATUS_UNSPECIFIED    SignerStatus = 0
-	SignerStatus_SIGNER_STATUS_COUNTED        SignerStatus = 1
-	SignerStatus_SIGNER_STATUS_SHARED_LINEAGE SignerStatus = 2
-	SignerStatus_SIGNER_STATUS_QUARANTINED    SignerStatus = 3
-	// Evidence against the signer, or its revocation, is not stored yet.
+	SignerStatus_SIGNER_STATUS_UNSPECIFIED       SignerStatus = 0
+	SignerStatus_SIGNER_STATUS_COUNTED           SignerStatus = 1
+	SignerStatus_SIGNER_STATUS_SHARED_LINEAGE    SignerStatus = 2
+	SignerStatus_SIGNER_STATUS_QUARANTINED       SignerStatus = 3
 	SignerStatus_SIGNER_STATUS_EVIDENCE_PENDING  SignerStatus = 4
 	SignerStatus_SIGNER_STATUS_INVALID_SIGNATURE SignerStatus = 5
 	SignerStatus_SIGNER_STATUS_NOT_MEMBER        SignerStatus = 6
 	SignerStatus_SIGNER_STATUS_DUPLICATE         SignerStatus = 7
-	// The authority has revoked the signer. QUARANTINED takes precedence.
-	SignerStatus_SIGNER_STATUS_REVOKED SignerStatus = 8
 )
 
 // Enum value maps for SignerStatus.
@@ -175,7 +172,6 @@ var (
 		5: "SIGNER_STATUS_INVALID_SIGNATURE",
 		6: "SIGNER_STATUS_NOT_MEMBER",
 		7: "SIGNER_STATUS_DUPLICATE",
-		8: "SIGNER_STATUS_REVOKED",
 	}
 	SignerStatus_value = map[string]int32{
 		"SIGNER_STATUS_UNSPECIFIED":       0,
@@ -186,7 +182,6 @@ var (
 		"SIGNER_STATUS_INVALID_SIGNATURE": 5,
 		"SIGNER_STATUS_NOT_MEMBER":        6,
 		"SIGNER_STATUS_DUPLICATE":         7,
-		"SIGNER_STATUS_REVOKED":           8,
 	}
 )
 
@@ -2288,13 +2283,9 @@ type GetStatusResponse struct {
 	CertificateFileError string `protobuf:"bytes,33,opt,name=certificate_file_error,json=certificateFileError,proto3" json:"certificate_file_error,omitempty"`
 	// The node waits for `qcmesh restore` to begin or finish.
 	NeedsRestore bool `protobuf:"varint,34,opt,name=needs_restore,json=needsRestore,proto3" json:"needs_restore,omitempty"`
-	// The hypervisor's signals that reveal a memory snapshot to the node.
-	SnapshotSignals []string `protobuf:"bytes,39,rep,name=snapshot_signals,json=snapshotSignals,proto3" json:"snapshot_signals,omitempty"`
 	// The latest reports that this node knows of its peers, and of the nodes that
 	// it witnesses.
-	Observations []*Observation `protobuf:"bytes,40,rep,name=observations,proto3" json:"observations,omitempty"`
-	// The node is not ready, but votes on new keys while it copies older records.
-	CatchingUp    bool `protobuf:"varint,41,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	Observations  []*Observation `protobuf:"bytes,40,rep,name=observations,proto3" json:"observations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2490,25 +2481,11 @@ func (x *GetStatusResponse) GetNeedsRestore() bool {
 	return false
 }
 
-func (x *GetStatusResponse) GetSnapshotSignals() []string {
-	if x != nil {
-		return x.SnapshotSignals
-	}
-	return nil
-}
-
 func (x *GetStatusResponse) GetObservations() []*Observation {
 	if x != nil {
 		return x.Observations
 	}
 	return nil
-}
-
-func (x *GetStatusResponse) GetCatchingUp() bool {
-	if x != nil {
-		return x.CatchingUp
-	}
-	return false
 }
 
 // Observation is a log position that a node has reported as durable.
@@ -2925,7 +2902,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xfe\a\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xb2\a\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2956,11 +2933,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x0ekey_generation\x18\x1f \x01(\x04R\rkeyGeneration\x12A\n" +
 	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
 	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12#\n" +
-	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12)\n" +
-	"\x10snapshot_signals\x18' \x03(\tR\x0fsnapshotSignals\x12:\n" +
-	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12\x1f\n" +
-	"\vcatching_up\x18) \x01(\bR\n" +
-	"catchingUp\"d\n" +
+	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12:\n" +
+	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -2997,7 +2971,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x18REASON_UNKNOWN_COMMITTEE\x10\x06\x12\x1b\n" +
 	"\x17REASON_EVIDENCE_PENDING\x10\a\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\b\x12\x1c\n" +
-	"\x18REASON_ROLLBACK_DETECTED\x10\t*\xa8\x02\n" +
+	"\x18REASON_ROLLBACK_DETECTED\x10\t*\x8d\x02\n" +
 	"\fSignerStatus\x12\x1d\n" +
 	"\x19SIGNER_STATUS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15SIGNER_STATUS_COUNTED\x10\x01\x12 \n" +
@@ -3006,8 +2980,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x1eSIGNER_STATUS_EVIDENCE_PENDING\x10\x04\x12#\n" +
 	"\x1fSIGNER_STATUS_INVALID_SIGNATURE\x10\x05\x12\x1c\n" +
 	"\x18SIGNER_STATUS_NOT_MEMBER\x10\x06\x12\x1b\n" +
-	"\x17SIGNER_STATUS_DUPLICATE\x10\a\x12\x19\n" +
-	"\x15SIGNER_STATUS_REVOKED\x10\b*f\n" +
+	"\x17SIGNER_STATUS_DUPLICATE\x10\a*f\n" +
 	"\rEvidenceState\x12\x1e\n" +
 	"\x1aEVIDENCE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EVIDENCE_STATE_PENDING\x10\x01\x12\x19\n" +

@@ -5,7 +5,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -13,7 +12,6 @@ import (
 	"log"
 	"os"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -42,7 +40,6 @@ func main() {
 	config, err := client.LoadConfig(*directory)
 	exitOnError(err)
 	config.Coordinated = *isCoordinated
-	resumedCount := countResumptions(config.TLS)
 	mesh, err := client.New(config)
 	exitOnError(err)
 
@@ -56,25 +53,11 @@ func main() {
 		}
 		exitOnError(err)
 		go func() {
-			result := verifyRequest(mesh, &call)
-			result["resumedCount"] = resumedCount.Load()
-			line, err := json.Marshal(object{"id": call.ID, "result": result})
+			line, err := json.Marshal(object{"id": call.ID, "result": verifyRequest(mesh, &call)})
 			exitOnError(err)
 			output.Print(string(line))
 		}()
 	}
-}
-
-// countResumptions makes config count its resumed handshakes.
-func countResumptions(config *tls.Config) *atomic.Int64 {
-	resumedCount, verifyConnection := new(atomic.Int64), config.VerifyConnection
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.DidResume {
-			resumedCount.Add(1)
-		}
-		return verifyConnection(state)
-	}
-	return resumedCount
 }
 
 func exitOnError(err error) {

@@ -3,13 +3,13 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"a rotation that restore orders ignore", []edit{
-			{"protocol/replica/recovery/restore.go", "r.log.GetAuthorityChain()", "nil"},
+			{"protocol/replica/restore.go", "r.log.GetAuthorityChain()", "nil"},
 		}},
 		mutant{"a rotation that only the log enforces", []edit{
-			{"protocol/registrylog/addressbook/addressbook.go", "len(logged) > len(k.chain)", "true"},
+			{"protocol/registrylog/authority.go", "len(logged) > len(l.addressBook.chain)", "true"},
 		}},
 		mutant{"a rotation that only the address book enforces", []edit{
-			{"protocol/registrylog/addressbook/addressbook.go", "len(logged) > len(k.chain)", "len(logged) < 0"},
+			{"protocol/registrylog/authority.go", "len(logged) > len(l.addressBook.chain)", "len(logged) < 0"},
 		}},
 		mutant{"a rotation that a waiting update ignores", []edit{
 			{"protocol/registrylog/requests.go", "chain.CheckExtends(l.GetAuthorityChain())", "chain.CheckExtends(nil)"},

@@ -2,6 +2,6 @@ package main
 
 func init() {
 	progressMutants = append(progressMutants, mutant{"a client that waits for an unresponsive owner instead of one that declined", []edit{
-		{"protocol/collector/optional.go", "case a.tally.GetVoted() != 0 && c.clock.IsDue(o.hedgeAt):", "case false:"},
+		{"protocol/collector/optional.go", ", !o.fallbackAt.IsZero() && c.isDue(o.fallbackAt):", ":"},
 	}})
 }

@@ -3,19 +3,19 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"a submitted proof that applies only after its check", []edit{
-			{"protocol/registrylog/proofpool/query.go", " || len(p.unverified) > 0", ""},
+			{"protocol/registrylog/proofquery.go", " || len(l.proofs.unverified) > 0", ""},
 		}},
 		mutant{"a submitted proof that is not saved", []edit{
-			{"protocol/registrylog/proofpool/pool.go", "p.saved.appendProof(evidence)", ""},
+			{"protocol/registrylog/proofs.go", "l.writeProof(proof)", ""},
 		}},
 		mutant{"a submitted proof dropped for an unverified one of its signer", []edit{
-			{"protocol/registrylog/proofpool/pool.go", " && last.evidence == *evidence", ""},
+			{"protocol/registrylog/proofs.go", " && last.evidence == *evidence", ""},
 		}},
 		mutant{"saved proofs trusted at a start", []edit{
-			{"protocol/registrylog/proofpool/pool.go", "\t\tif err == nil {", "\t\tif err == nil || index >= 0 {"},
+			{"protocol/registrylog/proofs.go", "\t\tif err == nil {", "\t\tif err == nil || index >= 0 {"},
 		}},
 		mutant{"a proof check whose failures are ignored", []edit{
-			{"protocol/registrylog/proofcheck/checker.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
+			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
 		}},
 	)
 }

@@ -9,7 +9,7 @@ func init() {
 			{"protocol/revocation.go", "!keys.IsRevoked(v.keyGeneration)", "true"},
 		}},
 		mutant{"a recovery that ignores revoked keys", []edit{
-			{"protocol/replica/recovery/server.go", "s.log.GetSignedAddressBook()", "wire.AddressBook{}"},
+			{"protocol/replica/reserve.go", "r.log.GetSignedAddressBook()", "wire.AddressBook{}"},
 		}},
 	)
 }

@@ -3,22 +3,16 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"registry snapshot: used after a salvage", []edit{
-			{"protocol/registrylog/logstore/snapshot.go", "h.GetStore().GetOrigin() == storage.OriginSalvaged", "false"},
-		}},
-		mutant{"registry snapshot: used after the loss of an entry", []edit{
-			{"protocol/registrylog/logstore/snapshot.go", "case summaries[1].Fingerprint != entrySum:", "case false:"},
-		}},
-		mutant{"registry snapshot: used after the loss of a placement", []edit{
-			{"protocol/registrylog/logstore/snapshot.go", "case summaries[0].Fingerprint != placementSum:", "case false:"},
+			{"protocol/registrylog/snapshot.go", "h.Store.GetOrigin() == storage.OriginSalvaged", "false"},
 		}},
 		mutant{"registry snapshot: used at the second start after a salvage", []edit{
-			{"protocol/registrylog/logstore/snapshot.go", "s.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))", ""},
+			{"protocol/registrylog/log.go", "l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))", ""},
 		}},
 		mutant{"registry snapshot: used without its digest", []edit{
-			{"protocol/registrylog/logstore/snapshot.go", "digest != header.Digest", "len(data) == 0"},
+			{"protocol/registrylog/snapshot.go", "digest != header.Digest", "len(data) == 0"},
 		}},
 		mutant{"registry snapshot: used without its last entry", []edit{
-			{"protocol/registrylog/logstore/snapshot.go", "if !s.host.Load(getEntryKey(lastIndex), &entry) || state", "if s.host.Load(getEntryKey(lastIndex), &entry) && state"},
+			{"protocol/registrylog/snapshot.go", "if !l.host.Load(getEntryKey(lastIndex), &entry) || state", "if l.host.Load(getEntryKey(lastIndex), &entry) && state"},
 		}},
 		mutant{"registry snapshot: without evidence", []edit{
 			{"model/registry/snapshot.go", "setMapEntry(&s.evidenceBySigner, logged.PublicKey, logged)", ""},
@@ -36,7 +30,7 @@ func init() {
 			{"model/registry/view.go", "current := compactedClosure", "current := closure{}"},
 		}},
 		mutant{"compaction: an owner's reply does not depend on the prune", []edit{
-			{"protocol/replica/records/server.go", "reply.Dependency = h.DependOn(epoch.Version)", "reply.Dependency = h.DependOn(epoch.Version * uint64(min(len(epoch.Members), 1)))"},
+			{"protocol/replica/merge.go", "reply.Dependency = h.DependOn(epoch.Version)", "reply.Dependency = h.DependOn(epoch.Version * uint64(min(len(epoch.Members), 1)))"},
 		}},
 		mutant{"compaction: a cached epoch does not follow the log", []edit{
 			{"model/registry/state.go", "s.refreshStaleViews()", ""},

@@ -3,34 +3,34 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"reservations for a copy at any address", []edit{
-			{"protocol/replica/recovery/server.go", "from.WithoutLink(), &wire.ReserveReply", "from, &wire.ReserveReply"},
+			{"protocol/replica/reserve.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
 		}},
 		mutant{"witness replies for a copy at any address", []edit{
-			{"protocol/replica/witness/server.go", "from = from.WithoutLink()", ""},
+			{"protocol/replica/witnessquery.go", "from = getAddressedPeer(from)", ""},
 		}},
 		mutant{"a recovering node that supersedes its peers", []edit{
-			{"protocol/replica/replica.go", "case !r.IsComplete():", "case false:"},
+			{"protocol/replica/witness.go", "case !h.Active:", "case false:"},
 		}},
 		mutant{"a recovering node that restarts a majority", []edit{
-			{"protocol/replica/recovery/fenced.go", "fenced.Count() < h.GetLayout().Majority() && ", ""},
+			{"protocol/replica/fenced.go", "fenced.Count() < h.Layout.Majority() && ", ""},
 		}},
 		mutant{"incarnations that a restore does not raise", []edit{
-			{"protocol/replica/recovery/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
+			{"protocol/replica/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
 		}},
 		mutant{"a split view on a recovering node's log", []edit{
-			{"protocol/registrylog/fork/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},
+			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},
 		}},
 		mutant{"a split view on a log from before a restore", []edit{
-			{"protocol/registrylog/fork/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.Active:"},
+			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.Active:"},
 		}},
 		mutant{"no split view between active nodes", []edit{
-			{"protocol/registrylog/fork/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID && m.Active && !h.IsActive():"},
+			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID && m.Active && !h.Active:"},
 		}},
 		mutant{"a forked disk set aside without a later restore", []edit{
-			{"protocol/registrylog/fork/fork.go", "case m.RestoreID > ownRestoreID && !h.IsActive():", "case m.RestoreID >= ownRestoreID && !h.IsActive():"},
+			{"protocol/registrylog/fork.go", "case m.RestoreID > ownRestoreID && !h.Active:", "case m.RestoreID >= ownRestoreID && !h.Active:"},
 		}},
 		mutant{"evidence listed during a restore", []edit{
-			{"protocol/registrylog/consensus.go", "RestoreID: h.GetRestoreID(),", ""},
+			{"protocol/registrylog/sync.go", "RestoreID: *h.RestoreID,", ""},
 		}},
 	)
 }

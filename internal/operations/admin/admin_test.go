@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+func TestCompareCheckpoints(t *testing.T) {
+	newReply := func(size uint64, head string) statusReply {
+		return statusReply{response: &qcmeshv1.GetStatusResponse{Checkpoint: &qcmeshv1.Checkpoint{Size: size, HeadHash: []byte(head)}}}
+	}
+	silent, alarmed := statusReply{err: os.ErrDeadlineExceeded}, statusReply{response: &qcmeshv1.GetStatusResponse{SplitView: true}}
+	for index, test := range []struct {
+		expected Consistency
+		replies  []statusReply
+	}{
+		{Consistent, []statusReply{newReply(1, "a"), newReply(1, "a")}},
+		{Lagging, []statusReply{newReply(1, "a"), newReply(2, "b")}},
+		{Incomplete, []statusReply{silent, newReply(1, "a"), newReply(1, "a")}},
+		{SplitView, []statusReply{newReply(1, "a"), newReply(1, "b"), silent}},
+		{SplitView, []statusReply{silent, alarmed}},
+	} {
+		if actual := compareCheckpoints(test.replies); actual != test.expected {
+			t.Errorf("case %d is %s, expected %s", index, actual, test.expected)
+		}
+	}
+}
+
+func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
+	directory := t.TempDir()
+	if err := meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 5}); err != nil {
+		t.Fatal(err)
+	}
+	admin, err := Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const futureID uint64 = 1 << 63
+	if err := admin.appendJournal(0, 0, admin.mesh.Authority.Sign(&registry.Update{Restores: []registry.Restore{{ID: futureID}}})); err != nil {
+		t.Fatal(err)
+	}
+	journal, err := admin.readJournal()
+	if actual := chooseRestoreID(nil, journal); actual != futureID+registry.MinRestoreIDStep {
+		t.Fatalf("restore ID is %d with error %v, expected %d", actual, err, futureID+registry.MinRestoreIDStep)
+	}
+	if err := os.Truncate(journal[0].path, 70); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := admin.readJournal(); !errors.Is(err, authority.ErrSignature) {
+		t.Errorf("error is %v for a truncated entry, expected %v", err, authority.ErrSignature)
+	}
+}

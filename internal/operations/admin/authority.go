@@ -1,0 +1,153 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+)
+
+// Authority describes the mesh's keys after a change.
+type Authority struct {
+	Generation   int                   `json:"generation"`
+	AuthorityKey certificate.PublicKey `json:"authorityKey"`
+	RecoveryKey  certificate.PublicKey `json:"recoveryKey"`
+	Warnings     []string              `json:"warnings,omitempty"`
+}
+
+// RotationOptions are the inputs of RotateAuthority.
+type RotationOptions struct {
+	RecoveryKeyPath string
+	// NextRecoveryKeyPath, if it is not empty, names the key that replaces the recovery key.
+	NextRecoveryKeyPath string
+	// DiscardNewerAddressBook overrides a book that the old key signed and the admin directory lacks.
+	DiscardNewerAddressBook bool
+}
+
+// OpenWithoutAuthorityKey is Open for RotateAuthority.
+func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
+	return openWith(meshdirectory.LoadMeshWithoutKeys, meshDirectory)
+}
+
+// EnrollRecoveryKey makes the key at path, which it creates if needed, the only one that
+// can replace the authority key. The log comes first, because it admits only one enrollment.
+func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority, error) {
+	state, err := a.FetchRegistry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := a.fetchStatusesForChange(ctx); err != nil {
+		return nil, err
+	}
+	signer := a.mesh.Authority
+	enrolled := signer.Chain
+	if len(enrolled) == 0 {
+		enrolled = state.GetAuthorityChain()
+	}
+	if len(enrolled) > 0 {
+		expected := enrolled[len(enrolled)-1].RecoveryKey
+		if key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path); err != nil || authority.GetPublicKey(key) != expected {
+			return nil, fmt.Errorf("the mesh already has the recovery key %s, which only `qcmesh authority rotate --next-recovery-key` can replace", expected)
+		}
+	}
+	if len(signer.Chain) == 0 {
+		key, err := a.mesh.LoadOrCreateRecoveryKey(path)
+		if err != nil {
+			return nil, err
+		}
+		signer.Chain, err = a.mesh.Genesis.Anchor.Extend(nil, signer.PrivateKey, authority.GetPublicKey(signer.PrivateKey), authority.GetPublicKey(key))
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := a.logGeneration(ctx, signer); err != nil {
+		return nil, fmt.Errorf("the enrollment is not confirmed; run the command again: %w", err)
+	}
+	if len(a.mesh.Authority.Chain) == 0 {
+		if err := a.mesh.BeginGeneration(signer); err != nil {
+			return nil, err
+		}
+	}
+	return a.publishGeneration(ctx), nil
+}
+
+// RotateAuthority replaces the authority key. The address book comes first, because it
+// disables the old key without the registry group, whose restore may need the new key.
+func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*Authority, error) {
+	if len(a.mesh.Authority.Chain) == 0 {
+		return nil, errors.New("this admin directory knows of no recovery key; run `qcmesh authority enroll` or, if another copy has done so, " + meshdirectory.StaleAdminAdvice)
+	}
+	recoveryKey, err := credentials.ReadPrivateKey[ed25519.PrivateKey](options.RecoveryKeyPath)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.checkAddressBookReplaceable(ctx, options.DiscardNewerAddressBook); err != nil {
+		return nil, err
+	}
+	nextRecoveryKey := recoveryKey
+	if options.NextRecoveryKeyPath != "" {
+		nextRecoveryKey, err = a.mesh.LoadOrCreateRecoveryKey(options.NextRecoveryKeyPath)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey); err != nil {
+		return nil, err
+	}
+	result := a.publishGeneration(ctx)
+	if err := a.logGeneration(ctx, a.mesh.Authority); err != nil {
+		for _, warning := range result.Warnings {
+			a.ReportProgress("warning: %s", warning)
+		}
+		return nil, fmt.Errorf("the admin directory has the key of generation %d, but the registry log does not confirm it; "+
+			"a restore, or this command with the current recovery key, completes the rotation: %w", result.Generation, err)
+	}
+	return result, nil
+}
+
+// checkAddressBookReplaceable fails if a node has a newer address book than the admin directory.
+func (a *Admin) checkAddressBookReplaceable(ctx context.Context, discardNewer bool) error {
+	own := a.mesh.AddressBook.Version
+	for _, status := range a.fetchStatuses(ctx, a.listNodes()) {
+		version := status.response.GetAddressBookVersion()
+		isLaterGeneration := version >= topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1)
+		if version <= own || discardNewer && !isLaterGeneration {
+			continue
+		}
+		advice := meshdirectory.StaleAdminAdvice
+		if !isLaterGeneration {
+			advice += "; if a stolen key signed that version, pass --discard-address-book"
+		}
+		return fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d; %s", own, status.node, version, advice)
+	}
+	return ctx.Err()
+}
+
+// logGeneration stores an empty update, from which the log learns signer's chain. It then
+// completes the journal, which later accepts no update of an earlier generation outside the log.
+func (a *Admin) logGeneration(ctx context.Context, signer authority.Signer) error {
+	if err := a.sendUpdate(ctx, signer.Sign(new(registry.Update))); err != nil {
+		return err
+	}
+	_, err := a.FetchRegistry(ctx)
+	return err
+}
+
+func (a *Admin) publishGeneration(ctx context.Context) *Authority {
+	chain := a.mesh.Authority.Chain
+	result := &Authority{Generation: len(chain), AuthorityKey: chain[len(chain)-1].AuthorityKey, RecoveryKey: chain[len(chain)-1].RecoveryKey}
+	for _, installed := range a.installAddressBook(ctx) {
+		if installed.err != nil {
+			result.Warnings = append(result.Warnings, fmt.Sprintf(
+				"%s has not confirmed generation %d; copy address-book.bin to its directory before it starts: %v", installed.node, len(chain), installed.err))
+		}
+	}
+	return result
+}

@@ -1,0 +1,112 @@
+package admin
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"path/filepath"
+
+	"github.com/wilhaven/qcmesh/internal/operations/ca"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// SigningRequest names a file for an external CA.
+type SigningRequest struct {
+	Name string `json:"name"`
+	Path string `json:"path"`
+}
+
+// AddCA makes the local directories also trust a new CA: the external one
+// at certificatePath or, if that is empty, one that it creates.
+func (a *Admin) AddCA(certificatePath string) error {
+	if certificatePath == "" {
+		return a.mesh.ChangeCA(ca.Add)
+	}
+	return a.mesh.ChangeCA(func(directory string) error { return ca.AddExternal(directory, certificatePath) })
+}
+
+// ActivateCA makes the added CA sign, once every node accepts a certificate from it.
+func (a *Admin) ActivateCA(ctx context.Context, skipNodes bool) error {
+	next, err := ca.LoadNext(meshdirectory.GetAdminDirectory(a.mesh.Directory))
+	if err != nil {
+		return err
+	}
+	tlsCredentials, err := next.NewCredentials(credentials.FromName("ca-activation"))
+	if err != nil {
+		return err
+	}
+	a.useCredentials(tlsCredentials)
+	if !skipNodes {
+		if err := a.waitForAnswers(ctx); err != nil {
+			return fmt.Errorf("every node must run with the new ca.pem, unless you pass --force: %w", err)
+		}
+	}
+	return a.mesh.ChangeCA(ca.Activate)
+}
+
+// RetireCAs ends the trust in all but the newest CA, once the local directories and
+// the running nodes have certificates from it.
+func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
+	trust := a.mesh.CA.GetNewestTrust()
+	for _, directory := range a.mesh.ListIdentityDirectories() {
+		leaf, err := credentials.ReadLeaf(filepath.Join(directory, credentials.CertificateFile))
+		if err != nil {
+			return err
+		}
+		if trust.CheckMember(leaf, a.mesh.CA.MeshURI) != nil {
+			return fmt.Errorf("%s still has a certificate from %q; replace it with `qcmesh ca activate` and `qcmesh identity renew`, or with `qcmesh identity install`",
+				directory, leaf.Issuer.CommonName)
+		}
+	}
+	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(a.mesh.Directory))
+	if err != nil {
+		return err
+	}
+	config := tlsCredentials.ClientConfig()
+	config.RootCAs = trust.Pool
+	a.http = newHTTPClient(rejectRevokedServers(config, a.addresses))
+	if !skipNodes {
+		if err := a.waitForAnswers(ctx); err != nil {
+			return fmt.Errorf("every node must run with a certificate from the newest CA, unless you pass --force: %w", err)
+		}
+	}
+	return a.mesh.ChangeCA(a.mesh.CA.Retire)
+}
+
+// waitForAnswers returns once every node has completed a handshake and a call.
+func (a *Admin) waitForAnswers(ctx context.Context) error {
+	return a.waitForNodes(ctx, a.listNodes(), func(*qcmeshv1.GetStatusResponse) error { return nil })
+}
+
+// AddExtraHosts makes all later node certificates and signing requests include hosts.
+func (a *Admin) AddExtraHosts(hosts []string) error { return a.mesh.AddExtraHosts(hosts) }
+
+// RequestCertificates is RenewIdentities for an external CA.
+func (a *Admin) RequestCertificates(directories []string) ([]SigningRequest, error) {
+	if len(directories) == 0 {
+		directories = a.mesh.ListIdentityDirectories()
+	}
+	requests := make([]SigningRequest, len(directories))
+	for index, directory := range directories {
+		name, err := a.mesh.CA.Request(directory)
+		if err != nil {
+			return nil, err
+		}
+		requests[index] = SigningRequest{Name: name, Path: filepath.Join(directory, credentials.RequestFile)}
+	}
+	return requests, nil
+}
+
+// InstallCertificate checks the certificate at path against the request in directory, and adopts it.
+func (a *Admin) InstallCertificate(path, directory string) (*IssuedIdentity, error) {
+	leaf, err := a.mesh.CA.Install(path, directory)
+	if err != nil {
+		return nil, err
+	}
+	return &IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}, nil
+}
+
+// ListCAs returns the trusted CAs, newest first.
+func (a *Admin) ListCAs() []*x509.Certificate { return a.mesh.CA.GetTrust().Certificates }

@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/hedge"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const (
+	hedgeDelay       = time.Second
+	retryInterval    = 100 * time.Millisecond
+	progressInterval = 3 * time.Second
+	// surveyTimeout is how long a request to all nodes waits for an unresponsive one.
+	// It grows with the node count, because the handshakes share this host's CPUs.
+	surveyTimeout        = 5 * time.Second
+	surveyTimeoutPerNode = 10 * time.Millisecond
+)
+
+// method is a method expression of nodeClient.
+type method[Request, Response any] func(nodeClient, context.Context, *Request) (*Response, error)
+
+type reply[Response any] struct {
+	node     topology.NodeID
+	response *Response
+	err      error
+}
+
+// callAny sends an idempotent request to nodes in order until one answers. It
+// tries the next node when one fails or is slow, and a failed node again later.
+func callAny[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := o.startTimeout(ctx)
+	defer cancel()
+	policy := hedge.Policy{Delay: hedgeDelay, RetryInterval: retryInterval, IsPermanent: isPermanent, ReportProgress: func(failure error) {
+		o.ReportProgress("Retrying: %v", failure)
+	}}
+	response, _, err := hedge.CallAny(ctx, policy, nodes, func(ctx context.Context, node topology.NodeID) (*Response, error) {
+		return call(o.getNodeClient(node), ctx, request)
+	})
+	if err != nil && !isPermanent(err) && ctx.Err() != nil {
+		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
+	}
+	return response, err
+}
+
+// isPermanent reports whether a node has rejected the request itself.
+func isPermanent(err error) bool {
+	code := connect.CodeOf(err)
+	return connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded && code != connect.CodeCanceled
+}
+
+// callEach sends request once to each node, and returns the replies in order.
+func callEach[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) []reply[Response] {
+	ctx, cancel := context.WithTimeout(ctx, min(o.Timeout, surveyTimeout+time.Duration(len(nodes))*surveyTimeoutPerNode))
+	defer cancel()
+	replies := make([]reply[Response], len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			response, err := call(o.getNodeClient(node), ctx, request)
+			replies[index] = reply[Response]{node, response, err}
+		})
+	}
+	calls.Wait()
+	return replies
+}
+
+func (o *Observer) startTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, o.Timeout, fmt.Errorf("timeout after %s", o.Timeout))
+}
+
+// waitForNodes polls the status of nodes until check has passed for each.
+func (o *Observer) waitForNodes(ctx context.Context, nodes []topology.NodeID, check func(*qcmeshv1.GetStatusResponse) error) error {
+	timeout, cancel := o.startTimeout(ctx)
+	defer cancel()
+	for progress := time.Tick(progressInterval); ; {
+		var remaining []topology.NodeID
+		var failure error
+		for _, result := range o.fetchStatuses(ctx, nodes) {
+			if result.err == nil {
+				result.err = check(result.response)
+			}
+			if result.err != nil {
+				remaining, failure = append(remaining, result.node), fmt.Errorf("%s: %w", result.node, result.err)
+			}
+		}
+		nodes = remaining
+		if failure == nil {
+			return nil
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-progress:
+			o.ReportProgress("Waiting for %d nodes, such as %v", len(nodes), failure)
+		case <-timeout.Done():
+			return fmt.Errorf("%w: %w", context.Cause(timeout), failure)
+		}
+	}
+}
+
+func checkReady(status *qcmeshv1.GetStatusResponse) error {
+	if !status.Ready {
+		return errors.New("waiting for " + status.WaitingFor)
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/model/verdict"
+)
+
+// EpochName identifies a committee epoch.
+type EpochName struct {
+	Committee string `json:"committee"`
+	Epoch     uint64 `json:"epoch,string"`
+}
+
+func getEpochName(epoch *registry.Epoch) EpochName {
+	return EpochName{Committee: epoch.Name, Epoch: epoch.Number}
+}
+
+func (n EpochName) compare(other EpochName) int {
+	return cmp.Or(cmp.Compare(n.Committee, other.Committee), cmp.Compare(n.Epoch, other.Epoch))
+}
+
+// CommitteeState says whether a committee epoch can get a certificate accepted.
+type CommitteeState string
+
+// An epoch is disabled if its attainable weight is below its threshold.
+const (
+	CommitteeActive   CommitteeState = "active"
+	CommitteeDisabled CommitteeState = "disabled"
+	CommitteeSealed   CommitteeState = "sealed"
+)
+
+// Committee describes a committee epoch.
+type Committee struct {
+	EpochName
+	State     CommitteeState `json:"state"`
+	Threshold int            `json:"threshold"`
+	// AttainableWeight is the weight of a certificate that all members sign.
+	AttainableWeight   int              `json:"attainableWeight"`
+	SealedThroughRound *uint64          `json:"sealedThroughRound,omitempty,string"`
+	Groups             topology.Stripes `json:"groups"`
+	Members            []Member         `json:"members"`
+}
+
+// Member describes a signer in a certificate that all members sign.
+type Member struct {
+	ID             string `json:"id"`
+	PublicKey      string `json:"publicKey"`
+	Status         string `json:"status"`
+	SharedAncestor string `json:"sharedAncestor,omitempty"`
+}
+
+// maxListedEpochs bounds the output of DescribeCommittees on a mesh with a long history.
+const maxListedEpochs = 5000
+
+// CommitteeList is ordered by name and epoch.
+type CommitteeList struct {
+	Committees []Committee `json:"committees"`
+	// OmittedEpochCount is the number of older epochs that Committees lacks.
+	OmittedEpochCount int `json:"omittedEpochCount,omitempty"`
+}
+
+// DescribeCommittees lists the epochs of the named committee, or of all committees
+// if name is empty. If there are more than maxListedEpochs, each committee gets an
+// equal share of that number, but at least two, for its highest epochs.
+func DescribeCommittees(state *registry.State, name string) (*CommitteeList, error) {
+	names, epochCount := state.ListCommittees(), int(state.EpochCount())
+	if name != "" {
+		names, epochCount = []string{name}, len(state.ListEpochNumbers(name))
+		if epochCount == 0 {
+			return nil, fmt.Errorf("committee %q is not registered", name)
+		}
+	}
+	limit := epochCount
+	if epochCount > maxListedEpochs {
+		limit = max(maxListedEpochs/len(names), 2)
+	}
+	committees := []Committee{}
+	for _, committee := range names {
+		numbers := state.ListEpochNumbers(committee)
+		for _, number := range numbers[max(len(numbers)-limit, 0):] {
+			committees = append(committees, describeCommittee(state, state.FindEpoch(committee, number)))
+		}
+	}
+	return &CommitteeList{Committees: committees, OmittedEpochCount: epochCount - len(committees)}, nil
+}
+
+func describeCommittee(state *registry.State, epoch *registry.Epoch) Committee {
+	facts := verdict.Facts{Epoch: epoch, Relations: state.Resolve(epoch), Valid: bitset.Only(len(epoch.Members)) - 1}
+	decision := verdict.Evaluate(&facts)
+	committee := Committee{EpochName: getEpochName(epoch), State: CommitteeActive, Threshold: epoch.Threshold, AttainableWeight: decision.Counted.Count(), Groups: epoch.Stripes}
+	if round, isSealed := epoch.GetLastSealedRound(); isSealed {
+		committee.SealedThroughRound = &round
+	}
+	if epoch.IsSealed(registry.AllRounds) {
+		committee.State = CommitteeSealed
+	} else if committee.AttainableWeight < epoch.Threshold {
+		committee.State = CommitteeDisabled
+	}
+	for index := range epoch.Members {
+		signer := facts.DescribeMember(index, decision)
+		committee.Members = append(committee.Members, Member{ID: signer.ID, PublicKey: signer.PublicKey.String(), Status: signer.Status.String(), SharedAncestor: signer.SharedAncestor})
+	}
+	return committee
+}
+
+// ResolveLineageID returns the ID of the signer whose base64 public key is text.
+// It returns any other text unchanged.
+func ResolveLineageID(state *registry.State, text string) string {
+	if decoded, err := base64.StdEncoding.DecodeString(text); err == nil && len(decoded) == len(certificate.PublicKey{}) {
+		if id, found := state.FindSignerID(certificate.PublicKey(decoded)); found {
+			return id
+		}
+	}
+	return text
+}

@@ -1,0 +1,88 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const (
+	importBatchSize      = 128
+	evidencePollInterval = 500 * time.Millisecond
+)
+
+// FetchRecord is a majority read of the statements and marks of key.
+func (o *Observer) FetchRecord(ctx context.Context, key certificate.Key) (*qcmeshv1.GetRecordResponse, error) {
+	return callAny(ctx, o, o.listNodes(), nodeClient.GetRecord, &qcmeshv1.GetRecordRequest{Committee: key.Committee, Epoch: key.Epoch, Round: key.Round})
+}
+
+// FetchEvidence is a majority read of all proofs, as a single page.
+func (o *Observer) FetchEvidence(ctx context.Context) (*qcmeshv1.ListEvidenceResponse, error) {
+	all := &qcmeshv1.ListEvidenceResponse{}
+	for {
+		page, err := callAny(ctx, o, o.listOwners(topology.RegistryGroup), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: all.NextPageToken})
+		if err != nil {
+			return nil, fmt.Errorf("list evidence: %w", err)
+		}
+		if page.GetRestarted() {
+			all.Evidence = nil
+		}
+		all.Evidence, all.NextPageToken = append(all.Evidence, page.Evidence...), page.NextPageToken
+		if page.NextPageToken == "" {
+			return all, nil
+		}
+	}
+}
+
+// WatchEvidence calls visit with the logged proofs after resumeToken, and then with each
+// new one. It polls, so that each read can use another verifier. It outlasts any outage, and
+// returns only when ctx ends, visit fails or a verifier rejects the request.
+func (o *Observer) WatchEvidence(ctx context.Context, resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) error {
+	for polls := time.Tick(evidencePollInterval); ; {
+		page, err := callAny(ctx, o, o.listOwners(topology.RegistryGroup), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: resumeToken, LoggedOnly: true})
+		if isPermanent(err) {
+			return fmt.Errorf("list evidence: %w", err)
+		}
+		if err == nil && page.GetResumeToken() != resumeToken {
+			if err := visit(page); err != nil {
+				return err
+			}
+			resumeToken = page.GetResumeToken()
+		}
+		if page.GetNextPageToken() != "" {
+			continue
+		}
+		select {
+		case <-polls:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// CheckEvidence verifies proof offline. If mesh is not empty, the proof must be
+// from that mesh.
+func CheckEvidence(proof *certificate.Evidence, mesh string) error {
+	return proof.VerifyForMesh(cmp.Or(mesh, proof.Mesh))
+}
+
+// ImportEvidence returns once the signers of proofs are quarantined.
+func (a *Admin) ImportEvidence(ctx context.Context, proofs []*certificate.Evidence) error {
+	for batch := range slices.Chunk(proofs, importBatchSize) {
+		request := &qcmeshv1.ImportEvidenceRequest{}
+		for _, proof := range batch {
+			request.Evidence = append(request.Evidence, apiconvert.EvidenceToProto(proof))
+		}
+		if _, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ImportEvidence, request); err != nil {
+			return fmt.Errorf("import evidence: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+)
+
+// IssuedIdentity describes a certificate that the CA has just signed.
+type IssuedIdentity struct {
+	Name      string    `json:"name"`
+	Directory string    `json:"directory"`
+	NotAfter  time.Time `json:"notAfter,omitzero"`
+	// RequestPath replaces NotAfter if an external CA has yet to sign the certificate.
+	RequestPath string `json:"requestPath,omitempty"`
+}
+
+// IssueIdentity writes a client directory for name. It contacts no node.
+func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*IssuedIdentity, error) {
+	if credentials.FromName(name).Role == credentials.RoleNode {
+		return nil, fmt.Errorf("identity name %q is reserved for a node; use `qcmesh topology add` or `qcmesh topology replace`", name)
+	}
+	revoked, err := a.listJournalRevocations()
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(revoked, name) {
+		return nil, fmt.Errorf("identity name %q is revoked permanently; choose another name", name)
+	}
+	mesh := *a.mesh
+	mesh.CA = mesh.CA.WithValidity(validity)
+	if err := mesh.IssueClient(directory, name); err != nil {
+		return nil, err
+	}
+	if mesh.CA.IsExternal() {
+		return &IssuedIdentity{Name: name, Directory: directory, RequestPath: filepath.Join(directory, credentials.RequestFile)}, nil
+	}
+	tlsCredentials, err := credentials.LoadCredentials(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: tlsCredentials.NotAfter()}, nil
+}
+
+// RenewIdentities renews the certificates in directories or, if there are none,
+// those of the mesh directory's administrator, client and nodes.
+func (a *Admin) RenewIdentities(directories []string, validity time.Duration) ([]IssuedIdentity, error) {
+	if len(directories) == 0 {
+		directories = a.mesh.ListIdentityDirectories()
+	}
+	renewed := make([]IssuedIdentity, len(directories))
+	for index, directory := range directories {
+		leaf, err := a.mesh.CA.WithValidity(validity).Renew(directory)
+		if err != nil {
+			return nil, err
+		}
+		renewed[index] = IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}
+	}
+	return renewed, nil
+}
+
+// RevokeIdentity permanently rejects every certificate with that name or, for a
+// node, its current keys. That costs the node's group an owner until the node is
+// replaced, so it requires allowNode.
+func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool) (warnings []string, err error) {
+	switch role := credentials.FromName(name).Role; {
+	case name == a.identity.Name:
+		return nil, fmt.Errorf("identity %q is the one in use; issue administrator/NAME and copy its cert.pem and key.pem to the admin directory first", name)
+	case role == credentials.RoleNode && !allowNode:
+		return nil, fmt.Errorf("revoking %s stops it until `qcmesh topology replace %[1]s`; check `qcmesh status --safe-to-stop %[1]s`, and pass --force to proceed", name)
+	case role == credentials.RoleNode:
+		id, err := a.ParseNodeID(name)
+		if err != nil {
+			return nil, err
+		}
+		return a.revokeNode(ctx, id)
+	case role != credentials.RoleAdministrator && !a.mesh.HasIssuedClient(name):
+		warnings = append(warnings, fmt.Sprintf("this admin directory never issued the identity %q; check the spelling", name))
+	}
+	if _, err := a.Apply(ctx, &registry.Update{Revocations: []string{name}}); err != nil {
+		return nil, err
+	}
+	// A revocation has no barrier, so it takes effect as gossip delivers it.
+	statuses := a.fetchStatuses(ctx, a.listNodes())
+	for _, status := range statuses {
+		if status.err != nil {
+			warnings = append(warnings, fmt.Sprintf("%s does not answer; it rejects the identity once it has caught up", status.node))
+		}
+	}
+	return warnings, a.waitForLongestLog(ctx, statuses)
+}

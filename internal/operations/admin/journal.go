@@ -1,0 +1,238 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/parallel"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+)
+
+// The authority's journal, admin/journal, holds every update that may have
+// reached the mesh, so that a restore can repeat those which a backup lacks.
+//
+//	LOGSIZE-PART-HASH.update     an authority-signed update
+//	LOGSIZE-HEAD-HASH.confirmed  empty: the log with that checkpoint ended with the update
+//	LOGSIZE-HEAD-HASH.lost       the same after a restore without that log, until the update is replayed
+//
+// HASH identifies the update. In the first form, LOGSIZE is the size of the log
+// before the update, so names sort in dependency order without a clock or a lock.
+// No file is ever modified, so copying files merges two journals.
+const (
+	journalSuffix   = ".update"
+	confirmedSuffix = ".confirmed"
+	lostSuffix      = ".lost"
+)
+
+// maxJournalReaders keeps the files that were read from outrunning the garbage collector.
+const maxJournalReaders = 4
+
+// updateHash is a registry.UpdateHash in hexadecimal.
+type updateHash string
+
+func formatUpdateHash(hash registry.UpdateHash) updateHash {
+	return updateHash(hex.EncodeToString(hash[:]))
+}
+
+func hashUpdate(signed authority.Signed) updateHash {
+	return formatUpdateHash(registry.HashUpdate(signed))
+}
+
+// journalEntry describes an authentic update file. It does not keep the update,
+// because a year's updates do not fit in memory together.
+type journalEntry struct {
+	path string
+	hash registry.UpdateHash
+	// restoreID is the highest in the update, or 0.
+	restoreID  uint64
+	groupCount int
+}
+
+// confirmation records that the registry log has held an update.
+type confirmation struct {
+	logSize uint64
+	head    string // in hexadecimal
+	hash    updateHash
+}
+
+func newConfirmation(checkpoint registry.Checkpoint, hash updateHash) confirmation {
+	return confirmation{logSize: checkpoint.Size, head: hex.EncodeToString(checkpoint.Head[:]), hash: hash}
+}
+
+func (c confirmation) isInLog(state *registry.State) bool {
+	return c.logSize <= state.Size() && c == newConfirmation(state.CheckpointAt(c.logSize), c.hash)
+}
+
+// journalIndex is what the names of the journal's files say.
+type journalIndex struct {
+	directory   string
+	updateNames map[updateHash]string
+	confirmed   map[confirmation]bool
+	lost        []confirmation
+}
+
+func (j *journalIndex) getMarkerPath(c confirmation, suffix string) string {
+	return filepath.Join(j.directory, fmt.Sprintf("%012d-%s-%s%s", c.logSize, c.head, c.hash, suffix))
+}
+
+func (a *Admin) getJournalDirectory() string {
+	return filepath.Join(meshdirectory.GetAdminDirectory(a.mesh.Directory), "journal")
+}
+
+func (a *Admin) listJournalFiles() ([]os.DirEntry, error) {
+	files, err := os.ReadDir(a.getJournalDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return files, err
+}
+
+// readJournalIndex opens no file, so its cost does not depend on the updates' sizes.
+func (a *Admin) readJournalIndex() (*journalIndex, error) {
+	files, err := a.listJournalFiles()
+	index := &journalIndex{directory: a.getJournalDirectory(), updateNames: map[updateHash]string{}, confirmed: map[confirmation]bool{}}
+	for _, file := range files {
+		suffix := filepath.Ext(file.Name())
+		fields := strings.Split(strings.TrimSuffix(file.Name(), suffix), "-")
+		logSize, parseErr := strconv.ParseUint(fields[0], 10, 64)
+		if parseErr != nil || len(fields) != 3 {
+			continue
+		}
+		switch marker := (confirmation{logSize: logSize, head: fields[1], hash: updateHash(fields[2])}); suffix {
+		case journalSuffix:
+			index.updateNames[marker.hash] = file.Name()
+		case confirmedSuffix:
+			index.confirmed[marker] = true
+		case lostSuffix:
+			index.lost = append(index.lost, marker)
+		}
+	}
+	return index, err
+}
+
+// appendJournal returns once signed is durable.
+func (a *Admin) appendJournal(logSize uint64, partIndex int, signed authority.Signed) error {
+	directory := a.getJournalDirectory()
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+		return err
+	}
+	name := fmt.Sprintf("%012d-%06d-%s%s", logSize, partIndex, hashUpdate(signed), journalSuffix)
+	return atomicfile.WriteDurably(filepath.Join(directory, name), signed)
+}
+
+// appendIfMissing is appendJournal for an update that comes from a node. It
+// ignores one that this mesh's authority did not sign, as the registry does.
+func (a *Admin) appendIfMissing(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) error {
+	if index.updateNames[hashUpdate(signed)] == "" && a.mesh.Genesis.Anchor.Open(signed, new(registry.Update)) == nil {
+		return a.appendJournal(logSize, partIndex, signed)
+	}
+	return nil
+}
+
+func (a *Admin) listUpdatePaths() ([]string, error) {
+	files, err := a.listJournalFiles()
+	var paths []string
+	for _, file := range files {
+		// A name that starts with a dot is a temporary file, or an archiver's metadata.
+		if strings.HasSuffix(file.Name(), journalSuffix) && !strings.HasPrefix(file.Name(), ".") {
+			paths = append(paths, filepath.Join(a.getJournalDirectory(), file.Name()))
+		}
+	}
+	return paths, err
+}
+
+// appendIfCurrent is appendIfMissing for an update that no registry state vouches for. One of an
+// earlier generation may be from a stolen key, and a restore would sign it with the current one.
+func (a *Admin) appendIfCurrent(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) (isIgnored bool, err error) {
+	isCurrent := authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) == nil
+	if !isCurrent {
+		return index.updateNames[hashUpdate(signed)] == "", nil
+	}
+	return false, a.appendIfMissing(index, logSize, partIndex, signed)
+}
+
+// readJournal fails on a damaged entry, which may have registered an epoch.
+func (a *Admin) readJournal() ([]journalEntry, error) {
+	paths, err := a.listUpdatePaths()
+	if err != nil {
+		return nil, err
+	}
+	entries, entryErrors := make([]journalEntry, len(paths)), make([]error, len(paths))
+	readerCount := min(len(paths), maxJournalReaders)
+	parallel.ProcessEach(readerCount, func(reader int) {
+		for index := reader; index < len(paths); index += readerCount {
+			entries[index], entryErrors[index] = a.checkJournalEntry(paths[index])
+		}
+	})
+	return entries, cmp.Or(entryErrors...)
+}
+
+// checkJournalEntry is readJournalEntry without decoding a routine update, which is most of the cost.
+func (a *Admin) checkJournalEntry(path string) (journalEntry, error) {
+	signed, err := os.ReadFile(path)
+	if err == nil && bytes.HasSuffix(signed, []byte(registry.RoutineUpdateSuffix)) && a.mesh.Genesis.Anchor.IsAuthentic(signed, new(registry.Update)) {
+		return journalEntry{path: path, hash: registry.HashUpdate(signed)}, nil
+	}
+	entry, _, err := a.readJournalEntry(path)
+	return entry, err
+}
+
+func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, error) {
+	signed, err := os.ReadFile(path)
+	if err != nil {
+		return journalEntry{}, nil, fmt.Errorf("read the authority's journal: %w", err)
+	}
+	entry, update := journalEntry{path: path, hash: registry.HashUpdate(signed)}, new(registry.Update)
+	if err := a.mesh.Genesis.Anchor.Open(signed, update); err != nil {
+		return journalEntry{}, nil, fmt.Errorf("journal entry %s is damaged or from another mesh; take it from a backup, or move it away "+
+			"so that commands fetch it from the mesh if that still has it: %w", path, err)
+	}
+	for _, restore := range update.Restores {
+		entry.restoreID = max(entry.restoreID, restore.ID)
+	}
+	return entry, update, nil
+}
+
+// listJournalRevocations returns the revoked names. Of a routine update it reads only the end.
+func (a *Admin) listJournalRevocations() ([]string, error) {
+	paths, err := a.listUpdatePaths()
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, path := range slices.DeleteFunc(paths, isRoutineUpdateFile) {
+		_, update, err := a.readJournalEntry(path)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, update.Revocations...)
+	}
+	return names, nil
+}
+
+// isRoutineUpdateFile is false after an error, which a read of the whole file then reports.
+func isRoutineUpdateFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if _, err := file.Seek(-int64(len(registry.RoutineUpdateSuffix)), io.SeekEnd); err != nil {
+		return false
+	}
+	suffix, err := io.ReadAll(file)
+	return err == nil && string(suffix) == registry.RoutineUpdateSuffix
+}

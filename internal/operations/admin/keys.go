@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"crypto/tls"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+)
+
+// rejectRevokedServers returns a copy of config that also rejects the node keys
+// which addresses revoke.
+func rejectRevokedServers(config *tls.Config, addresses []topology.Address) *tls.Config {
+	revocations := new(credentials.NodeRevocations)
+	for index, address := range addresses {
+		revocations.RevokeBelow(topology.NodeID(index).String(), address.Keys.MinGeneration)
+	}
+	return revocations.RestrictConfig(config)
+}
+
+// discardRevokedReplies replaces the reply of each revoked node with an error
+// that wraps credentials.ErrRevoked. A revoked node may not know that it is, so the
+// address book and the replies of all nodes count.
+func (o *Observer) discardRevokedReplies(replies []statusReply) {
+	reported := map[string]topology.KeyState{}
+	for _, status := range replies {
+		for _, revocation := range status.response.GetKeyRevocations() {
+			if minGeneration := topology.KeyGeneration(revocation.MinKeyGeneration); minGeneration > reported[revocation.NodeId].MinGeneration {
+				reported[revocation.NodeId] = topology.KeyState{MinGeneration: minGeneration, AwaitsReplacement: revocation.AwaitsReplacement}
+			}
+		}
+	}
+	for index, status := range replies {
+		keys := reported[status.node.String()]
+		if known := o.addresses[status.node].Keys; known.MinGeneration > keys.MinGeneration {
+			keys = known
+		}
+		switch isRevoked := keys.IsRevoked(topology.KeyGeneration(status.response.GetKeyGeneration())); {
+		case keys.MinGeneration.IsRetired():
+			replies[index] = statusReply{node: status.node, err: errRetired}
+		case isRevoked && keys.AwaitsReplacement:
+			replies[index] = statusReply{node: status.node, err: fmt.Errorf(
+				"its key is %w; run `qcmesh topology replace %s`", credentials.ErrRevoked, status.node)}
+		case isRevoked && status.err == nil:
+			replies[index] = statusReply{node: status.node, err: fmt.Errorf(
+				"its key is %w; start the directory that `qcmesh topology replace` wrote", credentials.ErrRevoked)}
+		}
+	}
+}

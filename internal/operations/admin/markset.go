@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// markPartitionCount keeps a partition of a busy group's day, 30 million keys, near 100 MiB.
+const markPartitionCount = 64
+
+// markSet joins the marks that several owners have for one digest. They need not fit
+// in memory: it partitions them by key into temporary files, and joins one file at a time.
+type markSet struct {
+	directory  string
+	partitions [markPartitionCount]*markPartition
+	// err is the first failure of add.
+	err error
+}
+
+type markPartition struct {
+	file   *os.File
+	writer *bufio.Writer
+}
+
+type markID struct {
+	epochID uint32
+	round   uint64
+	digest  string
+}
+
+func (s *markSet) add(mark *qcmeshv1.EpochMark) {
+	// Fibonacci hashing also spreads rounds that are multiples of the partition count.
+	index := (mark.Round + uint64(mark.EpochId)<<32) * 0x9e3779b97f4a7c15 >> 32 % markPartitionCount
+	if s.err == nil && s.partitions[index] == nil {
+		s.partitions[index], s.err = createMarkPartition(s.directory)
+	}
+	if s.err == nil {
+		_, s.err = protodelim.MarshalTo(s.partitions[index].writer, mark)
+	}
+}
+
+// createMarkPartition unlinks the file at once, so that no exit leaves its content behind.
+func createMarkPartition(directory string) (*markPartition, error) {
+	file, err := os.CreateTemp(directory, "."+exportPrefix+"partition")
+	if err != nil {
+		return nil, err
+	}
+	return &markPartition{file, bufio.NewWriter(file)}, os.Remove(file.Name())
+}
+
+// visitJoined calls visit once per digest, with the earliest time and client, and all members.
+func (s *markSet) visitJoined(visit func(*qcmeshv1.EpochMark) error) error {
+	if s.err != nil {
+		return s.err
+	}
+	for _, partition := range s.partitions {
+		if partition == nil {
+			continue
+		}
+		joined, err := partition.readJoined()
+		if err != nil {
+			return err
+		}
+		for _, id := range slices.SortedFunc(maps.Keys(joined), func(a, b markID) int {
+			return cmp.Or(cmp.Compare(a.epochID, b.epochID), cmp.Compare(a.round, b.round), cmp.Compare(a.digest, b.digest))
+		}) {
+			if err := visit(joined[id]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *markPartition) readJoined() (map[markID]*qcmeshv1.EpochMark, error) {
+	if err := p.writer.Flush(); err != nil {
+		return nil, err
+	}
+	if _, err := p.file.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	joined := map[markID]*qcmeshv1.EpochMark{}
+	for reader := bufio.NewReader(p.file); ; {
+		mark := new(qcmeshv1.EpochMark)
+		if err := protodelim.UnmarshalFrom(reader, mark); errors.Is(err, io.EOF) {
+			return joined, nil
+		} else if err != nil {
+			return nil, err
+		}
+		joinMark(joined, mark)
+	}
+}
+
+// joinMark stores mark in joined, with the earliest time and client, and all members.
+func joinMark(joined map[markID]*qcmeshv1.EpochMark, mark *qcmeshv1.EpochMark) {
+	id := markID{mark.EpochId, mark.Round, string(mark.HeadDigest)}
+	if known := joined[id]; known != nil {
+		mark.MemberBits |= known.MemberBits
+		if known.UnixTimeMs <= mark.UnixTimeMs {
+			mark.UnixTimeMs, mark.Client = known.UnixTimeMs, known.Client
+		}
+	}
+	joined[id] = mark
+}
+
+func (s *markSet) close() {
+	for _, partition := range s.partitions {
+		if partition != nil {
+			partition.file.Close()
+		}
+	}
+}

@@ -1,0 +1,29 @@
+package admin
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+func TestDescribeProtocolMismatch(t *testing.T) {
+	replies := []statusReply{
+		{node: 0, response: &qcmeshv1.GetStatusResponse{PeerProtocol: wire.Protocol}},
+		{node: 1, err: errors.New("connection refused")},
+		{node: 2, response: &qcmeshv1.GetStatusResponse{}},
+		{node: 3, response: &qcmeshv1.GetStatusResponse{}},
+		{node: 4, response: &qcmeshv1.GetStatusResponse{PeerProtocol: "qcmesh-peer/99"}},
+	}
+	if mismatch := describeProtocolMismatch(replies[:2]); mismatch != "" {
+		t.Errorf("mismatch is %q, expected none for a current node and one that does not answer", mismatch)
+	}
+	mismatch := describeProtocolMismatch(replies)
+	for _, expected := range []string{"qcmesh-peer/3 on node-2 and 1 more", "qcmesh-peer/99 on node-4", wire.Protocol, "stop all nodes"} {
+		if !strings.Contains(mismatch, expected) {
+			t.Errorf("mismatch is %q, expected it to contain %q", mismatch, expected)
+		}
+	}
+}

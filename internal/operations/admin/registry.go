@@ -1,0 +1,157 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// FetchRegistry reads the registry, and completes the journal from its log. The
+// result includes every update that was stored before the call.
+func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
+	index, journalErr := a.readJournalIndex()
+	state, err := a.fetchInitialState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return nil, err
+	}
+	if a.isReader {
+		return state, nil
+	}
+	if journalErr == nil {
+		journalErr = a.reconcileJournal(ctx, index, state)
+	}
+	// A read still works during an incident, or with a read-only admin directory.
+	if journalErr != nil {
+		a.ReportProgress("warning: %v", journalErr)
+	}
+	return state, nil
+}
+
+// syncWithJournal is syncRegistry that also gives the journal and the log each
+// what only the other has. It returns the lost updates that conflict with the log.
+func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]skippedEntry, error) {
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return nil, err
+	}
+	if err := a.syncRegistry(ctx, state); err != nil {
+		return nil, err
+	}
+	if err := a.reconcileJournal(ctx, index, state); err != nil {
+		return nil, err
+	}
+	return a.replayLostUpdates(ctx, index, state)
+}
+
+// syncRegistry appends the entries that state lacks.
+func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
+	for {
+		page, err := a.readLogPage(ctx, state.Size())
+		if err != nil {
+			return err
+		}
+		if err := appendEntries(state, page.Entries); err != nil {
+			return err
+		}
+		local, remote := state.Checkpoint(), page.Checkpoint
+		if local.Size < remote.GetSize() && len(page.Entries) > 0 {
+			continue
+		}
+		if !bytes.Equal(local.Head[:], remote.GetHeadHash()) {
+			return fmt.Errorf("the registry log has head %x at size %d, expected %x at size %d", remote.GetHeadHash(), remote.GetSize(), local.Head, local.Size)
+		}
+		return nil
+	}
+}
+
+// readLogPage returns entries from startIndex on, after a majority read of the log.
+func (a *Admin) readLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.ReadRegistryLogResponse, error) {
+	request := &qcmeshv1.ReadRegistryLogRequest{StartIndex: startIndex}
+	page, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ReadRegistryLog, request)
+	if err != nil {
+		return nil, fmt.Errorf("read the registry log: %w", err)
+	}
+	return page, nil
+}
+
+func appendEntries(state *registry.State, entries [][]byte) error {
+	for _, entry := range entries {
+		if err := state.Append(entry); err != nil {
+			return fmt.Errorf("decode registry log entry %d: %w", state.Size(), err)
+		}
+	}
+	return nil
+}
+
+// Apply validates the whole of update, then applies what is new in it, and
+// returns once that is stored. After any other failure than validation, a part
+// of it may be or become applied; applying it again completes it.
+func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []string, err error) {
+	return a.ApplyAfterReview(ctx, update, nil)
+}
+
+// ApplyAfterReview is Apply that signs update only if review, unless it is nil, accepts its effects.
+func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, review func(*registryfile.Effects) error) (warnings []string, err error) {
+	state, err := a.fetchRegistryForUpdate(ctx, update)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
+		return nil, fmt.Errorf("the admin directory is out of date; use its newest copy, or finish an interrupted `qcmesh authority enroll`: %w", err)
+	}
+	parts, warnings, err := registryfile.Plan(state, update, review)
+	if err != nil {
+		return nil, err
+	}
+	for index, part := range parts {
+		signed := a.mesh.Authority.Sign(part)
+		if err := a.appendJournal(state.Size(), index, signed); err != nil {
+			return nil, fmt.Errorf("write the authority's journal: %w", err)
+		}
+		if err := a.sendUpdate(ctx, signed); err != nil {
+			return nil, fmt.Errorf("update part %d of %d is not confirmed (it is safe to run the command again): %w", index+1, len(parts), err)
+		}
+		if len(parts) > 1 {
+			a.ReportProgress("Stored part %d of %d.", index+1, len(parts))
+		}
+	}
+	skipped, err := a.syncWithJournal(ctx, state)
+	if err != nil {
+		return nil, fmt.Errorf("the update is stored, but not confirmed in the journal (it is safe to run the command again): %w", err)
+	}
+	for _, entry := range skipped {
+		warnings = append(warnings, entry.describe())
+	}
+	return warnings, nil
+}
+
+// fetchRegistryForUpdate fails if update could reopen an epoch that a rollback erased.
+func (a *Admin) fetchRegistryForUpdate(ctx context.Context, update *registry.Update) (*registry.State, error) {
+	state, err := a.fetchInitialState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if len(update.Restores) > 0 { // the one update that a rolled-back mesh needs
+		return state, a.syncRegistry(ctx, state)
+	}
+	skipped, err := a.syncWithJournal(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	return state, checkEpochsUnused(state, update, skipped)
+}
+
+func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {
+	request := &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed}
+	_, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ApplyUpdate, request)
+	return err
+}

@@ -1,0 +1,162 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// errRetired is the status of a node that the mesh has retired, but the admin directory has not.
+var errRetired = errors.New("its group is retired")
+
+// Retirement lists retired groups, and the nodes whose machines can be switched off.
+type Retirement struct {
+	Groups   []topology.GroupID `json:"retiredGroups"`
+	Nodes    []Node             `json:"nodes"`
+	Warnings []string           `json:"warnings,omitempty"`
+}
+
+// RetireGroups removes drained groups whose epochs are all pruned. It does not need
+// their nodes to run. After a failure or an interruption, it can run again.
+func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*Retirement, error) {
+	groups = slices.Compact(slices.Sorted(slices.Values(groups)))
+	for _, group := range groups {
+		if err := a.checkGroupExists(group); err != nil {
+			return nil, err
+		}
+	}
+	remaining := slices.DeleteFunc(slices.Clone(groups), a.isRetired)
+	if err := a.checkGroupsUnused(ctx, remaining); err != nil {
+		return nil, err
+	}
+	change, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
+		if err := a.checkWitnessHandover(statuses, remaining); err != nil {
+			return nil, err
+		}
+		// A node without the prunes would still send their keys to groups.
+		if err := a.waitForLongestLog(ctx, slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool {
+			return slices.Contains(groups, a.layout.Group(status.node))
+		})); err != nil {
+			return nil, err
+		}
+		var nodes []topology.NodeID
+		for _, group := range groups {
+			nodes = append(nodes, a.listOwners(group)...)
+		}
+		return nodes, a.mesh.RetireGroups(groups, joinObservations(statuses))
+	})
+	if err != nil {
+		return nil, err
+	}
+	result, statuses := &Retirement{Groups: groups, Nodes: change.Nodes, Warnings: change.Warnings}, a.fetchStatuses(ctx, a.listNodes())
+	for _, status := range statuses {
+		if status.err != nil {
+			result.Warnings = append(result.Warnings, fmt.Sprintf("%s does not answer; it learns of the retirement when it returns", status.node))
+		}
+	}
+	running := listAnswering(statuses)
+	if len(running) == 0 {
+		return nil, errors.New("no node has received the retirement; run the command again once the mesh runs")
+	}
+	return result, a.waitForAddressBook(ctx, running)
+}
+
+func (o *Observer) isRetired(group topology.GroupID) bool {
+	return o.addresses[o.layout.Owner(group, 0)].IsRetired()
+}
+
+// getGroupCount includes the retired groups, whose IDs are never reused.
+func (o *Observer) getGroupCount() int { return len(o.addresses) / o.layout.Replicas }
+
+func (o *Observer) checkGroupExists(group topology.GroupID) error {
+	if int(group) >= o.getGroupCount() {
+		return fmt.Errorf("group %d does not exist, expected 0 to %d", group, o.getGroupCount()-1)
+	}
+	return nil
+}
+
+// checkGroupsUnused fails unless groups have no records and will get none. Both
+// conditions are permanent, so no concurrent command can invalidate the result.
+func (a *Admin) checkGroupsUnused(ctx context.Context, groups []topology.GroupID) error {
+	if len(groups) == 0 {
+		return nil
+	}
+	if slices.Contains(groups, topology.RegistryGroup) {
+		return errors.New("group 0 cannot be retired, because it holds the registry log")
+	}
+	state, err := a.fetchRegistryForGroups(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range groups {
+		if int(group) >= state.GroupCount() {
+			return fmt.Errorf("group %d was never activated; run `qcmesh topology activate` and `qcmesh topology drain %[1]d` first", group)
+		}
+		if !state.IsDrained(group) {
+			return fmt.Errorf("group %d is not drained; run `qcmesh topology drain %[1]d` first", group)
+		}
+		for _, placement := range state.GetPlacements(0) {
+			if slices.Contains(placement.Stripes, group) {
+				return fmt.Errorf("group %d has %d committee epochs that are not entirely pruned, such as committee %q epoch %d; "+
+					"register their successors, and prune them with `qcmesh registry prune` or `qcmesh registry apply`",
+					group, state.GetGroupUsage(group).UnprunedEpochCount, placement.Committee, placement.Epoch)
+			}
+		}
+	}
+	return nil
+}
+
+// checkWitnessHandover fails unless statuses include the reports of each group that
+// loses its witnesses. A majority of the witnesses has them, and so does one of the group itself.
+func (a *Admin) checkWitnessHandover(statuses []statusReply, retiring []topology.GroupID) error {
+	readyCounts := map[topology.GroupID]int{}
+	for _, status := range statuses {
+		if status.response.GetReady() {
+			readyCounts[a.layout.Group(status.node)]++
+		}
+	}
+	for _, group := range a.listGroups() {
+		witnesses := a.mesh.AddressBook.FindNextGroup(a.layout, group)
+		losesWitnesses := slices.Contains(retiring, witnesses) && !slices.Contains(retiring, group)
+		if losesWitnesses && max(readyCounts[group], readyCounts[witnesses]) < a.layout.Majority() {
+			return fmt.Errorf("group %d is the witness of group %d, and neither has %d ready owners; start one of them, "+
+				"or a later rollback of group %[2]d could go unnoticed", witnesses, group, a.layout.Majority())
+		}
+	}
+	return nil
+}
+
+// joinObservations returns the latest progress that statuses show for each node.
+func joinObservations(statuses []statusReply) map[topology.NodeID]topology.Progress {
+	observed := map[topology.NodeID]topology.Progress{}
+	for _, status := range statuses {
+		for _, observation := range status.response.GetObservations() {
+			if node, err := topology.ParseNodeID(observation.NodeId); err == nil {
+				observed[node] = observed[node].Join(topology.Progress{Incarnation: observation.Incarnation, Position: observation.Position})
+			}
+		}
+	}
+	return observed
+}
+
+// drainRetiredGroups precedes the replay of a journal. A replayed epoch is placed anew,
+// and could otherwise get a stripe on a retired group that the restored log has not drained.
+func (a *Admin) drainRetiredGroups(ctx context.Context, state *registry.State, journal []journalEntry) error {
+	update := new(registry.Update)
+	for group := range topology.GroupID(a.getGroupCount()) {
+		if a.isRetired(group) && !state.IsDrained(group) {
+			update.Drains, update.GroupCount = append(update.Drains, group), int(group)+1
+		}
+	}
+	if len(update.Drains) == 0 {
+		return nil
+	}
+	for _, entry := range journal { // the only undrained group may have been added later
+		update.GroupCount = max(update.GroupCount, entry.groupCount)
+	}
+	return a.sendAndSync(ctx, state, update)
+}

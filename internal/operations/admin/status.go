@@ -1,0 +1,202 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// Health says whether a group decides certificates.
+type Health string
+
+// A group is healthy if all owners are ready, and degraded if only a majority is.
+const (
+	Healthy     Health = "healthy"
+	Degraded    Health = "degraded"
+	Unavailable Health = "unavailable"
+)
+
+// Consistency is the result of comparing the nodes' registry checkpoints.
+type Consistency string
+
+const (
+	// Consistent means that every node answered with the same checkpoint.
+	Consistent Consistency = "consistent"
+	// Lagging means that every node answered, and some have a shorter log.
+	Lagging Consistency = "lagging"
+	// Incomplete means that a node did not answer.
+	Incomplete Consistency = "incomplete"
+	// SplitView means that two logs differ at one size.
+	SplitView Consistency = "split-view"
+)
+
+// NodeStatus describes one node. If Error is set, it did not answer or is revoked.
+type NodeStatus struct {
+	ID                   string `json:"id"`
+	Endpoint             string `json:"endpoint"`
+	Site                 string `json:"site,omitempty"`
+	Error                string `json:"error,omitempty"`
+	Revoked              bool   `json:"revoked"`
+	Ready                bool   `json:"ready"`
+	WaitingFor           string `json:"waitingFor,omitempty"`
+	CertificateFileError string `json:"certificateFileError,omitempty"`
+	KnownStale           bool   `json:"knownStale"`
+	RegistrySize         uint64 `json:"registrySize"`
+	PendingEvidenceCount uint32 `json:"pendingEvidenceCount"`
+	StoredEvidenceCount  uint32 `json:"storedEvidenceCount"`
+	FreeDiskBytes        uint64 `json:"freeDiskBytes"`
+	UsedDiskBytes        uint64 `json:"usedDiskBytes"`
+	Version              string `json:"version,omitempty"`
+	PeerProtocol         string `json:"peerProtocol,omitempty"`
+}
+
+// GroupStatus describes one group.
+type GroupStatus struct {
+	ID         topology.GroupID `json:"id"`
+	Health     Health           `json:"health"`
+	ReadyCount int              `json:"readyCount"`
+	// MinFreeDiskBytes is nil if no owner answered.
+	MinFreeDiskBytes *uint64      `json:"minFreeDiskBytes"`
+	Nodes            []NodeStatus `json:"nodes"`
+}
+
+// Status describes a mesh. RegistrySize and the evidence counts are the highest
+// that a node reported.
+type Status struct {
+	NodeCount            int           `json:"nodeCount"`
+	ReadyCount           int           `json:"readyCount"`
+	Registry             Consistency   `json:"registry"`
+	RegistrySize         uint64        `json:"registrySize"`
+	PendingEvidenceCount uint32        `json:"pendingEvidenceCount"`
+	StoredEvidenceCount  uint32        `json:"storedEvidenceCount"`
+	Groups               []GroupStatus `json:"groups"`
+	// ProtocolMismatch is set if a node speaks another peer protocol than this binary.
+	ProtocolMismatch string `json:"protocolMismatch,omitempty"`
+}
+
+// IsAvailable reports whether every group decides and no split view is known.
+func (s *Status) IsAvailable() bool {
+	return s.Registry != SplitView && !slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.Health == Unavailable })
+}
+
+type statusReply = reply[qcmeshv1.GetStatusResponse]
+
+func (o *Observer) fetchStatuses(ctx context.Context, nodes []topology.NodeID) []statusReply {
+	replies := callEach(ctx, o, nodes, nodeClient.GetStatus, &qcmeshv1.GetStatusRequest{})
+	for index, result := range replies {
+		if result.err == nil && result.response.NodeId != result.node.String() {
+			replies[index] = statusReply{node: result.node, err: fmt.Errorf("%s answers at its address", result.response.NodeId)}
+		}
+	}
+	o.discardRevokedReplies(replies)
+	return replies
+}
+
+// findStatus returns the reply of node, which statuses must have.
+func findStatus(statuses []statusReply, node topology.NodeID) statusReply {
+	return statuses[slices.IndexFunc(statuses, func(status statusReply) bool { return status.node == node })]
+}
+
+// FetchStatus asks every node once. It omits the retired groups.
+func (o *Observer) FetchStatus(ctx context.Context) *Status {
+	replies := slices.DeleteFunc(o.fetchStatuses(ctx, o.listNodes()), func(status statusReply) bool { return errors.Is(status.err, errRetired) })
+	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies)}
+	for owners := range slices.Chunk(replies, o.layout.Replicas) {
+		group := o.summarizeGroup(owners)
+		status.Groups = append(status.Groups, group)
+		status.ReadyCount += group.ReadyCount
+		for _, node := range group.Nodes {
+			status.RegistrySize = max(status.RegistrySize, node.RegistrySize)
+			status.PendingEvidenceCount = max(status.PendingEvidenceCount, node.PendingEvidenceCount)
+			status.StoredEvidenceCount = max(status.StoredEvidenceCount, node.StoredEvidenceCount)
+		}
+	}
+	return status
+}
+
+func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
+	group := GroupStatus{ID: o.layout.Group(owners[0].node), Health: Unavailable}
+	for _, owner := range owners {
+		address, response := o.addresses[owner.node], owner.response
+		node := NodeStatus{
+			ID: owner.node.String(), Endpoint: address.API, Site: address.Site,
+			Revoked: errors.Is(owner.err, credentials.ErrRevoked), PeerProtocol: getPeerProtocol(owner),
+			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(),
+			RegistrySize: response.GetCheckpoint().GetSize(), Version: response.GetVersion(),
+			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
+			CertificateFileError: response.GetCertificateFileError(),
+			FreeDiskBytes:        response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
+		}
+		if owner.err != nil {
+			node.Error = owner.err.Error()
+		} else if group.MinFreeDiskBytes == nil || node.FreeDiskBytes < *group.MinFreeDiskBytes {
+			group.MinFreeDiskBytes = &node.FreeDiskBytes
+		}
+		if node.Ready {
+			group.ReadyCount++
+		}
+		group.Nodes = append(group.Nodes, node)
+	}
+	if group.ReadyCount == o.layout.Replicas {
+		group.Health = Healthy
+	} else if group.ReadyCount >= o.layout.Majority() {
+		group.Health = Degraded
+	}
+	return group
+}
+
+func compareCheckpoints(replies []statusReply) Consistency {
+	result := Consistent
+	headsBySize := map[uint64]string{}
+	for _, status := range replies {
+		if status.err != nil {
+			result = Incomplete
+			continue
+		}
+		size, head := status.response.Checkpoint.GetSize(), string(status.response.Checkpoint.GetHeadHash())
+		if other, found := headsBySize[size]; status.response.SplitView || found && other != head {
+			return SplitView
+		}
+		headsBySize[size] = head
+	}
+	if result == Consistent && len(headsBySize) > 1 {
+		return Lagging
+	}
+	return result
+}
+
+// StopCheck says whether a node can be stopped now.
+type StopCheck struct {
+	Node       string `json:"node"`
+	SafeToStop bool   `json:"safeToStop"`
+	Reason     string `json:"reason"`
+}
+
+// CheckSafeToStop tests whether the node's ready peers suffice both to decide
+// without it and to let it recover afterwards.
+func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) StopCheck {
+	group := o.layout.Group(id)
+	owners := o.fetchStatuses(ctx, o.listOwners(group))
+	if mismatch := describeProtocolMismatch(owners); mismatch != "" {
+		return StopCheck{Node: id.String(), Reason: mismatch}
+	}
+	peers := slices.DeleteFunc(owners, func(owner statusReply) bool { return owner.node == id })
+	var unready []string
+	for _, peer := range peers {
+		if !peer.response.GetReady() {
+			unready = append(unready, peer.node.String())
+		}
+	}
+	readyCount, requiredCount := len(peers)-len(unready), o.layout.RecoveryQuorum()
+	reason := fmt.Sprintf("%d other owners of group %d are ready, and %d are required", readyCount, group, requiredCount)
+	if len(unready) > 0 {
+		reason += " (not ready: " + strings.Join(unready, ", ") + ")"
+	}
+	return StopCheck{Node: id.String(), SafeToStop: readyCount >= requiredCount, Reason: reason}
+}

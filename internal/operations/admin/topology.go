@@ -1,0 +1,233 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// GroupState says whether new committee epochs are placed on a group.
+type GroupState string
+
+// Only an active group gets new epochs. An added one waits for ActivateGroups.
+const (
+	GroupAdded   GroupState = "added"
+	GroupActive  GroupState = "active"
+	GroupDrained GroupState = "drained"
+	GroupRetired GroupState = "retired"
+)
+
+// Node is a node and its address.
+type Node struct {
+	ID string `json:"id"`
+	topology.Address
+}
+
+// Group describes a group's role in placement.
+type Group struct {
+	ID    topology.GroupID `json:"id"`
+	State GroupState       `json:"state"`
+	// EpochCount counts the epochs with a stripe here, and OpenEpochCount those of
+	// them that are not entirely sealed.
+	EpochCount     int `json:"epochCount"`
+	OpenEpochCount int `json:"openEpochCount"`
+	// UnprunedEpochCount must be 0 before the group can be retired.
+	UnprunedEpochCount int `json:"unprunedEpochCount"`
+	// Nodes is empty for a retired group.
+	Nodes []Node `json:"nodes"`
+}
+
+// Topology describes a mesh's groups.
+type Topology struct {
+	Mesh               string   `json:"mesh"`
+	Replicas           int      `json:"replicas"`
+	AddressBookVersion uint64   `json:"addressBookVersion"`
+	Groups             []Group  `json:"groups"`
+	Warnings           []string `json:"warnings,omitempty"`
+}
+
+// TopologyChange lists the nodes that the operator must now start.
+type TopologyChange struct {
+	Nodes    []Node   `json:"nodes"`
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+func (a *Admin) describeNodes(ids []topology.NodeID) []Node {
+	nodes := make([]Node, len(ids))
+	for index, id := range ids {
+		nodes[index] = Node{ID: id.String(), Address: a.addresses[id]}
+	}
+	return nodes
+}
+
+// DescribeTopology combines the address book with the registry.
+func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
+	state, err := a.fetchRegistryForGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &Topology{
+		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.mesh.AddressBook.Version,
+		Warnings: a.mesh.ListPlacementWarnings(),
+	}
+	for id := range topology.GroupID(a.getGroupCount()) {
+		group := Group{ID: id, State: GroupActive, Nodes: a.describeNodes(a.listOwners(id))}
+		usage := state.GetGroupUsage(id)
+		group.EpochCount, group.OpenEpochCount = int(usage.EpochCount), int(usage.OpenEpochCount)
+		group.UnprunedEpochCount = int(usage.UnprunedEpochCount)
+		switch {
+		case a.isRetired(id):
+			group.State, group.Nodes = GroupRetired, []Node{}
+		case int(id) >= state.GroupCount():
+			group.State = GroupAdded
+		case state.IsDrained(id):
+			group.State = GroupDrained
+		}
+		result.Groups = append(result.Groups, group)
+	}
+	return result, nil
+}
+
+// fetchRegistryForGroups also checks that every registered group has addresses.
+func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
+	state, err := a.FetchRegistry(ctx)
+	if groupCount := a.getGroupCount(); err == nil && state.GroupCount() > groupCount {
+		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
+			groupCount, state.GroupCount(), meshdirectory.StaleAdminAdvice)
+	}
+	return state, err
+}
+
+// AddNodes creates new groups and publishes their addresses. They get no
+// committee epoch until ActivateGroups.
+func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirectory.Host) (*TopologyChange, error) {
+	if _, err := a.fetchStatusesForChange(ctx); err != nil {
+		return nil, err
+	}
+	var warnings []string
+	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() { warnings = a.publishChange(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
+}
+
+// ReplaceNode prepares node id to start on host with an empty disk, and
+// publishes its address. It does not need the registry group.
+func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdirectory.Host) (*TopologyChange, error) {
+	return a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
+		if findStatus(statuses, id).err == nil {
+			return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
+		}
+		return []topology.NodeID{id}, a.mesh.ReplaceNode(id, host)
+	})
+}
+
+func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) ([]topology.NodeID, error)) (*TopologyChange, error) {
+	statuses, err := a.fetchStatusesForChange(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := change(statuses)
+	if err != nil {
+		return nil, err
+	}
+	warnings := a.publishChange(ctx)
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
+}
+
+// listSigningWarnings says so if the new directories of ids have no certificates yet.
+func (a *Admin) listSigningWarnings(ids []topology.NodeID) []string {
+	if len(ids) == 0 || !a.mesh.CA.IsExternal() {
+		return nil
+	}
+	return []string{"first have the CA sign the request.pem in each new directory, and run `qcmesh identity install`"}
+}
+
+// fetchStatusesForChange fails if a node has a newer address book than the admin
+// directory, or if the mesh has another one with the same version.
+func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, error) {
+	statuses := a.fetchStatuses(ctx, a.listNodes())
+	for _, status := range statuses {
+		if version := status.response.GetAddressBookVersion(); version > a.mesh.AddressBook.Version {
+			return nil, fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d; %s",
+				a.mesh.AddressBook.Version, status.node, version, meshdirectory.StaleAdminAdvice)
+		}
+	}
+	return statuses, cmp.Or(a.checkAddressBookAccepted(ctx, statuses), ctx.Err())
+}
+
+// checkAddressBookAccepted fails if all nodes that have the version of the admin
+// directory's address book reject that book. If only some do, the next change ends the conflict.
+func (a *Admin) checkAddressBookAccepted(ctx context.Context, statuses []statusReply) (rejection error) {
+	request := &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: a.mesh.Authority.Sign(&a.mesh.AddressBook)}
+	var nodes []topology.NodeID
+	for _, status := range statuses {
+		if status.response.GetAddressBookVersion() == a.mesh.AddressBook.Version {
+			nodes = append(nodes, status.node)
+		}
+	}
+	for _, result := range callEach(ctx, &a.Observer, nodes, nodeClient.InstallAddressBook, request) {
+		if result.err == nil {
+			return nil
+		}
+		if isPermanent(result.err) {
+			rejection = fmt.Errorf("the admin directory is out of date: %s: %w; %s", result.node, result.err, meshdirectory.StaleAdminAdvice)
+		}
+	}
+	return rejection
+}
+
+// publishChange adopts and publishes the address book that a.mesh has just written.
+func (a *Admin) publishChange(ctx context.Context) (warnings []string) {
+	a.addresses, warnings = a.mesh.AddressBook.Nodes, a.mesh.ListPlacementWarnings()
+	if a.publishAddressBook(ctx) == 0 {
+		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the mesh runs")
+	}
+	return warnings
+}
+
+// publishAddressBook returns the number of nodes that have stored the address
+// book. They gossip it to the others.
+func (a *Admin) publishAddressBook(ctx context.Context) (nodeCount int) {
+	for _, result := range a.installAddressBook(ctx) {
+		if result.err == nil {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+func (a *Admin) installAddressBook(ctx context.Context) []reply[qcmeshv1.InstallAddressBookResponse] {
+	request := &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: a.mesh.Authority.Sign(&a.mesh.AddressBook)}
+	return callEach(ctx, &a.Observer, a.listNodes(), nodeClient.InstallAddressBook, request)
+}
+
+// ActivateGroups waits until the added groups are ready, then lets new committee
+// epochs use them, and returns them.
+func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) {
+	if _, err := a.fetchStatusesForChange(ctx); err != nil {
+		return nil, err
+	}
+	a.publishAddressBook(ctx)
+	state, err := a.fetchRegistryForGroups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	added := slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
+	nodes := a.listNodes()
+	if err := a.waitForNodes(ctx, nodes[len(nodes)-len(added)*a.layout.Replicas:], checkReady); err != nil {
+		return nil, fmt.Errorf("every added node must be ready: %w", err)
+	}
+	if err := a.mesh.FinishPendingAddition(); err != nil {
+		return nil, err
+	}
+	_, err = a.Apply(ctx, &registry.Update{GroupCount: a.getGroupCount()})
+	return added, err
+}

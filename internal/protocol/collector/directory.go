@@ -1,0 +1,167 @@
+package collector
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+// Directory is what a client knows of the mesh's nodes and placements. It is safe
+// for concurrent use, so the collectors of several identities may share one.
+//
+// A false address or placement can only delay a call, because a vote counts for
+// the node in the TLS certificate, and an owner checks that the key is its own.
+// A false group size could make one vote a majority, so it is configured or confirmed.
+type Directory struct {
+	seeds              []string
+	configuredReplicas int
+
+	mutex sync.RWMutex
+	// claimedReplicas is the highest group size that any of claimants has reported.
+	claimedReplicas  int
+	claimants        []topology.NodeID
+	nodes            map[topology.NodeID]knownNode
+	retiredEndpoints map[string]bool
+	// nodeIDs lists the keys of nodes, except those of retired groups.
+	nodeIDs    []topology.NodeID
+	placements map[string][]clientwire.Placement // by committee
+	// A page is a lookup of all addresses and placements from one epoch ID on. The pages read so
+	// far had the address book of addressBookVersion, and all epochs below nextEpochID.
+	addressBookVersion uint64
+	nextEpochID        uint32
+	refresh            refreshSchedule
+}
+
+type knownNode struct {
+	clientwire.Node
+	addressBookVersion uint64
+}
+
+// NewDirectory returns a directory that is filled from the verifiers at seeds.
+// If replicas is 0, the group size is learned from them too.
+func NewDirectory(seeds []string, replicas int) *Directory {
+	return &Directory{
+		seeds: slices.Compact(slices.Sorted(slices.Values(seeds))), configuredReplicas: replicas,
+		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
+		retiredEndpoints: make(map[string]bool),
+	}
+}
+
+// getReplicas returns the group size, or 0 while it is not confirmed. A size below
+// the default must come from a majority of the seeds, or from three of them.
+func (d *Directory) getReplicas() int {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	confirmers := topology.Layout{Replicas: min(len(d.seeds), defaultReplicas)}
+	if d.configuredReplicas > 0 || d.claimedReplicas < defaultReplicas && len(d.claimants) < confirmers.Majority() {
+		return d.configuredReplicas
+	}
+	return d.claimedReplicas
+}
+
+// SetNodes joins the addresses of an address book.
+func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, node := range nodes {
+		known, isKnown := d.nodes[node.ID]
+		if max(node.MinKeyGeneration, known.MinKeyGeneration).IsRetired() {
+			d.retireNode(node)
+			continue
+		}
+		if !isKnown {
+			d.nodeIDs = append(d.nodeIDs, node.ID)
+		}
+		node.MinKeyGeneration = max(node.MinKeyGeneration, known.MinKeyGeneration)
+		if addressBookVersion >= known.addressBookVersion {
+			d.nodes[node.ID] = knownNode{node, addressBookVersion}
+		}
+	}
+}
+
+// joinReply adds the reply that source gave to request.
+func (d *Directory) joinReply(source topology.NodeID, request *clientwire.Lookup, reply *clientwire.LookupReply) {
+	d.SetNodes(reply.AddressBookVersion, reply.Nodes)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.claimedReplicas = max(d.claimedReplicas, reply.Replicas)
+	if len(d.claimants) < defaultReplicas && !slices.Contains(d.claimants, source) {
+		d.claimants = append(d.claimants, source)
+	}
+	for _, placement := range reply.Placements {
+		d.addPlacement(placement)
+	}
+	if request.Key.Committee == "" {
+		d.addressBookVersion, d.nextEpochID = max(d.addressBookVersion, reply.AddressBookVersion), reply.NextEpochID
+	}
+}
+
+func (d *Directory) addPlacement(added clientwire.Placement) {
+	known := slices.DeleteFunc(d.placements[added.Committee], func(p clientwire.Placement) bool { return p.Epoch == added.Epoch })
+	if len(known) == maxEpochsPerCommittee {
+		slices.SortFunc(known, func(a, b clientwire.Placement) int { return cmp.Compare(b.Epoch, a.Epoch) })
+		known = known[:len(known)-1]
+	}
+	if len(d.placements) >= maxCommittees {
+		clear(d.placements)
+	}
+	d.placements[added.Committee] = append(known, added)
+}
+
+// FindStripes returns the placement of key's epoch, or nil.
+func (d *Directory) FindStripes(key certificate.Key) topology.Stripes {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, placement := range d.placements[key.Committee] {
+		if placement.Epoch == key.Epoch {
+			return placement.Stripes
+		}
+	}
+	return nil
+}
+
+// forgetCommittee drops placements that an owner has contradicted, as after a restore.
+func (d *Directory) forgetCommittee(committee string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.placements, committee)
+}
+
+// getNode returns a node whose Endpoint is empty if it is unknown.
+func (d *Directory) getNode(id topology.NodeID) clientwire.Node {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.nodes[id].Node
+}
+
+// CheckKey returns an error if the TLS key of node with that generation is revoked.
+func (d *Directory) CheckKey(node topology.NodeID, generation topology.KeyGeneration) error {
+	if lowest := d.getNode(node).MinKeyGeneration; generation < lowest {
+		return fmt.Errorf("the key of %s is revoked: it has generation %d, expected at least %d", node, generation, lowest)
+	}
+	return nil
+}
+
+// listNodeIDs returns the known nodes. The caller must not modify the result.
+func (d *Directory) listNodeIDs() []topology.NodeID {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.nodeIDs
+}
+
+// ListGroups returns, in order, the groups of the known nodes.
+func (d *Directory) ListGroups() []topology.GroupID {
+	groups := make(map[topology.GroupID]bool)
+	if layout := (topology.Layout{Replicas: d.getReplicas()}); layout.Replicas > 0 {
+		for _, id := range d.listNodeIDs() {
+			groups[layout.Group(id)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(groups))
+}

@@ -1,0 +1,184 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+var errUnconfirmedReplicas = errors.New(`too few endpoints confirm the group size; set "replicas" in the client's configuration`)
+
+type lookupState struct {
+	// open is short, because calls for one key's epoch share a lookup.
+	open []*lookup
+	// recentLinks are the last links that answered. A lookup on them needs no handshake.
+	recentLinks [lookupFanOut]*Link
+}
+
+// lookup is one question about the directory, put to a few verifiers.
+type lookup struct {
+	timer   timer
+	request clientwire.Lookup
+	// unanswered has the links whose reply is outstanding.
+	unanswered []*Link
+	failure    outcome
+	calls      []*Call
+	// done, if set, gets the outcome of reading all pages.
+	done func(error)
+}
+
+// refreshSchedule paces the page reads of all collectors that share a directory.
+type refreshSchedule struct{ earliest, latest time.Time }
+
+// claimRefresh reports whether the caller should read pages now.
+func (d *Directory) claimRefresh(now time.Time, isOutdated bool) bool {
+	isDue := func() bool { return !now.Before(d.refresh.latest) || isOutdated && !now.Before(d.refresh.earliest) }
+	d.mutex.RLock()
+	mayBeDue := len(d.seeds) > 0 && isDue()
+	d.mutex.RUnlock()
+	if !mayBeDue {
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	isClaimed := isDue()
+	if isClaimed {
+		d.refresh = refreshSchedule{now.Add(minRefreshInterval), now.Add(maxRefreshInterval)}
+	}
+	return isClaimed
+}
+
+func (d *Directory) isBehind(vote *clientwire.Vote) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return vote.EpochCount > d.nextEpochID || vote.AddressBookVersion > d.addressBookVersion
+}
+
+func (d *Directory) buildPageRequest() clientwire.Lookup {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return clientwire.Lookup{FirstEpochID: d.nextEpochID, AddressBookVersion: d.addressBookVersion}
+}
+
+// refreshIfDue reads new placements and addresses in the background, so that the
+// first call after a rollover needs no lookup of its own.
+func (c *Collector) refreshIfDue(isOutdated bool) { c.startRefresh(isOutdated, c.chooseRefreshLinks) }
+
+// refreshAfterFailure reads the addresses, because the owners may have been replaced.
+func (c *Collector) refreshAfterFailure() { c.startRefresh(true, c.chooseOtherLink) }
+
+// startRefresh does nothing if a read of pages is open or not due.
+func (c *Collector) startRefresh(isOutdated bool, chooseLinks func() []*Link) {
+	isReading := slices.ContainsFunc(c.lookups.open, func(l *lookup) bool { return l.request.Key.Committee == "" })
+	if !isReading && !c.isClosed && c.Directory.claimRefresh(c.now, isOutdated) {
+		c.startLookup(&lookup{request: c.Directory.buildPageRequest()}, chooseLinks())
+	}
+}
+
+// Refresh reads the addresses and the placements that are not entirely sealed. It
+// calls done once, during an event.
+func (c *Collector) Refresh(done func(error)) {
+	c.Directory.claimRefresh(c.now, true)
+	c.startLookup(&lookup{request: c.Directory.buildPageRequest(), done: done}, c.chooseLookupLinks())
+}
+
+func (c *Collector) awaitLookup(call *Call) {
+	c.wait(call)
+	key := call.Certificate.Key
+	for _, open := range c.lookups.open {
+		if open.request.Key.Committee == key.Committee && open.request.Key.Epoch == key.Epoch {
+			open.calls = append(open.calls, call)
+			return
+		}
+	}
+	c.startLookup(&lookup{request: clientwire.Lookup{Key: key}, calls: []*Call{call}}, c.chooseLookupLinks())
+}
+
+func (c *Collector) startLookup(l *lookup, links []*Link) {
+	l.timer.owner, l.request.ID, l.failure = l, c.newRequestID(), outcome{err: context.DeadlineExceeded}
+	l.unanswered = links
+	c.lookups.open = append(c.lookups.open, l)
+	c.setTimer(&l.timer, c.now.Add(AttemptTimeout))
+	for _, link := range l.unanswered {
+		c.sendRequest(link, c.encode(&l.request))
+	}
+}
+
+// takeLookup returns the open lookup that link answers with id, or nil.
+func (c *Collector) takeLookup(link *Link, id clientwire.RequestID) *lookup {
+	for _, l := range c.lookups.open {
+		if index := slices.Index(l.unanswered, link); index >= 0 && l.request.ID == id {
+			l.unanswered = slices.Delete(l.unanswered, index, index+1)
+			return l
+		}
+	}
+	return nil
+}
+
+func (c *Collector) handleLookupReply(link *Link, reply *clientwire.LookupReply) {
+	l := c.takeLookup(link, reply.ID)
+	if l == nil {
+		return
+	}
+	c.Directory.joinReply(link.Node, &l.request, reply)
+	isPage := l.request.Key.Committee == ""
+	switch {
+	case c.Directory.getReplicas() == 0:
+		c.failLookupLink(l, outcome{err: fmt.Errorf("%w: %s reports %d", errUnconfirmedReplicas, link.Node, reply.Replicas)})
+	case !isPage && c.findGroup(l.request.Key, c.Directory.FindStripes(l.request.Key)) == nil:
+		c.failLookupLink(l, newHold(certificate.ReasonNoMajority))
+	case isPage && l.request.FirstEpochID < reply.NextEpochID && reply.NextEpochID < reply.EpochCount:
+		c.removeLookup(l)
+		c.startLookup(&lookup{request: c.Directory.buildPageRequest(), done: l.done}, []*Link{link})
+	default:
+		c.endLookup(l, outcome{})
+	}
+}
+
+// failLookupLink records why one verifier gave no usable reply.
+func (c *Collector) failLookupLink(l *lookup, failure outcome) {
+	l.failure.raise(failure)
+	// A verifier reports an unknown committee only after a majority read of the registry log.
+	isFinal := failure.result != nil && failure.result.Reason == certificate.ReasonUnknownCommittee
+	if isFinal || len(l.unanswered) == 0 {
+		c.endLookup(l, l.failure)
+	}
+}
+
+func (l *lookup) handleTimeout(c *Collector) {
+	clear(c.lookups.recentLinks[:]) // the next lookup asks other verifiers
+	c.endLookup(l, l.failure)
+}
+
+func (c *Collector) removeLookup(l *lookup) {
+	c.stopTimer(&l.timer)
+	c.lookups.open = slices.DeleteFunc(c.lookups.open, func(other *lookup) bool { return other == l })
+}
+
+// endLookup resumes the lookup's calls, or concludes them if failure is not zero.
+func (c *Collector) endLookup(l *lookup, failure outcome) {
+	c.removeLookup(l)
+	hasFailed := failure != outcome{}
+	if hasFailed {
+		clear(c.lookups.recentLinks[:])
+	}
+	if l.done != nil {
+		l.done(failure.toError())
+	}
+	for _, call := range l.calls {
+		if !call.isWaiting {
+			continue
+		}
+		call.isWaiting = false
+		if hasFailed {
+			c.conclude(call, failure.clone())
+		} else {
+			c.route(call)
+		}
+	}
+}

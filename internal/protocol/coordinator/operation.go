@@ -1,0 +1,159 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/verdict"
+)
+
+// operation is an admitted request.
+type operation struct {
+	*Request // nil once finished
+	// index is the position in Coordinator.dispatched, once attempt.id is set.
+	index    int
+	epoch    *registry.Epoch
+	permit   permit
+	priority priority
+	deadline time.Time
+	next     *operation
+	// accused is epoch.Accused at the start of the signature check. The check runs off the
+	// event loop, so it needs its own copy.
+	accused bitset.Set
+	// isInFlight is set from the start of the signature check until a majority has replied
+	// or the vote is sent. A wait for registry entries or evidence also clears it.
+	isInFlight bool
+	// isLoading means that the operation waits for a read of the key's record.
+	isLoading bool
+	// isUnrecorded means that the key is sealed, and that the quota allows no new record.
+	isUnrecorded bool
+	checked
+	voting
+
+	attempt attempt
+	// conflicts and marks accumulate over all attempts.
+	conflicts record.Record
+	marks     []certificate.Digest
+	isMarked  bool // an owner endorsed the certificate's own digest
+}
+
+func (o *operation) isFinished() bool { return o.Request == nil }
+
+func (c *Coordinator) getFacts(o *operation) verdict.Facts {
+	return verdict.Facts{
+		Epoch:       o.epoch,
+		Relations:   c.host.Registry.Resolve(o.epoch),
+		Round:       o.Certificate.Round,
+		Valid:       o.statements.Members,
+		Conflicting: o.conflicts.GetConflicting(),
+		Unlogged:    c.log.GetUnlogged(o.epoch),
+	}
+}
+
+// dispatchOperation continues o after its signature checks, as a vote or as a coordination.
+func (c *Coordinator) dispatchOperation(o *operation) {
+	o.index, c.dispatched = len(c.dispatched), append(c.dispatched, o)
+	switch {
+	case o.VoteResponder != nil:
+		c.beginVoting(o)
+	case c.needsQuota(o):
+		o.attempt.id = c.host.NewRequestID()
+		c.loadRecordLater(o, c.startWithinQuota)
+	default:
+		c.startAttempt(o)
+	}
+}
+
+// revisitOperation advances o after a tick or a new registry entry, and applies its timeouts.
+func (c *Coordinator) revisitOperation(o *operation) {
+	switch {
+	case o.isLoading:
+	case o.VoteResponder != nil:
+		c.advanceVote(o)
+	default:
+		c.decide(o)
+	}
+	switch {
+	case o.isFinished():
+	case c.host.IsDue(o.deadline):
+		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
+	case o.VoteResponder == nil && !o.isLoading && c.host.IsDue(o.attempt.nextSend):
+		c.sendAttempt(o)
+	}
+}
+
+func (c *Coordinator) clearInFlight(o *operation) {
+	if o.isInFlight {
+		o.isInFlight = false
+		c.inFlightCount--
+	}
+}
+
+func (c *Coordinator) finish(o *operation, result *certificate.Result) {
+	c.releaseOperation(o)
+	o.Responder.Respond(result)
+	c.recycleOperation(o)
+}
+
+// releaseOperation returns the permit of o and removes it from the indexes. It must run
+// before o is answered, because it computes the load that the answer reports.
+func (c *Coordinator) releaseOperation(o *operation) {
+	c.clearInFlight(o)
+	if o.attempt.id != 0 {
+		delete(c.byRequestID, o.attempt.id)
+		if last := popLast(&c.dispatched); last != o {
+			last.index, c.dispatched[o.index] = o.index, last
+		}
+	}
+	o.IsCongested = o.permit.isCongested()
+	c.queue.release(o.permit)
+}
+
+// recycleOperation keeps the memory of an answered operation for a later request.
+func (c *Coordinator) recycleOperation(o *operation) {
+	signatures, signers := o.statements.Signatures, o.vote.Signers
+	*o = operation{}
+	o.statements.Signatures, o.vote.Signers = signatures, signers
+	c.idle.Add(o)
+}
+
+// sampleLatency adds the age of o to the capacity estimate, if o waited only for
+// processors, disks and the network. Other waits do not depend on the load.
+func (c *Coordinator) sampleLatency(o *operation) {
+	if o.isInFlight && !o.permit.isRepeat {
+		c.queue.capacity.addSample(o.getAge(c.host.Now), c.queue.openCount)
+	}
+}
+
+// loadRecordLater passes the operation's record to resume, unless the operation
+// times out first. The operation must have an attempt ID.
+func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *record.Record)) {
+	id := o.attempt.id
+	o.isLoading = true
+	isQueued := c.replica.LoadRecordLater(o.permit.key, func(stored *record.Record) {
+		if o.attempt.id == id {
+			o.isLoading = false
+			resume(o, stored)
+		}
+	})
+	if !isQueued {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+	}
+}
+
+func (c *Coordinator) revisitOperations() {
+	// Backwards, because finishing an operation moves the last one to its index.
+	for _, o := range slices.Backward(c.dispatched) {
+		c.revisitOperation(o)
+	}
+}
+
+func popLast[T any](values *[]T) T {
+	last := (*values)[len(*values)-1]
+	*values = slices.Delete(*values, len(*values)-1, len(*values))
+	return last
+}

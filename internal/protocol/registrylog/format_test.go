@@ -1,0 +1,36 @@
+package registrylog
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// Package simulation tests this package's behaviour.
+
+func TestStoredFormatsNeverChange(t *testing.T) {
+	book := &topology.AddressBook{Version: 9, Nodes: []topology.Address{
+		{API: "a", Peer: "p", Metrics: "m", Site: "s", Keys: topology.KeyState{MinGeneration: 7, MayStillRun: true},
+			MinProgress: topology.Progress{Incarnation: 5, Position: 6}},
+	}}
+	for expected, value := range map[string]codec.Value{
+		"02abcd": &storedEntry{0xab, 0xcd},
+		"01" + "02030400000000000000" + "05060700000000000000" + "0108": &wire.AcceptorState{
+			Index:    1,
+			Promised: wire.Ballot{Round: 2, Slot: 3, Incarnation: 4},
+			Accepted: wire.Ballot{Round: 5, Slot: 6, Incarnation: 7},
+			Value:    []byte{8},
+		},
+		"09" + "01" + "0161" + "0170" + "016d" + "0173":                     book.AsPreviousFormat().(authority.Migrating).AsPreviousFormat(),
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001":          book.AsPreviousFormat(),
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506": book,
+	} {
+		if actual := hex.EncodeToString(codec.Append(nil, value)); actual != expected {
+			t.Errorf("encoding of %T is %s, expected %s", value, actual, expected)
+		}
+	}
+}

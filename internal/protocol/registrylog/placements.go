@@ -1,0 +1,98 @@
+package registrylog
+
+import (
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// placementRecord is the stored list of the epochs that one entry registered. The
+// registry forgets the placements of compacted epochs, and GetTopology pages through all.
+type placementRecord struct {
+	firstID    uint32
+	placements []registry.Placement
+}
+
+func (r *placementRecord) Code(c *codec.Coder) {
+	codec.Uint(c, &r.firstID)
+	codec.Slice(c, &r.placements, (*registry.Placement).Code)
+}
+
+func getPlacementKey(entryIndex uint64) storage.Key {
+	return storage.Key{Space: host.SpacePlacements, Round: entryIndex}
+}
+
+// unsavedValue is a write that the replay of the log has postponed, because a node writes
+// nothing until it knows that the store is its own.
+type unsavedValue struct {
+	key     storage.Key
+	encoded rawValue
+}
+
+// rawValue is a value that is already encoded. It cannot be decoded.
+type rawValue []byte
+
+func (v rawValue) Code(c *codec.Coder) { c.Array(v) }
+
+// recordPlacements queues for saving the placements of the epochs from firstID on, which the
+// last entry registered.
+func (l *Log) recordPlacements(firstID uint32) {
+	state, record := l.host.Registry, placementRecord{firstID: firstID}
+	for _, placement := range state.GetPlacements(firstID) {
+		record.placements = append(record.placements, placement)
+	}
+	if len(record.placements) > 0 {
+		l.unsavedPlacements = append(l.unsavedPlacements, unsavedValue{getPlacementKey(state.Size() - 1), codec.Append(nil, &record)})
+	}
+}
+
+func (l *Log) savePlacements() {
+	for _, unsaved := range l.unsavedPlacements {
+		l.host.PutUnreported(unsaved.key, 0, unsaved.encoded)
+	}
+	l.unsavedPlacements = nil
+}
+
+// PlacementReader reads, on any goroutine, the placements of all epochs from one ID on.
+type PlacementReader struct {
+	store               host.Store
+	firstID, endID      uint32
+	entryIndex, logSize uint64
+}
+
+// NewPlacementReader returns a reader of the epochs that are registered now, from firstID on.
+func (l *Log) NewPlacementReader(firstID uint32) *PlacementReader {
+	state := l.host.Registry
+	reader := &PlacementReader{store: l.host.Store, firstID: firstID, endID: state.EpochCount(), logSize: state.Size()}
+	if firstID < reader.endID {
+		reader.entryIndex = state.FindRegistration(firstID)
+	}
+	return reader
+}
+
+// VisitPlacements calls visit with each placement, by ascending ID, until it returns false.
+func (r *PlacementReader) VisitPlacements(visit func(registry.Placement) bool) error {
+	id := r.firstID
+	for index := r.entryIndex; id < r.endID && index < r.logSize; index++ {
+		var record placementRecord
+		data, err := r.store.GetCopy(getPlacementKey(index))
+		if err == nil && data != nil {
+			err = codec.Decode(data, &record)
+		}
+		if err != nil {
+			return fmt.Errorf("read the placements of registry log entry %d: %w", index, err)
+		}
+		for ; id >= record.firstID && int(id-record.firstID) < len(record.placements); id++ {
+			if !visit(record.placements[id-record.firstID]) {
+				return nil
+			}
+		}
+	}
+	if id < r.endID {
+		return fmt.Errorf("the store lacks the placement of epoch ID %d", id)
+	}
+	return nil
+}

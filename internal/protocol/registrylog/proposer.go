@@ -1,0 +1,135 @@
+package registrylog
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+type proposerState struct {
+	// request is the outstanding phase, or nil.
+	request *wire.Proposal
+	tally   quorum.Tally
+	// highest is the highest accepted pair in the phase 1 votes.
+	highest wire.AcceptorState
+	// prepared is a ballot that passed phase 1 at an earlier index, so the next entry can
+	// start with phase 2. No value has been proposed with it for that entry, except in
+	// request. It is zero if there is no such ballot.
+	prepared wire.Ballot
+	// nextSend is the time of the next resend, or the end of a backoff.
+	nextSend  time.Time
+	lastRound uint64
+
+	// preferredSlot made the last proposal that this node granted. It proposes
+	// at once; the others take over in slot order. This affects only latency.
+	preferredSlot int
+	// idleSince is when this node last saw a proposal or found new work.
+	idleSince time.Time
+	hasWork   bool
+}
+
+// getTakeoverDelay returns how long this node leaves work to the preferred proposer.
+func (l *Log) getTakeoverDelay() time.Duration {
+	replicas := l.host.Layout.Replicas
+	return time.Duration((l.host.Slot-l.proposer.preferredSlot+replicas)%replicas) * takeoverStep
+}
+
+func (l *Log) driveProposer() {
+	h, p := l.host, &l.proposer
+	if !l.isAcceptor() {
+		return
+	}
+	if p.request != nil && p.request.Checkpoint.Size < h.Registry.Size() {
+		p.request, p.nextSend = nil, time.Time{}
+	}
+	switch {
+	case !h.IsDue(p.nextSend):
+	case p.request != nil:
+		l.sendProposal()
+	case !l.pollForWork():
+	case p.prepared != wire.Ballot{} && p.prepared == l.advanceAcceptor().Promised:
+		// The acceptors that promised had accepted nothing beyond that earlier index.
+		l.startPhase(p.prepared, l.buildEntry())
+	default:
+		p.lastRound = max(p.lastRound, l.advanceAcceptor().Promised.Round) + 1
+		p.highest = wire.AcceptorState{}
+		l.startPhase(wire.Ballot{Round: p.lastRound, Slot: uint8(h.Slot), Incarnation: h.Vector[h.Slot]}, nil)
+	}
+}
+
+// pollForWork reports whether this node should propose now. It also starts the takeover
+// delay when it first finds work that the preferred proposer knows of too.
+func (l *Log) pollForWork() bool {
+	p := &l.proposer
+	// Only this node knows of its updates and completed barriers.
+	if l.findNewUpdate() != nil || l.hasDueMarker() {
+		return true
+	}
+	// Every acceptor knows of new proofs and of a proposal left unfinished.
+	hadWork := p.hasWork
+	p.hasWork = l.advanceAcceptor().HasValue() || l.proofs.unlogged.Len() > 0
+	if !hadWork {
+		p.idleSince = l.host.Now
+	}
+	return p.hasWork && l.host.IsDue(p.idleSince.Add(l.getTakeoverDelay()))
+}
+
+func (l *Log) startPhase(ballot wire.Ballot, value []byte) {
+	h := l.host
+	l.proposer.tally = quorum.Tally{}
+	l.proposer.request = &wire.Proposal{
+		Dependency: h.DependOn(h.Registry.Size()), ID: h.NewRequestID(), Ballot: ballot, Value: value,
+	}
+	l.sendProposal()
+}
+
+func (l *Log) sendProposal() {
+	l.proposer.nextSend = l.host.Now.Add(resendInterval)
+	l.host.Broadcast(topology.RegistryGroup, l.proposer.tally.GetValid(), l.proposer.request)
+}
+
+func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
+	h, p := l.host, &l.proposer
+	request := p.request
+	if request == nil || m.ID != request.ID || request.Checkpoint.Size != h.Registry.Size() {
+		return
+	}
+	// Test the promise, not the accepted ballot: recovery can copy an accepted
+	// pair to an acceptor that had promised not to vote for it.
+	if m.State.Promised != request.Ballot {
+		// Reusing the ballot would propose a second value for this index.
+		p.prepared = wire.Ballot{}
+		p.request, p.lastRound = nil, max(p.lastRound, m.State.Promised.Round)
+		p.nextSend = h.Now.Add(time.Duration(h.Random.Int64N(int64(maxPreemptionBackoff))))
+		return
+	}
+	p.tally.Add(h.Layout.Slot(from.Node), &m.Vector)
+	if p.highest.Accepted.IsBefore(m.State.Accepted) {
+		p.highest = m.State
+	}
+	switch {
+	case p.tally.GetValid().Count() < h.Layout.Majority():
+	case len(request.Value) > 0:
+		p.prepared = request.Ballot
+		l.appendEntry(request.Value)
+	case p.highest.HasValue():
+		l.startPhase(request.Ballot, p.highest.Value)
+	default:
+		l.startPhase(request.Ballot, l.buildEntry())
+	}
+}
+
+// buildEntry batches this node's work. The entry is empty if the only work was
+// to settle a register that no majority accepted.
+func (l *Log) buildEntry() []byte {
+	entry := registry.Entry{Evidence: l.ListVerifiedProofs(maxProofsPerMessage), Markers: l.listCompleteBarriers()}
+	if update := l.findNewUpdate(); update != nil {
+		entry.Updates = append(entry.Updates, update)
+	}
+	return codec.Append(nil, &entry)
+}

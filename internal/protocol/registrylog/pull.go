@@ -1,0 +1,98 @@
+package registrylog
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// Observe compares a peer's checkpoint with the local log, and reports whether
+// the log contains it. If the peer is ahead, it starts to pull the suffix.
+func (l *Log) Observe(from host.Peer, checkpoint *registry.Checkpoint) bool {
+	h := l.host
+	if checkpoint.Size <= h.Registry.Size() {
+		local := h.Registry.CheckpointAt(checkpoint.Size)
+		if local != *checkpoint {
+			h.Send(from, l.buildFork(local.Size, false))
+		}
+		return local == *checkpoint
+	}
+	if h.IsDue(l.gossip.pullDeadline) {
+		l.gossip.pullDeadline = h.Now.Add(pullTimeout)
+		h.Send(from, &wire.LogPull{StartIndex: h.Registry.Size()})
+	} else {
+		source := from
+		l.gossip.nextSource, l.gossip.nextSize = &source, checkpoint.Size
+	}
+	return false
+}
+
+func (l *Log) resumePull() {
+	if source := l.gossip.nextSource; source != nil && l.host.IsDue(l.gossip.pullDeadline) {
+		l.gossip.nextSource = nil
+		if l.gossip.nextSize > l.host.Registry.Size() {
+			l.Observe(*source, &registry.Checkpoint{Size: l.gossip.nextSize})
+		}
+	}
+}
+
+func (l *Log) handlePull(from host.Peer, m *wire.LogPull) {
+	state := l.host.Registry
+	start := min(m.StartIndex, state.Size())
+	if _, isRecent := l.findRecentEntries(start, 0); !isRecent && l.gossip.openPullCount >= maxOpenPulls {
+		return
+	}
+	l.gossip.openPullCount++
+	l.ReadEntries(start, maxPullBytes, func(entries [][]byte, err error) {
+		l.gossip.openPullCount--
+		if err == nil {
+			l.host.Send(from, &wire.LogEntries{Start: state.CheckpointAt(start), Entries: entries, Latest: state.Checkpoint()})
+		}
+	})
+}
+
+// buildEntries returns as many entries from start on as are in memory and fit in
+// maxBytes. The receiver pulls the others.
+func (l *Log) buildEntries(start uint64, maxBytes int) *wire.LogEntries {
+	entries, _ := l.findRecentEntries(start, maxBytes)
+	return &wire.LogEntries{Start: l.host.Registry.CheckpointAt(start), Entries: entries, Latest: l.host.Registry.Checkpoint()}
+}
+
+// pushEntries forwards new entries without waiting for the local disk: a chosen
+// entry is already durable at a majority of the acceptors.
+func (l *Log) pushEntries() {
+	if size := l.host.Registry.Size(); l.gossip.pushedSize < size {
+		message := l.buildEntries(l.gossip.pushedSize, maxPushBytes)
+		for _, submitter := range l.listSubmitters() {
+			l.host.Send(submitter, message)
+		}
+		l.flood(message, l.host.Group == topology.RegistryGroup)
+		l.gossip.pushedSize = size
+	}
+}
+
+func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
+	state := l.host.Registry
+	if l.host.Layout.Group(from.Node) == l.host.Group {
+		slot := l.host.Layout.Slot(from.Node)
+		l.gossip.ownerSizes[slot] = max(l.gossip.ownerSizes[slot], m.Latest.Size)
+	}
+	if l.splitView != nil || !l.Observe(from, &m.Start) {
+		return
+	}
+	for offset, entry := range m.Entries {
+		switch index := m.Start.Size + uint64(offset); {
+		case index == state.Size():
+			l.appendEntry(entry)
+			l.gossip.pullDeadline = time.Time{}
+		case index < state.Size() && state.CheckpointAt(index).Extend(entry) != state.CheckpointAt(index+1):
+			l.host.Send(from, l.buildFork(index+1, false))
+			return
+		}
+	}
+	l.Observe(from, &m.Latest)
+	l.resumePull()
+}

@@ -1,0 +1,104 @@
+package registrylog
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// syncState coalesces majority reads of the log's size into numbered rounds.
+type syncState struct {
+	requestedRound, startedRound, finishedRound uint64
+	// requestedUntil is at least the deadline of every caller.
+	requestedUntil      time.Time
+	nextStart, nextSend time.Time
+
+	request *wire.Sync
+	tally   quorum.Tally
+	// size bounds the entries that were chosen before the round started.
+	size uint64
+	// restoreID is the highest restore order in the round's replies.
+	restoreID uint64
+}
+
+// Sync calls done once the local log holds every entry that was chosen before
+// this call, or with host.ErrUnavailable.
+func (l *Log) Sync(done func(error)) { l.syncWithTimeout(syncTimeout, done) }
+
+// SyncEvidence is SyncComplete with the timeout of Sync.
+func (l *Log) SyncEvidence(done func(error)) { l.SyncComplete(syncTimeout, done) }
+
+// SyncComplete is Sync for a reader that reports what the log lacks, with a timeout of at most
+// syncTimeout. It also fails during a restore of the registry group, which replays lost
+// epochs and imports lost proofs before its entry.
+func (l *Log) SyncComplete(timeout time.Duration, done func(error)) {
+	l.syncWithTimeout(timeout, func(err error) {
+		if restoreID := l.sync.restoreID; err == nil && l.host.Registry.GetRestoreID(topology.RegistryGroup) < restoreID {
+			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so epochs and evidence may be missing", host.ErrUnavailable, restoreID)
+		}
+		done(err)
+	})
+}
+
+// syncWithTimeout is Sync, and fails after the lesser of timeout and syncTimeout.
+func (l *Log) syncWithTimeout(timeout time.Duration, done func(error)) {
+	// A round that has already started may miss an entry chosen since.
+	round := l.sync.startedRound + 1
+	l.sync.requestedRound, l.sync.requestedUntil = round, l.host.Now.Add(syncTimeout)
+	l.addWaiter(&waiter{
+		subject:  "a majority of the registry group",
+		deadline: l.host.Now.Add(min(timeout, syncTimeout)),
+		poll:     func() (bool, error) { return l.sync.finishedRound >= round, nil },
+		done:     done,
+	})
+}
+
+func (l *Log) driveSync() {
+	h, s := l.host, &l.sync
+	if s.requestedRound == s.finishedRound {
+		return
+	}
+	if h.IsDue(s.requestedUntil) {
+		s.request = nil
+		return
+	}
+	if s.request != nil && s.tally.GetValid().Count() >= h.Layout.Majority() && h.Registry.Size() >= s.size {
+		s.request, s.finishedRound = nil, s.startedRound
+		l.pollWaiters()
+	}
+	if s.request == nil && s.requestedRound > s.startedRound && h.IsDue(s.nextStart) {
+		s.startedRound++
+		s.request, s.tally, s.size, s.restoreID = &wire.Sync{ID: h.NewRequestID()}, quorum.Tally{}, 0, 0
+		credit := min(h.Now.Sub(s.nextStart), (maxSyncBurst-1)*syncInterval)
+		s.nextStart, s.nextSend = h.Now.Add(syncInterval-credit), h.Now
+	}
+	if s.request != nil && h.IsDue(s.nextSend) {
+		// Ask every owner again: a new reply also brings an awaited entry.
+		s.nextSend = h.Now.Add(resendInterval)
+		h.Broadcast(topology.RegistryGroup, 0, s.request)
+	}
+}
+
+func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
+	h := l.host
+	if l.isAcceptor() {
+		h.SendWhenDurable(from, &wire.SyncReply{
+			Dependency: h.DependOn(h.Registry.Size()), ID: m.ID, Vector: *h.Vector, HasValue: l.advanceAcceptor().HasValue(),
+			RestoreID: *h.RestoreID,
+		})
+	}
+}
+
+func (l *Log) handleSyncReply(from host.Peer, m *wire.SyncReply) {
+	if s := &l.sync; s.request != nil && m.ID == s.request.ID {
+		s.tally.Add(l.host.Layout.Slot(from.Node), &m.Vector)
+		s.restoreID = max(s.restoreID, m.RestoreID)
+		if m.HasValue {
+			s.size = max(s.size, m.Checkpoint.Size+1)
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/prefetch"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// source is the progress of a copy from one peer's log. Recovery and
+// anti-entropy use the same copy: scan the peer's summaries from the cursor,
+// compare fingerprints, and fetch the records that differ. Its cost follows
+// what is missing, and its fixed target lets it end under continuous writes.
+//
+// The copies from several peers fetch disjoint keys at the same time, so each
+// record crosses the network once. See journal/growing-history.md.
+type source struct {
+	isCopying bool
+	startTime time.Time
+	// scanned is the position up to which the peer's log is joined. It is saved as the
+	// cursor only on reaching target. Pruning may have moved a record from before scanned
+	// to a position ahead of it, and a rollback of the peer would move that record back.
+	scanned, target wire.Cursor
+	// unchecked are the summaries between scanned and next that have been
+	// neither matched nor requested, in log order.
+	unchecked []storage.Summary
+	next      wire.Cursor
+	// isBlocked means that unchecked waits for another copy's fetch of its first key.
+	isBlocked bool
+	// isComparing means that the last scan's reply is being compared off the loop.
+	isComparing bool
+	// spare is the buffer of the last comparison.
+	spare []storage.Summary
+
+	// The next scan runs while the previous one's records are fetched.
+	scan    copyRequest
+	fetches [maxOpenFetches]copyRequest
+	window  copyWindow
+}
+
+// updateScanned moves scanned to the first record that may not be joined yet.
+func (s *source) updateScanned() {
+	s.scanned = s.next
+	if len(s.unchecked) > 0 {
+		s.scanned.Position = s.unchecked[0].Position
+	}
+	for _, request := range s.fetches {
+		if fetch, isOpen := request.message.(*wire.Fetch); isOpen {
+			s.scanned.Position = min(s.scanned.Position, fetch.Positions[0])
+		}
+	}
+}
+
+func (s *source) hasOpenFetch() bool {
+	return slices.ContainsFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.message != nil })
+}
+
+// copyRequest is a request to a source. It is open while message is not nil.
+type copyRequest struct {
+	message          wire.Message
+	id               wire.RequestID
+	sentAt, resendAt time.Time
+	// keys are those of a fetch, which other copies do not request meanwhile.
+	keys map[keyHash]struct{}
+}
+
+func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
+	cursor := r.state.Cursors[slot]
+	return cursor.Boot == end.Boot && cursor.Position >= end.Position
+}
+
+// startCopy starts, at startTime, to join a peer's log up to target.
+func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
+	s := &r.sources[slot]
+	switch {
+	case r.hasCopied(slot, target):
+	case s.target.Boot == target.Boot:
+		// The peer has not restarted, so an interrupted copy can continue.
+		s.isCopying, s.startTime, s.target.Position = true, startTime, max(s.target.Position, target.Position)
+	default:
+		cursor := r.state.Cursors[slot]
+		*s = source{isCopying: true, scanned: cursor, next: cursor, target: target, startTime: startTime}
+	}
+}
+
+func (r *Replica) driveCopies() {
+	h := r.host
+	for slot := range h.Layout.Replicas {
+		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() {
+			for index := range s.fetches {
+				if index == 0 || !h.Active {
+					r.advanceFetch(slot, s, &s.fetches[index])
+				}
+			}
+			r.advanceScan(slot, s)
+		}
+	}
+}
+
+func (r *Replica) advanceFetch(slot int, s *source, request *copyRequest) {
+	if request.message != nil || s.isBlocked && r.isFetching(s.unchecked[0].Key) {
+		return
+	}
+	s.updateScanned()
+	differing := r.takeDifferingSummaries(s)
+	s.isBlocked = len(differing) == 0 && len(s.unchecked) > 0
+	if len(differing) == 0 {
+		return
+	}
+	fetch := &wire.Fetch{ID: r.host.NewRequestID(), Boot: s.target.Boot, Positions: make([]storage.Position, len(differing))}
+	*request = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
+	for index, summary := range differing {
+		fetch.Positions[index], request.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
+	}
+	r.sendCopyRequest(slot, request)
+}
+
+// advanceScan requests more summaries, or ends the copy once all are joined.
+func (r *Replica) advanceScan(slot int, s *source) {
+	switch {
+	case s.scan.message != nil || s.isComparing || len(s.unchecked) >= s.window.getScanCount():
+	case s.next.Boot != s.target.Boot || s.next.Position < s.target.Position:
+		scan := &wire.Scan{ID: r.host.NewRequestID(), From: s.next, To: s.target, Limit: uint32(s.window.getScanCount())}
+		s.scan = copyRequest{message: scan, id: scan.ID, sentAt: r.host.Now}
+		r.sendCopyRequest(slot, &s.scan)
+	case !s.hasOpenFetch() && len(s.unchecked) == 0:
+		s.isCopying, s.scanned, s.unchecked = false, s.next, nil
+		r.state.Cursors[slot], r.hasUnsavedState = s.scanned, true
+	}
+}
+
+func (r *Replica) sendCopyRequest(slot int, request *copyRequest) {
+	h := r.host
+	request.resendAt = h.Now.Add(r.sources[slot].window.getResendInterval())
+	h.Send(h.GetOwner(h.Group, slot), request.message)
+}
+
+func (r *Replica) expireCopies() {
+	for slot := range r.host.Layout.Replicas {
+		s := &r.sources[slot]
+		for _, request := range [1 + maxOpenFetches]*copyRequest{&s.scan, &s.fetches[0], &s.fetches[1]} {
+			switch {
+			case request.message == nil:
+			case r.host.IsDue(request.sentAt.Add(copyTimeout)):
+				*s = source{scanned: s.scanned, next: s.scanned, target: s.target}
+			case r.host.IsDue(request.resendAt):
+				request.keys = nil // a slow peer must not block the other copies
+				r.sendCopyRequest(slot, request)
+			}
+		}
+	}
+}
+
+// acceptReply closes request and returns true if header answers it.
+func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now time.Time) bool {
+	if request.message == nil || header.ID != request.id {
+		return false
+	}
+	request.message, request.keys = nil, nil
+	s.window.observeReply(now.Sub(request.sentAt))
+	s.target.Position = max(s.target.Position, header.RelocationEnd)
+	return true
+}
+
+func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
+	s := &r.sources[slot]
+	index := slices.IndexFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.id == m.ID })
+	if index < 0 || !s.acceptReply(&s.fetches[index], &m.CopyHeader, r.host.Now) {
+		return
+	}
+	var copied record.Record
+	for index, stored := range m.Records {
+		following := &m.Records[min(index+2, len(m.Records)-1)]
+		r.host.Store.Prefetch(following.Key)
+		prefetch.Slice(following.Value)
+		r.host.Decode(stored.Key, stored.Value, &copied)
+		if r.host.Err() == nil {
+			r.joinCopiedRecord(stored.Key, &copied)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// loader reads records off the event loop, so that a request for an old key
+// never delays the new keys by a disk read.
+type loader struct {
+	queue       []load
+	workerCount int
+}
+
+type load struct {
+	key   storage.Key
+	done  func(*record.Record)
+	value []byte
+}
+
+// loadRecord returns the record at key, and may wait for the disk. The record
+// aliases the store's buffer, so it is valid only until the next store access.
+func (r *Replica) loadRecord(key storage.Key) *record.Record {
+	return r.decodeRecord(key, r.host.Get(key))
+}
+
+func (r *Replica) decodeRecord(key storage.Key, value []byte) *record.Record {
+	r.scratch.Reset()
+	if value != nil {
+		r.host.Decode(key, value, &r.scratch)
+	}
+	return &r.scratch
+}
+
+// FindCachedRecord is loadRecord, but returns nil instead of waiting for the disk.
+func (r *Replica) FindCachedRecord(key storage.Key) *record.Record {
+	if value, isCached := r.host.GetCached(key); isCached {
+		return r.decodeRecord(key, value)
+	}
+	return nil
+}
+
+// LoadRecordLater calls done in a later event, with the record as it is then. It
+// never calls done if it returns false, or if the node fails first.
+func (r *Replica) LoadRecordLater(key storage.Key, done func(*record.Record)) (isQueued bool) {
+	l := &r.loader
+	if len(l.queue) >= maxQueuedLoads {
+		return false
+	}
+	l.queue = append(l.queue, load{key: key, done: done})
+	return true
+}
+
+func (r *Replica) startLoads() {
+	for l := &r.loader; len(l.queue) > 0 && l.workerCount < maxLoadWorkers; {
+		size := min(len(l.queue), maxLoadBatchSize)
+		r.startLoadBatch(slices.Clone(l.queue[:size]))
+		clear(l.queue[:size])
+		l.queue = l.queue[size:]
+	}
+}
+
+func (r *Replica) startLoadBatch(batch []load) {
+	h, end := r.host, r.host.Store.GetEnd()
+	r.loader.workerCount++
+	var err error
+	h.Environment.Offload(host.WorkDisk, func() {
+		for index := 0; index < len(batch) && err == nil; index++ {
+			batch[index].value, err = h.Store.GetCopy(batch[index].key)
+		}
+	}, func() {
+		r.loader.workerCount--
+		if err != nil {
+			h.Fail(fmt.Errorf("read a record: %w", err))
+		}
+		for _, loaded := range batch {
+			switch {
+			case h.Err() != nil:
+			case h.Store.MayHaveChanged(loaded.key, end):
+				loaded.done(r.loadRecord(loaded.key)) // just written, so in memory
+			default:
+				loaded.done(r.decodeRecord(loaded.key, loaded.value))
+			}
+		}
+	})
+}

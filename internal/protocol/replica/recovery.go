@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// recovery is the progress of a start. A node cannot tell from its disk whether
+// the disk is old, so every start goes through these steps:
+//
+//  1. Choose an incarnation above every known one.
+//  2. Reserve it at a peer set: at least Layout.RecoveryQuorum active owners or, in a
+//     cold start, all other owners.
+//  3. Fence older incarnations at that set, and join its state as of the fence.
+//  4. Become active.
+//
+// Reserving is separate from fencing because a fence from a crashed attempt may arrive
+// late. That attempt had reserved its incarnation first, so every later start has chosen
+// a higher one, and the late fence cannot stop it.
+type recovery struct {
+	incarnation quorum.Incarnation
+	// restoreID is the order that permits this start to use stale disks.
+	restoreID uint64
+	// spareDeadline is set the first time that an active owner answers after the peer set
+	// was chosen. The attempt is then repeated, and waits for every owner until this time,
+	// so that its peer set has a spare member.
+	spareDeadline time.Time
+	// peerReportsDeadline ends the wait of isAwaitingPeerReports.
+	peerReportsDeadline time.Time
+	attempt
+}
+
+// attempt is one pass through steps 2 and 3.
+type attempt struct {
+	id       wire.RequestID
+	nextSend time.Time
+
+	tally        quorum.Tally
+	reservations [topology.MaxReplicas]*wire.ReserveReply
+	witnesses    witnessAnswers
+
+	// requiredCount is how many of the peers must be copied.
+	requiredCount int
+	isFencing     bool
+	peers, fenced quorum.Slots
+	fenceDeadline time.Time
+	ends          [topology.MaxReplicas]wire.Cursor
+}
+
+// startAttempt begins again at step 2, or at step 1 if a higher incarnation of
+// this node is known. What earlier attempts copied is kept.
+func (r *Replica) startAttempt() {
+	h, s := r.host, &r.state
+	highest := r.getHighestIncarnation()
+	if r.recovery.incarnation == 0 || highest > r.recovery.incarnation {
+		r.recovery.incarnation = highest.Next(h.Random.Uint32())
+		s.Reserved[h.Slot] = r.recovery.incarnation
+		r.saveState()
+	}
+	r.recovery.attempt = attempt{id: h.NewRequestID()}
+}
+
+// getHighestIncarnation returns the value that a new incarnation of this node must exceed.
+func (r *Replica) getHighestIncarnation() quorum.Incarnation {
+	h, s := r.host, &r.state
+	return max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.getObserved(h.ID).Incarnation, r.getIncarnationFloor())
+}
+
+func (r *Replica) driveRecovery() {
+	h, s, a := r.host, &r.state, &r.recovery
+	if !s.KnownStale && s.Progress.IsBefore(r.getObserved(h.ID)) {
+		h.Logger.Warn("the disk is stale", "disk", s.Progress, "observed", r.getObserved(h.ID))
+		s.KnownStale = true
+		r.saveState()
+	}
+	if s.KnownStale && a.peerReportsDeadline.IsZero() {
+		a.peerReportsDeadline = h.Now.Add(reconnectionQueryTimeout)
+	}
+	if r.isAttemptObsolete() {
+		r.startAttempt()
+	}
+	if !a.isFencing {
+		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
+		if a.isFencing {
+			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)
+		}
+	}
+	switch {
+	case a.isFencing && r.getCopied().Count() >= a.requiredCount:
+		r.activate()
+	case h.IsDue(a.nextSend):
+		a.nextSend = h.Now.Add(recoveryResendInterval)
+		r.sendRecoveryRequests()
+	}
+}
+
+func (r *Replica) isAttemptObsolete() bool {
+	h, s, a := r.host, &r.state, &r.recovery
+	if r.getHighestIncarnation() > a.incarnation {
+		return true
+	}
+	if !a.isFencing {
+		return false
+	}
+	copied := r.getCopied()
+	for slot := range a.peers.All() {
+		switch {
+		case s.Fenced[slot] > a.reservations[slot].Incarnation:
+			// The peer is a superseded copy that still runs. It lacks what its
+			// successor has acknowledged.
+			return true
+		case !a.fenced.Has(slot) && h.IsDue(a.fenceDeadline):
+			return true
+		case a.fenced.Has(slot) && !copied.Has(slot) && !r.sources[slot].isCopying:
+			return true // the peer stopped or restarted during the copy
+		}
+	}
+	return false
+}
+
+func (r *Replica) sendRecoveryRequests() {
+	h, a := r.host, &r.recovery
+	request := wire.Reserve{ID: a.id, Incarnation: a.incarnation}
+	if a.isFencing {
+		h.Broadcast(h.Group, ^a.peers|a.fenced, &wire.Fence{Reserve: request})
+		return
+	}
+	// A replaced node must see the new address book before it reaches step 3.
+	r.log.AnnounceToGroup()
+	// Ask every owner each time: one that was recovering may be active by now.
+	h.Broadcast(h.Group, bitset.Only(h.Slot), &request)
+	r.requestNewIncarnations()
+	r.queryWitnesses()
+}
+
+func (r *Replica) activate() {
+	h, s := r.host, &r.state
+	s.Fenced[h.Slot] = r.recovery.incarnation
+	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
+	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0
+	r.saveState()
+	// The node becomes active before this write is durable. That is safe because each of
+	// its replies waits for all earlier writes.
+	h.Active = h.Err() == nil
+	h.Logger.Info("recovered", "incarnation", uint64(r.recovery.incarnation), "peers", r.listOwners(h.Group, r.getCopied()))
+}

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+)
+
+// BeginRestore obeys the authority's order to recover from the surviving disks
+// however stale they are. The order names the running processes, so it cannot
+// be replayed after a later loss.
+func (r *Replica) BeginRestore(signed authority.Signed) error {
+	var order registry.RestoreOrder
+	if _, err := r.host.Genesis.Anchor.OpenCurrent(r.log.GetAuthorityChain(), signed, &order); err != nil {
+		return err
+	}
+	if order.Group != r.host.Group || !slices.Contains(order.BootIDs, uint64(r.boot)) {
+		return fmt.Errorf("restore order is for group %d and boot IDs %v, but this node has group %d and boot ID %d",
+			order.Group, order.BootIDs, r.host.Group, r.boot)
+	}
+	r.state.RestoreID = max(r.state.RestoreID, order.ID)
+	r.log.ObserveRestoreOrder(order.ID)
+	if r.host.Active && r.recovery.incarnation < r.getIncarnationFloor() {
+		r.restartRecovery()
+	}
+	if r.state.Recovering {
+		r.recovery.restoreID = max(r.recovery.restoreID, order.ID)
+	}
+	r.saveState()
+	return nil
+}
+
+// getIncarnationFloor returns the group's latest restore ID as an incarnation.
+//
+// A rollback of a whole group also rolls back its incarnations, so a later backup
+// can name higher ones than the running nodes have. Every incarnation after a
+// restore exceeds the floor, and every earlier one is below it (see
+// registry.MinRestoreIDStep). Such a backup is then an ordinary old disk.
+func (r *Replica) getIncarnationFloor() quorum.Incarnation {
+	return quorum.Incarnation(max(r.state.RestoreID, r.host.Registry.GetRestoreID(r.host.Group)))
+}
+
+// restartRecovery makes an active node recover as after a restart.
+func (r *Replica) restartRecovery() {
+	h, s := r.host, &r.state
+	h.Active, s.Recovering, s.Progress.Position = false, true, h.Store.GetEnd()
+	r.recovery = recovery{}
+	r.startAttempt()
+}
+
+func (r *Replica) isRestoreUnsealed() bool {
+	return r.state.RestoreID != 0 && r.host.Registry.GetRestoreID(r.host.Group) < r.state.RestoreID
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// resumeDetector finds out that this process was resumed from a memory snapshot. Such
+// a process runs no recovery, so it would vote without what it acknowledged after the
+// snapshot. Three things outlast a snapshot: the machine's generation, an anchor on
+// storage that was not reverted, and the reports that other nodes have received.
+type resumeDetector struct {
+	generation uint64
+	// reconnection asks the witnesses after a peer has reconnected.
+	reconnection         openQuery
+	reconnectionDeadline time.Time
+	// successor is an incarnation of this node, above its own, that was reported.
+	// successorQuery counts the peers that have not fenced this node's incarnation.
+	successor      quorum.Incarnation
+	successorQuery openQuery
+}
+
+type openQuery struct {
+	id       wire.RequestID
+	answered quorum.Slots
+}
+
+// CheckMachine stops a resumed process. It must run after a batch of events has
+// arrived and before any is handled, so that no later request sees the old state.
+func (r *Replica) CheckMachine() {
+	h := r.host
+	if h.Err() != nil || h.IsStopping() {
+		return
+	}
+	if generation := h.Machine.GetGeneration(); generation != r.resume.generation {
+		r.stopResumed(fmt.Sprintf("the machine's generation is %d, expected %d", generation, r.resume.generation))
+	} else if anchored := r.readAnchor(); r.anchor.highest.IsBefore(anchored) {
+		r.observeOwnProgress(anchored)
+		r.stopResumed(fmt.Sprintf("the anchor has %+v, expected %+v", anchored, r.anchor.highest))
+	}
+}
+
+// HandleConnection must be called before the first message on a new connection. A resumed
+// process has lost its connections, so either end of a new one may have been resumed. This
+// node therefore tells the peer what it has observed, and asks its own witnesses.
+func (r *Replica) HandleConnection(peer host.Peer) {
+	h := r.host
+	if r.findObservation(peer.Node) >= 0 {
+		r.sendObservations(peer, 0)
+	}
+	// A query suspends this node's reports. The pause between two queries lets reports
+	// through while a peer keeps reconnecting.
+	if d := &r.resume; h.Active && h.Layout.Group(peer.Node) == h.Group && h.IsDue(d.reconnectionDeadline.Add(reconnectionQueryTimeout)) {
+		d.reconnection, d.reconnectionDeadline = openQuery{id: h.NewRequestID()}, h.Now.Add(reconnectionQueryTimeout)
+		r.sendResumeQueries()
+	}
+}
+
+// isAwaitingWitnesses reports whether this node's reports must wait for the answers of its
+// witnesses. A new report could overwrite the higher one that reveals a memory snapshot.
+func (r *Replica) isAwaitingWitnesses() bool {
+	d := &r.resume
+	return !r.host.IsDue(d.reconnectionDeadline) && d.reconnection.answered.Count() < r.host.Layout.Majority()
+}
+
+// sendResumeQueries repeats the open queries that can reveal a memory snapshot. It runs
+// once per reportInterval.
+func (r *Replica) sendResumeQueries() {
+	h, d := r.host, &r.resume
+	if !h.Active {
+		if r.state.KnownStale {
+			// Peers that were resumed with this node must stop before it recovers from them.
+			r.sendObservationsToPeers()
+		}
+		return
+	}
+	if d.successor > h.Vector[h.Slot] {
+		h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.WitnessQuery{ID: d.successorQuery.id, Active: true})
+	}
+	if r.isAwaitingWitnesses() {
+		// In a mesh of one group, this is the node's own.
+		group, _ := r.getWitnessGroup()
+		h.Broadcast(group, d.reconnection.answered, &wire.WitnessQuery{ID: d.reconnection.id, Active: true})
+	}
+}
+
+// isAwaitingPeerReports reports whether a stale node must still wait for its witnesses
+// before it recovers. Its active peers may have been resumed together with it, which only
+// the witnesses can show. Witnesses that are down delay it until peerReportsDeadline.
+func (r *Replica) isAwaitingPeerReports() bool {
+	_, _, lacksWitnesses := r.findMissingWitnesses()
+	return r.state.KnownStale && lacksWitnesses && !r.host.IsDue(r.recovery.peerReportsDeadline)
+}
+
+// getResumedPeers returns the active peers that remember less than they have reported.
+// They have not noticed their snapshots yet, and must not be copied. A peer whose report
+// merely overtook its reply leaves the set with its next reply.
+func (r *Replica) getResumedPeers() (resumed quorum.Slots) {
+	h := r.host
+	for slot := range r.getActiveReservations().All() {
+		if r.recovery.reservations[slot].DiskProgress.IsBefore(r.getObserved(h.Layout.Owner(h.Group, slot))) {
+			resumed |= bitset.Only(slot)
+		}
+	}
+	return resumed
+}
+
+func (r *Replica) sendObservationsToPeers() {
+	for slot := range r.getOtherOwners().All() {
+		r.sendObservations(r.host.GetOwner(r.host.Group, slot), 0)
+	}
+}
+
+// checkObservedProgress stops this active node if another node has a report from it that
+// is higher than any it remembers sending. The caller has joined m into the observations.
+// A delayed m has only lower reports, so it cannot cause a false alarm.
+func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
+	h := r.host
+	if query := &r.resume.reconnection; m.ID == query.id {
+		query.answered |= bitset.Only(h.Layout.Slot(from.Node))
+	}
+	current := wire.Progress{Incarnation: h.Vector[h.Slot], Position: r.reporter.reportedEnd}
+	observed := r.getObserved(h.ID)
+	if !current.IsBefore(observed) {
+		return
+	}
+	if observed.Incarnation == current.Incarnation || r.confirmLostSuccessor(observed.Incarnation, from, m) {
+		r.stopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", observed, current))
+	}
+}
+
+// confirmLostSuccessor counts m, and reports whether the group has forgotten successor, a
+// reported incarnation of this node that is above its own. In that case the whole group was
+// resumed. Otherwise successor is another running copy of this node, which a restart of this
+// one would supersede. A majority of the owners has fenced this node for such a copy, so
+// any Majority() - 1 peers include one that shows the fence.
+func (r *Replica) confirmLostSuccessor(successor quorum.Incarnation, from host.Peer, m *wire.WitnessReply) bool {
+	h, d := r.host, &r.resume
+	if successor > d.successor {
+		d.successor, d.successorQuery = successor, openQuery{id: h.NewRequestID()}
+	}
+	if m.ID == d.successorQuery.id && m.Fenced == h.Vector[h.Slot] {
+		d.successorQuery.answered |= bitset.Only(h.Layout.Slot(from.Node))
+	}
+	return d.successorQuery.answered.Count() >= h.Layout.Majority()-1
+}
+
+// stopResumed marks the disk as stale, because the writes since the resumption may
+// have moved its end beyond every report.
+func (r *Replica) stopResumed(cause string) {
+	r.sendObservationsToPeers()
+	r.state.KnownStale = true
+	r.saveState()
+	r.host.FailWhenDurable(fmt.Errorf("%w: %s", host.ErrResumed, cause))
+}

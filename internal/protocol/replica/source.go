@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/pacing"
+	"github.com/wilhaven/qcmesh/internal/base/reuse"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// resolveCursor returns the position up to which this log equals the log that a
+// peer read to obtain cursor.
+func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {
+	boots := r.state.Boots
+	switch index := slices.IndexFunc(boots, func(boot wire.Cursor) bool { return boot.Boot == cursor.Boot }); index {
+	case -1:
+		return 0
+	case len(boots) - 1:
+		return cursor.Position
+	default:
+		// An old disk ends before the cursor, and later starts reuse the positions.
+		return min(cursor.Position, boots[index+1].Position)
+	}
+}
+
+func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
+	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() || m.Limit == 0 || m.Limit > maxScanCount {
+		return
+	}
+	start := min(r.resolveCursor(m.From), m.To.Position)
+	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
+	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) (err error) {
+		reply.Summaries, reply.Next, err = scanInSteps(r.host.Store, job, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit))
+		r.sentSummaries[slot] = reply.Summaries
+		return err
+	})
+}
+
+// scanInSteps is host.ScanRecords with pauses.
+func scanInSteps(store host.Store, job *pacing.Pacer, summaries []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
+	var step []storage.Summary
+	for remaining := limit; ; remaining -= scanStepCount {
+		var err error
+		step, from, err = host.ScanRecords(store, step, from, to, min(remaining, scanStepCount))
+		summaries = append(summaries, step...)
+		if err != nil || from >= to || remaining <= scanStepCount {
+			return summaries, from, err
+		}
+		job.PauseIfDue()
+	}
+}
+
+func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
+	if m.Boot != r.boot || len(m.Positions) > maxFetchCount {
+		return
+	}
+	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Records: make([]wire.StoredRecord, 0, len(m.Positions))}
+	r.serveCopy(from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
+		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
+			reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
+			job.RecordStep()
+		})
+	})
+}
+
+// getCopyPacing returns nil during a recovery, when no request can be answered anyway.
+func (r *Replica) getCopyPacing() pacing.Policy {
+	if r.host.Active {
+		return r.host.Pacing
+	}
+	return nil
+}
+
+// serveCopy fills reply off the event loop and sends it. The limits on a peer's
+// open scans and fetches cap the share of the disk that copies take.
+func (r *Replica) serveCopy(from host.Peer, openCount *int, limit int, reply wire.Message, header *wire.CopyHeader, read func(*pacing.Pacer) error) {
+	h := r.host
+	if *openCount >= limit {
+		return
+	}
+	*openCount++
+	var err error
+	policy := r.getCopyPacing()
+	h.Environment.Offload(host.WorkCopy, func() { err = read(policy.StartJob()) }, func() {
+		*openCount--
+		if err != nil {
+			h.Fail(fmt.Errorf("read the log for %s: %w", from.Node, err))
+			return
+		}
+		header.Dependency, header.RelocationEnd = h.DependOn(h.Registry.Size()), h.Store.GetRelocationEnd()
+		h.Send(from, reply)
+	})
+}

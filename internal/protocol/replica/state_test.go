@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"encoding/hex"
+	"strings"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// Package simulation tests this package's behaviour.
+
+func TestStoredStateFormatNeverChanges(t *testing.T) {
+	sample := state{
+		GroupState: wire.GroupState{
+			Fenced: quorum.Vector{1}, Reserved: quorum.Vector{0, 2}, RestoreID: 6,
+			Observations: []wire.Observation{{Node: 3, Progress: wire.Progress{Incarnation: 4, Position: 5}}},
+		},
+		Progress:   wire.Progress{Incarnation: 7, Position: 8},
+		Recovering: true,
+		Boots:      []wire.Cursor{{Boot: 9, Position: 10}},
+		Cursors:    [topology.MaxReplicas]wire.Cursor{{Boot: 11, Position: 12}},
+	}
+	expected := strings.Join([]string{
+		"01", "0100000000000000", // Fenced
+		"02", "0000000000000000", "0200000000000000", // Reserved
+		"01", "03", "0400000000000000", "05", // Observations
+		"06",                     // RestoreID
+		"0700000000000000", "08", // Progress
+		"01", "00", "00", // Recovering, KnownStale, Superseded
+		"01", "0900000000000000", "0a", // Boots
+		"0b00000000000000", "0c", strings.Repeat("00", 8*9), // Cursors
+	}, "")
+	if actual := hex.EncodeToString(codec.Append(nil, &sample)); actual != expected {
+		t.Errorf("encoding is %s, expected %s", actual, expected)
+	}
+}

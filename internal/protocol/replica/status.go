@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// Status describes a replica to operators.
+type Status struct {
+	// WaitingFor is empty if the node is serving.
+	WaitingFor string
+	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish.
+	NeedsRestore bool
+	Incarnation  quorum.Incarnation
+	Boot         wire.BootID
+	KnownStale   bool
+	RestoreID    uint64
+}
+
+// GetStatus returns the replica's current status.
+func (r *Replica) GetStatus() Status {
+	status := Status{Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.state.KnownStale, RestoreID: r.state.RestoreID}
+	switch {
+	case r.log.GetSplitView() != nil:
+		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()
+	case r.state.Recovering:
+		status.WaitingFor, status.NeedsRestore = r.describeRecovery()
+	case r.isRestoreUnsealed():
+		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
+	}
+	return status
+}
+
+// describeRecovery says what recovery waits for, and whether that is a restore.
+func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
+	h, a := r.host, &r.recovery
+	witnessGroup, answered, lacksWitnesses := r.findMissingWitnesses()
+	switch missing := r.getOtherOwners() &^ a.tally.GetValid(); {
+	case a.isFencing:
+		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied()), false
+	case missing != 0:
+		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
+			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress()), false
+	case r.getResumedPeers() != 0:
+		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them", false
+	case lacksWitnesses:
+		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^answered)), false
+	}
+	return fmt.Sprintf("`qcmesh restore`: the disks of %s are known to be stale, so acknowledged records may be lost; "+
+		"if those nodes' latest data directories still exist, start the nodes on them instead",
+		r.listOwners(h.Group, r.getKnownStale())), true
+}
+
+func (r *Replica) listOwners(group topology.GroupID, slots quorum.Slots) string {
+	var names []string
+	for slot := range r.host.Layout.Replicas {
+		if slots.Has(slot) {
+			names = append(names, r.host.Layout.Owner(group, slot).String())
+		}
+	}
+	return strings.Join(names, ", ")
+}

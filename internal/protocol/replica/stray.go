@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// addressCheck detects that this process is a stray copy: one that does not
+// listen at its node's address in the address book.
+//
+// Peers and witnesses send their recovery replies to that address, so a stray
+// copy reserves no incarnation, and therefore fences nothing. The probe only lets
+// it exit with a reason. See journal/stray-copies.md.
+type addressCheck struct {
+	// isProbing means that no reservation reply has arrived for addressProbeInterval.
+	isProbing bool
+	nextProbe time.Time
+}
+
+func (c *addressCheck) postponeProbe(now time.Time) {
+	*c = addressCheck{nextProbe: now.Add(addressProbeInterval)}
+}
+
+// getAddressedPeer returns the process at the address of from's node in the
+// address book, whichever copy of the node asked.
+func getAddressedPeer(from host.Peer) host.Peer { return host.Peer{Node: from.Node} }
+
+// describeAddress returns a suffix for the status of a node that no peer reaches.
+func (r *Replica) describeAddress() string {
+	nodes := r.log.GetAddressBook().Nodes
+	if !r.addressCheck.isProbing || int(r.host.ID) >= len(nodes) {
+		return ""
+	}
+	return "; peers answer at " + nodes[r.host.ID].Peer + ", which must lead to this process"
+}
+
+func (r *Replica) probeOwnAddress() {
+	h, check := r.host, &r.addressCheck
+	switch {
+	case !r.state.Recovering || r.recovery.isFencing || check.nextProbe.IsZero():
+		check.postponeProbe(h.Now)
+	case h.IsDue(check.nextProbe):
+		check.isProbing, check.nextProbe = true, h.Now.Add(addressProbeInterval)
+		h.SendToOwnAddress(&wire.AddressProbe{Boot: r.boot})
+	}
+}
+
+func (r *Replica) handleAddressProbe(from host.Peer, m *wire.AddressProbe) {
+	if h := r.host; from.Node == h.ID && m.Boot != r.boot && h.Active {
+		h.Logger.Warn("another copy of this node has started at another address; it is told to exit")
+		h.Send(from, &wire.AddressInUse{AddressProbe: *m})
+	}
+}
+
+func (r *Replica) handleAddressInUse(from host.Peer, m *wire.AddressInUse) {
+	if h := r.host; from.Node == h.ID && m.Boot == r.boot && r.addressCheck.isProbing {
+		h.Fail(fmt.Errorf("another process is active at the address of %s in the address book: %w", h.ID, host.ErrSuperseded))
+	}
+}

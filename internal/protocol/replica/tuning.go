@@ -1,0 +1,73 @@
+package replica
+
+import "time"
+
+// Reads of old records (loader.go).
+const (
+	// maxQueuedLoads bounds the memory of requests that wait for the disk. Another is dropped.
+	maxQueuedLoads = 8192
+	// maxLoadBatchSize lets several reads share a goroutine and a wake-up of the event loop.
+	maxLoadBatchSize = 16
+	// maxLoadWorkers bounds the threads that block in those reads.
+	maxLoadWorkers = 16
+)
+
+// Recovery (recovery.go).
+const (
+	// recoveryResendInterval is short because peers that start together miss each other's first requests.
+	recoveryResendInterval = 100 * time.Millisecond
+	// sparePeerTimeout bounds what a failed owner adds to a recovery that waits for a spare peer.
+	sparePeerTimeout = 250 * time.Millisecond
+	// addressProbeInterval exceeds a normal recovery, which then opens no connection
+	// to its own address.
+	addressProbeInterval = time.Second
+	// maxBootCount bounds the stored history of starts. A peer whose cursor names an older
+	// start compares the whole log again.
+	maxBootCount = 32
+)
+
+// Copies of records (copier.go). journal/growing-history.md has the measurements.
+const (
+	// antiEntropyDelay lets the requests in flight arrive before records are compared.
+	antiEntropyDelay = 100 * time.Millisecond
+	// maxOpenFetches lets a peer read one fetch while the previous one crosses the network.
+	maxOpenFetches = 2
+	// minFetchCount and maxFetchCount bound the records of a fetch. The minimum suits a slow
+	// link, and the event loop of an active node, which handles no request while it joins them.
+	minFetchCount = 64
+	maxFetchCount = 1024
+	// fetchesPerScan makes a scan's reply, which has only summaries, about as large as a fetch's.
+	fetchesPerScan = 16
+	maxScanCount   = fetchesPerScan * maxFetchCount
+	// scanStepCount is the number of records that a scan reads without a pause.
+	scanStepCount = 256
+	// prefetchDistance is how many summaries ahead a comparison prefetches the store's index.
+	prefetchDistance = 8
+	// postponedRunsPerFetch sets how many summaries are postponed together when another copy
+	// is fetching the first of them: the size of a fetch, divided by this.
+	postponedRunsPerFetch = 16
+	// minCopyResendInterval is added to twice the last latency, so that a slow reply causes no resend.
+	minCopyResendInterval = 250 * time.Millisecond
+	// maxCopyLatency is the latency above which requests shrink, long before they time out.
+	maxCopyLatency = 500 * time.Millisecond
+	// maxCopyDuration is the duration of a copy from which an owner declines no request. It
+	// bounds how long an overloaded group keeps records at only a majority of its owners.
+	maxCopyDuration = 2 * time.Second
+	// copyTimeout abandons a peer that has stopped or restarted.
+	copyTimeout = 3 * time.Second
+)
+
+// Progress reports and witnesses (witness.go).
+const (
+	// reportInterval bounds the rollback that witnesses can miss.
+	reportInterval = 250 * time.Millisecond
+	// repeatInterval separates the repeats of an unchanged report, which repair a lost one.
+	// Each goes to one peer and one witness.
+	repeatInterval = time.Second
+	// reconnectionQueryTimeout bounds the wait for witnesses whose links are broken but not yet closed.
+	reconnectionQueryTimeout = time.Second
+	// addedGroupTimeout is how long a cold start waits for a next group that is in the
+	// address book but not in the registry log. That group may never have run, or this
+	// disk may be older than its activation.
+	addedGroupTimeout = time.Second
+)

@@ -1,5 +1,0 @@
-//go:build !unix
-
-package router
-
-func getDescriptorLimit() int { return 0 }

@@ -1,9 +1,0 @@
-package transport
-
-// ListDescriptors returns those of the connections in the set.
-func (p *Poller) ListDescriptors() (descriptors []int) {
-	for descriptor := range p.sockets {
-		descriptors = append(descriptors, int(descriptor))
-	}
-	return descriptors
-}
