@@ -27,3 +27,10 @@ func TestDescribeProtocolMismatch(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondReleaseIsAProtocolMismatch(t *testing.T) {
+	mismatch := describeProtocolMismatch([]statusReply{{node: 3, response: &qcmeshv1.GetStatusResponse{PeerProtocol: "qcmesh-peer/4"}}})
+	if expected := "qcmesh-peer/4 on node-3"; !strings.Contains(mismatch, expected) {
+		t.Errorf("mismatch is %q, expected it to contain %q", mismatch, expected)
+	}
+}
