@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+# Node-2 is reverted to a memory snapshot (ptrace, x86-64), votes for a new key, notices the revert and recovers. Two other nodes then start on old disks and refill from it.
+# Expected: they copy that acceptance, so no second digest is accepted. CONTROL=1 omits the revert.
+# With MODE=empty their disks are empty, and so have no cursors.
+from process_snapshot import *
+from rollback_support import *
+
+
+def scenario(work_directory):
+    mesh, signers = Mesh(f"{work_directory}/mesh", use_proxy=True), create_signers("eur")
+    mesh.start_until_ready(range(5))
+    mesh.register_committee("eur", 1, signers)
+
+    def accept_rounds(rounds):
+        for round_number in rounds:
+            mesh.require_verdict(round_number % 5, sign_certificate("eur", 1, round_number, "release", signers), ACCEPT)
+        time.sleep(4)
+
+    accept_rounds(range(1000, 1030))
+    process_id = mesh.processes[2].pid
+    snapshot = save_process(process_id, mesh.get_data_directory(2))
+    accept_rounds(range(2000, 2010))
+    mesh.create_snapshot([3, 4], "backup")
+
+    is_isolated = mesh.is_blocked
+    mesh.is_blocked = lambda source, destination: is_isolated(source, destination) or bool({source, destination} & {0, 1} and {source, destination} & {3, 4})
+    thread_ids = None if IS_CONTROL else stop_threads(process_id)
+    mesh.isolate_nodes([2])
+    if not IS_CONTROL:
+        restore_process(process_id, thread_ids, snapshot)
+    for node in (0, 1):
+        mesh.processes[node].send_signal(signal.SIGSTOP)
+    mesh.run_command("verify", "-", "--timeout", "15s", input_text=json.dumps(sign_certificate("eur", 1, 1, "first", signers[:7])))
+    for node in (0, 1):
+        mesh.processes[node].send_signal(signal.SIGCONT)
+    boot_id = mesh.get_status(2).get("bootId") or mesh.get_status(2).get("bootId")
+    mesh.isolate_nodes([])
+    if not (IS_CONTROL or wait_until(lambda: mesh.get_status(2).get("bootId", boot_id) != boot_id, 30)) or not mesh.wait_until_ready(range(5)):
+        raise RuntimeError(f"node-2 did not recover; exit statuses {mesh.get_exit_statuses()}")
+    time.sleep(10)  # anti-entropy
+
+    mesh.stop_nodes([3, 4])
+    for node in (3, 4):
+        mesh.replace_data(node, None if os.environ.get("MODE") == "empty" else f"{mesh.directory}/backup-{node}")
+    mesh.is_blocked = is_isolated
+    mesh.start_until_ready([3, 4])
+    time.sleep(10)
+    print(mesh.run_command("status").stdout)
+    mesh.stop_nodes([2])
+    second = mesh.decide_certificate(0, sign_certificate("eur", 1, 1, "second", signers[:7]))
+    print("second digest:", describe_response(second))
+    if second.get("verdict") == ACCEPT:
+        return "a second digest was accepted: neither anti-entropy nor two refills copied the acceptance from the recovered node-2"
+
+
+run_scenario(scenario)

@@ -1,0 +1,70 @@
+#!/usr/bin/env python3
+# Snapshots data/ during a prune, gets one acceptance, kills the nodes and rolls back data/ only. Each anchor stays locked for 2 s of the next start.
+# Expected: the intact anchors reveal the rollback, so the group holds. CONTROL=1 leaves the anchors unlocked.
+import fcntl, os, shutil, signal, struct, threading, time
+from harness import *
+
+NODES, PRUNE_PENDING_OFFSET = range(3), 56
+
+
+def is_prune_pending(data_directory):
+    with open(f"{data_directory}/MANIFEST", "rb") as file:
+        return struct.unpack_from("<Q", file.read(), PRUNE_PENDING_OFFSET)[0] == 1
+
+
+def send_signal(mesh, node, signal_number):
+    mesh.processes[node].send_signal(signal_number)
+
+
+def run_test(work_directory):
+    mesh = Mesh(f"{work_directory}/mesh")
+    mesh.start_until_ready(range(5))
+    signers = create_signers("eur")
+    mesh.register_committee("eur", 1, signers)
+
+    def send_releases(first_round):
+        for round_number in range(first_round, 12000, 6):
+            mesh.require_verdict(0, sign_certificate("eur", 1, round_number, "release", signers), ACCEPT)
+
+    threads = [threading.Thread(target=send_releases, args=(index,)) for index in range(6)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    mesh.stop_nodes([3, 4], signal.SIGTERM)
+    first, second = (sign_certificate("eur", 1, 20000, text, signers[:7]) for text in ("first", "second"))
+    mesh.get_status(0)
+    line = {"committee": "eur", "epoch": 1, "throughRound": 3000}
+    prune = threading.Thread(target=lambda: mesh.apply_registry([{"seal": line}, {"prune": line}], must_succeed=False))
+    prune.start()
+    running_nodes, deadline = set(NODES), time.monotonic() + 20
+    while running_nodes:
+        for node in [node for node in running_nodes if is_prune_pending(mesh.get_data_directory(node))]:
+            send_signal(mesh, node, signal.SIGSTOP)
+            running_nodes.remove(node)
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"setup: nodes {running_nodes} were not seen to prune")
+    time.sleep(0.1)
+    for node in NODES:
+        shutil.copytree(mesh.get_data_directory(node), f"{mesh.directory}/backup-{node}")
+    for node in NODES:
+        send_signal(mesh, node, signal.SIGCONT)
+    mesh.require_verdict(0, first, ACCEPT)
+    mesh.stop_nodes(NODES)
+
+    mesh.restore_snapshot(NODES, "backup")
+    anchors = [] if os.environ.get("CONTROL") == "1" else [open(f"{mesh.directory}/nodes/node-{node}/anchor.bin", "rb") for node in NODES]
+    for anchor in anchors:
+        fcntl.flock(anchor, fcntl.LOCK_EX)  # The mapping of a killed process can keep this lock, for which a start waits up to 3 s.
+    mesh.start_nodes(range(5))
+    time.sleep(2)
+    for anchor in anchors:
+        anchor.close()
+    response = mesh.decide_certificate(0, second, 8)
+    print(f"second digest: {describe_response(response)}")
+    prune.join()
+    if response.get("verdict") == ACCEPT:
+        return "a second digest was accepted after a rollback of data/ only, with all anchors intact"
+
+
+run_scenario(run_test)
