@@ -279,3 +279,24 @@ func TestCopyOfRunningStoreOpens(t *testing.T) {
 		copied.closeStore()
 	}
 }
+
+func TestScrubberVisitsEveryFileOfAGrowingStore(t *testing.T) {
+	fileSystem, load, _ := buildClosedStore(t, 40)
+	store := openMemoryStore(t, fileSystem)
+	defer store.closeStore()
+	initial := store.manifest.Load()
+	fileSystem.mutex.Lock()
+	for _, sealed := range initial.getSealedSegments() {
+		fileSystem.names[sealed.getName()].disk[5] ^= 1
+	}
+	fileSystem.mutex.Unlock()
+	state, failures := scrubber{store: store.Store}, map[string]bool{}
+	for range 2 * len(initial.getNames()) {
+		if err := state.scrubNextFile(); errors.Is(err, ErrCorrupt) {
+			failures[err.Error()] = true
+		}
+		load.writeSingleCommits(store, 1)
+		require.NoError(t, store.rotateAndFlush())
+	}
+	require.Equal(t, "damaged segments found", len(failures), len(initial.getSealedSegments()))
+}

@@ -31,18 +31,18 @@ type directFile struct {
 	offset  int64
 }
 
-// OpenDirect implements FS. On a file system without O_DIRECT, the writes pass the page cache.
+// OpenDirect implements FS. If O_DIRECT is unavailable, the writes pass the page cache.
 func (OSFS) OpenDirect(path string) (WritableFile, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DIRECT|syscall.O_DSYNC, 0)
-	if errors.Is(err, syscall.EINVAL) {
-		file, err = os.OpenFile(path, os.O_WRONLY|syscall.O_DSYNC, 0)
-	}
-	if err != nil {
-		return nil, err
-	}
 	memory, err := allocateAligned(maxDirectSize)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("prepare %s for direct writes: %w", path, err), file.Close())
+		return nil, fmt.Errorf("prepare %s for direct writes: %w", path, err)
+	}
+	file, err := openAligned(path, os.O_RDWR|syscall.O_DSYNC, memory[:sectorSize])
+	if errors.Is(err, syscall.EINVAL) {
+		file, err = openPath(path, os.O_WRONLY|syscall.O_DSYNC)
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Munmap(memory))
 	}
 	result := &directFile{file: file, pending: memory[:0]}
 	result.ring, result.ringError = uring.New()

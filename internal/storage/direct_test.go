@@ -2,10 +2,13 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -47,5 +50,19 @@ func TestDirectAndBufferedWritesAreCoherent(t *testing.T) {
 		if require.NoError(t, err); !bytes.Equal(actual, expected) {
 			t.Fatalf("the first %d bytes differ from what was written after commit %d", len(expected), index)
 		}
+	}
+}
+
+// No device has sectors of 256 bytes, so such a transfer fails as one of 4 KiB does on larger sectors.
+func TestOpenAlignedDetectsLargerSectors(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "journal")
+	require.NoError(t, os.WriteFile(path, make([]byte, sectorSize), 0o600))
+	memory, err := allocateAligned(sectorSize)
+	require.NoError(t, err)
+	file, err := openAligned(path, os.O_RDWR, memory[:256])
+	if !errors.Is(err, syscall.EINVAL) {
+		require.NoError(t, err)
+		_, err = file.WriteAt(memory[:256], 256)
+		require.NoError(t, errors.Join(err, file.Close()))
 	}
 }

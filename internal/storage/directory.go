@@ -62,7 +62,7 @@ func (d *storeDirectory) createFile(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return retryingFile{file, d}, nil
+	return retryingFile{cachedFile{file, d.fs, d.getPath(name)}, d}, nil
 }
 
 // createSaltedFile creates a file whose name is nameFormat applied to an unused salt.
@@ -143,7 +143,21 @@ func (d *storeDirectory) openFile(name string, minSize int64) (file File, size i
 		file.Close()
 		return nil, 0, err
 	}
-	return retryingFile{file, d}, size, nil
+	return retryingFile{cachedFile{file, d.fs, d.getPath(name)}, d}, size, nil
+}
+
+// openDurableFile is openFile followed by a sync. A file that was just copied or moved into the
+// directory may be only in the page cache.
+func (d *storeDirectory) openDurableFile(name string, minSize int64) (file File, size int64, err error) {
+	file, size, err = d.openFile(name, minSize)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := file.Sync(); err != nil {
+		file.Close()
+		return nil, 0, err
+	}
+	return file, size, nil
 }
 
 func (d *storeDirectory) openUncached(name string) (retryingFile, error) {
@@ -154,14 +168,11 @@ func (d *storeDirectory) openUncached(name string) (retryingFile, error) {
 // openDurableContent syncs a file and opens it for reads from the device. After a failed fsync Linux
 // marks the pages clean, so the page cache can have bytes that no later fsync will write.
 func (d *storeDirectory) openDurableContent(name string) (content retryingFile, size int64, err error) {
-	file, size, err := d.openFile(name, 0)
+	file, size, err := d.openDurableFile(name, 0)
 	if err != nil {
 		return retryingFile{}, 0, err
 	}
 	defer file.Close()
-	if err := file.Sync(); err != nil {
-		return retryingFile{}, 0, err
-	}
 	content, err = d.openUncached(name)
 	return content, size, err
 }

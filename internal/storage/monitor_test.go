@@ -149,3 +149,32 @@ func TestIdleStoreEvictsTheCachesOfABurst(t *testing.T) {
 		require.Equal(t, "value length", len(value), 500)
 	}
 }
+
+func TestCommitToAChangedFileIsNotReportedDurable(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]struct {
+		pattern     string
+		apply       func(path string) error
+		valueLength int
+	}{
+		"frame after a deletion of the directory": {".", os.RemoveAll, 10},
+		"frame after a deletion of the journal":   {"*" + journalSuffix, os.Remove, 10},
+		"frame after a deletion of the segment":   {"*.log", os.Remove, 10},
+		"frame after a truncation of the segment": {"*.log", func(path string) error { return os.Truncate(path, 0) }, 10},
+		"batch after a deletion of the segment":   {"*.log", os.Remove, sectorSize},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := filepath.Join(t.TempDir(), "data")
+			store := openStore(t, directory, nil, &smallLimits)
+			defer store.Close()
+			store.Put(Key{}, 1, make([]byte, sectorSize))
+			require.NoError(t, store.commitAndWait())
+			paths, err := filepath.Glob(filepath.Join(directory, change.pattern))
+			require.NoError(t, errors.Join(err, change.apply(paths[0])))
+			store.Put(Key{Round: 1}, 2, make([]byte, change.valueLength))
+			if err := store.commitAndWait(); !errors.Is(err, ErrFileChanged) {
+				t.Fatalf("result of the commit = %v, expected ErrFileChanged", err)
+			}
+		})
+	}
+}

@@ -4,12 +4,15 @@ import "slices"
 
 // Prune drops keys. Get and GetFingerprint report them as absent from now on; scans may return their
 // records until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
+//
+// The first call also resumes a prune that a restart interrupted. Open does not, because relocated
+// records would raise the end of the log before the caller has compared it with its anchor.
 func (s *Store) Prune(keys KeySet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if union := s.getPruned().Union(keys); !slices.Equal(union, s.getPruned()) {
+	if union := s.getPruned().Union(keys); s.isPruneInterrupted || !slices.Equal(union, s.getPruned()) {
 		s.pruned.Store(&union)
-		s.pruneRequested = true
+		s.pruneRequested, s.isPruneInterrupted = true, false
 		s.compactorSignal.notify()
 	}
 }

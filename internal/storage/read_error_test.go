@@ -126,3 +126,54 @@ func TestUncachedReadOfAnyRange(t *testing.T) {
 		require.Equal(t, "the bytes match", slices.Equal(actual, content[offset:min(offset+length, len(content))]), true)
 	}
 }
+
+// folioFS fails the reads of one sector, and also the cached reads of the rest of its file, as a large folio does.
+type folioFS struct {
+	*memoryFS
+	damagedName string
+	offset      int64
+}
+
+type unreadableFile struct {
+	File
+	start, end int64
+}
+
+func (f unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < f.end && offset+int64(len(buffer)) > f.start {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f folioFS) openDamaged(open func(string) (File, error), path string, start, end int64) (File, error) {
+	file, err := open(path)
+	if err != nil || filepath.Base(path) != f.damagedName {
+		return file, err
+	}
+	return unreadableFile{file, start, end}, nil
+}
+
+func (f folioFS) Open(path string) (File, error) {
+	return f.openDamaged(f.memoryFS.Open, path, 0, maxPosition)
+}
+
+func (f folioFS) OpenUncached(path string) (File, error) {
+	return f.openDamaged(f.memoryFS.OpenUncached, path, f.offset, f.offset+sectorSize)
+}
+
+func TestRecordsBesideAnUnreadableSectorStayReadable(t *testing.T) {
+	original, load, summaries := buildClosedStore(t, 20)
+	fileSystem, thresholds := folioFS{original, original.findNames(".log")[0], sectorSize}, smallLimits
+	thresholds.maxVerifiedSize = defaultLimits.maxVerifiedSize
+	expected := slices.DeleteFunc(summaries, func(s Summary) bool {
+		return s.Position < 2*sectorSize && s.Position+headerSize+Position(len(load.puts[s.Fingerprint-1].value)) > sectorSize
+	})
+	for _, origin := range []Origin{OriginSalvaged, OriginFormatted} {
+		store := openStore(t, "store", fileSystem, &thresholds)
+		require.Equal(t, "origin", store.GetOrigin(), origin)
+		verifySurvivors(t, store, load, expected)
+		store.ClearOrigin()
+		store.closeStore()
+	}
+}

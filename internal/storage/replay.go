@@ -18,14 +18,35 @@ func (r *recovery) replayLog() error {
 			return err
 		}
 	}
-	if err := r.replayActiveSegment(); err != nil {
+	intactSize, err := r.replayActiveSegment()
+	if err != nil {
+		return err
+	}
+	// A frame after a gap proves that the rest of the segment was durable, so the journal is
+	// read before that rest is removed. The salvage then keeps its intact records.
+	active := r.manifest.getActiveSegment()
+	var batch extent
+	if r.manifest.version != unjournaledFormatVersion {
+		frames, err := r.readJournals()
+		if err != nil {
+			return err
+		}
+		if batch, err = joinFrames(frames, active.salt, alignToSector(active.end)); err != nil {
+			return err
+		}
+	}
+	// Truncation keeps the sectors of a torn batch from joining a later batch at the same position.
+	if err := active.file.Truncate(intactSize); err != nil {
+		return err
+	}
+	if err := active.file.Sync(); err != nil {
 		return err
 	}
 	if r.manifest.version == unjournaledFormatVersion {
 		// The last sector of that format's segment is partly filled, so no batch may follow in it.
-		return r.addSegment(alignToSector(max(r.end, r.manifest.getActiveSegment().base+1)))
+		return r.addSegment(alignToSector(max(r.end, active.base+1)))
 	}
-	return r.replayJournal()
+	return r.replayJournal(batch)
 }
 
 func (r *recovery) replayEntry(replayed entry) {
@@ -33,16 +54,17 @@ func (r *recovery) replayEntry(replayed entry) {
 	r.end = replayed.getEnd()
 }
 
-// replayActiveSegment keeps the complete batches that the device has, and removes the sectors after them.
-func (r *recovery) replayActiveSegment() error {
+// replayActiveSegment indexes the complete batches that the device has, and returns their size. An
+// unreadable sector counts like a torn one: a power loss or a failed writeback can leave either.
+func (r *recovery) replayActiveSegment() (intactSize int64, err error) {
 	active := r.manifest.getActiveSegment()
 	file, size, err := r.directory.openDurableContent(active.getName())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
 	source := *active
-	source.file, source.end = file, active.base+Position(size)
+	source.file, source.end = newSalvageFile(file), active.base+Position(size)
 	reader := newSegmentReader(source, r.end)
 	var batch []entry
 	err = reader.visitRecords(func(next record) error {
@@ -59,12 +81,12 @@ func (r *recovery) replayActiveSegment() error {
 		err = checkTornBatch(reader)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	end := max(r.end, active.base)
 	r.end = end
 	if end < active.end {
-		return newCorruptionError("log ends at position %d, but was durable up to %d", end, active.end)
+		return 0, newCorruptionError("log ends at position %d, but was durable up to %d", end, active.end)
 	}
 	active.end = end
 	paddedEnd := active.base + alignToSector(end-active.base)
@@ -75,18 +97,14 @@ func (r *recovery) replayActiveSegment() error {
 		// padding would put the record's sector at risk, so the damage becomes a hole.
 		reader.reset(source, end, sectorSize)
 		if err := reader.skipPadding(); err != nil {
-			return err
+			return 0, err
 		}
 		reader.skipHole()
 		if reader.position < paddedEnd {
 			active.holes = append(active.holes, hole{end, paddedEnd})
 		}
 	}
-	// Truncation keeps the sectors of a torn batch from joining a later batch at the same position.
-	if err := active.file.Truncate(int64(paddedEnd - active.base)); err != nil {
-		return err
-	}
-	return active.file.Sync()
+	return int64(paddedEnd - active.base), nil
 }
 
 // checkTornBatch returns nil if the damage at the reader's position can come from a crash during the
@@ -110,14 +128,14 @@ func checkTornBatch(reader *segmentReader) error {
 
 // readJournals returns the frames of all of the store's journals. There are two after a crash in
 // Open, and the manifest may be older than the one that has the last commits.
-func (r *recovery) readJournals(wrap func(retryingFile) File) (frames []frame, err error) {
+func (r *recovery) readJournals() (frames []frame, err error) {
 	for _, found := range r.files.journals {
 		file, size, err := r.directory.openDurableContent(found.getName())
 		if err != nil {
 			return nil, err
 		}
 		found.size = min(size, maxDecodedJournalSize)
-		decoded, err := found.readFrames(wrap(file))
+		decoded, err := found.readFrames(newSalvageFile(file))
 		file.Close()
 		if err != nil {
 			return nil, err
@@ -128,16 +146,11 @@ func (r *recovery) readJournals(wrap func(retryingFile) File) (frames []frame, e
 }
 
 // replayJournal appends the commits that only the journal has to the active segment, as one batch.
-func (r *recovery) replayJournal() error {
-	frames, err := r.readJournals(func(file retryingFile) File { return file })
-	if err != nil {
-		return err
+func (r *recovery) replayJournal(batch extent) error {
+	if len(batch.data) == 0 {
+		return nil
 	}
 	active := r.manifest.getActiveSegment()
-	batch, err := joinFrames(frames, active.salt, alignToSector(active.end))
-	if err != nil || len(batch.data) == 0 {
-		return err
-	}
 	for position := batch.start; position < batch.getEnd(); position = r.end {
 		data := batch.data[position-batch.start:]
 		if len(data) < headerSize {

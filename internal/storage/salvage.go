@@ -33,7 +33,9 @@ func (r *recovery) salvageStore() error {
 	r.files.hasCorruptionMarker = true
 	known := slices.Concat(r.files.segments, r.manifest.segments)
 	r.manifest.closeFiles()
-	r.manifest = &manifest{origin: OriginSalvaged, pruned: r.manifest.pruned, prunePending: len(r.manifest.pruned) > 0}
+	// The pruned ranges are dropped, because the records that gave their spaces a meaning may be
+	// lost. The caller prunes again what still applies.
+	r.manifest = &manifest{origin: OriginSalvaged}
 	r.recent = nil
 	if err := r.directory.removeFiles(r.files.getRunNames()); err != nil {
 		return err
@@ -65,7 +67,7 @@ func (r *recovery) salvageStore() error {
 // salvageJournal copies the frames after the last salvaged record, if they belong to one of the
 // known segments, to a segment of their own.
 func (s *salvager) salvageJournal(known []segment) error {
-	frames, err := s.readJournals(func(file retryingFile) File { return newSalvageFile(file) })
+	frames, err := s.readJournals()
 	if err != nil {
 		return err
 	}

@@ -62,13 +62,6 @@ func drawLimits() *limits {
 	return &drawn
 }
 
-// A submission that took more than maxSubmitDuration has waited for the disk. The writer goroutine
-// then commits for submitBackoffFactor times as long, so such waits take at most 1% of the loop's time.
-const (
-	maxSubmitDuration   = 5 * time.Millisecond
-	submitBackoffFactor = 100
-)
-
 const (
 	// Pruning rewrites a segment if less than maxLivePercent of it is live.
 	maxLivePercent = 80

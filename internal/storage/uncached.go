@@ -14,29 +14,41 @@ func allocateAligned(size int) ([]byte, error) {
 	return unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 }
 
+// openAligned opens path with O_DIRECT. It fails with EINVAL if the file system lacks that, or if the
+// device's sectors exceed the length of sector, which is aligned memory.
+func openAligned(path string, flags int, sector []byte) (*os.File, error) {
+	file, err := openPath(path, flags|syscall.O_DIRECT)
+	if err != nil {
+		return nil, err
+	}
+	// Only a transfer checks the alignment. Later transfers report all other errors.
+	_, err = transferBytes(func(buffer []byte, offset int64) (int, error) { return unix.Pread(int(file.Fd()), buffer, offset) }, sector, 0)
+	if errors.Is(err, syscall.EINVAL) {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 // uncachedFile reads with O_DIRECT, which neither uses nor evicts the page cache.
 type uncachedFile struct {
 	osFile
 	sectors []byte
 }
 
-// OpenUncached implements FS. On a file system without O_DIRECT, it evicts the file from the page cache.
+// OpenUncached implements FS. If O_DIRECT is unavailable, it evicts the file from the page cache.
 func (OSFS) OpenUncached(path string) (File, error) {
-	file, err := openPath(path, os.O_RDONLY|syscall.O_DIRECT)
-	if errors.Is(err, syscall.EINVAL) {
-		file, err = openPath(path, os.O_RDONLY)
-		if err != nil {
-			return nil, err
-		}
-		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.
-		return osFile{file}, nil
-	}
+	sectors, err := allocateAligned(sequentialReadSize + sectorSize)
 	if err != nil {
 		return nil, err
 	}
-	sectors, err := allocateAligned(sequentialReadSize + sectorSize)
+	file, err := openAligned(path, os.O_RDONLY, sectors[:sectorSize])
+	if errors.Is(err, syscall.EINVAL) {
+		if file, err = openPath(path, os.O_RDONLY); err == nil {
+			_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // A file system in memory has no device to read.
+		}
+	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(err, unix.Munmap(sectors))
 	}
 	return &uncachedFile{osFile{file}, sectors}, nil
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -29,50 +30,58 @@ func (r *recovery) verifyFiles() error {
 	return nil
 }
 
-// runScrubber verifies one file per scrubInterval, in rotation, so that damage is repaired while
-// the group's other disks are still whole. It starts anywhere, in case the node often restarts.
-func (s *Store) runScrubber() {
-	fileIndex := rand.IntN(1 << 20)
-	s.runPeriodically(s.options.limits.scrubInterval, func() error {
-		writtenEnd, current := s.getWrittenEnd(), s.manifest.Load()
-		err := s.scrubFile(current, fileIndex, writtenEnd)
-		if err != nil && s.manifest.Load() != current {
-			return nil //nolint:nilerr // Compaction may have removed the file; the next call retries.
-		}
-		fileIndex++
-		if errors.Is(err, fs.ErrNotExist) {
-			return errors.Join(ErrFileChanged, err)
-		}
+// scrubber verifies one file per scrubInterval, so that damage is repaired while the group's other
+// disks are still whole. A pass covers the files that exist at its start, however the store grows.
+// Their order is random, in case the node often restarts.
+type scrubber struct {
+	store          *Store
+	remainingNames []string
+}
+
+func (c *scrubber) scrubNextFile() error {
+	s := c.store
+	writtenEnd, current := s.getWrittenEnd(), s.manifest.Load()
+	isListed := current.getNames()
+	c.remainingNames = slices.DeleteFunc(c.remainingNames, func(name string) bool { return !isListed[name] })
+	if len(c.remainingNames) == 0 {
+		c.remainingNames = slices.Collect(maps.Keys(isListed))
+	}
+	index := rand.IntN(len(c.remainingNames))
+	name := c.remainingNames[index]
+	c.remainingNames = slices.Delete(c.remainingNames, index, index+1)
+	switch err := s.scrubFile(current, name, writtenEnd); {
+	case err == nil || !s.manifest.Load().getNames()[name]: // Compaction has removed the file.
+		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return errors.Join(ErrFileChanged, err)
+	default:
 		return err
-	})
+	}
 }
 
 // scrubFile verifies the device's copy of a file of current, which the page cache could hide.
-func (s *Store) scrubFile(current *manifest, fileIndex int, writtenEnd Position) error {
-	name, verify := current.journal.getName(), func(file File) error { return s.verifyJournal(current, file) }
-	switch index := fileIndex % (len(current.segments) + len(current.runs) + 1); {
-	case index < len(current.segments):
-		listed := current.segments[index]
-		if index == len(current.segments)-1 {
-			listed.end = max(listed.end, writtenEnd)
-		}
-		name, verify = listed.getName(), func(file File) error {
-			listed.file = file
-			return verifySegment(listed, s.options.Pacing.StartJob())
-		}
-	case index < len(current.segments)+len(current.runs):
-		listed := *current.runs[index-len(current.segments)]
-		name, verify = listed.getName(), func(file File) error {
-			listed.file = file
-			return verifyRun(&listed, s.options.Pacing.StartJob())
-		}
-	}
+func (s *Store) scrubFile(current *manifest, name string, writtenEnd Position) error {
 	file, err := s.directory.openUncached(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return verify(file)
+	for index, listed := range current.segments {
+		if listed.getName() == name {
+			if listed.file = file; index == len(current.segments)-1 {
+				listed.end = max(listed.end, writtenEnd)
+			}
+			return verifySegment(listed, s.options.Pacing.StartJob())
+		}
+	}
+	for _, listed := range current.runs {
+		if listed.getName() == name {
+			uncached := *listed
+			uncached.file = file
+			return verifyRun(&uncached, s.options.Pacing.StartJob())
+		}
+	}
+	return s.verifyJournal(current, file)
 }
 
 // verifyJournal checks that file has all durable records that the active segment lacks.
@@ -93,8 +102,8 @@ func (s *Store) verifyJournal(current *manifest, file File) error {
 			err = newCorruptionError("%s ends at position %d, expected %d", current.journal.getName(), joined.getEnd(), durable)
 		}
 	}
-	if s.getWrittenEnd() != writtenEnd {
-		return nil // The writer has reused the journal meanwhile.
+	if s.getWrittenEnd() != writtenEnd || s.manifest.Load() != current {
+		return nil // The writer has reused the journal, or may have grown it or started a segment.
 	}
 	return err
 }

@@ -16,9 +16,6 @@ const (
 )
 
 const (
-	// maxCommitWait is the longest commit for which the loop waits without reading its
-	// connections, and so the most that a stalled disk adds to a request that needs no disk.
-	maxCommitWait = 2 * time.Millisecond
 	// maxInboxEvents is the backlog at which other goroutines wait for the loop.
 	maxInboxEvents = 2048
 	// reopenDelay lets the open requests of a failed verifier time out.

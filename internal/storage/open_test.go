@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+// As after mv between two volumes, the files are only in the page cache.
+func TestOpenMakesACopiedStoreDurable(t *testing.T) {
+	original, load, _ := buildClosedStore(t, 20)
+	copied := newMemoryFS(2)
+	for _, name := range original.findNames("") {
+		file, err := copied.Create(name)
+		require.NoError(t, err)
+		_, err = file.WriteAt(original.getFile(name), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	store := openMemoryStore(t, copied)
+	defer store.closeStore()
+	verifyCrashImage(t, crashImage{"nothing", copied.simulateCrash(0), load.copyHistory()}, OriginFormatted)
+}
+
+// After a failed writeback, ext4 answers direct reads of the unwritten blocks with EIO.
+func TestUnreadableSectorsOfAFailedCommitAreATornWrite(t *testing.T) {
+	for suffix, valueLength := range map[string]int{".log": 3 * sectorSize, journalSuffix: 100} {
+		fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
+		store := openMemoryStore(t, fileSystem)
+		load.writeSingleCommits(store, 2)
+		var failedNode *inode
+		var failedSectors []int64
+		fileSystem.setHook(func(operation, name string) error {
+			if operation == "truncate" && fileSystem.names[name] == failedNode {
+				failedSectors = nil
+			}
+			if operation != "sync" || !strings.HasSuffix(name, suffix) || failedNode != nil {
+				return nil
+			}
+			failedNode = fileSystem.names[name]
+			for sector := range failedNode.dirty {
+				failedSectors = append(failedSectors, int64(sector))
+			}
+			return syscall.ENOSPC
+		})
+		fileSystem.setReadHook(func(name string, start, end int64) error {
+			isRead := func(sector int64) bool { return start < (sector+1)*sectorSize && end > sector*sectorSize }
+			if fileSystem.names[name] == failedNode && slices.ContainsFunc(failedSectors, isRead) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		load.putValue(store, Key{Space: 9}, valueLength)
+		require.Equal(t, "the commit fails", errors.Is(load.commitPuts(store), syscall.ENOSPC), true)
+		require.Equal(t, "Close reports the failure", errors.Is(store.Close(), syscall.ENOSPC), true)
+
+		store = openMemoryStore(t, fileSystem)
+		require.Equal(t, "origin after a failed sync of the "+suffix+" file", store.GetOrigin(), OriginFormatted)
+		load.verifyPrefix(store)
+		store.closeStore()
+	}
+}
+
+func TestJournalProvesThatADamagedLastBatchWasDurable(t *testing.T) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
+	store := openMemoryStore(t, fileSystem)
+	for round := range uint64(10) {
+		load.putValue(store, Key{Round: round}, 400)
+	}
+	require.NoError(t, load.commitPuts(store))
+	load.writeSingleCommits(store, 1)
+	summaries, err := store.scanRange(0, store.GetEnd(), 100)
+	require.NoError(t, err)
+	crashed := fileSystem.simulateCrash(1)
+	store.closeStore()
+	flipByte(crashed, crashed.findNames(".log")[0], headerSize)
+
+	store = openMemoryStore(t, crashed)
+	defer store.closeStore()
+	require.Equal(t, "origin", store.GetOrigin(), OriginSalvaged)
+	verifySurvivors(t, store, load, summaries[1:])
+}
+
+// The log that a salvaged store joins may give a pruned space to other keys.
+func TestSalvageForgetsPrunedRanges(t *testing.T) {
+	fileSystem, load, _ := buildClosedStore(t, 10)
+	store := openMemoryStore(t, fileSystem)
+	load.pruneThrough(store, Key{Round: 1000})
+	store.waitForPrune(load.pruned)
+	store.closeStore()
+	fileSystem.setFile(corruptionMarkerName, nil)
+
+	store = openMemoryStore(t, fileSystem)
+	defer store.closeStore()
+	store.Put(Key{Round: 5}, 1, []byte("value"))
+	value, err := store.Get(Key{Round: 5})
+	require.NoError(t, err)
+	require.Equal(t, "value in a range that was pruned before the salvage", string(value), "value")
+}
+
+// Relocated records would raise the end of the log, which the caller compares with its anchor.
+func TestInterruptedPruneResumesOnlyOnRequest(t *testing.T) {
+	fileSystem, load, _ := buildClosedStore(t, 40)
+	store := openMemoryStore(t, fileSystem)
+	var interrupted *memoryFS
+	fileSystem.setHook(func(operation, name string) error {
+		if interrupted == nil && operation == "remove" && strings.HasSuffix(name, ".log") {
+			interrupted = fileSystem.crashLocked(0)
+		}
+		return nil
+	})
+	load.pruneThrough(store, Key{Round: 1000})
+	store.waitForPrune(load.pruned)
+	store.closeStore()
+
+	store = openMemoryStore(t, interrupted)
+	defer store.closeStore()
+	openedEnd := store.GetEnd()
+	require.NoError(t, store.pruneIfRequested())
+	require.Equal(t, "the prune is still pending", store.manifest.Load().prunePending, true)
+	require.Equal(t, "end of the log", store.GetEnd(), openedEnd)
+	store.Prune(load.pruned)
+	store.waitForPrune(load.pruned)
+	load.verifyPrefix(store)
+}
