@@ -126,3 +126,17 @@ func TestInterruptedPruneResumesOnlyOnRequest(t *testing.T) {
 	store.waitForPrune(load.pruned)
 	load.verifyPrefix(store)
 }
+
+func TestPutsBeforeClearOriginSurviveTheJournal(t *testing.T) {
+	fileSystem, load, _ := buildClosedStore(t, 10)
+	fileSystem.setFile(corruptionMarkerName, nil)
+	store := openMemoryStore(t, fileSystem)
+	defer store.closeStore()
+	load.writeSingleCommits(store, 1)
+	store.ClearOrigin()
+	waitUntil(t, "the origin is cleared", func() bool { return store.manifest.Load().origin == OriginFormatted })
+	crashed := fileSystem.simulateCrash(1)
+	name := crashed.findNames(journalSuffix)[0]
+	crashed.setFile(name, make([]byte, len(crashed.getFile(name))))
+	verifyCrashImage(t, crashImage{"nothing", crashed, load.copyHistory()}, OriginFormatted)
+}
