@@ -1,21 +1,26 @@
 package upgrade
 
 import (
-	"path/filepath"
+	"fmt"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-func TestReleasedMeshEnrollsARecoveryKeyAndRotates(t *testing.T) {
-	t.Parallel()
-	mesh, recoveryPath := openFixture(t, "mesh.tar.gz"), filepath.Join(t.TempDir(), "recovery-key.pem")
-	mesh.StartNodes(allNodes...)
-	mesh.RunCommand(exitSuccess, "authority", "enroll", "--recovery-key", recoveryPath)
-	mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", recoveryPath).RequireText("Generation: 2")
-	mesh.KillNodes(allNodes...)
-	mesh.StartNodes(allNodes...)
-	mesh.RequireReason(meshtest.SignFirst(mesh.RegisterCommittee("after-rotation"), 1), certificate.ReasonQuorumMet)
-	mesh.requireReleasedFacts()
+func TestReleasedMeshRotatesItsAuthorityKey(t *testing.T) {
+	runOnFixtures(t, []string{"mesh"}, func(_ *testing.T, mesh *fixture) {
+		recoveryPath := mesh.getPath("keys", "recovery.pem")
+		mesh.StartNodes(allNodes...)
+		generation := 3
+		if mesh.release == firstRelease {
+			mesh.RunCommand(exitSuccess, "authority", "enroll", "--recovery-key", recoveryPath)
+			generation = 2
+		}
+		mesh.RunCommand(exitSuccess, "authority", "rotate", "--recovery-key", recoveryPath).RequireText(fmt.Sprint("Generation: ", generation))
+		mesh.KillNodes(allNodes...)
+		mesh.StartNodes(allNodes...)
+		mesh.RequireReason(meshtest.SignFirst(mesh.RegisterCommittee("after-rotation"), 1), certificate.ReasonQuorumMet)
+		mesh.requireReleasedFacts()
+	})
 }

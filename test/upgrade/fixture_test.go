@@ -1,5 +1,5 @@
 // Package upgrade tests that the current build opens the mesh directories that
-// commit bbf142f wrote. testdata/make-fixtures.sh describes their contents.
+// each release wrote. testdata/make-fixtures.sh describes their contents.
 package upgrade
 
 import (
@@ -26,8 +26,12 @@ const (
 	exitSuccess    = 0
 	exitNegative   = 1
 	exitError      = 2
+	exitHold       = 3
 	exitSuperseded = 78
 )
+
+// firstRelease had no anchors, receipts, recovery keys or retired groups.
+const firstRelease = "bbf142f"
 
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
@@ -36,16 +40,36 @@ type fixture struct {
 	*meshtest.Mesh
 	t         *testing.T
 	directory string
+	// release is the commit that wrote the archive.
+	release string
+}
+
+// runOnFixtures runs test in parallel on the named archives of every release that has them.
+func runOnFixtures(t *testing.T, archiveNames []string, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	for _, name := range archiveNames {
+		paths, err := filepath.Glob(filepath.Join("testdata", "*", name+".tar.gz"))
+		if len(paths) == 0 {
+			t.Fatalf("no release has the archive %q: error %v", name, err)
+		}
+		for _, path := range paths {
+			release := filepath.Base(filepath.Dir(path))
+			t.Run(release+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				test(t, openFixture(t, release, path))
+			})
+		}
+	}
 }
 
 // openFixture extracts an archive and moves its mesh to free ports. It starts no node.
-func openFixture(t *testing.T, archiveName string) *fixture {
+func openFixture(t *testing.T, release, archivePath string) *fixture {
 	t.Helper()
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, extractArchive(filepath.Join("testdata", archiveName), directory))
+	meshtest.RequireNoError(t, extractArchive(archivePath, directory))
 	meshDirectory := filepath.Join(directory, "mesh")
 	moveToFreePorts(t, meshDirectory)
-	return &fixture{meshtest.OpenMesh(t, meshDirectory), t, directory}
+	return &fixture{meshtest.OpenMesh(t, meshDirectory), t, directory, release}
 }
 
 func (f *fixture) getPath(elements ...string) string {
@@ -104,6 +128,9 @@ func moveToFreePorts(t *testing.T, meshDirectory string) {
 	var endpoints []string
 	for _, id := range mesh.ListNodes() {
 		address := &mesh.AddressBook.Nodes[id]
+		if address.IsRetired() {
+			continue
+		}
 		host := meshdirectory.GetHost(*address).Name
 		for offset, endpoint := range []*string{&address.API, &address.Peer, &address.Metrics} {
 			*endpoint = fmt.Sprintf("%s:%d", host, ports.BasePort+int(id)*meshdirectory.PortsPerNode+offset)
@@ -118,10 +145,14 @@ func moveToFreePorts(t *testing.T, meshDirectory string) {
 	}
 	updateDirectory(meshdirectory.GetAdminDirectory(meshDirectory), map[string]any{"basePort": ports.BasePort})
 	for id, address := range mesh.AddressBook.Nodes {
-		updateDirectory(config.GetNodeDirectory(meshDirectory, topology.NodeID(id)), map[string]any{"basePort": ports.BasePort, "listen": address})
+		if !address.IsRetired() {
+			updateDirectory(config.GetNodeDirectory(meshDirectory, topology.NodeID(id)), map[string]any{"basePort": ports.BasePort, "listen": address})
+		}
 	}
-	for _, directory := range []string{"client", "../identities/valid", "../identities/revoked"} {
-		setConfigFields(t, filepath.Join(meshDirectory, directory), map[string]any{"endpoints": endpoints})
+	identities, err := filepath.Glob(filepath.Join(meshDirectory, "..", "identities", "*"))
+	meshtest.RequireNoError(t, err)
+	for _, directory := range append(identities, meshdirectory.GetClientDirectory(meshDirectory)) {
+		setConfigFields(t, directory, map[string]any{"endpoints": endpoints})
 	}
 }
 

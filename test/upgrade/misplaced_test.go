@@ -23,27 +23,31 @@ func (f *fixture) requireStoreIsRefused(meshDirectory string, id, owner topology
 	meshtest.RequireNoError(f.t, os.Rename(target+".own", target))
 }
 
-// A released store does not name its node, so the node must judge it by its contents.
 func TestReleasedStoreOfAnotherNodeIsRefusedAndStaysUsable(t *testing.T) {
-	t.Parallel()
-	mesh := openFixture(t, "mesh.tar.gz")
-	for _, id := range allNodes {
-		const replicas = meshdirectory.DefaultReplicas
-		peer, sameSlot := id-id%replicas+(id+1)%replicas, (id+replicas)%(2*replicas)
-		mesh.requireStoreIsRefused(mesh.Directory, peer, id, "belongs to the node at index")
-		mesh.requireStoreIsRefused(mesh.Directory, sameSlot, id, "group")
-	}
+	runOnFixtures(t, []string{"mesh"}, func(t *testing.T, mesh *fixture) {
+		for _, id := range allNodes {
+			const replicas = meshdirectory.DefaultReplicas
+			peer, sameSlot := id-id%replicas+(id+1)%replicas, (id+replicas)%(2*replicas)
+			peerText, groupText := "belongs to "+id.String(), "belongs to "+id.String()
+			if mesh.release == firstRelease {
+				// This store does not name its node, so the node must judge it by its contents.
+				peerText, groupText = "belongs to the node at index", "group"
+			}
+			mesh.requireStoreIsRefused(mesh.Directory, peer, id, peerText)
+			mesh.requireStoreIsRefused(mesh.Directory, sameSlot, id, groupText)
+		}
 
-	ports, err := supervisor.ReservePorts(len(allNodes))
-	meshtest.RequireNoError(t, err)
-	defer ports.Release()
-	otherMeshDirectory := t.TempDir()
-	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: otherMeshDirectory, NodeCount: len(allNodes), BasePort: ports.BasePort}))
-	for _, id := range allNodes {
-		mesh.requireStoreIsRefused(otherMeshDirectory, id, id, "belongs to another mesh")
-	}
+		ports, err := supervisor.ReservePorts(len(allNodes))
+		meshtest.RequireNoError(t, err)
+		defer ports.Release()
+		otherMeshDirectory := t.TempDir()
+		meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: otherMeshDirectory, NodeCount: len(allNodes), BasePort: ports.BasePort}))
+		for _, id := range allNodes {
+			mesh.requireStoreIsRefused(otherMeshDirectory, id, id, "another mesh")
+		}
 
-	mesh.StartNodes(allNodes...)
-	mesh.requireReleasedFacts()
-	mesh.requireConflictIsRefused()
+		mesh.StartNodes(allNodes...)
+		mesh.requireReleasedFacts()
+		mesh.requireConflictIsRefused()
+	})
 }

@@ -14,12 +14,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-// The rounds of committee eur, all of which were accepted.
-const (
-	firstUnprunedRound = 10
-	firstUnsealedRound = 20
-	roundCount         = 50
-)
+// roundRanges describes a committee whose rounds from 0 to count - 1 were all accepted.
+type roundRanges struct{ firstUnpruned, firstUnsealed, count int }
+
+var eurRounds = roundRanges{firstUnpruned: 10, firstUnsealed: 20, count: 50}
 
 var allNodes = meshtest.ListOwners(0, 1)
 
@@ -27,24 +25,29 @@ var allNodes = meshtest.ListOwners(0, 1)
 // No request of it has a quorum, so it cannot recreate a lost acceptance.
 func (f *fixture) requireReleasedFacts() {
 	f.t.Helper()
-	f.requireAcceptancesSealAndPrune()
+	f.requireRounds("eur", eurRounds)
 	f.requireSignerStatus(f.readCertificate("usd", 1, "first"), 3, certificate.SignerStatusQuarantined)
 	f.requireSignerStatus(f.readCertificate("gbp", 0, "first"), 1, certificate.SignerStatusSharedLineage)
 	f.RunCommand(exitSuccess, "evidence", "list").RequireText("usd/3 stored usd 1 0")
 	f.requireClientRevocation()
+	f.requireRecords("eur", 30, 49, 4)
+	if f.release != firstRelease {
+		f.requireRecords("eur", 20, 29, 5)
+		f.requireRounds("chf", roundRanges{firstUnpruned: 6, firstUnsealed: 6, count: 6}) // on the retired group
+	}
 }
 
-func (f *fixture) requireAcceptancesSealAndPrune() {
+func (f *fixture) requireRounds(committee string, rounds roundRanges) {
 	f.t.Helper()
 	verifier, _ := f.OpenClient()
-	for round := range roundCount {
-		signed := f.readCertificate("eur", round, "first")
+	for round := range rounds.count {
+		signed := f.readCertificate(committee, round, "first")
 		signed.Signatures = signed.Signatures[:1]
 		result, err := verifier.Verify(meshtest.NewContext(f.t), signed)
 		meshtest.RequireNoError(f.t, err)
-		isPruned, name := round < firstUnprunedRound, fmt.Sprint("eur round ", round)
+		isPruned, name := round < rounds.firstUnpruned, fmt.Sprint(committee, " round ", round)
 		meshtest.RequireEqual(f.t, "verdict of "+name, result.Verdict, certificate.VerdictRefuse)
-		meshtest.RequireEqual(f.t, "seal of "+name, result.Reason == certificate.ReasonSealed, round < firstUnsealedRound)
+		meshtest.RequireEqual(f.t, "seal of "+name, result.Reason == certificate.ReasonSealed, round < rounds.firstUnsealed)
 		meshtest.RequireEqual(f.t, "historyIncomplete of "+name, result.HistoryIncomplete, isPruned)
 		if isPruned {
 			meshtest.RequireEqual(f.t, "digest count of "+name, len(result.PossiblyAcceptedDigests), 0)
@@ -75,75 +78,81 @@ func (f *fixture) requireClientRevocation() {
 // requireConflictIsRefused quarantines eur/3.
 func (f *fixture) requireConflictIsRefused() {
 	f.t.Helper()
-	first := f.readCertificate("eur", roundCount-1, "first")
-	result := f.RequireReason(f.readCertificate("eur", roundCount-1, "conflict"), certificate.ReasonBelowThreshold)
+	first := f.readCertificate("eur", eurRounds.count-1, "first")
+	result := f.RequireReason(f.readCertificate("eur", eurRounds.count-1, "conflict"), certificate.ReasonBelowThreshold)
 	meshtest.RequireEqual(f.t, "possiblyAcceptedDigests", result.PossiblyAcceptedDigests, []certificate.Digest{first.HeadDigest})
 }
 
 func TestReleasedMeshOpensWhole(t *testing.T) {
-	t.Parallel()
-	mesh := openFixture(t, "mesh.tar.gz")
-	mesh.StartNodes(allNodes...)
-	mesh.requireReleasedFacts()
+	runOnFixtures(t, []string{"mesh", "clean-stop", "interrupted-prune"}, func(t *testing.T, mesh *fixture) {
+		mesh.StartNodes(allNodes...)
+		mesh.requireReleasedFacts()
+		mesh.requireNoSalvage()
 
-	// The second start reads whatever the first one has migrated.
-	mesh.KillNodes(allNodes...)
-	mesh.StartNodes(allNodes...)
-	mesh.requireReleasedFacts()
+		// The second start reads whatever the first one has migrated.
+		mesh.KillNodes(allNodes...)
+		mesh.StartNodes(allNodes...)
+		mesh.requireReleasedFacts()
 
-	// The only majorities left have two nodes that were refilled from released stores.
-	refilled := []topology.NodeID{0, 1, 5, 6}
-	mesh.KillNodes(refilled...)
-	for _, id := range refilled {
-		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
-	}
-	mesh.StartNodes(refilled...)
-	mesh.KillNodes(2, 3, 7, 8)
-	mesh.requireReleasedFacts()
-	mesh.RequireReason(mesh.readCertificate("eur", firstUnsealedRound, "first"), certificate.ReasonQuorumMet)
-	mesh.requireConflictIsRefused()
+		// The only majorities left have two nodes that were refilled from released stores.
+		refilled := []topology.NodeID{0, 1, 5, 6}
+		mesh.KillNodes(refilled...)
+		for _, id := range refilled {
+			meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
+		}
+		mesh.StartNodes(refilled...)
+		mesh.KillNodes(2, 3, 7, 8)
+		mesh.requireReleasedFacts()
+		mesh.RequireReason(mesh.readCertificate("eur", eurRounds.firstUnsealed, "first"), certificate.ReasonQuorumMet)
+		mesh.requireConflictIsRefused()
+	})
 }
 
 func TestReleasedAdminDirectoryRunsEveryCommand(t *testing.T) {
-	t.Parallel()
-	mesh := openFixture(t, "mesh.tar.gz")
-	mesh.RunCommand(exitSuccess, "identity", "renew")
-	mesh.StartNodes(allNodes...)
-	mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
-	mesh.RunCommand(exitSuccess, "topology").RequireText("node-6 127.0.0.2:")
-	mesh.RunCommand(exitSuccess, "committee", "usd").RequireText("usd 1 7 6 4 active", "quarantined")
-	mesh.RunCommand(exitSuccess, "lineage", "gbp/0", "gbp/1").RequireText("gbp/image")
-	mesh.RunCommand(exitSuccess, "record", "--committee", "eur", "--epoch", "1", "--round", "49").
-		RequireText(mesh.readCertificate("eur", 49, "first").HeadDigest.String())
-	mesh.RunCommand(exitSuccess, "evidence", "exposure", "--signer", "usd/3").RequireText("1 possibly accepted releases")
-	mesh.RunCommand(exitSuccess, "evidence", "export", "--output", mesh.getPath("evidence.json"))
-	mesh.RunCommand(exitSuccess, "evidence", "verify", mesh.getPath("evidence.json"))
-	mesh.RunCommand(exitError, "identity", "issue", "bank/revoked", "--output", t.TempDir()).RequireText("revoked")
-	mesh.RunCommand(exitSuccess, "registry", "apply", mesh.getPath("registry.jsonl"))
-	committee := mesh.RegisterCommittee("new")
-	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	runOnFixtures(t, []string{"mesh"}, func(t *testing.T, mesh *fixture) {
+		mesh.RunCommand(exitSuccess, "identity", "renew")
+		mesh.StartNodes(allNodes...)
+		mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
+		mesh.RunCommand(exitSuccess, "topology").RequireText("node-6 127.0.0.2:")
+		mesh.RunCommand(exitSuccess, "committee", "usd").RequireText("usd 1 7 6 4 active", "quarantined")
+		mesh.RunCommand(exitSuccess, "lineage", "gbp/0", "gbp/1").RequireText("gbp/image")
+		mesh.RunCommand(exitSuccess, "record", "--committee", "eur", "--epoch", "1", "--round", "49").
+			RequireText(mesh.readCertificate("eur", 49, "first").HeadDigest.String())
+		mesh.RunCommand(exitSuccess, "evidence", "exposure", "--signer", "usd/3").RequireText("1 possibly accepted releases")
+		mesh.RunCommand(exitSuccess, "evidence", "export", "--output", mesh.getPath("evidence.json"))
+		mesh.RunCommand(exitSuccess, "evidence", "verify", mesh.getPath("evidence.json"))
+		mesh.RunCommand(exitError, "identity", "issue", "bank/revoked", "--output", t.TempDir()).RequireText("revoked")
+		mesh.RunCommand(exitSuccess, "registry", "apply", mesh.getPath("registry.jsonl"))
+		committee := mesh.RegisterCommittee("new")
+		mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 
-	mesh.KillNodes(2)
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-2")
-	mesh.StartNodes(2)
-	mesh.requireReleasedFacts()
+		mesh.KillNodes(2)
+		mesh.RunCommand(exitSuccess, "topology", "replace", "node-2")
+		mesh.StartNodes(2)
+		mesh.requireReleasedFacts()
+	})
+}
+
+func (f *fixture) startAndWaitUntilRestorable() {
+	f.t.Helper()
+	meshtest.RequireNoError(f.t, f.Start(allNodes...))
+	observer := f.OpenAdmin()
+	meshtest.WaitUntil(f.t, func() error {
+		_, err := observer.Restore(f.t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
+		return err
+	})
 }
 
 func TestReleasedJournalRestoresAMeshThatLostEveryDisk(t *testing.T) {
-	t.Parallel()
-	mesh := openFixture(t, "mesh.tar.gz")
-	for _, id := range allNodes {
-		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
-	}
-	meshtest.RequireNoError(t, mesh.Start(allNodes...))
-	observer := mesh.OpenAdmin()
-	meshtest.WaitUntil(t, func() error {
-		_, err := observer.Restore(t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
-		return err
+	runOnFixtures(t, []string{"mesh"}, func(t *testing.T, mesh *fixture) {
+		for _, id := range allNodes {
+			meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
+		}
+		mesh.startAndWaitUntilRestorable()
+		mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("3 committees need a new epoch")
+		result := mesh.RequireReason(mesh.readCertificate("eur", eurRounds.count-1, "conflict"), certificate.ReasonSealed)
+		meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
+		mesh.RunCommand(exitSuccess, "lineage", "gbp/0", "gbp/1").RequireText("gbp/image")
+		mesh.requireClientRevocation()
 	})
-	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("3 committees need a new epoch")
-	result := mesh.RequireReason(mesh.readCertificate("eur", roundCount-1, "conflict"), certificate.ReasonSealed)
-	meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
-	mesh.RunCommand(exitSuccess, "lineage", "gbp/0", "gbp/1").RequireText("gbp/image")
-	mesh.requireClientRevocation()
 }

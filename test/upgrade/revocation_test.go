@@ -14,33 +14,33 @@ import (
 
 // The first release revoked a node by its name, which excluded its replacements too.
 func TestReleasedNodeRevocationCoversTheOldKeyAndNoReplacement(t *testing.T) {
-	t.Parallel()
 	const revoked topology.NodeID = 8
-	mesh := openFixture(t, "revoked-node.tar.gz")
-	meshtest.RequireNoError(t, mesh.Start(slices.DeleteFunc(slices.Clone(allNodes), func(id topology.NodeID) bool { return id == revoked })...))
-	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), meshtest.ListOwners(0)...))
+	runOnFixtures(t, []string{"revoked-node"}, func(t *testing.T, mesh *fixture) {
+		meshtest.RequireNoError(t, mesh.Start(slices.DeleteFunc(slices.Clone(allNodes), func(id topology.NodeID) bool { return id == revoked })...))
+		meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), meshtest.ListOwners(0)...))
 
-	mesh.RunCommand(exitSuperseded, "node", "--id", revoked.String()).RequireText("the key of node-8 is revoked")
+		mesh.RunCommand(exitSuperseded, "node", "--id", revoked.String()).RequireText("the key of node-8 is revoked")
 
-	// With an empty disk, the node does not know of its revocation, and its peers must reject it.
-	meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, revoked)))
-	meshtest.RequireNoError(t, mesh.Start(revoked))
-	process := mesh.GetProcess(revoked)
-	meshtest.WaitUntil(t, func() error {
-		content, err := os.ReadFile(process.LogPath)
-		if err == nil && !process.HasExited() && !strings.Contains(string(content), "bad certificate") {
-			return fmt.Errorf("%s shows no rejected handshake", process.LogPath)
-		}
-		return err
+		// With an empty disk, the node does not know of its revocation, and its peers must reject it.
+		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, revoked)))
+		meshtest.RequireNoError(t, mesh.Start(revoked))
+		process := mesh.GetProcess(revoked)
+		meshtest.WaitUntil(t, func() error {
+			content, err := os.ReadFile(process.LogPath)
+			if err == nil && !process.HasExited() && !strings.Contains(string(content), "bad certificate") {
+				return fmt.Errorf("%s shows no rejected handshake", process.LogPath)
+			}
+			return err
+		})
+		meshtest.RequireEqual(t, "readiness of the revoked node", process.CheckReady(t.Context()) == nil, false)
+		mesh.RunCommand(exitNegative, "status").RequireText("qcmesh topology replace node-8")
+
+		mesh.KillNodes(revoked)
+		mesh.RunCommand(exitSuccess, "topology", "replace", revoked.String())
+		meshtest.RequireNoError(t, mesh.Start(revoked))
+		meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
+		mesh.KillNodes(5, 6)
+		mesh.requireReleasedFacts()
+		mesh.requireConflictIsRefused()
 	})
-	meshtest.RequireEqual(t, "readiness of the revoked node", process.CheckReady(t.Context()) == nil, false)
-	mesh.RunCommand(exitNegative, "status").RequireText("qcmesh topology replace node-8")
-
-	mesh.KillNodes(revoked)
-	mesh.RunCommand(exitSuccess, "topology", "replace", revoked.String())
-	meshtest.RequireNoError(t, mesh.Start(revoked))
-	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
-	mesh.KillNodes(5, 6)
-	mesh.requireReleasedFacts()
-	mesh.requireConflictIsRefused()
 }
