@@ -37,7 +37,7 @@ func forwardAddress(t *testing.T, address, target string) (release func()) {
 		}
 	}()
 	release = func() {
-		listener.Close()
+		_ = supervisor.CloseListener(listener) // It fails at the second call.
 		cancel()
 	}
 	t.Cleanup(release)

@@ -26,8 +26,6 @@ func StartChild(command *exec.Cmd) (*Child, error) {
 	}
 	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	child := &Child{command: command, done: make(chan struct{})}
-	probeMutex.RLock()
-	defer probeMutex.RUnlock()
 	started := make(chan error)
 	go func() {
 		// The parent-death signal follows the thread, which must outlive the child.

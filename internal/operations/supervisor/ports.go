@@ -2,11 +2,12 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"strconv"
-	"sync"
+	"syscall"
 
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
@@ -74,17 +75,22 @@ func openListener(endpoint string) (net.Listener, error) {
 	return new(net.ListenConfig).Listen(context.Background(), "tcp", endpoint)
 }
 
-// probeMutex excludes process starts during a port probe: a forked child would
-// keep the probe's socket bound until its exec.
-var probeMutex sync.RWMutex
-
 // CheckEndpointFree returns an error if no server could listen on endpoint.
 func CheckEndpointFree(endpoint string) error {
-	probeMutex.Lock()
-	defer probeMutex.Unlock()
 	listener, err := openListener(endpoint)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	return CloseListener(listener)
+}
+
+// CloseListener frees the port of a TCP listener at once. Close alone does not while a child
+// process between fork and exec shares the socket.
+func CloseListener(listener net.Listener) error {
+	var shutdownErr error
+	connection, err := listener.(syscall.Conn).SyscallConn()
+	if err == nil {
+		err = connection.Control(func(descriptor uintptr) { shutdownErr = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	}
+	return errors.Join(err, shutdownErr, listener.Close())
 }
