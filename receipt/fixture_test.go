@@ -43,6 +43,8 @@ type draft struct {
 	// issuers and subjects have the CA and the identity of each vote's certificate.
 	issuers  []*ca.CA
 	subjects []credentials.Identity
+	// bindings are those of the first votes.
+	bindings []attestation.Binding
 }
 
 func newDraft(issuer *ca.CA, replicas int, nodes ...topology.NodeID) *draft {
@@ -69,11 +71,17 @@ func (d *draft) signVotes(t *testing.T) *certificate.Receipt {
 	t.Helper()
 	for index := range d.Votes {
 		vote := &d.Votes[index]
+		if index < len(d.bindings) {
+			vote.LeafIndex, vote.LeafCount = 2*index, 2*index+2
+		}
 		leaves := make([]attestation.Hash, vote.LeafCount)
 		for leafIndex := range leaves {
 			leaves[leafIndex] = sha256.Sum256(fmt.Appendf(nil, "another vote %d", leafIndex))
 		}
 		leaves[vote.LeafIndex] = attestation.HashLeaf(&d.Acceptance, vote)
+		if index < len(d.bindings) {
+			leaves[vote.LeafIndex+1] = d.bindings[index].EncodeLeaf()
+		}
 		tree := attestation.BuildTree(leaves)
 		tlsCredentials, err := d.issuers[index].NewCredentials(d.subjects[index])
 		meshtest.RequireNoError(t, err)

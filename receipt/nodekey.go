@@ -32,8 +32,9 @@ type nodeKey struct {
 	generation topology.KeyGeneration
 	// replicas is 0 if the certificate does not state the group size.
 	replicas int
-	// meshURI is empty if the CA serves only one mesh.
-	meshURI string
+	// meshURI may be empty unless hasExternalCA is set. Such a CA may serve several meshes.
+	meshURI       string
+	hasExternalCA bool
 	// The certificate and its CA's are both valid from notBefore to notAfter.
 	notBefore, notAfter time.Time
 	// lastVerified spares the other votes of a batch their signature check.
@@ -88,6 +89,7 @@ func verifyDelegation(d *certificate.Delegation, signedAt time.Time, authorities
 		return nil, err
 	}
 	for _, issuer := range chains[0][1:] {
+		key.hasExternalCA = key.hasExternalCA || !credentials.IsOwnCA(issuer)
 		if issuer.NotBefore.After(key.notBefore) {
 			key.notBefore = issuer.NotBefore
 		}

@@ -13,6 +13,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -29,12 +30,19 @@ const minUncertifiedVotes = 3
 // group size neither the CA nor Checker.Replicas confirms.
 var ErrUnknownReplicas = errors.New("no node certificate in the receipt states the group size")
 
+// ErrUnknownMesh is wrapped by the error for a receipt with a certificate from an external
+// CA, if Checker.GenesisHash does not say which of that CA's meshes is meant.
+var ErrUnknownMesh = errors.New("an external CA may serve several meshes, and the expected mesh's genesis hash is unknown")
+
 // Checker checks the receipts of one mesh. It is safe for concurrent use.
 type Checker struct {
 	// Mesh, if set, is the required mesh name.
 	Mesh string
 	// Replicas, if set, is the required group size. Node certificates normally state it.
 	Replicas int
+	// GenesisHash, if set, is the required genesis hash, which unlike a name identifies
+	// one mesh. A mesh with an external CA needs it. LoadChecker normally sets it.
+	GenesisHash [32]byte
 
 	authorities *x509.CertPool
 	mutex       sync.Mutex
@@ -51,17 +59,21 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 	return &Checker{authorities: authorities, nodeKeys: make(map[certificate.PublicKey]*nodeKey)}
 }
 
-// LoadChecker is NewChecker for a PEM file with one or more CA certificates.
+// LoadChecker is NewChecker for a PEM file with one or more CA certificates. It takes
+// GenesisHash from that file or, if it names no mesh, from the cert.pem beside it.
 func LoadChecker(caPath string) (*Checker, error) {
 	trust, err := credentials.ReadTrust(caPath)
 	if err != nil {
 		return nil, err
 	}
-	return NewChecker(trust.Pool), nil
+	checker := NewChecker(trust.Pool)
+	checker.GenesisHash = trust.FindGenesisHash(filepath.Dir(caPath))
+	return checker, nil
 }
 
 // Check returns nil if every vote of r is authentic, and the votes are from a majority
-// of one group and do not fence one another. It then vouches for all fields of r.
+// of one group of this mesh, answer one request and do not fence one another. It then
+// vouches for all fields of r.
 func (c *Checker) Check(r *certificate.Receipt) error {
 	switch {
 	case r == nil || len(r.Votes) == 0:
@@ -79,6 +91,9 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 		if err != nil {
 			return fmt.Errorf("vote of %s: %w", topology.NodeID(r.Votes[index].Node), err)
 		}
+		if key.hasExternalCA && !c.hasGenesisHash() {
+			return fmt.Errorf("vote of %s: %w", key.node, ErrUnknownMesh)
+		}
 		isSizeConfirmed = isSizeConfirmed || key.replicas != 0
 	}
 	if err := checkMajority(r); err != nil {
@@ -89,6 +104,8 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 	}
 	return nil
 }
+
+func (c *Checker) hasGenesisHash() bool { return c.GenesisHash != [32]byte{} }
 
 func checkMajority(r *certificate.Receipt) error {
 	for index := range r.Votes {
@@ -109,7 +126,8 @@ func checkMajority(r *certificate.Receipt) error {
 }
 
 // CheckVote returns nil if a node of the mesh signed vote for acceptance. One vote
-// does not prove an acceptance; Check does.
+// does not prove an acceptance; Check does. Without GenesisHash, a node of any mesh of an
+// external CA passes.
 func (c *Checker) CheckVote(acceptance *certificate.Acceptance, vote *certificate.ReceiptVote) error {
 	_, err := c.verifyVote(acceptance, vote)
 	return err
@@ -133,6 +151,8 @@ func (c *Checker) verifyVote(acceptance *certificate.Acceptance, vote *certifica
 		return nil, fmt.Errorf("keyGeneration is %d, but the certificate states %d", vote.KeyGeneration, key.generation)
 	case key.meshURI != "" && key.meshURI != credentials.FormatMeshURI(acceptance.GenesisHash):
 		return nil, fmt.Errorf("genesisHash is %x, but the certificate is for %s", acceptance.GenesisHash[:], key.meshURI)
+	case c.hasGenesisHash() && acceptance.GenesisHash != c.GenesisHash:
+		return nil, fmt.Errorf("the receipt is from another mesh: genesisHash is %x, expected %x", acceptance.GenesisHash[:], c.GenesisHash[:])
 	case key.replicas != 0 && key.replicas != acceptance.Replicas:
 		return nil, fmt.Errorf("replicas is %d, but the certificate states %d", acceptance.Replicas, key.replicas)
 	}

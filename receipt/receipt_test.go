@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -27,6 +28,10 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 		return d
 	}
 	replaceKey := func(d *draft, index int) { d.subjects[index].KeyGeneration, d.Votes[index].KeyGeneration = 4, 4 }
+	bindVotes := func(firstVoteDelay time.Duration, bindings ...attestation.Binding) *draft {
+		return changeMajority(func(d *draft) { d.bindings, d.Votes[0].Time = bindings, d.Votes[0].Time.Add(firstVoteDelay) })
+	}
+	connected, isolated := attestation.Binding{RequestID: 1}, attestation.Binding{RequestID: 1, IsIsolated: true}
 	cases := []struct {
 		name          string
 		draft         *draft
@@ -43,7 +48,12 @@ func TestBothImplementationsApplyTheMajorityRules(t *testing.T) {
 		{"replacement", changeMajority(func(d *draft) { replaceKey(d, 1); d.Votes[0].Owners[2].MinKeyGeneration = 4 }), ""},
 		{"longer registry log", changeMajority(func(d *draft) { d.Votes[0].RegistrySize, d.Votes[0].RegistryHead[0] = 8, 0 }), ""},
 		{"an absent owner is fenced", changeMajority(func(d *draft) { d.Votes[0].Owners[1].Incarnation++ }), ""},
+		{"one request and a wrong clock", bindVotes(time.Hour, connected, connected, connected), ""},
+		{"one vote without a binding", bindVotes(0, connected, connected), ""},
+		{"isolated owner", bindVotes(time.Second, isolated, connected, connected), ""},
 
+		{"two requests", bindVotes(0, connected, connected, attestation.Binding{RequestID: 2}), "node-9 answered request 2"},
+		{"late vote of an isolated owner", bindVotes(time.Minute, isolated, connected, connected), "node-5 was isolated"},
 		{"no votes", newDraft(issuer, 5), "no votes"},
 		{"minority", newDraft(issuer, 5, 0, 1), "has 2 votes, expected at least 3"},
 		{"half of an even group", newDraft(legacyCA.WithReplicas(6), 6, 0, 1, 2), "has 3 votes, expected at least 4"},

@@ -83,6 +83,7 @@ func newReceiptVerifyCommand(global *globalOptions) *cobra.Command {
 	caPath := command.Flags().String("ca", "", "`file` with the mesh's CA certificates, such as ca.pem of any identity")
 	meshName := command.Flags().String("mesh", "", "also require this mesh name")
 	replicas := command.Flags().Uint8("replicas", 0, "also require this group size (default: as the node certificates state)")
+	genesisHash := command.Flags().BytesHex("genesis-hash", nil, "the mesh's genesis `hash`, in hexadecimal (default: from the CA file, or the cert.pem beside it)")
 	requireFlags(command, "ca")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		checker, err := receipt.LoadChecker(*caPath)
@@ -90,6 +91,11 @@ func newReceiptVerifyCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		checker.Mesh, checker.Replicas = *meshName, int(*replicas)
+		if command.Flags().Changed("genesis-hash") {
+			if err := setGenesisHash(checker, *genesisHash, *caPath); err != nil {
+				return err
+			}
+		}
 		checks, areAllValid := make([]receiptCheck, len(paths)), true
 		for index, path := range paths {
 			checks[index] = checkReceiptFile(checker, path)
@@ -104,6 +110,19 @@ func newReceiptVerifyCommand(global *globalOptions) *cobra.Command {
 	return command
 }
 
+// setGenesisHash fails if typed contradicts the hash that checker got from caPath.
+func setGenesisHash(checker *receipt.Checker, typed []byte, caPath string) error {
+	loaded := checker.GenesisHash
+	if len(typed) != len(loaded) {
+		return fmt.Errorf("--genesis-hash has %d bytes, expected %d", len(typed), len(loaded))
+	}
+	checker.GenesisHash = [32]byte(typed)
+	if loaded != [32]byte{} && loaded != checker.GenesisHash {
+		return fmt.Errorf("--genesis-hash is %x, but %s belongs to the mesh with genesis hash %x", typed, caPath, loaded)
+	}
+	return nil
+}
+
 func checkReceiptFile(checker *receipt.Checker, path string) receiptCheck {
 	r, err := receipt.ReadFile(path)
 	if err == nil {
@@ -111,6 +130,9 @@ func checkReceiptFile(checker *receipt.Checker, path string) receiptCheck {
 	}
 	if errors.Is(err, receipt.ErrUnknownReplicas) {
 		err = fmt.Errorf("%w; if it is, pass --replicas %d", err, r.Replicas)
+	}
+	if errors.Is(err, receipt.ErrUnknownMesh) {
+		err = fmt.Errorf("%w; pass the ca.pem inside a client's or the admin directory, or --genesis-hash", err)
 	}
 	if err != nil {
 		return receiptCheck{File: path, Message: "INVALID: " + err.Error()}

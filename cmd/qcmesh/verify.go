@@ -97,7 +97,7 @@ func verifyCertificate(ctx context.Context, clientDirectory string, signed *cert
 	}
 	// A verifier may have received the request, so the caller must treat it as a hold.
 	printProgress("qcmesh: %v", err)
-	return &certificate.Result{Verdict: certificate.VerdictHold, Reason: certificate.ReasonNoMajority}, nil
+	return new(certificate.NewHold(certificate.ReasonNoMajority)), nil
 }
 
 func printVerdict(w io.Writer, result *certificate.Result) {

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -58,7 +59,13 @@ func verifyCertificate(clientDirectory string, signed *certificate.Certificate) 
 	defer mesh.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return mesh.Verify(ctx, signed)
+	result, err := mesh.Verify(ctx, signed)
+	if err != nil && !errors.Is(err, client.ErrRejected) {
+		// A verifier may have received the request, so the outcome is unknown, as after a hold.
+		log.Print(err)
+		return new(certificate.NewHold(certificate.ReasonNoMajority)), nil
+	}
+	return result, err
 }
 
 func chooseAction(result *certificate.Result) string {

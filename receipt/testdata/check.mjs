@@ -49,6 +49,14 @@ function computeRoot(leaf, index, count, path) {
     : hashParts(Buffer.of(1), sibling, computeRoot(leaf, index - leftCount, count - leftCount, rest));
 }
 
+const findGenesisHash = (text) => text?.match(/urn:qcmesh:mesh:(\w+)/)?.[1];
+
+function findBinding(vote) {
+  const sibling = Buffer.from(vote.path[0] ?? "", "base64");
+  if (sibling.toString("latin1", 0, 23) !== "qcmesh/receipt-bind/v1\n") return undefined;
+  return { requestID: sibling.readBigUInt64BE(23), isIsolated: sibling[31] !== 0 };
+}
+
 function checkVote(authorities, receipt, vote) {
   const der = Buffer.from(vote.nodeCertificate, "base64");
   const certificate = new X509Certificate(der);
@@ -56,10 +64,16 @@ function checkVote(authorities, receipt, vote) {
   const time = Number(vote.unixTimeUs) / 1000;
   const isValidAtTime = (issued) => Date.parse(issued.validFrom) <= time && time <= Date.parse(issued.validTo);
   assert(isValidAtTime(certificate), "the certificate is not valid at the vote's time");
-  assert(authorities.some((ca) => isValidAtTime(ca) && certificate.checkIssued(ca) && certificate.verify(ca.publicKey)), "unknown CA");
+  const issuer = authorities.find((ca) => isValidAtTime(ca) && certificate.checkIssued(ca) && certificate.verify(ca.publicKey));
+  assert(issuer, "unknown CA");
+  const alternativeNames = certificate.subjectAltName;
+  const isOwnCA = issuer.subject === issuer.issuer && issuer.subject.startsWith("CN=qcmesh CA ");
+  for (const stated of [expectedGenesisHash, findGenesisHash(alternativeNames)]) {
+    assert(stated === undefined ? isOwnCA : stated === decode32Bytes(receipt.genesisHash).toString("hex"), "another or an unknown mesh");
+  }
   const subject = Object.fromEntries(certificate.subject.split("\n").map((line) => line.split("=")));
   assert.deepEqual([subject.OU, subject.CN, subject.serialNumber ?? "0"], ["node", `node-${vote.node}`, vote.keyGeneration]);
-  const statedReplicas = certificate.subjectAltName?.match(/URI:urn:qcmesh:replicas:(\d+)/)?.[1];
+  const statedReplicas = alternativeNames?.match(/URI:urn:qcmesh:replicas:(\d+)/)?.[1];
   assert(statedReplicas === undefined || Number(statedReplicas) === receipt.replicas, "the certificate states another group size");
 
   assert.equal(vote.owners.length, receipt.replicas);
@@ -91,6 +105,9 @@ function checkReceipt(authorities, receipt) {
       assert(vote.registrySize !== other.registrySize || vote.registryHead === other.registryHead, "the registry logs differ");
       assert(BigInt(vote.owners[slot].incarnation) <= BigInt(other.owners[slot].incarnation), "a vote is fenced");
       assert(BigInt(vote.owners[slot].minKeyGeneration) <= BigInt(other.keyGeneration), "a key is revoked");
+      const [binding, otherBinding] = [vote, other].map(findBinding);
+      assert(!binding || !otherBinding || binding.requestID === otherBinding.requestID, "the votes answer two requests");
+      assert(!binding?.isIsolated || Math.abs(vote.unixTimeUs - other.unixTimeUs) <= 10e6, "an isolated owner voted at another time");
     }
   }
   return checked.flatMap(({ leaf, root }) => [leaf.toString("hex"), root.toString("hex")]);
@@ -98,6 +115,7 @@ function checkReceipt(authorities, receipt) {
 
 const [caPath, ...receiptPaths] = process.argv.slice(2);
 const authorities = readFileSync(caPath, "utf8").match(/-----BEGIN[^]+?-----END CERTIFICATE-----/g).map((pem) => new X509Certificate(pem));
+const expectedGenesisHash = findGenesisHash(readFileSync(caPath, "utf8"));
 for (const path of receiptPaths) {
   try {
     console.log("valid", ...checkReceipt(authorities, JSON.parse(readFileSync(path, "utf8"))));

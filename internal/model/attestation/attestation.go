@@ -17,8 +17,8 @@
 //	uint64 registry size | 32-byte registry head
 //	for each slot: uint64 incarnation | uint64 minimum key generation
 //
-// The leaves of a batch form a Merkle tree (tree.go), whose root the owner signs
-// with an Ed25519 key:
+// The leaves of a batch, each followed by its binding (binding.go), form a Merkle tree
+// (tree.go), whose root the owner signs with an Ed25519 key:
 //
 //	"qcmesh/receipt-root/v1\n"
 //	uint16 leaf count
@@ -140,5 +140,5 @@ func CheckPair(replicas int, vote, other *certificate.ReceiptVote) error {
 		return fmt.Errorf("%s knew that the key of %s was revoked: its generation is %d, expected at least %d",
 			node, otherNode, other.KeyGeneration, known.MinKeyGeneration)
 	}
-	return nil
+	return checkBinding(vote, other)
 }

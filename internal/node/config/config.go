@@ -4,16 +4,16 @@
 package config
 
 import (
-	"bytes"
-	"encoding/json"
+	"crypto/x509"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
-	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	"github.com/wilhaven/qcmesh/internal/base/jsonfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -103,6 +103,16 @@ type NodeSettings struct {
 	AnchorPath string `json:"anchorPath,omitempty"`
 }
 
+// validateListen requires each bind address. An empty one would bind a random port on all interfaces.
+func (s *NodeSettings) validateListen() error {
+	for _, field := range []struct{ name, address string }{{"api", s.Listen.API}, {"peer", s.Listen.Peer}, {"metrics", s.Listen.Metrics}} {
+		if _, port, err := net.SplitHostPort(field.address); err != nil || port == "" {
+			return fmt.Errorf("listen.%s is %.300q, expected host:port or :port", field.name, field.address)
+		}
+	}
+	return nil
+}
+
 // findOwner returns the node for which the settings were written, or "" if that is unknown.
 func (s *NodeSettings) findOwner(addresses []topology.Address) string {
 	index := slices.IndexFunc(addresses, func(address topology.Address) bool { return address.API == s.Listen.API })
@@ -168,6 +178,9 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 	if err != nil {
 		return nil, err
 	}
+	if err := CheckReplicas(directory, settings.Replicas, config.Credentials.GetLeaf()); err != nil {
+		return nil, err
+	}
 	config.Credentials.RequireMesh(FormatMeshURI(config.Genesis))
 	if name := config.Credentials.Identity().Name; name != id.String() {
 		return nil, fmt.Errorf("%s holds the identity %q, expected %q", directory, name, id)
@@ -178,6 +191,9 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 	}
 	if owner := settings.findOwner(nodes); owner != "" && owner != id.String() {
 		return nil, fmt.Errorf("%s is the configuration of %s, expected that of %s", filepath.Join(directory, SettingsFile), owner, id)
+	}
+	if err := settings.validateListen(); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, SettingsFile), err)
 	}
 	return config, nil
 }
@@ -190,7 +206,7 @@ func ReadAddressBook(directory string, anchor authority.Anchor, book *topology.A
 		return nil, err
 	}
 	if err := anchor.Open(signed, book); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf(`%s does not open with "mesh" (%q) and "authorityPublicKey" of %s: %w`, path, anchor.Mesh, filepath.Join(directory, SettingsFile), err)
 	}
 	return signed, nil
 }
@@ -198,20 +214,24 @@ func ReadAddressBook(directory string, anchor authority.Anchor, book *topology.A
 // ReadSettings decodes the config.json in directory into settings, and validates them.
 func ReadSettings(directory string, settings interface{ Validate() error }) error {
 	path := filepath.Join(directory, SettingsFile)
-	content, err := textfile.Read(path)
-	if err != nil {
+	if err := jsonfile.Read(path, settings); err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(settings)
-	if err == nil {
-		err = settings.Validate()
-	}
-	if err != nil {
+	if err := settings.Validate(); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// CheckReplicas compares replicas, which is from the config.json in directory, with what
+// the CA states in leaf. A wrong group size would make a minority a majority.
+func CheckReplicas(directory string, replicas int, leaf *x509.Certificate) error {
+	certified, err := credentials.GetReplicas(leaf)
+	if err == nil && certified != 0 && certified != replicas {
+		return fmt.Errorf(`%s: "replicas" is %d, but the certificate of %s states groups of %d`,
+			filepath.Join(directory, SettingsFile), replicas, leaf.Subject.CommonName, certified)
+	}
+	return err
 }
 
 // FormatMeshURI returns the URI by which a certificate names the mesh of genesis.

@@ -22,9 +22,9 @@ type SigningRequest struct {
 // at certificatePath or, if that is empty, one that it creates.
 func (a *Admin) AddCA(certificatePath string) error {
 	if certificatePath == "" {
-		return a.mesh.ChangeCA(ca.Add)
+		return a.mesh.ChangeCA(func(directory string) error { return ca.Add(directory, a.mesh.CA.MeshURI) })
 	}
-	return a.mesh.ChangeCA(func(directory string) error { return ca.AddExternal(directory, certificatePath) })
+	return a.mesh.ChangeCA(func(directory string) error { return ca.AddExternal(directory, a.mesh.CA.MeshURI, certificatePath) })
 }
 
 // ActivateCA makes the added CA sign, once every node accepts a certificate from it.

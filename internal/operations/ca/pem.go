@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"path/filepath"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -22,7 +23,10 @@ func WritePrivateKey(path string, key crypto.PrivateKey) error {
 
 // WriteCertificates atomically replaces a PEM file. The caller must sync the directory.
 func WriteCertificates(path string, certificates ...*x509.Certificate) error {
-	var content []byte
+	return writeWithPreamble(path, nil, certificates)
+}
+
+func writeWithPreamble(path string, content []byte, certificates []*x509.Certificate) error {
 	for _, certificate := range certificates {
 		content = append(content, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})...)
 	}
@@ -31,5 +35,14 @@ func WriteCertificates(path string, certificates ...*x509.Certificate) error {
 
 // WriteTrust is WriteCertificates for the ca.pem of directory.
 func WriteTrust(directory string, trust *credentials.Trust) error {
-	return WriteCertificates(filepath.Join(directory, credentials.CAFile), trust.Certificates...)
+	return writeTrustFile(filepath.Join(directory, credentials.CAFile), trust)
+}
+
+// writeTrustFile names the mesh if a CA is external, because that CA may also serve other meshes.
+func writeTrustFile(path string, trust *credentials.Trust) error {
+	var preamble []byte
+	if trust.MeshURI != "" && slices.ContainsFunc(trust.Certificates, func(issuer *x509.Certificate) bool { return !credentials.IsOwnCA(issuer) }) {
+		preamble = []byte("# " + trust.MeshURI + "\n")
+	}
+	return writeWithPreamble(path, preamble, trust.Certificates)
 }

@@ -24,7 +24,7 @@ const (
 )
 
 // Add creates a CA and puts it first in the ca.pem of directory.
-func Add(directory string) error {
+func Add(directory, meshURI string) error {
 	if _, err := LoadNext(directory); err == nil {
 		return nil
 	}
@@ -38,11 +38,11 @@ func Add(directory string) error {
 	if err := WritePrivateKey(filepath.Join(directory, nextKeyFile), added.key); err != nil {
 		return err
 	}
-	return prependTrust(directory, added.trust.Certificates)
+	return prependTrust(directory, meshURI, added.trust.Certificates)
 }
 
 // AddExternal is Add for the CA in the file at path, which may also hold that CA's issuers.
-func AddExternal(directory, path string) error {
+func AddExternal(directory, meshURI, path string) error {
 	bundle, err := credentials.ReadTrust(path)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func AddExternal(directory, path string) error {
 			if credentials.IsOwnCA(candidate) {
 				return fmt.Errorf("%s holds a CA that qcmesh created, expected an external one", path)
 			}
-			return prependTrust(directory, chain)
+			return prependTrust(directory, meshURI, chain)
 		}
 	}
 	return fmt.Errorf("%s has %d certificates that are not one chain, expected the issuing CA and its issuers", path, len(bundle.Certificates))
@@ -62,7 +62,7 @@ func listChain(trust *credentials.Trust, certificate *x509.Certificate) []*x509.
 	return append([]*x509.Certificate{certificate}, trust.ListIssuers(certificate)...)
 }
 
-func prependTrust(directory string, added []*x509.Certificate) error {
+func prependTrust(directory, meshURI string, added []*x509.Certificate) error {
 	current, err := credentials.ReadTrust(filepath.Join(directory, credentials.CAFile))
 	if err != nil {
 		return err
@@ -74,7 +74,9 @@ func prependTrust(directory string, added []*x509.Certificate) error {
 	} else if err != nil {
 		return err
 	}
-	if err := WriteCertificates(historyPath, credentials.NewTrust(slices.Concat(trust.Certificates, history.Certificates)...).Certificates...); err != nil {
+	history = credentials.NewTrust(slices.Concat(trust.Certificates, history.Certificates)...)
+	trust.MeshURI, history.MeshURI = meshURI, meshURI
+	if err := writeTrustFile(historyPath, history); err != nil {
 		return err
 	}
 	return errors.Join(WriteTrust(directory, trust), atomicfile.SyncDirectory(directory))
@@ -99,7 +101,9 @@ func Activate(directory string) error {
 
 // GetNewestTrust returns the trust that Retire leaves: the newest CA and its issuers.
 func (ca *CA) GetNewestTrust() *credentials.Trust {
-	return credentials.NewTrust(listChain(ca.trust, ca.trust.Certificates[0])...)
+	trust := credentials.NewTrust(listChain(ca.trust, ca.trust.Certificates[0])...)
+	trust.MeshURI = ca.MeshURI
+	return trust
 }
 
 // Retire ends the trust in all but the newest CA, and deletes their keys.

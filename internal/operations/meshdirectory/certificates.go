@@ -33,6 +33,7 @@ func (m *Mesh) LoadCA() error {
 		return err
 	}
 	loaded.Profile = ca.Profile{Replicas: m.Genesis.Replicas, MeshURI: config.FormatMeshURI(m.Genesis), ExtraHosts: strings.Fields(string(content))}
+	loaded.GetTrust().MeshURI = loaded.MeshURI
 	m.CA = loaded
 	return nil
 }

@@ -54,6 +54,13 @@ func LoadMeshWithoutKeys(meshDirectory string) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; copy the newest %s from a node's directory or, if %s is from another mesh, take that from a backup", err, config.AddressBookFile, config.SettingsFile)
 	}
+	// An unusable certificate is skipped, so that a command can still replace it.
+	leaf, err := credentials.ReadLeaf(filepath.Join(config.GetNodeDirectory(meshDirectory, 0), credentials.CertificateFile))
+	if err == nil && mesh.CA.GetTrust().CheckMember(leaf, "") == nil {
+		if err := config.CheckReplicas(directory, mesh.Genesis.Replicas, leaf); err != nil {
+			return nil, err
+		}
+	}
 	mesh.Authority = authority.Signer{Mesh: mesh.settings.Mesh, Chain: authority.GetChain(signed)}
 	return mesh, nil
 }

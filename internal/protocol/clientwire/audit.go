@@ -4,6 +4,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 )
 
 // MaxAuditedAcceptances bounds AuditRequest.Acceptances.
@@ -41,13 +42,25 @@ type AuditReply struct {
 	// Confirmed has the indexes of the acceptances that the owner has a mark for,
 	// or whose keys were pruned or restored.
 	Confirmed bitset.Set
+	// Vector has the incarnations that the owner had fenced before its reads. It is absent from the reply to a
+	// request without RequestID.AcceptsAuditVector, whose sender knows only kindAuditReply.
+	Vector    quorum.Vector
+	HasVector bool
 }
 
-func (*AuditReply) getKind() kind { return kindAuditReply }
+func (m *AuditReply) getKind() kind {
+	if !m.HasVector {
+		return kindAuditReply
+	}
+	return kindAuditReplyWithVector
+}
 
 // Code implements codec.Value.
 func (m *AuditReply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
 	c.Bool(&m.HasCheckpoint)
 	codec.Uint(c, &m.Confirmed)
+	if m.HasVector {
+		m.Vector.Code(c)
+	}
 }

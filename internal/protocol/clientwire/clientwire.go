@@ -60,6 +60,7 @@ const (
 	kindAuditReply
 	kindLookup
 	kindLookupReply
+	kindAuditReplyWithVector
 )
 
 // Append appends the frame of message to buffer.
@@ -95,6 +96,8 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 		message = new(AuditRequest)
 	case kindAuditReply:
 		message = new(AuditReply)
+	case kindAuditReplyWithVector:
+		message = &AuditReply{HasVector: true}
 	case kindLookup:
 		message = new(Lookup)
 	case kindLookupReply:

@@ -84,6 +84,7 @@ type Collector struct {
 func New(config Config) *Collector {
 	return &Collector{
 		Config:         config,
+		lastID:         clientwire.DrawFirstRequestID(config.Random),
 		groups:         make(map[topology.GroupID]*group),
 		endpointLinks:  make(map[linkAddress]*Link),
 		byID:           make(map[clientwire.RequestID]*attempt),

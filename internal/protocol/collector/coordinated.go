@@ -86,14 +86,13 @@ func (c *Collector) checkCoordinator(a *attempt) {
 	}
 }
 
-// abandonCoordinator continues a with direct votes.
+// abandonCoordinator continues a with direct votes, in the time that remains of the attempt.
 func (c *Collector) abandonCoordinator(a *attempt, slot int) {
 	if a.flow == nil {
 		c.failAttempt(a)
 		return
 	}
 	a.flow.group.avoidCoordinator(slot)
-	a.deadline = c.limitToAttempt(a.call.Deadline)
 	c.setTimer(&a.call.timer, a.deadline)
 	c.startVoting(a)
 }

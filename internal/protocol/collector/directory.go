@@ -17,15 +17,12 @@ import (
 //
 // A false address or placement can only delay a call, because a vote counts for
 // the node in the TLS certificate, and an owner checks that the key is its own.
-// A false group size could make one vote a majority, so it is configured or confirmed.
+// A false group size could make one vote a majority, so it is certified or confirmed.
 type Directory struct {
-	seeds              []string
-	configuredReplicas int
+	GroupSize *GroupSize
+	seeds     []string
 
-	mutex sync.RWMutex
-	// claimedReplicas is the highest group size that any of claimants has reported.
-	claimedReplicas  int
-	claimants        []topology.NodeID
+	mutex            sync.RWMutex
 	nodes            map[topology.NodeID]knownNode
 	retiredEndpoints map[string]bool
 	// nodeIDs lists the keys of nodes, except those of retired groups.
@@ -44,26 +41,18 @@ type knownNode struct {
 }
 
 // NewDirectory returns a directory that is filled from the verifiers at seeds.
-// If replicas is 0, the group size is learned from them too.
-func NewDirectory(seeds []string, replicas int) *Directory {
+// A node passes its mesh's group size as trustedReplicas, and a client passes 0.
+func NewDirectory(seeds []string, trustedReplicas int) *Directory {
+	seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
 	return &Directory{
-		seeds: slices.Compact(slices.Sorted(slices.Values(seeds))), configuredReplicas: replicas,
+		seeds: seeds, GroupSize: newGroupSize(trustedReplicas, len(seeds)),
 		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
 		retiredEndpoints: make(map[string]bool),
 	}
 }
 
-// getReplicas returns the group size, or 0 while it is not confirmed. A size below
-// the default must come from a majority of the seeds, or from three of them.
-func (d *Directory) getReplicas() int {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	confirmers := topology.Layout{Replicas: min(len(d.seeds), defaultReplicas)}
-	if d.configuredReplicas > 0 || d.claimedReplicas < defaultReplicas && len(d.claimants) < confirmers.Majority() {
-		return d.configuredReplicas
-	}
-	return d.claimedReplicas
-}
+// getReplicas returns the group size, or 0 while it is not confirmed.
+func (d *Directory) getReplicas() int { return d.GroupSize.getReplicas() }
 
 // SetNodes joins the addresses of an address book.
 func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
@@ -85,15 +74,11 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 	}
 }
 
-// joinReply adds the reply that source gave to request.
-func (d *Directory) joinReply(source topology.NodeID, request *clientwire.Lookup, reply *clientwire.LookupReply) {
+// joinReply adds the reply to request.
+func (d *Directory) joinReply(request *clientwire.Lookup, reply *clientwire.LookupReply) {
 	d.SetNodes(reply.AddressBookVersion, reply.Nodes)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.claimedReplicas = max(d.claimedReplicas, reply.Replicas)
-	if len(d.claimants) < defaultReplicas && !slices.Contains(d.claimants, source) {
-		d.claimants = append(d.claimants, source)
-	}
 	for _, placement := range reply.Placements {
 		d.addPlacement(placement)
 	}

@@ -3,7 +3,6 @@ package collector
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-var errUnconfirmedReplicas = errors.New(`too few endpoints confirm the group size; set "replicas" in the client's configuration`)
+var errUnconfirmedReplicas = errors.New("too few endpoints confirm the group size; `qcmesh identity renew` makes the nodes' certificates state it")
 
 type lookupState struct {
 	// open is short, because calls for one key's epoch share a lookup.
@@ -125,11 +124,13 @@ func (c *Collector) handleLookupReply(link *Link, reply *clientwire.LookupReply)
 	if l == nil {
 		return
 	}
-	c.Directory.joinReply(link.Node, &l.request, reply)
+	if err := c.Directory.GroupSize.addClaim(link.Node, reply.Replicas); err != nil {
+		c.failLookupLink(l, outcome{err: err})
+		return
+	}
+	c.Directory.joinReply(&l.request, reply)
 	isPage := l.request.Key.Committee == ""
 	switch {
-	case c.Directory.getReplicas() == 0:
-		c.failLookupLink(l, outcome{err: fmt.Errorf("%w: %s reports %d", errUnconfirmedReplicas, link.Node, reply.Replicas)})
 	case !isPage && c.findGroup(l.request.Key, c.Directory.FindStripes(l.request.Key)) == nil:
 		c.failLookupLink(l, newHold(certificate.ReasonNoMajority))
 	case isPage && l.request.FirstEpochID < reply.NextEpochID && reply.NextEpochID < reply.EpochCount:

@@ -72,13 +72,13 @@ func TestSmallGroupSizeNeedsConfirmation(t *testing.T) {
 	lookups := h.takeRequests()
 	claimOneReplica(lookups[:2])
 	h.closeLinks(lookups[2:])
-	if call.err == nil || !strings.Contains(call.err.Error(), `set "replicas"`) {
-		t.Fatalf("the call has result %+v and error %v, expected an error that names the setting", call.result, call.err)
+	if call.err == nil || !strings.Contains(call.err.Error(), "identity renew") {
+		t.Fatalf("the call has result %+v and error %v, expected an error that names the remedy", call.result, call.err)
 	}
 	for h.startCall(true, time.Minute); h.CountOpenAttempts() == 0; {
 		claimOneReplica(h.waitForRequests())
 	}
-	require.Equal(t, "the number of claimants", len(h.Directory.claimants) >= 3, true)
+	require.Equal(t, "the number of claimants", len(h.Directory.GroupSize.claimants) >= 3, true)
 }
 
 func TestMisroutedCallLooksItsEpochUpAgain(t *testing.T) {

@@ -11,6 +11,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
+// leavesPerVote counts a vote's own leaf and its binding.
+const leavesPerVote = 2
+
 // signingQueue has the endorsements that were requested with a receipt. One batch is
 // signed at a time, while its writes sync, so batches grow with the load.
 type signingQueue struct {
@@ -23,6 +26,7 @@ type signingQueue struct {
 type unsignedVote struct {
 	unsyncedVote
 	attestation clientwire.Attestation
+	binding     attestation.Binding
 }
 
 // queueVote makes the vote of o wait for the disk and, if it needs one, for its signature.
@@ -44,7 +48,8 @@ func (c *Coordinator) queueVote(o *operation) {
 		}
 	}
 	attested.FillFromVote(&o.Certificate, h.Layout, h.ID, &o.vote)
-	c.signing.votes = append(c.signing.votes, unsignedVote{unsynced, attested})
+	binding := attestation.Binding{RequestID: o.AttemptID, IsIsolated: c.contacts.isIsolated(h)}
+	c.signing.votes = append(c.signing.votes, unsignedVote{unsynced, attested, binding})
 }
 
 // startSigning signs the queued votes off the event loop.
@@ -53,7 +58,7 @@ func (c *Coordinator) startSigning() {
 	if queue.isSigning || len(queue.votes) == 0 {
 		return
 	}
-	count := min(len(queue.votes), attestation.MaxLeafCount)
+	count := min(len(queue.votes), attestation.MaxLeafCount/leavesPerVote)
 	votes := queue.votes[:count]
 	queue.votes, queue.isSigning = queue.votes[count:], true
 	var err error
@@ -69,15 +74,16 @@ func (c *Coordinator) startSigning() {
 }
 
 func signBatch(signer attestation.Signer, votes []unsignedVote) error {
-	leaves := make([]attestation.Hash, len(votes))
+	leaves := make([]attestation.Hash, 0, leavesPerVote*len(votes))
 	for index := range votes {
-		leaves[index] = attestation.HashLeaf(&votes[index].attestation.Acceptance, &votes[index].attestation.Vote)
+		vote := &votes[index]
+		leaves = append(leaves, attestation.HashLeaf(&vote.attestation.Acceptance, &vote.attestation.Vote), vote.binding.EncodeLeaf())
 	}
 	tree := attestation.BuildTree(leaves)
-	signature, delegation, err := signer.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), len(votes)))
+	signature, delegation, err := signer.SignMessage(attestation.BuildRootMessage(tree.GetRoot(), len(leaves)))
 	for index := range votes {
 		vote := &votes[index].attestation.Vote
-		vote.LeafIndex, vote.LeafCount, vote.Path = index, len(votes), tree.AppendPath(nil, index)
+		vote.LeafIndex, vote.LeafCount, vote.Path = leavesPerVote*index, len(leaves), tree.AppendPath(nil, leavesPerVote*index)
 		vote.Signature, vote.Delegation = signature, delegation
 	}
 	return err

@@ -67,9 +67,16 @@ func (a *attempt) getSupporters(facts *verdict.Facts, decision verdict.Decision)
 // isAwaitingEvidence reports whether the answer to o must wait for the evidence against
 // the members in pending to be stored. The wait lets the caller's next request see the
 // quarantine at any verifier.
+//
+// The wait for a conflict has no limit until its proof is verified, so the request is held
+// at its deadline. Owners join a merge unchecked, and a false one must not cause a refusal.
 func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool {
 	for index := range pending.All() {
-		since := c.log.GetPendingSince(o.epoch.Members[index].PublicKey)
+		signer := o.epoch.Members[index].PublicKey
+		if o.conflicts.GetConflicting().Has(index) && !c.log.HasVerifiedProof(signer) {
+			return true
+		}
+		since := c.log.GetPendingSince(signer)
 		if !c.host.IsDue(since.Add(maxEvidenceWait)) && !c.host.IsDue(o.deadline) {
 			return true
 		}

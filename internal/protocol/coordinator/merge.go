@@ -24,6 +24,8 @@ type attempt struct {
 	endorsed quorum.Slots
 	// conflicting has, by slot, the conflicts that each owner holds durably.
 	conflicting [topology.MaxReplicas]bitset.Set
+	// marks has, by slot, those that a reply lists. It is nil until one lists any.
+	marks *[topology.MaxReplicas][]certificate.Digest
 }
 
 // startWithinQuota starts the first attempt of o, or holds o if its signers have no quota left.
@@ -100,15 +102,24 @@ func (c *Coordinator) addReply(o *operation, slot int, m *wire.MergeReply) {
 	if len(m.Conflicts) > 0 && o.conflicts.Join(&record.Record{Sets: reported.CopyStatements(bitset.Every)}) {
 		c.log.SubmitConflicts(o.epoch, o.Certificate.Round, &o.conflicts)
 	}
-	o.marks, o.isMarked = append(o.marks, m.Marks...), o.isMarked || m.Endorsed
 
 	a := &o.attempt
 	if a.tally.Add(slot, &m.Vector) {
 		a.conflicting[slot] = reported.GetConflicting()
+		if len(m.Marks) > 0 {
+			if a.marks == nil {
+				a.marks = new([topology.MaxReplicas][]certificate.Digest)
+			}
+			a.marks[slot] = append(a.marks[slot], m.Marks...)
+		}
 		a.endorsed &^= bitset.Only(slot)
 		if m.Endorsed {
 			a.endorsed |= bitset.Only(slot)
 		}
 	}
-	c.decide(o)
+	if o.VoteResponder != nil {
+		c.advanceVote(o)
+	} else {
+		c.decide(o)
+	}
 }

@@ -35,10 +35,8 @@ type operation struct {
 	voting
 
 	attempt attempt
-	// conflicts and marks accumulate over all attempts.
+	// conflicts accumulates over all attempts.
 	conflicts record.Record
-	marks     []certificate.Digest
-	isMarked  bool // an owner endorsed the certificate's own digest
 }
 
 func (o *operation) isFinished() bool { return o.Request == nil }

@@ -1,10 +1,10 @@
 package coordinator
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 )
 
@@ -31,7 +31,7 @@ func (c *Coordinator) buildResult(o *operation, facts *verdict.Facts, decision v
 	result.Weight, result.Threshold = decision.Counted.Count(), o.epoch.Threshold
 	c.fillSigners(o, facts, decision)
 	if decision.Verdict == certificate.VerdictRefuse {
-		o.reportHistory(result)
+		c.reportHistory(o, result)
 	}
 	return result
 }
@@ -55,13 +55,23 @@ func (c *Coordinator) fillSigners(o *operation, facts *verdict.Facts, decision v
 	return &result.Signers
 }
 
-// reportHistory adds to a refusal the digests that may have been accepted, and so paid.
-func (o *operation) reportHistory(result *certificate.Result) {
-	if o.isMarked {
-		o.marks = append(o.marks, o.Certificate.HeadDigest)
+// listMarks returns the digests that may have been accepted, by the replies of owners to the current attempt.
+func (c *Coordinator) listMarks(o *operation, owners quorum.Slots) []certificate.Digest {
+	var tally quorum.MarkTally
+	for slot := range owners.All() {
+		if o.attempt.marks != nil {
+			tally.Add(slot, o.attempt.marks[slot]...)
+		}
+		if o.attempt.endorsed.Has(slot) {
+			tally.Add(slot, o.Certificate.HeadDigest)
+		}
 	}
-	slices.SortFunc(o.marks, func(a, b certificate.Digest) int { return bytes.Compare(a[:], b[:]) })
-	result.PossiblyAcceptedDigests = slices.Compact(o.marks)
+	return tally.ListPossiblyAccepted(owners, c.host.Layout.Majority())
+}
+
+// reportHistory adds to a refusal the digests that may have been accepted, and so paid.
+func (c *Coordinator) reportHistory(o *operation, result *certificate.Result) {
+	result.PossiblyAcceptedDigests = c.listMarks(o, o.attempt.tally.GetValid())
 	result.HistoryIncomplete = o.epoch.MayLackHistory(o.Certificate.Round)
 	if result.Reason == certificate.ReasonBelowThreshold && slices.Contains(result.PossiblyAcceptedDigests, o.Certificate.HeadDigest) {
 		result.Reason = certificate.ReasonQuorumLost

@@ -30,6 +30,7 @@ const (
 	stageRegistryLog voteStage = iota // the entries that the collector saw at another owner
 	stageRecord                       // a disk read of the key's record
 	stageEvidence                     // new evidence against a signer to be stored
+	stageSeal                         // a majority of the owners to confirm the key's seal (seal.go)
 	stageSync                         // the commit of the record, and the signature for a receipt
 )
 
@@ -38,8 +39,9 @@ type voting struct {
 	stage       voteStage
 	logDeadline time.Time
 	// pending are the signers whose evidence stageEvidence waits for.
-	pending bitset.Set
-	vote    clientwire.Vote
+	pending         bitset.Set
+	isSealConfirmed bool
+	vote            clientwire.Vote
 }
 
 // unsyncedVote waits until the write-ahead log is durable up to position. If the operation
@@ -71,7 +73,7 @@ func (c *Coordinator) joinProof(o *operation, proof *certificate.Evidence) {
 	}
 }
 
-// advanceVote ends the wait for registry entries or for evidence, if it is over.
+// advanceVote ends the wait for registry entries, for evidence or for a seal's confirmation, if it is over.
 func (c *Coordinator) advanceVote(o *operation) {
 	h := c.host
 	switch {
@@ -83,6 +85,8 @@ func (c *Coordinator) advanceVote(o *operation) {
 		}
 	case o.stage == stageRegistryLog, o.stage == stageEvidence && !c.isAwaitingEvidence(o, o.pending&^o.epoch.Quarantined):
 		c.loadAndVote(o)
+	case o.stage == stageSeal:
+		c.advanceSealConfirmation(o)
 	}
 }
 
@@ -126,7 +130,17 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 		c.clearInFlight(o)
 		return
 	}
-	c.buildVote(o, &facts, decision, merged.Marks)
+	if o.needsSealConfirmation(decision) {
+		o.stage = stageSeal
+		c.clearInFlight(o)
+		c.startAttempt(o)
+		return
+	}
+	marks := merged.Marks
+	if o.isSealConfirmed {
+		marks = c.listMarks(o, o.attempt.tally.GetValid())
+	}
+	c.buildVote(o, &facts, decision, marks)
 	o.stage = stageSync
 	c.queueVote(o)
 }

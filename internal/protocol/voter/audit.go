@@ -26,7 +26,7 @@ func (v *Voter) handleAudit(session Session, m *clientwire.AuditRequest) {
 		return
 	}
 	state := v.host.Registry
-	reply := &clientwire.AuditReply{ID: m.ID}
+	reply := &clientwire.AuditReply{ID: m.ID, Vector: *v.host.Vector, HasVector: m.ID.AcceptsAuditVector()}
 	reply.HasCheckpoint = m.Checkpoint.Size <= state.Size() && clientwire.Checkpoint(state.CheckpointAt(m.Checkpoint.Size)) == m.Checkpoint
 	v.continueAudit(session, m.Acceptances, 0, reply)
 }

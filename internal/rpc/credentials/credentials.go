@@ -150,9 +150,16 @@ func (c *Credentials) ServerConfig() *tls.Config {
 
 func (c *Credentials) verifyMesh(_ [][]byte, chains [][]*x509.Certificate) error {
 	c.mutex.Lock()
-	meshURI := cmp.Or(c.requiredMeshURI, GetMeshURI(c.keyPair.Load().Leaf))
+	meshURI := cmp.Or(c.requiredMeshURI, GetMeshURI(c.keyPair.Load().Leaf), c.GetTrust().MeshURI)
 	c.mutex.Unlock()
-	return CheckChains(chains, meshURI)
+	if err := CheckChains(chains, meshURI); err != nil {
+		return err
+	}
+	if leaf := chains[0][0]; meshURI == "" && GetMeshURI(leaf) != "" {
+		return fmt.Errorf("the certificate of %q is for %s, but neither %s nor %s names the expected mesh; repeat `qcmesh ca add --certificate`, and copy the new %[3]s",
+			leaf.Subject.CommonName, GetMeshURI(leaf), CAFile, CertificateFile)
+	}
+	return nil
 }
 
 // ClientConfig returns a new configuration that accepts only a node's

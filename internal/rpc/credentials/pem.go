@@ -73,6 +73,11 @@ func readAllPEM[T any](path, blockType string, parse func([]byte) (T, error)) ([
 	if err != nil {
 		return nil, err
 	}
+	return parseAllPEM(path, content, blockType, parse)
+}
+
+// parseAllPEM is readAllPEM for the content of path.
+func parseAllPEM[T any](path string, content []byte, blockType string, parse func([]byte) (T, error)) ([]T, error) {
 	blocks, err := decodeBlocks(content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

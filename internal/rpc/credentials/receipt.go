@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -12,10 +13,11 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // replicasPrefix starts the URI in a node's certificate by which the CA states the
-// mesh's group size. The check of a receipt cannot take that from the nodes.
+// mesh's group size. Neither a client nor the check of a receipt can take that from the nodes.
 const replicasPrefix = "urn:qcmesh:replicas:"
 
 // FormatReplicasURI returns the URI that GetReplicas reads.
@@ -25,7 +27,11 @@ func FormatReplicasURI(replicas int) string { return replicasPrefix + strconv.It
 func GetReplicas(leaf *x509.Certificate) (int, error) {
 	for _, uri := range leaf.URIs {
 		if text, isReplicas := strings.CutPrefix(uri.String(), replicasPrefix); isReplicas {
-			return strconv.Atoi(text)
+			replicas, err := strconv.Atoi(text)
+			if err != nil || replicas < 1 || replicas > topology.MaxReplicas {
+				return 0, fmt.Errorf("the certificate of %q states the group size %q, expected 1 to %d", leaf.Subject.CommonName, text, topology.MaxReplicas)
+			}
+			return replicas, nil
 		}
 	}
 	return 0, nil

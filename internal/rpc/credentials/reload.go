@@ -91,7 +91,7 @@ func (c *Credentials) adoptFiles() error {
 	if err := c.checkLeaf(trust, keyPair.Leaf); err != nil {
 		return fmt.Errorf("%s: %w", filepath.Join(c.directory, CertificateFile), err)
 	}
-	if !slices.EqualFunc(trust.Certificates, previous.Certificates, (*x509.Certificate).Equal) {
+	if trust.MeshURI != previous.MeshURI || !slices.EqualFunc(trust.Certificates, previous.Certificates, (*x509.Certificate).Equal) {
 		c.trust.Store(trust)
 	}
 	c.keyPair.Store(keyPair)

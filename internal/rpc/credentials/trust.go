@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 type Trust struct {
 	Certificates []*x509.Certificate
 	Pool         *x509.CertPool
+	// MeshURI, unless it is empty, says which of an external CA's meshes is trusted. The file has it as a line of text.
+	MeshURI string
 }
 
 // NewTrust returns the trust in certificates, without duplicates.
@@ -37,7 +41,11 @@ func NewTrust(certificates ...*x509.Certificate) *Trust {
 
 // ReadTrust reads a PEM file with the certificates of one or more CAs.
 func ReadTrust(path string) (*Trust, error) {
-	certificates, err := readAllPEM(path, certificateBlockType, x509.ParseCertificate)
+	content, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	certificates, err := parseAllPEM(path, content, certificateBlockType, x509.ParseCertificate)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +54,12 @@ func ReadTrust(path string) (*Trust, error) {
 			return nil, fmt.Errorf("%s: the certificate of %q is not a CA's; expected a copy of the mesh's %s", path, certificate.Subject.CommonName, CAFile)
 		}
 	}
-	return NewTrust(certificates...), nil
+	trust := NewTrust(certificates...)
+	trust.MeshURI, err = parseMeshURI(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return trust, nil
 }
 
 // Contains reports whether certificate is one of the CAs.
@@ -101,7 +114,15 @@ func CheckChains(chains [][]*x509.Certificate, meshURI string) error {
 	case IsOwnCA(issuer):
 	case actual == "":
 		return fmt.Errorf("the certificate of %q lacks the subject alternative name %s..., so it is not for a mesh", leaf.Subject.CommonName, meshURIPrefix)
-	case meshURI != "" && actual != meshURI:
+	default:
+		return CheckMeshURI(leaf, meshURI)
+	}
+	return nil
+}
+
+// CheckMeshURI returns an error if leaf names a mesh, and meshURI names another.
+func CheckMeshURI(leaf *x509.Certificate, meshURI string) error {
+	if actual := GetMeshURI(leaf); actual != "" && meshURI != "" && actual != meshURI {
 		return fmt.Errorf("the certificate of %q is for %s, expected %s", leaf.Subject.CommonName, actual, meshURI)
 	}
 	return nil

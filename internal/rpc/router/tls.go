@@ -2,6 +2,7 @@ package router
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 
@@ -13,11 +14,12 @@ import (
 // RejectRevokedNodes returns a copy of config that also rejects the node keys which
 // directory knows to be revoked.
 func RejectRevokedNodes(config *tls.Config, directory *collector.Directory) *tls.Config {
-	return addNodeCheck(config, directory.CheckKey)
+	return addNodeCheck(config, directory.GroupSize, directory.CheckKey)
 }
 
-// addNodeCheck returns a copy of config whose handshakes also pass the server's identity to check.
-func addNodeCheck(config *tls.Config, check func(topology.NodeID, topology.KeyGeneration) error) *tls.Config {
+// addNodeCheck returns a copy of config whose handshakes also pass the server's identity to
+// check, and the group size in its certificate to groupSize.
+func addNodeCheck(config *tls.Config, groupSize *collector.GroupSize, check func(topology.NodeID, topology.KeyGeneration) error) *tls.Config {
 	extended := config.Clone()
 	extended.VerifyConnection = func(state tls.ConnectionState) error {
 		if config.VerifyConnection != nil {
@@ -28,7 +30,11 @@ func addNodeCheck(config *tls.Config, check func(topology.NodeID, topology.KeyGe
 		if len(state.PeerCertificates) == 0 {
 			return errors.New("the verifier presented no certificate")
 		}
-		server, err := credentials.FromCertificate(state.PeerCertificates[0])
+		leaf := state.PeerCertificates[0]
+		if err := checkSameMesh(config, leaf); err != nil {
+			return err
+		}
+		server, err := credentials.FromCertificate(leaf)
 		if err != nil {
 			return err
 		}
@@ -36,7 +42,25 @@ func addNodeCheck(config *tls.Config, check func(topology.NodeID, topology.KeyGe
 		if err != nil {
 			return fmt.Errorf("server %q is not a node: %w", server.Name, err)
 		}
+		replicas, err := credentials.GetReplicas(leaf)
+		if err != nil {
+			return err
+		}
+		if err := groupSize.AddCertified(node, replicas); err != nil {
+			return err
+		}
 		return check(node, server.KeyGeneration)
 	}
 	return extended
+}
+
+// checkSameMesh compares the mesh URIs of server and of the client's own certificates. A TLS
+// configuration that a program has built itself trusts every mesh of a shared CA.
+func checkSameMesh(config *tls.Config, server *x509.Certificate) error {
+	for _, own := range config.Certificates {
+		if own.Leaf != nil {
+			return credentials.CheckMeshURI(server, credentials.GetMeshURI(own.Leaf))
+		}
+	}
+	return nil
 }

@@ -24,9 +24,12 @@ type checker struct {
 	compactions    []compaction
 	histories      []*keyHistory
 	equivocators   signerSet
+	marks          markSet
 }
 
-func newChecker(m *mesh) *checker { return &checker{mesh: m, log: registry.NewState(m.genesis)} }
+func newChecker(m *mesh) *checker {
+	return &checker{mesh: m, log: registry.NewState(m.genesis), marks: make(markSet)}
+}
 
 func (k *checker) getOrAddHistory(key certificate.Key) *keyHistory {
 	index := slices.IndexFunc(k.histories, func(h *keyHistory) bool { return h.key == key })
@@ -101,12 +104,14 @@ func (k *checker) checkResult(c *call) {
 		k.checkAcceptance(c, history)
 		history.accepted = c
 		k.checkMarkDurability(history)
+		k.checkSealedRefusals(history)
 		k.mesh.markIf(acceptanceWithStaleDisk, k.mesh.countStale(k.locateKey(c.key)) > 0)
 	case certificate.VerdictRefuse:
 		k.checkWeight(c, counted)
 		k.checkRefusal(c, history)
 		k.checkListedDigests(c, history)
 		history.refused = append(history.refused, c)
+		k.checkSealedRefusals(history)
 	}
 }
 
@@ -164,7 +169,7 @@ func (k *checker) checkAcceptance(c *call, history *keyHistory) {
 		reportViolation("the verdict rule", "%s accepted %s, which is sealed or below its threshold", c.decider, c.submission)
 	}
 	for _, refused := range c.start.refused {
-		if refused.digest == c.digest && c.valid&^refused.valid == 0 {
+		if refused.isSealed() || refused.digest == c.digest && c.valid&^refused.valid == 0 {
 			reportViolation("refusal finality", "%s refused %s, then %s accepted %s", refused.decider, refused.submission, c.decider, c.submission)
 		}
 	}
@@ -176,6 +181,7 @@ func (k *checker) checkRefusal(c *call, history *keyHistory) {
 		k.mesh.mark(sealedKey)
 		k.mesh.markIf(compactedEpoch, k.findEpoch(c.key).ID == registry.CompactedEpochID)
 		isJustified = k.logged.isSealed(c.key) || k.findEpoch(c.key).IsRestored()
+		k.checkSealDurability(c)
 	}
 	if !isJustified {
 		reportViolation("the verdict rule", "%s refused %s as %s", c.decider, c.submission, c.result.Reason)
@@ -196,7 +202,13 @@ func (k *checker) checkListedDigests(c *call, history *keyHistory) {
 		k.mesh.markIf(refusalAfterAcceptance, accepted.digest != c.digest)
 	}
 	threshold := k.logged.getThreshold(c.key)
+	if isLost := c.result.Reason == certificate.ReasonQuorumLost; !c.isSealed() && isLost != slices.Contains(listed, c.digest) {
+		reportViolation(property, "%s refused %s as %s with the list %x", c.decider, c.submission, c.result.Reason, listed)
+	}
 	for _, digest := range listed {
+		if !k.marks.hasMark(c.key, digest) {
+			reportViolation(property, "%s listed digest %x for %s, but no owner has endorsed it", c.decider, digest[:2], c.key)
+		}
 		if !slices.ContainsFunc(history.calls, func(other *call) bool { return other.digest == digest && other.valid.Count() >= threshold }) {
 			reportViolation(property, "%s listed digest %x for %s, but it never had a quorum", c.decider, digest[:2], c.key)
 		}

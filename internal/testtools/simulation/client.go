@@ -173,3 +173,22 @@ func (m *mesh) decideAll(submissions ...submission) []*call {
 	})
 	return calls
 }
+
+// moveToUnusedRound keeps the certificate's group, and gives it a later key that no call has had.
+func (m *mesh) moveToUnusedRound(moved submission) submission {
+	group := m.checker.locateKey(moved.key)
+	for moved.key.Round++; m.checker.locateKey(moved.key) != group || len(m.checker.getOrAddHistory(moved.key).calls) > 0; {
+		moved.key.Round++
+	}
+	return moved
+}
+
+// requireReason reports any other result as a lack of progress. The checker has
+// already reported one that is unsafe.
+func (m *mesh) requireReason(c *call, expected certificate.Reason) *certificate.Result {
+	result := m.waitForResult(c)
+	if result.Reason != expected {
+		reportViolation("progress", "%s answered %s with %+v, expected %s", c.decider, c.submission, result, expected)
+	}
+	return result
+}

@@ -89,7 +89,11 @@ func (c *connection) connect(address string) {
 		return
 	}
 	s.runEvent(func() {
-		if err := s.collector.HandleConnect(c.link, c.node.id, c.server.disk.keyGeneration); err != nil {
+		err := s.directory.GroupSize.AddCertified(c.node.id, s.certifiedReplicas)
+		if err == nil {
+			err = s.collector.HandleConnect(c.link, c.node.id, c.server.disk.keyGeneration)
+		}
+		if err != nil {
 			c.closeWithError(err)
 		}
 	})

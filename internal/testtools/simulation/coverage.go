@@ -62,6 +62,8 @@ const (
 	auditedGroup
 	batchedReceipt
 	declinedVote
+	rollbackAlarm
+	countedForgedVote
 	situationCount
 )
 
@@ -123,6 +125,8 @@ var situationNames = [situationCount]string{
 	auditedGroup:             "a client audited a group that had restarted",
 	batchedReceipt:           "a receipt had a vote that shared its signature",
 	declinedVote:             "an owner declined an optional request",
+	rollbackAlarm:            "only a client noticed a rollback",
+	countedForgedVote:        "an acceptance needed both honest and forged votes",
 }
 
 func (s Situation) String() string { return situationNames[s] }

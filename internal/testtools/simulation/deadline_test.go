@@ -33,3 +33,13 @@ func TestWaitTimeShortensEpochLookup(t *testing.T) {
 		}
 	})
 }
+
+// service.runCall checks the latency.
+func TestCoordinatedHoldArrivesWithinItsBound(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client := s.addConnectedService(serviceConfig{isCoordinated: true})
+		s.isolateNodes(s.nodes[2:]...)
+		client.addCut(cut{nodes: s.nodes[2:]})
+		s.requireReason(client.submitOnce(certificateX), certificate.ReasonNoMajority)
+	})
+}

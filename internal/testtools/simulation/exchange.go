@@ -25,7 +25,8 @@ type exchange struct {
 type exchangeLog struct {
 	exchanges map[clientwire.RequestID]*exchange
 	// current is the exchange whose reply the collector is handling, or nil.
-	current *exchange
+	current     *exchange
+	signedVotes []*signedVote
 }
 
 // observeRequest returns the submission of the open call whose certificate is being sent.
@@ -45,7 +46,9 @@ func (s *service) observeRequest(id clientwire.RequestID, sent *certificate.Cert
 // observeAudit continues, under a new ID, the exchange whose votes caused the audit.
 // The verdict is fixed by then, so later replies to the old ID belong to neither.
 func (s *service) observeAudit(id clientwire.RequestID) {
-	s.exchanges[id] = new(*s.current)
+	if s.current != nil { // the audit before a re-check follows no vote
+		s.exchanges[id] = new(*s.current)
+	}
 	s.mesh.mark(auditedGroup)
 }
 
@@ -65,6 +68,7 @@ func (s *service) observeReply(sender *node, message clientwire.Message) {
 		if !slices.Contains(s.current.voters, sender) {
 			s.current.voters = append(s.current.voters, sender)
 		}
+		s.checkSignedVote(sender, reply)
 		m.markIf(obsoleteVote, reply.Vector[m.layout.Slot(sender.id)] < sender.incarnation)
 	case *clientwire.Proofs:
 		for _, proof := range reply.Evidence {

@@ -7,14 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 )
 
-// addLiars compromises W - 1 random owners of the first group.
-func (s *scenario) addLiars(lies lie) {
-	s.liars = &liars{mesh: s.mesh, lies: lies}
-	for _, slot := range s.random.Perm(s.layout.Replicas)[:s.layout.Majority()-1] {
-		s.liars.nodes = append(s.liars.nodes, s.nodes[slot])
-	}
-}
-
 // Each client is new, so that its first lookup may reach a liar. liars.checkResult is the assertion.
 func TestLiarsCannotMakeAClientAcceptAForgery(t *testing.T) {
 	for _, replicas := range []int{3, 5, 7} {

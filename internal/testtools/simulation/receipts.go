@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
 // hashSigner stands in for a node's keys. Its signature is a hash of the node's name and the message.
@@ -50,6 +52,38 @@ func (s *service) runSignatureCheck() {
 	}
 }
 
+// signedVote is an endorsement for a receipt that has reached a service.
+type signedVote struct {
+	clientwire.Attestation
+	requestID clientwire.RequestID
+}
+
+// checkSignedVote requires that vote can share a receipt with no vote for another request, which
+// any service may have received. No collector would have counted the two together.
+func (s *service) checkSignedVote(sender *node, vote *clientwire.Vote) {
+	if len(vote.Attestation) == 0 || s.mesh.liars != nil {
+		return
+	}
+	added, signed := &signedVote{requestID: vote.ID}, s.exchanges[vote.ID].buildCertificate()
+	requireDecoded(vote.Attestation, codec.Decode(vote.Attestation, &added.Attestation))
+	added.FillFromVote(&signed, s.mesh.layout, sender.id, vote)
+	for _, receiver := range s.mesh.services {
+		for _, earlier := range receiver.signedVotes {
+			if earlier.requestID != vote.ID && canShareReceipt(&earlier.Attestation, &added.Attestation) {
+				reportViolation("receipts", "the votes of node-%d for %s and of %s for %s answer two requests, but can share a receipt",
+					earlier.Vote.Node, receiver, sender.id, s)
+			}
+		}
+	}
+	s.signedVotes = append(s.signedVotes, added)
+}
+
+func canShareReceipt(a, b *clientwire.Attestation) bool {
+	replicas := a.Acceptance.Replicas
+	return attestation.IsSameAcceptance(&a.Acceptance, &b.Acceptance) &&
+		attestation.CheckPair(replicas, &a.Vote, &b.Vote) == nil && attestation.CheckPair(replicas, &b.Vote, &a.Vote) == nil
+}
+
 // checkReceipt requires that exactly the acceptances of a service that asks for receipts
 // have one, with true signatures of a majority of the key's owners.
 func (s *service) checkReceipt(c *call, result *certificate.Result) {
@@ -79,7 +113,7 @@ func (s *service) checkReceipt(c *call, result *certificate.Result) {
 			reportViolation("receipts", "the receipt for %s has the vote %+v: %v", c.submission, vote, err)
 		}
 		slots |= 1 << m.layout.Slot(node)
-		m.markIf(batchedReceipt, vote.LeafCount > 1)
+		m.markIf(batchedReceipt, len(vote.Path) > 1) // the first sibling is the binding
 	}
 	if slots.Count() < m.layout.Majority() {
 		reportViolation("receipts", "the receipt for %s has votes of the slots %b only", c.submission, slots)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -61,5 +62,38 @@ func TestReceiptRequestHoldsWithoutAMajorityOfSignatures(t *testing.T) {
 		client := s.addConnectedService(serviceConfig{asksForReceipts: true})
 		s.liars = &liars{mesh: s.mesh, nodes: slices.Clone(s.nodes[:3]), changeSignedVote: omitSignature}
 		s.requireReason(client.submitOnce(s.moveToUnusedRound(certificateX)), certificate.ReasonNoMajority)
+	})
+}
+
+// The late request repeats the early one's ID.
+func TestVotesFromBothSidesOfAQuarantineFormNoReceipt(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		early, late := s.addServiceWithoutLookups(5), s.addServiceWithoutLookups(5)
+		early.asksForReceipts, late.asksForReceipts = true, true
+		s.isolateNodes(s.nodes[4])
+		early.addCut(cut{nodes: s.nodes[2:]})
+		late.addCut(cut{nodes: s.nodes[:4]})
+		s.expectVerdict(early.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+		s.runFor(time.Minute)
+		s.expectVerdict(late.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
+		if len(early.signedVotes) != 2 || len(late.signedVotes) != 1 {
+			t.Fatalf("the services have %d and %d signed votes, expected 2 and 1", len(early.signedVotes), len(late.signedVotes))
+		}
+		for _, vote := range early.signedVotes {
+			if canShareReceipt(&vote.Attestation, &late.signedVotes[0].Attestation) {
+				reportViolation("receipts", "the vote of node-%d from before a quarantine can share a receipt with one from after it", vote.Vote.Node)
+			}
+		}
+	})
+}
+
+// The simulated clocks differ by hours, so no vote of an owner that counted as isolated would be usable.
+func TestIdleMajorityWithWrongClocksSignsReceipts(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client := s.addConnectedService(serviceConfig{asksForReceipts: true})
+		s.isolateNodes(s.nodes[3:]...)
+		s.runFor(time.Minute)
+		s.requireReason(client.submitOnce(certificateX), certificate.ReasonQuorumMet)
 	})
 }

@@ -73,8 +73,13 @@ func (m *mesh) runSchedule() {
 		return
 	}
 	if !m.drawBool(0.2) {
-		if m.getGroupCount() > 1 && m.drawBool(0.2) {
+		switch {
+		case m.getGroupCount() > 1 && m.drawBool(0.2):
 			w.runRetirement()
+		case m.drawBool(0.05):
+			m.runUnnoticedRollback()
+		case m.drawBool(0.1):
+			w.runFalseVotes()
 		}
 		return
 	}

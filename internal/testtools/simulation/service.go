@@ -17,6 +17,9 @@ import (
 // serviceTimeout is the deadline of a service's call. It allows a few attempts.
 const serviceTimeout = 4 * time.Second
 
+// maxHoldLatency is the bound of P2 on a call without retries.
+const maxHoldLatency = 2 * time.Second
+
 // service runs the production collector, as a payment service's Go client does or,
 // if host is set, as that verifier's forwarder does.
 type service struct {
@@ -39,6 +42,9 @@ type service struct {
 	// isDeclined has owners decline all optional requests, as they do when saturated.
 	isDeclined      bool
 	asksForReceipts bool
+	// certifiedReplicas is the group size in the node certificates, or 0.
+	certifiedReplicas int
+	isMisconfigured   bool
 	exchangeLog
 }
 
@@ -46,8 +52,10 @@ type service struct {
 type serviceConfig struct {
 	isCoordinated   bool
 	asksForReceipts bool
-	// learnsReplicas leaves the group size out, as a config.json of the first release does.
+	// learnsReplicas leaves the group size out of the node certificates, as the first release does.
 	learnsReplicas bool
+	// configuredReplicas is the group size in config.json, or 0.
+	configuredReplicas int
 	// seeds are the configured endpoints. The default is every node.
 	seeds []*node
 }
@@ -60,11 +68,12 @@ func (m *mesh) addService(config serviceConfig) *service {
 	for _, n := range config.seeds {
 		seeds = append(seeds, n.getHostName())
 	}
-	replicas := m.layout.Replicas
-	if config.learnsReplicas {
-		replicas = 0
+	s := m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, 0), config.isCoordinated)
+	s.directory.GroupSize.RequireReplicas(config.configuredReplicas, "configuredReplicas")
+	s.isMisconfigured = config.configuredReplicas != 0 && config.configuredReplicas != m.layout.Replicas
+	if !config.learnsReplicas {
+		s.certifiedReplicas = m.layout.Replicas
 	}
-	s := m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, replicas), config.isCoordinated)
 	s.asksForReceipts = config.asksForReceipts
 	return s
 }
@@ -131,10 +140,14 @@ func (s *service) startCall(submitted submission, request *collector.Call) *call
 }
 
 func (s *service) runCall(c *call, request *collector.Call) {
-	built := c.buildCertificate()
+	built, startTime := c.buildCertificate(), s.mesh.now
 	request.Certificate, request.IncludeReceipt = &built, s.asksForReceipts
 	request.Done = func(result *certificate.Result, err error) {
-		if (result == nil) == (err == nil) || errors.Is(err, collector.ErrRejected) && s.mesh.liars == nil || s.getTime().After(request.Deadline) {
+		if elapsed := s.mesh.now - startTime; !request.Retries && elapsed > maxHoldLatency {
+			reportViolation("P2", "%s answered %s after %v, expected at most %v", s, c.submission, elapsed, maxHoldLatency)
+		}
+		isWronglyRejected := errors.Is(err, collector.ErrRejected) && s.mesh.liars == nil && !s.isMisconfigured
+		if (result == nil) == (err == nil) || isWronglyRejected || s.getTime().After(request.Deadline) {
 			reportViolation("the client's contract", "%s ended %s with %+v and %v, %v after its deadline", s, c.submission, result, err, s.getTime().Sub(request.Deadline))
 		}
 		s.openCalls = slices.DeleteFunc(s.openCalls, func(open *call) bool { return open == c })

@@ -16,25 +16,6 @@ func (s *scenario) addConnectedService(config serviceConfig) *service {
 	return added
 }
 
-// moveToUnusedRound keeps the certificate's group, and gives it a later key that no call has had.
-func (s *scenario) moveToUnusedRound(moved submission) submission {
-	group := s.checker.locateKey(moved.key)
-	for moved.key.Round++; s.checker.locateKey(moved.key) != group || len(s.checker.getOrAddHistory(moved.key).calls) > 0; {
-		moved.key.Round++
-	}
-	return moved
-}
-
-// requireReason reports any other result as a lack of progress. The checker has
-// already reported one that is unsafe.
-func (s *scenario) requireReason(c *call, expected certificate.Reason) *certificate.Result {
-	result := s.waitForResult(c)
-	if result.Reason != expected {
-		reportViolation("progress", "%s answered %s with %+v, expected %s", c.decider, c.submission, result, expected)
-	}
-	return result
-}
-
 // stopGossip lets the lagging nodes exchange messages only while a request waits at
 // them, so nothing but a client's repair brings them up to date.
 func (s *scenario) stopGossip(lagging ...*node) {

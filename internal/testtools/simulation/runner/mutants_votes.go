@@ -29,7 +29,7 @@ func init() {
 			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
 		}},
 		mutant{"a small group size believed from one verifier", []edit{
-			{"protocol/collector/directory.go", "len(d.claimants) < confirmers.Majority()", "confirmers.Majority() < 0"},
+			{"protocol/collector/groupsize.go", "defaultReplicas && len(s.claimants) < s.requiredClaimantCount", "defaultReplicas && false"},
 		}},
 		mutant{"votes that count a signer with a known proof", []edit{
 			{"protocol/collector/repair.go", "a.votes[slot].Counted&a.repair.accused == 0", "true"},

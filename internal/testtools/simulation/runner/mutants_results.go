@@ -1,0 +1,49 @@
+package main
+
+func init() {
+	mutants = append(mutants,
+		mutant{"result: a seal that one owner has", []edit{
+			{"protocol/coordinator/vote.go", "o.needsSealConfirmation(decision)", "false"},
+		}},
+		mutant{"result: a confirmed seal without the other owners' marks", []edit{
+			{"protocol/coordinator/vote.go", "if o.isSealConfirmed {", "if false {"},
+		}},
+		mutant{"result: a mark for a certificate that conflicts", []edit{
+			{"protocol/replica/merge.go", "\tif reply.Endorsed {", "\tif reply.Endorsed || stored.GetConflicting() != 0 && !epoch.IsSealed(m.Key.Round) && m.Statements.Members.Count() >= epoch.Threshold {"},
+		}},
+		mutant{"result: a refusal on an unverified conflict", []edit{
+			{"protocol/coordinator/decide.go", "!c.log.HasVerifiedProof(signer)", "false"},
+		}},
+		mutant{"result: a forged endorsement that agrees with any honest vote", []edit{
+			{"protocol/collector/count.go", "\tisSplitView :=", "\tif (a.EpochCount == 0) != (b.EpochCount == 0) {\nreturn true\n}\nisSplitView :="},
+		}},
+		mutant{"result: an alarm that a later audit clears", []edit{
+			{"protocol/collector/audit.go", "g.audit.recordFailure(progress)", ""},
+		}},
+		mutant{"result: an alarm that a coordinator bypasses", []edit{
+			{"protocol/collector/attempt.go", " || f.group.audit.isRolledBack", ""},
+		}},
+		mutant{"result: a re-check before the audit", []edit{
+			{"protocol/collector/attempt.go", "a.needsRecheckAudit(slot, link)", "false"},
+		}},
+		mutant{"result: an audit that counts the reply of a superseded process", []edit{
+			{"protocol/collector/audit.go", "Add(slot, &reply.Vector)", "Add(slot, new(quorum.Vector))"},
+		}},
+		mutant{"result: a new deadline after a failed coordinator", []edit{
+			{"protocol/collector/coordinated.go", "c.startVoting(a)", "a.deadline = c.limitToAttempt(a.call.Deadline); c.setTimer(&a.call.timer, a.deadline); c.startVoting(a)"},
+		}},
+		mutant{"result: a group size taken from the configuration", []edit{
+			{"protocol/collector/groupsize.go", "return int(s.confirmed.Load())", "return cmp.Or(s.configured, int(s.confirmed.Load()))"},
+			{"protocol/collector/groupsize.go", "case replicas != cmp.Or(s.configured, replicas):", "case false:"},
+		}},
+		mutant{"result: a reported group size that outranks the certified one", []edit{
+			{"protocol/collector/groupsize.go", "s.isCertified = true", "s.isCertified = false"},
+		}},
+		mutant{"result: signed votes that name no request", []edit{
+			{"protocol/coordinator/attest.go", "RequestID: o.AttemptID", "RequestID: 0"},
+		}},
+		mutant{"result: an isolated owner that signs as a connected one", []edit{
+			{"protocol/coordinator/contact.go", "recentCount < h.Layout.BlockingCount()", "recentCount < 1"},
+		}},
+	)
+}

@@ -1,0 +1,24 @@
+# Votes from both sides of a quarantine formed a receipt
+
+**Found by** a model that reviewed the second release.
+
+**Symptom.** Two votes from before a stored quarantine, and an isolated owner's vote from a minute after it, were a valid receipt for a refused certificate.
+
+**Cause.** Nothing tied the signed votes to one request.
+
+**Fix.** Each vote is bound to its request.
+
+| Option | Result |
+|---|---|
+| Equal registry sizes | The isolated owner has exactly the early size. |
+| A nonce in a version 2 leaf | Released clients need version 1 votes, so anyone could still ask for those. |
+| A bound on all vote times | A mesh with wrong clocks would issue no receipts, and some issued ones would become invalid. |
+| Signing only after coordination | Five coordinations per receipt |
+| The request ID as the leaf's Merkle sibling | The first guess. It keeps version 1, but a dishonest client repeats the ID. |
+| **That sibling, with a flag for an isolated owner** | Only a flagged vote needs agreeing clocks. |
+
+A dishonest client can still join votes that are about 30 s apart, or further by an isolated owner's clock error. Its early votes left marks, so each refusal in between lists that digest.
+
+**Cost.** A signed batch holds 128 votes instead of 256.
+
+**Tests.** `TestVotesFromBothSidesOfAQuarantineFormNoReceipt`, `TestBothImplementationsApplyTheMajorityRules`.
