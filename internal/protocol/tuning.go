@@ -21,3 +21,12 @@ const (
 	// deferralTimeout exceeds the timeout of the request that a message may belong to.
 	deferralTimeout = 2 * time.Second
 )
+
+// The verification of accepted links.
+const (
+	// challengeResendInterval is half the interval at which a peer repeats its requests,
+	// so that a repeated request also repeats a lost challenge.
+	challengeResendInterval = 50 * time.Millisecond
+	// maxHeldBytes bounds the messages of one link that wait. Older ones count as lost.
+	maxHeldBytes = 256 << 10
+)

@@ -59,7 +59,8 @@ type Verifier struct {
 	// pulling. deferredSize is the size of the registry log when they were last retried.
 	deferred     []deferredMessage
 	deferredSize uint64
-	// handleMessage is the method value of HandleMessage, which is allocated once.
+	links        map[host.Peer]*acceptedLink
+	// handleMessage is the method value of handleVerifiedMessage, which is allocated once.
 	handleMessage func(host.Peer, wire.Encoded)
 }
 
@@ -73,7 +74,7 @@ type deferredMessage struct {
 // Flush it and check Err.
 func New(config Config, now time.Time) *Verifier {
 	v := &Verifier{Host: host.New(config.Host, now), keyGeneration: config.KeyGeneration, lastTick: now}
-	v.handleMessage = v.HandleMessage
+	v.links, v.handleMessage = make(map[host.Peer]*acceptedLink), v.handleVerifiedMessage
 	v.loadOwnStore(config)
 	v.stopIfRevoked()
 	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
@@ -127,12 +128,33 @@ func (v *Verifier) HandleMessages(from host.Peer, messages *wire.Queue) {
 
 // HandleMessage processes a message from an authenticated node.
 func (v *Verifier) HandleMessage(from host.Peer, encoded wire.Encoded) {
+	if v.IsLinkVerified(from) {
+		v.handleVerifiedMessage(from, encoded)
+	} else {
+		v.handleUnverifiedMessage(from, encoded)
+	}
+}
+
+// decodeMessage returns nil for a message that must be dropped.
+func (v *Verifier) decodeMessage(from host.Peer, encoded wire.Encoded) wire.Message {
 	if v.Err() != nil || v.IsStopping() {
-		return
+		return nil
 	}
 	message, err := v.decoder.Decode(encoded)
 	if err != nil {
 		v.Logger.Warn("dropped a message", "peer", from.Node, "error", err)
+		return nil
+	}
+	return message
+}
+
+func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
+	message := v.decodeMessage(from, encoded)
+	switch m := message.(type) {
+	case nil:
+		return
+	case *wire.LinkChallenge:
+		v.answerChallenge(from, m)
 		return
 	}
 	if dependent, ok := message.(wire.Dependent); ok && !v.Log.Observe(from, dependent.GetDependency()) {
@@ -186,7 +208,7 @@ func (v *Verifier) resumeDeferred() {
 	deferred := v.deferred
 	v.deferred, v.deferredSize = nil, size
 	for _, d := range deferred {
-		v.HandleMessage(d.from, d.message)
+		v.handleVerifiedMessage(d.from, d.message)
 	}
 }
 

@@ -211,7 +211,9 @@ func (k *link) handleMessages(messages *wire.Queue) {
 		k.conn.Close()
 		return
 	}
-	k.network.markReceived(k.peer.Node)
+	if v.IsLinkVerified(k.peer) {
+		k.network.markReceived(k.peer.Node)
+	}
 	isFirst := !k.hasReceived
 	k.hasReceived = true
 	if !v.AdmitPeer(k.peer, k.keyGeneration) {
@@ -227,6 +229,7 @@ func (k *link) HandleClose(err error) {
 	n := k.network
 	n.linkCount.Add(-1)
 	delete(n.links, k.peer)
+	n.loop.verifier.ForgetLink(k.peer)
 	if k.peer.Link == 0 && n.ctx.Err() == nil {
 		n.redials.recordFailure(k.peer.Node, time.Now(), err)
 	}

@@ -153,7 +153,7 @@ func (l *Log) driveBarriers() {
 		// The request is preceded by the newest entry that it covers, which is the one that
 		// gossip is least likely to have delivered.
 		entry.isSent, startIndex = true, entry.size-1
-		entry.nextSend = h.Now.Add(min(resendInterval+h.Now.Sub(entry.since)/4, maxBarrierResendInterval))
+		entry.nextSend = h.GetResendTime(entry.since, resendInterval)
 	}
 	for slot, groups := range relayed {
 		if len(groups) > 0 {

@@ -133,11 +133,21 @@ func (l *Log) openBarrierConnections() {
 	}
 }
 
-func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
-	if m.AddressBookVersion < l.addressBook.book.Version {
-		l.host.Send(from, &l.addressBook.message)
+// AnswerUnverified answers a process that may not be at its node's address, and changes no state.
+func (l *Log) AnswerUnverified(from host.Peer, message wire.Message) {
+	if m, isGossip := message.(*wire.Gossip); isGossip {
+		l.sendNewerAddressBook(from, m)
 	}
-	// A replacement gets its recovery replies only after this node has its address.
+}
+
+func (l *Log) sendNewerAddressBook(to host.Peer, announced *wire.Gossip) {
+	if announced.AddressBookVersion < l.addressBook.book.Version {
+		l.SendAddressBook(to)
+	}
+}
+
+func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
+	l.sendNewerAddressBook(from, m)
 	lacksAddressBook := m.AddressBookVersion > l.addressBook.book.Version
 	// A node with the shorter log must not answer, or two nodes would answer each other forever.
 	if l.Observe(from, &m.Checkpoint) && (m.Checkpoint.Size < l.host.Registry.Size() || lacksAddressBook) {

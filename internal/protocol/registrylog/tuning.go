@@ -16,8 +16,6 @@ const (
 	takeoverStep = 150 * time.Millisecond
 	// maxPreemptionBackoff bounds the random delay that separates competing proposers.
 	maxPreemptionBackoff = 200 * time.Millisecond
-	// maxBarrierResendInterval is the limit to which resends slow down while a group is unreachable.
-	maxBarrierResendInterval = time.Second
 	// maxRelayLag is how many entries a registry owner may lack and still be used as
 	// a relay. Mistaking a slow one for a failed one doubles the requester's packets.
 	maxRelayLag = 2

@@ -59,6 +59,8 @@ const (
 	kindFork
 	kindAddressProbe
 	kindAddressInUse
+	kindLinkChallenge
+	kindLinkResponse
 )
 
 var constructors = [...]func() Message{
@@ -94,6 +96,8 @@ var constructors = [...]func() Message{
 	kindFork:          construct[Fork],
 	kindAddressProbe:  construct[AddressProbe],
 	kindAddressInUse:  construct[AddressInUse],
+	kindLinkChallenge: construct[LinkChallenge],
+	kindLinkResponse:  construct[LinkResponse],
 }
 
 func construct[T any, P interface {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -145,6 +146,9 @@ func (g *faultGenerator) startStrays(p *process) {
 	}
 	for _, n := range drawElement(g.random, []*node{p.node}, g.getOwners(p.node.group), g.nodes) {
 		stray := n.startStray(drawElement(g.random, image{}, n.drawBackup()))
+		if g.drawBool(0.5) {
+			stray.addRehearsal()
+		}
 		stray.schedule(g.drawDuration(4*g.maxFaultDuration), stray.crash)
 	}
 }
@@ -184,4 +188,26 @@ func (p *process) installAddressBook(signed authority.Signed) {
 			reportViolation("the address book", "%s rejected version %d: %v", p, p.mesh.addressBook.Version, err)
 		}
 	})
+}
+
+// republishAddressBook is `topology activate`, which the operator runs if a change reached too
+// few nodes. It gives the book to one owner of each group at a time, and only to one that
+// cannot get it from a peer at an address which it knows.
+func (m *mesh) republishAddressBook(version uint64) {
+	if version != m.addressBook.Version {
+		return
+	}
+	hasBook := func(p *process) bool { return p != nil && p.verifier.Log.GetAddressBook().Version >= version }
+	informedGroups := make(map[topology.GroupID]bool)
+	for _, n := range m.listUnretiredNodes() {
+		p := n.findProcessAt(n.address, len(n.disks)-1)
+		if p == nil || hasBook(p) {
+			continue
+		}
+		if !informedGroups[n.group] && m.countOwners(n.group, func(peer *node) bool { return hasBook(peer.findAddressedProcess(p)) }) == 0 {
+			informedGroups[n.group] = true
+			p.installAddressBook(m.signAddressBook())
+		}
+	}
+	m.schedule(time.Second, func() { m.republishAddressBook(version) })
 }

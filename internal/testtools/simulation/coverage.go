@@ -41,6 +41,7 @@ const (
 	abandonedBackup
 	obsoleteDisk
 	strayCopy
+	divergedStrayCopy
 	replacedMachine
 	revokedCopy
 	revokedSender
@@ -104,6 +105,7 @@ var situationNames = [situationCount]string{
 	abandonedBackup:          "a node started from a backup that a restore had abandoned",
 	obsoleteDisk:             "a disk with abandoned registry entries was set aside",
 	strayCopy:                "a stray copy of a node ran",
+	divergedStrayCopy:        "a stray copy had a registry log and an address book of its own",
 	replacedMachine:          "a node moved to a new machine",
 	revokedCopy:              "a copy with a revoked key exited",
 	revokedSender:            "a message from a revoked key was dropped",

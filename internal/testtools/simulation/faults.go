@@ -117,6 +117,7 @@ func (m *mesh) stopFaults() {
 		n.repairRoutes()
 		n.start()
 	}
+	m.republishAddressBook(m.addressBook.Version)
 }
 
 func (p *process) unblockSync() {

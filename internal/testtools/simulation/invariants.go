@@ -22,6 +22,10 @@ func (k *checker) observeUpdate(update *registry.Update) {
 
 // observeLog checks that p's registry log agrees with every log seen so far.
 func (k *checker) observeLog(p *process) {
+	if p.disk.isStray() {
+		return
+	}
+	p.checkAddressBook()
 	local := p.verifier.Registry
 	if k.mesh.restores.isForkExpected || k.mesh.hasAbandonedLog(p) {
 		return

@@ -128,6 +128,9 @@ func (n *network) deliver(p *packet) {
 	n.observeDelivery(p, receiver)
 	receiver.runEvent(func() {
 		from := host.Peer{Node: p.from.node.id, Link: p.from.link}
+		if p.to.Link != 0 {
+			from.Link = 0 // A reply arrives on the link that its receiver has dialed.
+		}
 		if !receiver.admitPeer(from, p.from) {
 			return
 		}

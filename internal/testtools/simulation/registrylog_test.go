@@ -159,7 +159,7 @@ func TestKeyPrunedDuringRefusalIsAnswered(t *testing.T) {
 // sendToAllNodes delivers message as if a faulty node had sent it.
 func (s *scenario) sendToAllNodes(message wire.Message) {
 	for _, n := range s.nodes {
-		s.network.send(s.nodes[0].getProcess(), host.Peer{Node: n.id}, wire.Append(new(codec.Coder), nil, message))
+		s.network.send(s.nodes[0].getProcess(), host.Peer{Node: n.id, Link: n.getProcess().link}, wire.Append(new(codec.Coder), nil, message))
 		s.runFor(shortWait)
 	}
 }

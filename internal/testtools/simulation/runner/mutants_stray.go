@@ -1,11 +1,16 @@
 package main
 
+var trustEveryLink = edit{"protocol/links.go", "if from.Link == 0 {", "if true {"}
+
 func init() {
 	mutants = append(mutants,
+		mutant{"messages from a copy at any address", []edit{trustEveryLink}},
 		mutant{"reservations for a copy at any address", []edit{
+			trustEveryLink,
 			{"protocol/replica/reserve.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
 		}},
 		mutant{"witness replies for a copy at any address", []edit{
+			trustEveryLink,
 			{"protocol/replica/witnessquery.go", "from = getAddressedPeer(from)", ""},
 		}},
 		mutant{"a recovering node that supersedes its peers", []edit{
