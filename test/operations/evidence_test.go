@@ -16,10 +16,11 @@ import (
 )
 
 // quarantineSharedMembers gets meshtest.SignFirst accepted for round, then waits until
-// the evidence against members 4 to 6 is stored.
+// the evidence against members 4 to 6 is stored. No owner marks the conflicting digest.
 func quarantineSharedMembers(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, round uint64) {
 	t.Helper()
 	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
+	mesh.WaitForMarks(meshtest.SignFirst(committee, round))
 	mesh.RequireConflictRefused(committee, round)
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {

@@ -80,6 +80,7 @@ func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 	prometheus.waitForSample(`count(qcmesh_build_info{version!=""}) == 5`)
 	prometheus.waitForSample(`absent(ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled"})`)
 
+	mesh.WaitForMarks(meshtest.SignFirst(committee, 1))
 	mesh.RequireReason(committee.SignRelease(1, "conflict", 0, demo.Threshold), certificate.ReasonBelowThreshold)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumLost)
 	prometheus.waitForSample(`ALERTS{alertname="QcmeshQuorumLost", alertstate="firing"}`)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,12 +103,16 @@ func (r *runner) showClones(ctx context.Context, committee *Committee) error {
 	return r.verifyAt(ctx, 1, "release B", committee.SignRelease(1, "B", 0, Threshold), certificate.ReasonBelowThreshold)
 }
 
+// conflictReasons are those of a certificate that conflicts with an accepted one. An acceptance
+// needs only a majority, so another owner may receive the conflict first and mark it.
+var conflictReasons = []certificate.Reason{certificate.ReasonBelowThreshold, certificate.ReasonQuorumLost}
+
 func (r *runner) showEquivocation(ctx context.Context, committee *Committee) error {
 	first, second := committee.SignRelease(1, "C", 0, Threshold), committee.SignRelease(1, "D", MemberCount-Threshold, MemberCount)
 	if err := r.verifyAt(ctx, 2, "release C, signed by members 0 to 6", first, certificate.ReasonQuorumMet); err != nil {
 		return err
 	}
-	if err := r.verifyAt(ctx, 8, "release D, signed by members 4 to 10", second, certificate.ReasonBelowThreshold); err != nil {
+	if err := r.verifyAt(ctx, 8, "release D, signed by members 4 to 10", second, conflictReasons...); err != nil {
 		return err
 	}
 	list, err := r.authority.FetchEvidence(ctx)
@@ -151,7 +156,7 @@ func (r *runner) showOldDisk(ctx context.Context, committee *Committee) error {
 	if err := r.copyWhileStopped(ctx, owner, dataDirectory, backupDirectory); err != nil {
 		return err
 	}
-	return r.verifyAt(ctx, owner, "release F, for the same round", second, certificate.ReasonBelowThreshold)
+	return r.verifyAt(ctx, owner, "release F, for the same round", second, conflictReasons...)
 }
 
 // copyWhileStopped kills node, replaces target with a copy of source, and waits
@@ -168,7 +173,7 @@ func (r *runner) copyWhileStopped(ctx context.Context, node topology.NodeID, tar
 }
 
 // verifyAt asks node until it decides, and prints the result.
-func (r *runner) verifyAt(ctx context.Context, node topology.NodeID, description string, signed *certificate.Certificate, expected certificate.Reason) error {
+func (r *runner) verifyAt(ctx context.Context, node topology.NodeID, description string, signed *certificate.Certificate, expected ...certificate.Reason) error {
 	result, err := r.client.VerifyAt(ctx, r.endpoints[node], signed)
 	for err == nil && ctx.Err() == nil && result.Verdict == certificate.VerdictHold {
 		time.Sleep(max(result.RetryAfter, minRetryDelay))
@@ -186,8 +191,8 @@ func (r *runner) verifyAt(ctx context.Context, node topology.NodeID, description
 			fmt.Fprintf(r.output, "             %s: %s\n", signer.ID, signer.Status)
 		}
 	}
-	if result.Reason != expected {
-		return fmt.Errorf("%s got reason %s, expected %s", description, result.Reason, expected)
+	if !slices.Contains(expected, result.Reason) {
+		return fmt.Errorf("%s got reason %s, expected one of %s", description, result.Reason, expected)
 	}
 	return nil
 }
