@@ -152,3 +152,28 @@ func TestRotationOverridesTheAddressBookOfAStolenKey(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "node count", len(response.Nodes), 5)
 }
+
+func TestEnrollmentDisablesEarlierCopies(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	oldCopy := copyAdminDirectory(t, mesh)
+	enrollRecoveryKey(t, mesh)
+	writeFile(t, filepath.Join(meshdirectory.GetAdminDirectory(oldCopy), "address-book.bin"), readFile(t, getAdminPath(mesh, "address-book.bin")))
+	meshtest.RunCommand(t, exitError, "--directory", oldCopy, "identity", "revoke", "client").RequireText("is not the key of authority generation 1")
+}
+
+func TestInterruptedEnrollmentEndsWithANewKey(t *testing.T) {
+	t.Parallel()
+	mesh, path := meshtest.StartMesh(t, 5), filepath.Join(t.TempDir(), "recovery.pem")
+	mesh.RunCommand(exitSuccess, "keygen", "--output", getAdminPath(mesh, "authority-key.next.pem"), "--id", "interrupted")
+	mesh.RunCommand(exitSuccess, "authority", "enroll", "--recovery-key", path).RequireText("Generation: 2")
+	mesh.RegisterCommittee("after-enrollment")
+}
+
+func TestRotationOfTheRecoveryKeyRunsAgain(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	arguments := []string{"authority", "rotate", "--recovery-key", enrollRecoveryKey(t, mesh), "--next-recovery-key", filepath.Join(t.TempDir(), "next.pem")}
+	mesh.RunCommand(exitSuccess, arguments...)
+	mesh.RunCommand(exitSuccess, arguments...).RequireText("Generation: 3")
+}

@@ -96,6 +96,7 @@ func TestLostCAKeyIsReplacedUnderLoad(t *testing.T) {
 	mesh.RunCommand(exitError, "ca", "activate", "--timeout", "1s").RequireText("every node must run with the new ca.pem")
 	mesh.RunCommand(exitSuccess, "ca", "add")
 	mesh.RunCommand(exitSuccess, "ca", "activate")
+	mesh.RunCommand(exitSuccess, "ca", "activate")
 	mesh.RunCommand(exitError, "ca", "retire").RequireText("still has a certificate from")
 	mesh.RunCommand(exitError, "identity", "renew", "--extra-host", balancerHost+":443").RequireText("without a port")
 	mesh.RunCommand(exitSuccess, "identity", "renew", "--extra-host", balancerHost)
@@ -153,10 +154,12 @@ func newCompanyCA(t *testing.T) companyCA {
 }
 
 // sign returns the path of a certificate for the request in directory.
-func (c companyCA) sign(issuer, directory, extensionPolicy string) string {
+func (c companyCA) sign(issuer, directory, extensionPolicy string, options ...string) string {
 	c.t.Helper()
 	path := filepath.Join(c.t.TempDir(), "signed.pem")
-	c.run("x509", "-req", "-in", filepath.Join(directory, "request.pem"), "-CA", issuer+".pem", "-CAkey", issuer+".key", "-copy_extensions", extensionPolicy, "-out", path)
+	c.run(append([]string{
+		"x509", "-req", "-in", filepath.Join(directory, "request.pem"), "-CA", issuer + ".pem", "-CAkey", issuer + ".key", "-copy_extensions", extensionPolicy, "-out", path,
+	}, options...)...)
 	return path
 }
 

@@ -126,3 +126,13 @@ func TestCompromisedVerifierIsReplaced(t *testing.T) {
 	mesh.ApplyUpdate(committee.BuildUpdate())
 	mesh.RequireReason(committee.SignRelease(1, "next", 0, len(committee.BuildUpdate().Committees[0].Members)), certificate.ReasonQuorumMet)
 }
+
+func TestRevocationOfASignerFails(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	signer := mesh.RegisterCommittee("eur").GetMemberID(0)
+	mesh.RunCommand(exitError, "identity", "revoke", signer).RequireText("nothing was revoked", "register the next epoch")
+	mesh.RunCommand(exitSuccess, "identity", "issue", signer, "--output", t.TempDir())
+	mesh.RunCommand(exitSuccess, "identity", "revoke", signer).RequireText("its signatures still count")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "administrator/misspelled").RequireText("check the spelling")
+}

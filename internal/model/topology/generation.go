@@ -14,6 +14,9 @@ const versionsPerGeneration = 1_000_000
 // GetFirstVersion returns the lowest address book version of an authority generation.
 func GetFirstVersion(generation int) uint64 { return uint64(generation) * versionsPerGeneration }
 
+// IsSameGeneration reports whether two address book versions belong to one authority generation.
+func IsSameGeneration(a, b uint64) bool { return a/versionsPerGeneration == b/versionsPerGeneration }
+
 // OpenAddressBook verifies and decodes signed, whose chain must extend known.
 func OpenAddressBook(anchor authority.Anchor, known authority.Chain, signed authority.Signed) (*AddressBook, error) {
 	book := new(AddressBook)

@@ -37,7 +37,7 @@ func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
 }
 
 // EnrollRecoveryKey makes the key at path, which it creates if needed, the only one that
-// can replace the authority key. The log comes first, because it admits only one enrollment.
+// can replace the authority key, which changes too. The log comes first, because it admits only one enrollment.
 func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority, error) {
 	state, err := a.FetchRegistry(ctx)
 	if err != nil {
@@ -46,8 +46,7 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 	if _, err := a.fetchStatusesForChange(ctx); err != nil {
 		return nil, err
 	}
-	signer := a.mesh.Authority
-	enrolled := signer.Chain
+	enrolled := a.mesh.Authority.Chain
 	if len(enrolled) == 0 {
 		enrolled = state.GetAuthorityChain()
 	}
@@ -57,25 +56,25 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 			return nil, fmt.Errorf("the mesh already has the recovery key %s, which only `qcmesh authority rotate --next-recovery-key` can replace", expected)
 		}
 	}
-	if len(signer.Chain) == 0 {
+	logChain := func(signer authority.Signer) error {
+		if err := a.logGeneration(ctx, signer); err != nil {
+			return fmt.Errorf("the enrollment is not confirmed; run the command again: %w", err)
+		}
+		return nil
+	}
+	if len(a.mesh.Authority.Chain) == 0 {
 		key, err := a.mesh.LoadOrCreateRecoveryKey(path)
 		if err != nil {
 			return nil, err
 		}
-		signer.Chain, err = a.mesh.Genesis.Anchor.Extend(nil, signer.PrivateKey, authority.GetPublicKey(signer.PrivateKey), authority.GetPublicKey(key))
-		if err != nil {
+		if key.Equal(a.mesh.Authority.PrivateKey) {
+			return nil, errors.New("the recovery key must differ from the authority key")
+		}
+		if err := a.mesh.EnrollRecoveryKey(key, enrolled, logChain); err != nil {
 			return nil, err
 		}
 	}
-	if err := a.logGeneration(ctx, signer); err != nil {
-		return nil, fmt.Errorf("the enrollment is not confirmed; run the command again: %w", err)
-	}
-	if len(a.mesh.Authority.Chain) == 0 {
-		if err := a.mesh.BeginGeneration(signer); err != nil {
-			return nil, err
-		}
-	}
-	return a.publishGeneration(ctx), nil
+	return a.publishGeneration(ctx), logChain(a.mesh.Authority)
 }
 
 // RotateAuthority replaces the authority key. The address book comes first, because it
@@ -97,6 +96,10 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		if err != nil {
 			return nil, err
 		}
+	}
+	if chain := a.mesh.Authority.Chain; len(chain) > 1 && chain[len(chain)-2].RecoveryKey == authority.GetPublicKey(recoveryKey) &&
+		chain[len(chain)-1].RecoveryKey == authority.GetPublicKey(nextRecoveryKey) {
+		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
 	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey); err != nil {
 		return nil, err

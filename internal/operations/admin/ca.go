@@ -29,6 +29,9 @@ func (a *Admin) AddCA(certificatePath string) error {
 
 // ActivateCA makes the added CA sign, once every node accepts a certificate from it.
 func (a *Admin) ActivateCA(ctx context.Context, skipNodes bool) error {
+	if a.mesh.CA.IsActivated() {
+		return nil
+	}
 	next, err := ca.LoadNext(meshdirectory.GetAdminDirectory(a.mesh.Directory))
 	if err != nil {
 		return err

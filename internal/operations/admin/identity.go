@@ -79,8 +79,9 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool)
 			return nil, err
 		}
 		return a.revokeNode(ctx, id)
-	case role != credentials.RoleAdministrator && !a.mesh.HasIssuedClient(name):
-		warnings = append(warnings, fmt.Sprintf("this admin directory never issued the identity %q; check the spelling", name))
+	}
+	if warnings, err = a.checkRevokedName(ctx, name); err != nil {
+		return nil, err
 	}
 	if _, err := a.Apply(ctx, &registry.Update{Revocations: []string{name}}); err != nil {
 		return nil, err
@@ -93,4 +94,24 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool)
 		}
 	}
 	return warnings, a.waitForLongestLog(ctx, statuses)
+}
+
+// checkRevokedName fails if name is only a lineage ID, because a revocation does not affect a signer.
+func (a *Admin) checkRevokedName(ctx context.Context, name string) (warnings []string, err error) {
+	state, err := a.FetchRegistry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	const advice = "to stop a signer, register the next epoch of each of its committees without it, and seal their current epochs"
+	isIssued := name == credentials.RoleAdministrator.String() || a.mesh.HasIssuedClient(name)
+	switch _, isLineageID := state.Lineage().FindNode(name); {
+	case isLineageID && isIssued:
+		return []string{fmt.Sprintf("%q is also a lineage ID, and its signatures still count; %s", name, advice)}, nil
+	case isLineageID:
+		return nil, fmt.Errorf("%q is a lineage ID and not a TLS identity from this admin directory, so nothing was revoked; %s. "+
+			"If another copy of the admin directory issued that name, first run `qcmesh identity issue` for it here", name, advice)
+	case !isIssued:
+		return []string{fmt.Sprintf("this admin directory never issued the identity %q; check the spelling", name)}, nil
+	}
+	return nil, nil
 }

@@ -98,7 +98,9 @@ func loadWithKey(directory, keyFile string) (*CA, error) {
 		err = fmt.Errorf("%s does not match %s, so one of them is from another mesh; every node's directory has the right %[2]s", path, credentials.CAFile)
 	}
 	ca.keyErr = fmt.Errorf("%w; take the CA's key from a backup of this admin directory, or replace it with `qcmesh ca add`", err)
-	if errors.Is(err, fs.ErrNotExist) && !credentials.IsOwnCA(trust.Certificates[0]) {
+	// An external CA keeps signing until a CA that was added after it is activated.
+	externalIndex := slices.IndexFunc(trust.Certificates, func(certificate *x509.Certificate) bool { return !credentials.IsOwnCA(certificate) })
+	if errors.Is(err, fs.ErrNotExist) && (externalIndex == 0 || externalIndex > 0 && atomicfile.IsPresent(filepath.Join(directory, nextKeyFile))) {
 		ca.keyErr = ErrExternal
 	}
 	return ca, nil
@@ -161,14 +163,13 @@ func (ca *CA) buildTemplate(subject credentials.Identity, hosts []string) *x509.
 	template := &x509.Certificate{
 		Subject:               subject.BuildSubject(),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
-		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		ExtKeyUsage:           subject.Role.ListKeyUsages(),
 		BasicConstraintsValid: true,
 	}
 	if subject.Role == credentials.RoleNode {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		hosts = slices.Concat(hosts, ca.ExtraHosts)
 		if ca.Replicas != 0 {
-			template.URIs = append(template.URIs, buildURI(credentials.FormatReplicasURI(ca.Replicas)))
+			template.URIs = append(template.URIs, credentials.BuildURI(credentials.FormatReplicasURI(ca.Replicas), ""))
 		}
 	}
 	for _, host := range hosts {

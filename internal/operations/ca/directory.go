@@ -52,7 +52,7 @@ func (ca *CA) CheckOutputDirectory(directory string) error {
 	}
 	path := filepath.Join(directory, credentials.CAFile)
 	existing, err := credentials.ReadTrust(path)
-	if !errors.Is(err, fs.ErrNotExist) && (err != nil || !slices.ContainsFunc(existing.Certificates, ca.trust.Contains)) {
+	if !errors.Is(err, fs.ErrNotExist) && (err != nil || !slices.ContainsFunc(existing.Certificates, ca.trust.ContainsCA)) {
 		return fmt.Errorf("refusing to overwrite %s, which is not this mesh's CA", path)
 	}
 	path = filepath.Join(directory, credentials.CertificateFile)

@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -19,19 +18,17 @@ import (
 
 const requestBlockType = "CERTIFICATE REQUEST"
 
-// The object identifiers are those of RFC 5280, section 4.2.1.12.
+// The object identifiers are those of RFC 5280, sections 4.2.1.3 and 4.2.1.12.
 var (
+	// digitalSignatureUsage is a key usage, a BIT STRING, with only bit 0.
+	digitalSignatureUsage = pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 15}, Critical: true, Value: []byte{0x03, 2, 7, 0x80}}
+
 	extendedKeyUsageOID = asn1.ObjectIdentifier{2, 5, 29, 37}
 	usageOIDs           = map[x509.ExtKeyUsage]asn1.ObjectIdentifier{
 		x509.ExtKeyUsageServerAuth: {1, 3, 6, 1, 5, 5, 7, 3, 1},
 		x509.ExtKeyUsageClientAuth: {1, 3, 6, 1, 5, 5, 7, 3, 2},
 	}
 )
-
-func buildURI(text string) *url.URL {
-	scheme, opaque, _ := strings.Cut(text, ":")
-	return &url.URL{Scheme: scheme, Opaque: opaque}
-}
 
 // Request writes request.pem for the identity and key in directory, and returns the identity's name.
 func (ca *CA) Request(directory string) (name string, err error) {
@@ -55,9 +52,13 @@ func (ca *CA) writeRequest(directory string, template *x509.Certificate, key *ec
 	if err != nil {
 		return err
 	}
+	var uris []*url.URL
+	for _, urn := range append(template.URIs, credentials.BuildURI(ca.MeshURI, "")) {
+		uris = append(uris, credentials.BuildURI(urn.String(), chooseURIHost(ca.GetNewestTrust().Certificates)))
+	}
 	der, err := x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{
-		Subject: template.Subject, DNSNames: template.DNSNames, IPAddresses: template.IPAddresses, URIs: append(template.URIs, buildURI(ca.MeshURI)),
-		ExtraExtensions: []pkix.Extension{{Id: extendedKeyUsageOID, Value: encodedUsages}},
+		Subject: template.Subject, DNSNames: template.DNSNames, IPAddresses: template.IPAddresses, URIs: uris,
+		ExtraExtensions: []pkix.Extension{digitalSignatureUsage, {Id: extendedKeyUsageOID, Value: encodedUsages}},
 	}, key)
 	if err != nil {
 		return err
@@ -107,7 +108,7 @@ func (ca *CA) checkGranted(request *x509.CertificateRequest, leaf *x509.Certific
 		return fmt.Errorf("%w; `qcmesh ca add --certificate` must name its direct issuer, %q", err, leaf.Issuer.CommonName)
 	}
 	for _, usage := range ca.buildTemplate(expected, nil).ExtKeyUsage {
-		if _, err := leaf.Verify(x509.VerifyOptions{Roots: ca.trust.Pool, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+		if err := checkUsable(ca.trust, leaf, usage); err != nil {
 			return err
 		}
 	}

@@ -23,11 +23,9 @@ const (
 	HistoryFile = "receipt-ca.pem"
 )
 
-// Add creates a CA and puts it first in the ca.pem of directory.
+// Add creates a CA and puts it first in the ca.pem of directory. It never reuses the key of a CA
+// that waits for activation, because that key may have been stolen with the directory.
 func Add(directory, meshURI string) error {
-	if _, err := LoadNext(directory); err == nil {
-		return nil
-	}
 	added, err := New()
 	if err != nil {
 		return err
@@ -41,21 +39,23 @@ func Add(directory, meshURI string) error {
 	return prependTrust(directory, meshURI, added.trust.Certificates)
 }
 
-// AddExternal is Add for the CA in the file at path, which may also hold that CA's issuers.
+// AddExternal is Add for the CA in the file at path, which may also hold that CA's issuers and reissues.
 func AddExternal(directory, meshURI, path string) error {
 	bundle, err := credentials.ReadTrust(path)
 	if err != nil {
 		return err
 	}
-	for _, candidate := range bundle.Certificates {
-		if chain := listChain(bundle, candidate); len(chain) == len(bundle.Certificates) {
-			if credentials.IsOwnCA(candidate) {
-				return fmt.Errorf("%s holds a CA that qcmesh created, expected an external one", path)
-			}
-			return prependTrust(directory, meshURI, chain)
-		}
+	issuer := bundle.SelectCurrent(func(candidate *x509.Certificate) bool {
+		chain := credentials.NewTrust(listChain(bundle, candidate)...)
+		return !slices.ContainsFunc(bundle.Certificates, func(other *x509.Certificate) bool { return !chain.ContainsCA(other) })
+	})
+	if issuer == nil {
+		return fmt.Errorf("%s has %d certificates that are not one chain, expected the issuing CA and its issuers", path, len(bundle.Certificates))
 	}
-	return fmt.Errorf("%s has %d certificates that are not one chain, expected the issuing CA and its issuers", path, len(bundle.Certificates))
+	if err := checkIssuingCA(issuer); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return prependTrust(directory, meshURI, slices.Concat(listChain(bundle, issuer), bundle.Certificates))
 }
 
 func listChain(trust *credentials.Trust, certificate *x509.Certificate) []*x509.Certificate {
@@ -89,6 +89,11 @@ func LoadNext(directory string) (*CA, error) {
 		return nil, errors.New("no new CA waits for activation; `qcmesh ca add` creates one, and an external CA needs no activation")
 	}
 	return next, err
+}
+
+// IsActivated reports whether a rotation is between Activate and Retire.
+func (ca *CA) IsActivated() bool {
+	return ca.keyErr == nil && len(ca.trust.Certificates) > 1 && ca.certificate.Equal(ca.trust.Certificates[0])
 }
 
 // Activate replaces the CA's key with that of LoadNext.

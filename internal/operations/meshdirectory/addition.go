@@ -109,6 +109,10 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 				return err
 			}
 		}
+		// Their keys have the names of the new nodes.
+		for _, id := range m.ListNodes()[requested.FirstNode:] {
+			m.revokeKeys(id).MayStillRun = false
+		}
 	}
 	for _, id := range m.ListNodes()[requested.FirstNode:] {
 		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
@@ -118,6 +122,9 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 	}
 	content, err := json.Marshal(requested)
 	if err != nil {
+		return err
+	}
+	if err := m.reserveVersion(); err != nil {
 		return err
 	}
 	if err := atomicfile.WriteDurably(m.getPendingAdditionPath(), content); err != nil {

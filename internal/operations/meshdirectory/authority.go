@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -65,8 +66,12 @@ func isInside(directory, path string) bool {
 
 func loadOrCreateKey(path string) (ed25519.PrivateKey, error) {
 	key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path)
+	if err == nil {
+		// Another program, or an interrupted command, may have left the key only in the page cache.
+		return key, syncKeyFile(path)
+	}
 	if !errors.Is(err, fs.ErrNotExist) {
-		return key, err
+		return nil, err
 	}
 	_, key, err = ed25519.GenerateKey(nil)
 	if err != nil {
@@ -78,14 +83,31 @@ func loadOrCreateKey(path string) (ed25519.PrivateKey, error) {
 	return key, atomicfile.SyncDirectory(filepath.Dir(path))
 }
 
+// syncKeyFile makes the file at path and its name durable. A pipe or a read-only medium has nothing to sync.
+func syncKeyFile(path string) error {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{target, filepath.Dir(target)} {
+		if err := syncPath(name); err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
+}
+
+// syncPath syncs a file or a directory. Tests replace it.
+var syncPath = atomicfile.SyncDirectory
+
 // RotateAuthority replaces the authority key with a new one that recoveryKey authorizes, and
 // writes an address book that names it. It does not need the old key.
 func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) error {
 	directory := GetAdminDirectory(m.Directory)
-	nextPath := filepath.Join(directory, nextAuthorityKeyFile)
-	adoptNextKey := func() error {
-		return errors.Join(os.Rename(nextPath, filepath.Join(directory, authorityKeyFile)), atomicfile.SyncDirectory(directory))
-	}
+	nextPath := m.getNextKeyPath()
 	return atomicfile.WithDirectoryLock(directory, func() error {
 		// A concurrent rotation may have written an address book since m was loaded.
 		current, err := LoadMeshWithoutKeys(m.Directory)
@@ -96,7 +118,7 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) 
 		// other one is from a failed command, and may have been stolen with the directory since.
 		finishPrevious := func() error { return os.Remove(nextPath) }
 		if current.isAuthorityKeyFile(nextPath) {
-			finishPrevious = adoptNextKey
+			finishPrevious = m.adoptNextKey
 		}
 		if err := finishPrevious(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -109,11 +131,50 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) 
 		if err != nil {
 			return err
 		}
-		if err := m.BeginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}); err != nil {
+		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}); err != nil {
 			return err
 		}
-		return adoptNextKey()
+		return m.adoptNextKey()
 	})
+}
+
+// EnrollRecoveryKey begins the chain with recoveryKey and a new authority key, which no earlier copy
+// of the admin directory has. logged is the registry log's chain, and logChain gives the log that of a signer.
+func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authority.Chain, logChain func(authority.Signer) error) error {
+	if len(logged) == 0 {
+		// The log may yet receive the link of an interrupted command, so that link is sent again.
+		wasInterrupted := atomicfile.IsPresent(m.getNextKeyPath())
+		key, err := loadOrCreateKey(m.getNextKeyPath())
+		if err != nil {
+			return err
+		}
+		logged, err = m.Genesis.Anchor.Extend(nil, m.Authority.PrivateKey, authority.GetPublicKey(key), authority.GetPublicKey(recoveryKey))
+		if err != nil {
+			return err
+		}
+		signer := authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: logged}
+		if err := logChain(signer); err != nil {
+			return err
+		}
+		if !wasInterrupted {
+			if err := m.beginGeneration(signer); err != nil {
+				return err
+			}
+			return m.adoptNextKey()
+		}
+	}
+	// The key of the interrupted command may have been copied or lost since.
+	m.Authority.Chain = logged
+	return m.RotateAuthority(recoveryKey, recoveryKey)
+}
+
+func (m *Mesh) getNextKeyPath() string {
+	return filepath.Join(GetAdminDirectory(m.Directory), nextAuthorityKeyFile)
+}
+
+func (m *Mesh) adoptNextKey() error {
+	directory := GetAdminDirectory(m.Directory)
+	return errors.Join(os.Rename(m.getNextKeyPath(), filepath.Join(directory, authorityKeyFile)), atomicfile.SyncDirectory(directory))
 }
 
 func (m *Mesh) isAuthorityKeyFile(path string) bool {
@@ -121,7 +182,7 @@ func (m *Mesh) isAuthorityKeyFile(path string) bool {
 	return err == nil && authority.GetPublicKey(key) == m.Genesis.Anchor.GetAuthorityKey(m.Authority.Chain)
 }
 
-// BeginGeneration writes the first address book of signer's generation, and makes signer the authority.
-func (m *Mesh) BeginGeneration(signer authority.Signer) error {
+// beginGeneration writes the first address book of signer's generation, and makes signer the authority.
+func (m *Mesh) beginGeneration(signer authority.Signer) error {
 	return m.changeAddressBookAs(signer, func() error { return nil })
 }

@@ -41,18 +41,25 @@ func (m *Mesh) checkReachable(host Host) error {
 // address, and an empty site is that of the host if it is known, and otherwise the
 // node's. The previous directory is renamed, never deleted.
 func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
+	anchorPath, err := m.ReadAnchorPath(id)
+	if err != nil {
+		return err
+	}
 	return m.changeAddressBook(func() error {
 		address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[id], host)
 		if err != nil {
 			return err
 		}
+		if err := m.reserveVersion(); err != nil {
+			return err
+		}
 		m.AddressBook.Nodes[id] = address
 		m.revokeKeys(id)
-		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint("replaced-", m.AddressBook.Version)); err != nil {
+		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
 			return err
 		}
 		// A formatted disk would claim that the node never acknowledged a record.
-		return m.writeNode(id)
+		return m.writeNode(id, anchorPath)
 	})
 }
 
@@ -99,11 +106,12 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 	if err := signer.Chain.CheckExtends(authority.GetChain(signed)); err != nil {
 		return fmt.Errorf("another command has changed the authority; run this one again: %w", err)
 	}
-	if err := m.beginAddressBookChange(&previous); err != nil {
+	usedVersion, err := m.findUsedVersion(&previous)
+	if err != nil {
 		return err
 	}
 	m.Authority = signer
-	m.AddressBook = topology.AddressBook{Version: max(previous.Version+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}
+	m.AddressBook = topology.AddressBook{Version: max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}
 	if err := change(); err != nil {
 		m.AddressBook = previous
 		return err
@@ -114,7 +122,7 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 	if err := m.writeAddressBook(adminDirectory); err != nil {
 		return err
 	}
-	if err := os.Remove(m.getPendingVersionPath()); err != nil {
+	if err := os.Remove(m.getPendingVersionPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {

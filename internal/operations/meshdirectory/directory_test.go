@@ -28,8 +28,11 @@ func TestEachMissingOrForeignFileIsNamed(t *testing.T) {
 		load  func() error
 	}{
 		"admin": {[]string{config.SettingsFile, config.AddressBookFile, authorityKeyFile, "ca.pem", "ca-key.pem"}, func() error {
-			_, err := LoadMesh(mesh.Directory)
-			return err
+			loaded, err := LoadMesh(mesh.Directory)
+			if err != nil {
+				return err
+			}
+			return loaded.IssueClient(t.TempDir(), "bank")
 		}},
 		"nodes/node-0": {[]string{config.AddressBookFile, "ca.pem", "cert.pem", "key.pem"}, func() error {
 			_, err := config.Load(mesh.Directory, 0)

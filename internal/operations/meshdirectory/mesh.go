@@ -1,7 +1,6 @@
 package meshdirectory
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -33,13 +32,13 @@ func LoadMesh(meshDirectory string) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(mesh.loadAuthorityKey(), mesh.CA.CheckIssuable()); err != nil {
+	if err := mesh.loadAuthorityKey(); err != nil {
 		return nil, err
 	}
 	return mesh, nil
 }
 
-// LoadMeshWithoutKeys is LoadMesh that also succeeds if the authority's or the CA's key is lost.
+// LoadMeshWithoutKeys is LoadMesh that also succeeds if the authority's key is lost.
 func LoadMeshWithoutKeys(meshDirectory string) (*Mesh, error) {
 	directory := GetAdminDirectory(meshDirectory)
 	mesh := &Mesh{Directory: meshDirectory}
@@ -107,7 +106,7 @@ func (m *Mesh) writeAddressBook(directory string) error {
 // data directories. Only a node of a new group may start from a formatted disk.
 func (m *Mesh) createNodes(first topology.NodeID) error {
 	return parallel.RunEach(m.ListNodes()[first:], func(id topology.NodeID) error {
-		if err := m.writeNode(id); err != nil {
+		if err := m.writeNode(id, ""); err != nil {
 			return err
 		}
 		return storage.Format(config.GetDataDirectory(m.Directory, id))
@@ -115,7 +114,7 @@ func (m *Mesh) createNodes(first topology.NodeID) error {
 }
 
 // writeNode writes a node's identity and configuration, but no data directory.
-func (m *Mesh) writeNode(id topology.NodeID) error {
+func (m *Mesh) writeNode(id topology.NodeID, anchorPath string) error {
 	directory, address := config.GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
 	hosts := []string{GetHost(address).Name}
 	if hosts[0] == LoopbackHost {
@@ -125,7 +124,7 @@ func (m *Mesh) writeNode(id topology.NodeID) error {
 	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
 		return err
 	}
-	settings := config.NodeSettings{MeshSettings: m.settings, Node: id.String(), Listen: getListenAddress(address)}
+	settings := config.NodeSettings{MeshSettings: m.settings, Node: id.String(), Listen: getListenAddress(address), AnchorPath: anchorPath}
 	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
 }
 

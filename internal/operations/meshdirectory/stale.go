@@ -23,13 +23,14 @@ func (m *Mesh) getPendingVersionPath() string {
 	return filepath.Join(GetAdminDirectory(m.Directory), pendingVersionFile)
 }
 
-// beginAddressBookChange fails if a local node directory shows that the admin
-// directory, whose book is current, is an old copy. The change would otherwise
-// sign a second book with a version that is in use.
-func (m *Mesh) beginAddressBookChange(current *topology.AddressBook) error {
-	nextVersion, maxVersion := strconv.FormatUint(current.Version+1, 10), current.Version
-	if pendingVersion, _ := os.ReadFile(m.getPendingVersionPath()); string(pendingVersion) == nextVersion {
-		maxVersion++
+// findUsedVersion returns the version of current, the admin directory's book, or that of an interrupted
+// change. It fails if a local node directory shows that the admin directory is an old copy.
+// A change would otherwise sign a second book with a version that is in use.
+func (m *Mesh) findUsedVersion(current *topology.AddressBook) (uint64, error) {
+	content, _ := os.ReadFile(m.getPendingVersionPath())
+	maxVersion := current.Version
+	if pendingVersion, err := strconv.ParseUint(string(content), 10, 64); err == nil && topology.IsSameGeneration(pendingVersion, maxVersion) {
+		maxVersion = max(maxVersion, pendingVersion)
 	}
 	err := parallel.RunEach(m.ListNodes(), func(id topology.NodeID) error {
 		var book topology.AddressBook
@@ -41,8 +42,14 @@ func (m *Mesh) beginAddressBookChange(current *topology.AddressBook) error {
 		}
 		return nil
 	})
-	if err != nil {
+	return maxVersion, err
+}
+
+// reserveVersion precedes the writing of a node's directory. A key's generation is the book's
+// version, so the run after an interrupted one needs a higher version to revoke that one's keys.
+func (m *Mesh) reserveVersion() error {
+	if err := m.CA.CheckIssuable(); err != nil {
 		return err
 	}
-	return atomicfile.WriteDurably(m.getPendingVersionPath(), []byte(nextVersion))
+	return atomicfile.WriteDurably(m.getPendingVersionPath(), strconv.AppendUint(nil, m.AddressBook.Version, 10))
 }

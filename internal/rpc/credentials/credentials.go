@@ -120,7 +120,7 @@ func (c *Credentials) Identity() Identity { return c.identity }
 // NotAfter returns the expiry time of the current certificate, or of its CA's if that is earlier.
 func (c *Credentials) NotAfter() time.Time {
 	leaf := c.getKeyPair().Leaf
-	chain := append(c.GetTrust().listIssuersByName(leaf), leaf)
+	chain := c.GetTrust().listWithIssuer(leaf)
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 }
 

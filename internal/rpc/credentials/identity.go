@@ -38,6 +38,14 @@ func (r Role) String() string {
 	return roleNames[r-1]
 }
 
+// ListKeyUsages returns the extended key usages that the role needs. A node also dials its peers.
+func (r Role) ListKeyUsages() []x509.ExtKeyUsage {
+	if r == RoleNode {
+		return []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
+	}
+	return []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+}
+
 // ParseRole is the inverse of Role.String.
 func ParseRole(text string) (Role, error) {
 	index := slices.Index(roleNames, text)

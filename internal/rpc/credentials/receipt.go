@@ -18,23 +18,22 @@ import (
 
 // replicasPrefix starts the URI in a node's certificate by which the CA states the
 // mesh's group size. Neither a client nor the check of a receipt can take that from the nodes.
-const replicasPrefix = "urn:qcmesh:replicas:"
+const replicasPrefix = urnPrefix + "replicas:"
 
 // FormatReplicasURI returns the URI that GetReplicas reads.
 func FormatReplicasURI(replicas int) string { return replicasPrefix + strconv.Itoa(replicas) }
 
 // GetReplicas returns the group size that leaf states, or 0 if it states none.
 func GetReplicas(leaf *x509.Certificate) (int, error) {
-	for _, uri := range leaf.URIs {
-		if text, isReplicas := strings.CutPrefix(uri.String(), replicasPrefix); isReplicas {
-			replicas, err := strconv.Atoi(text)
-			if err != nil || replicas < 1 || replicas > topology.MaxReplicas {
-				return 0, fmt.Errorf("the certificate of %q states the group size %q, expected 1 to %d", leaf.Subject.CommonName, text, topology.MaxReplicas)
-			}
-			return replicas, nil
-		}
+	text, isStated := strings.CutPrefix(findURN(leaf, replicasPrefix), replicasPrefix)
+	if !isStated {
+		return 0, nil
 	}
-	return 0, nil
+	replicas, err := strconv.Atoi(text)
+	if err != nil || replicas < 1 || replicas > topology.MaxReplicas {
+		return 0, fmt.Errorf("the certificate of %q states the group size %q, expected 1 to %d", leaf.Subject.CommonName, text, topology.MaxReplicas)
+	}
+	return replicas, nil
 }
 
 // delegatedKey signs receipts in place of one TLS key pair, at less than half of its

@@ -84,7 +84,7 @@ func (c *Credentials) adoptFiles() error {
 	}
 	// A node reads its files each second, so it sees every step of a rotation. A client may not.
 	previous := c.GetTrust()
-	if c.identity.Role == RoleNode && !slices.ContainsFunc(trust.Certificates, previous.Contains) {
+	if c.identity.Role == RoleNode && !slices.ContainsFunc(trust.Certificates, previous.ContainsCA) {
 		return fmt.Errorf("%s: the CA is %q, expected %q among its certificates", filepath.Join(c.directory, CAFile),
 			trust.Certificates[0].Subject.CommonName, previous.Certificates[0].Subject.CommonName)
 	}
@@ -112,7 +112,7 @@ func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
 		return fmt.Errorf("the certificate is for %q, expected %q", subject.Name, c.identity.Name)
 	}
 	now := time.Now()
-	for _, certificate := range append([]*x509.Certificate{leaf}, trust.listIssuersByName(leaf)...) {
+	for _, certificate := range trust.listWithIssuer(leaf) {
 		// The messages omit the current time, so that an unchanged fault has an unchanged text.
 		name := certificate.Subject.CommonName
 		if now.Before(certificate.NotBefore) {
@@ -124,6 +124,11 @@ func (c *Credentials) checkLeaf(trust *Trust, leaf *x509.Certificate) error {
 	for _, host := range c.requiredHosts {
 		if err := leaf.VerifyHostname(host); err != nil {
 			return err
+		}
+	}
+	for _, usage := range subject.Role.ListKeyUsages() {
+		if _, err := leaf.Verify(x509.VerifyOptions{Roots: trust.Pool, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+			return fmt.Errorf("the certificate of %q is not valid for %s: %w", subject.Name, usage, err)
 		}
 	}
 	return nil

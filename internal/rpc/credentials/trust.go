@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 )
@@ -16,7 +17,7 @@ const (
 	OwnCAPrefix = "qcmesh CA "
 	// meshURIPrefix starts the URI by which any other CA, which may also serve unrelated
 	// systems, states that a certificate is for one mesh.
-	meshURIPrefix = "urn:qcmesh:mesh:"
+	meshURIPrefix = urnPrefix + "mesh:"
 )
 
 // Trust is the immutable content of a ca.pem: the CAs that may issue identities, newest first.
@@ -67,29 +68,53 @@ func (t *Trust) Contains(certificate *x509.Certificate) bool {
 	return slices.ContainsFunc(t.Certificates, certificate.Equal)
 }
 
+// ContainsCA reports whether certificate, or a reissue of it, is one of the CAs.
+func (t *Trust) ContainsCA(certificate *x509.Certificate) bool {
+	return slices.ContainsFunc(t.Certificates, func(candidate *x509.Certificate) bool { return isSameCA(candidate, certificate) })
+}
+
+// isSameCA reports whether a and b have one name and one key, and so verify the same certificates.
+func isSameCA(a, b *x509.Certificate) bool {
+	return bytes.Equal(a.RawSubject, b.RawSubject) && bytes.Equal(a.RawSubjectPublicKeyInfo, b.RawSubjectPublicKeyInfo)
+}
+
 // ListIssuers returns the CA that signed certificate, and then that CA's own issuers.
-func (t *Trust) ListIssuers(certificate *x509.Certificate) (issuers []*x509.Certificate) {
+func (t *Trust) ListIssuers(certificate *x509.Certificate) []*x509.Certificate {
+	chain := []*x509.Certificate{certificate}
 	for {
-		index := slices.IndexFunc(t.Certificates, func(candidate *x509.Certificate) bool {
-			return bytes.Equal(certificate.RawIssuer, candidate.RawSubject) && !candidate.Equal(certificate) &&
-				!slices.Contains(issuers, candidate) && certificate.CheckSignatureFrom(candidate) == nil
+		last := chain[len(chain)-1]
+		issuer := t.SelectCurrent(func(candidate *x509.Certificate) bool {
+			return bytes.Equal(last.RawIssuer, candidate.RawSubject) &&
+				!slices.ContainsFunc(chain, func(listed *x509.Certificate) bool { return isSameCA(listed, candidate) }) &&
+				last.CheckSignatureFrom(candidate) == nil
 		})
-		if index < 0 {
-			return issuers
+		if issuer == nil {
+			return chain[1:]
 		}
-		certificate = t.Certificates[index]
-		issuers = append(issuers, certificate)
+		chain = append(chain, issuer)
 	}
 }
 
-// listIssuersByName returns the first CA with the name and key ID of leaf's issuer, if there is one. It checks no signature.
-func (t *Trust) listIssuersByName(leaf *x509.Certificate) []*x509.Certificate {
+// SelectCurrent chooses among the reissues of a CA, which isMatch selects, whatever their order in the
+// file. It prefers one that is valid now, and then the latest expiry. It returns nil if none matches.
+func (t *Trust) SelectCurrent(isMatch func(*x509.Certificate) bool) (selected *x509.Certificate) {
+	now := time.Now()
+	isValid := func(c *x509.Certificate) bool { return !now.Before(c.NotBefore) && !now.After(c.NotAfter) }
 	for _, candidate := range t.Certificates {
-		if bytes.Equal(leaf.RawIssuer, candidate.RawSubject) && bytes.Equal(leaf.AuthorityKeyId, candidate.SubjectKeyId) {
-			return []*x509.Certificate{candidate}
+		isBetter := selected == nil || isValid(candidate) && !isValid(selected) ||
+			isValid(candidate) == isValid(selected) && candidate.NotAfter.After(selected.NotAfter)
+		if isBetter && isMatch(candidate) {
+			selected = candidate
 		}
 	}
-	return nil
+	return selected
+}
+
+// listWithIssuer returns leaf and, if it is one of the CAs, the direct issuer. A handshake
+// requires both to be valid, and ignores that CA's own issuers.
+func (t *Trust) listWithIssuer(leaf *x509.Certificate) []*x509.Certificate {
+	chain := append([]*x509.Certificate{leaf}, t.ListIssuers(leaf)...)
+	return chain[:min(len(chain), 2)]
 }
 
 // CheckMember is CheckChains for a certificate whose signature is unverified. It ignores the time.
@@ -143,11 +168,4 @@ func FormatMeshURI(genesisHash [32]byte) string {
 }
 
 // GetMeshURI returns the mesh URI in leaf, or "".
-func GetMeshURI(leaf *x509.Certificate) string {
-	for _, uri := range leaf.URIs {
-		if text := uri.String(); strings.HasPrefix(text, meshURIPrefix) {
-			return text
-		}
-	}
-	return ""
-}
+func GetMeshURI(leaf *x509.Certificate) string { return findURN(leaf, meshURIPrefix) }

@@ -1,0 +1,11 @@
+# A replacement lost its anchorPath
+
+**Found** by a tester (a model) with `replacement_drops_anchor_path`. After five replacements, a rollback of whole machines gave a second digest.
+
+**Cause.** `topology replace` wrote default settings, so the anchor was inside the snapshots again.
+
+**Fix.** The command copies the setting from the node's newest local `config.json`, also from a directory that an interrupted run has renamed.
+
+**Cost.** A damaged `config.json` must be repaired or deleted first.
+
+**Test.** `TestReplacementKeepsTheAnchorPath`.
