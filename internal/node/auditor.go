@@ -13,6 +13,7 @@ import (
 // auditorProcedures are all that an auditor may call, apart from gRPC's health and reflection services.
 var auditorProcedures = []string{
 	qcmeshv1connect.VerifierServiceListEvidenceProcedure,
+	qcmeshv1connect.VerifierServiceWatchEvidenceProcedure,
 	qcmeshv1connect.VerifierServiceGetRecordProcedure,
 	qcmeshv1connect.VerifierServiceGetTopologyProcedure,
 	qcmeshv1connect.VerifierServiceGetStatusProcedure,

@@ -130,6 +130,11 @@ func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int
 	}
 	select {
 	case unanswered <- memoryBytes:
+		// After ctx has ended, the sender drains unanswered and takes no result, so room
+		// in unanswered no longer implies room in results. That drain releases the memory.
+		if ctx.Err() != nil {
+			return false
+		}
 		request.Permit = caller.acquirePermit(ctx, 0)
 		return true
 	case <-ctx.Done():

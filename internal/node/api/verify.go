@@ -33,15 +33,21 @@ type Request struct {
 }
 
 // Respond takes ownership of result. It does not block.
-func (r *Request) Respond(result *certificate.Result) {
-	r.Permit.Release()
-	r.deliveries <- delivery{id: r.id, result: result}
-}
+func (r *Request) Respond(result *certificate.Result) { r.deliver(delivery{id: r.id, result: result}) }
 
 // Fail answers with an error. It does not block.
 func (r *Request) Fail(code connect.Code, err error) {
+	r.deliver(delivery{id: r.id, err: connect.NewError(code, err)})
+}
+
+// deliver runs on the event loop or on a poller, which must never wait for a handler. deliveries
+// has room for every open request, so only an outcome without a receiver can be dropped.
+func (r *Request) deliver(outcome delivery) {
 	r.Permit.Release()
-	r.deliveries <- delivery{id: r.id, err: connect.NewError(code, err)}
+	select {
+	case r.deliveries <- outcome:
+	default:
+	}
 }
 
 type delivery struct {

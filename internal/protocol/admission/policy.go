@@ -64,7 +64,7 @@ type Account struct {
 	Name   string
 	policy *Policy
 	held   [resourceCount]atomic.Int64
-	cpu    *rate.Limiter
+	cpu    tokenBucket
 	// resumeAt is when the debt at cpu ends, in Unix nanoseconds.
 	resumeAt atomic.Int64
 	// sealedWrites bounds the records that this identity creates in sealed epochs.
@@ -76,7 +76,7 @@ func (p *Policy) GetAccount(name string) *Account {
 	account, isKnown := p.accounts.Load(name)
 	if !isKnown {
 		account, _ = p.accounts.LoadOrStore(name, &Account{
-			Name: name, policy: p, cpu: rate.NewLimiter(p.cpuRate, int(cpuBurst)), sealedWrites: NewWriteLimiter(),
+			Name: name, policy: p, cpu: tokenBucket{limiter: rate.NewLimiter(p.cpuRate, int(cpuBurst))}, sealedWrites: NewWriteLimiter(),
 		})
 	}
 	return account.(*Account)

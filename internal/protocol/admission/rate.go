@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -47,6 +48,26 @@ const (
 	CostShed = 100 * time.Microsecond
 )
 
+// tokenBucket is a limiter whose time never decreases. Callers read the clock before they get the
+// mutex, and a rate.Limiter that gets an earlier time credits the same interval again.
+type tokenBucket struct {
+	mutex    sync.Mutex
+	limiter  *rate.Limiter
+	latestAt time.Time
+}
+
+func (b *tokenBucket) reserve(now time.Time, cost time.Duration) (delay time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if now.After(b.latestAt) {
+		b.latestAt = now
+	}
+	for ; cost > 0; cost -= cpuBurst { // a limiter rejects a reservation above its burst
+		delay = b.limiter.ReserveN(b.latestAt, int(min(cost, cpuBurst))).DelayFrom(b.latestAt)
+	}
+	return delay
+}
+
 // Charge records work that the identity asked for, and returns how long the work must
 // wait. It is free while no other identity is active, so that a lone client can use the
 // whole verifier.
@@ -60,9 +81,7 @@ func (a *Account) Charge(now time.Time, cost time.Duration) (delay time.Duration
 // ChargeAlways is Charge for work that is never free. Even a lone client's excess
 // requests would otherwise displace its admitted ones.
 func (a *Account) ChargeAlways(now time.Time, cost time.Duration) (delay time.Duration) {
-	for ; cost > 0; cost -= cpuBurst { // a limiter rejects a reservation above its burst
-		delay = a.cpu.ReserveN(now, int(min(cost, cpuBurst))).DelayFrom(now)
-	}
+	delay = a.cpu.reserve(now, cost)
 	if delay > 0 && a.Name != backgroundAccountName {
 		resumeAt := now.Add(delay).UnixNano()
 		added := resumeAt - max(a.resumeAt.Swap(resumeAt), now.UnixNano())
