@@ -1,10 +1,14 @@
 package transport
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/wilhaven/qcmesh/internal/base/reuse"
 )
+
+// maxCapacityFactor bounds the memory per byte of content in a buffer that waits for the other end.
+const maxCapacityFactor = 4
 
 var idleBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -26,6 +30,19 @@ func (b *pooledBuffer) acquire() {
 func (b *pooledBuffer) appendBytes(data []byte) {
 	b.acquire()
 	b.data = append(b.data, data...)
+}
+
+// compact moves the content from offset on to a buffer of its size, if the present one exceeds
+// maxCapacityFactor. A few bytes could otherwise retain the largest buffer of the pool.
+func (b *pooledBuffer) compact(offset int) (newOffset int) {
+	content := b.data[offset:]
+	if cap(b.data) <= maxCapacityFactor*len(content) {
+		return offset
+	}
+	oversized := b.take()
+	b.data, b.pooled = bytes.Clone(content), new([]byte)
+	oversized.release()
+	return 0
 }
 
 // take moves the content to the result, which the caller must release.

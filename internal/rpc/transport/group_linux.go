@@ -40,7 +40,7 @@ func (s *sharedPoller) runPoller(poller *Poller) {
 	defer poller.Close()
 	for {
 		poller.Poll(time.Time{})
-		if len(poller.sockets) == 0 && s.retirePoller() {
+		if len(poller.sockets)+len(poller.failed) == 0 && s.retirePoller() {
 			return
 		}
 	}

@@ -15,8 +15,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEventCount bounds the connections of one pass. epoll serves the others next.
-const maxEventCount = 128
+const (
+	// maxEventCount bounds the connections of one pass. epoll serves the others next.
+	maxEventCount = 128
+	// closesPerPass keeps thousands of failed connections from delaying the others, because
+	// closing one costs as much as several frames.
+	closesPerPass = 4
+)
 
 // Poller reads connections from an epoll set, on the goroutine that calls Poll. Only
 // NewConn and Wake may be called on other goroutines.
@@ -32,11 +37,13 @@ type Poller struct {
 	timer int
 
 	sockets map[int32]*polledSocket
+	// failed has, oldest first, the sockets that have left the set and are not closed yet.
+	failed  []*polledSocket
 	watched map[int32]func()
 	// timerDeadline is zero while the timer is not armed.
 	timerDeadline time.Time
 	ciphertext    []byte
-	buffers       readBuffers
+	buffers       *readBuffers
 
 	// isWoken saves the system call of a Wake that follows another.
 	isWoken atomic.Bool
@@ -49,7 +56,7 @@ type Poller struct {
 // NewPoller returns a poller without connections.
 func NewPoller() (*Poller, error) {
 	p := &Poller{sockets: make(map[int32]*polledSocket), watched: make(map[int32]func())}
-	p.buffers.plaintext = make([]byte, maxRecordBytes)
+	p.buffers = &readBuffers{plaintext: make([]byte, maxRecordBytes)}
 	if err := p.openDescriptors(); err != nil {
 		p.closeDescriptors()
 		return nil, fmt.Errorf("create a poller: %w", err)
@@ -115,7 +122,22 @@ func (p *Poller) Poll(deadline time.Time) {
 			handle()
 		}
 	}
-	p.attachArrivals()
+	arrivals := p.takeArrivals()
+	p.closeFailedSockets(closesPerPass + len(arrivals)) // Closes never fall behind arrivals.
+	for _, c := range arrivals {
+		p.attachConn(c)
+	}
+	if len(p.failed) > 0 {
+		p.Wake()
+	}
+}
+
+func (p *Poller) closeFailedSockets(maxCount int) {
+	for range min(maxCount, len(p.failed)) {
+		socket := p.failed[0]
+		p.failed[0], p.failed = nil, p.failed[1:]
+		socket.finish()
+	}
 }
 
 // armTimer makes the timerfd fire at deadline or before. It keeps an earlier setting, which saves
@@ -158,12 +180,6 @@ func (p *Poller) takeArrivals() (arrivals []*Conn) {
 	return arrivals
 }
 
-func (p *Poller) attachArrivals() {
-	for _, c := range p.takeArrivals() {
-		p.attachConn(c)
-	}
-}
-
 func (p *Poller) runBeforeFrames() {
 	if p.BeforeFrames != nil {
 		p.BeforeFrames()
@@ -186,7 +202,8 @@ func (p *Poller) Close() {
 		c.finish(net.ErrClosed)
 	}
 	for _, socket := range p.sockets {
-		socket.finish(net.ErrClosed)
+		socket.fail(net.ErrClosed)
 	}
+	p.closeFailedSockets(len(p.failed))
 	p.closeDescriptors()
 }

@@ -16,10 +16,11 @@ import (
 // pollerServer is a server whose passes the test runs itself.
 type pollerServer struct {
 	*transport.Poller
-	t        *testing.T
-	network  *transporttest.Network
-	address  string
-	payloads [][]byte
+	t          *testing.T
+	network    *transporttest.Network
+	address    string
+	payloads   [][]byte
+	closeCount int
 }
 
 func startPollerServer(t *testing.T) *pollerServer {
@@ -33,7 +34,7 @@ func startPollerServer(t *testing.T) *pollerServer {
 		poller.NewConn(protocol).Serve(t.Context(), established, transporttest.Handler{OnFrame: func(payload []byte) error {
 			s.payloads = append(s.payloads, bytes.Clone(payload))
 			return nil
-		}})
+		}, OnClose: func(error) { s.closeCount++ }})
 	})
 	return s
 }

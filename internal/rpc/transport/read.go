@@ -6,22 +6,24 @@ import (
 	"fmt"
 )
 
-// maxRecordBytes is the largest plaintext of one TLS record.
-const maxRecordBytes = 16 << 10
-
 // receive decrypts ciphertext and passes its frames to the handler. Only the connection's reader calls it.
 func (c *Conn) receive(ciphertext []byte, buffers *readBuffers) error {
 	defer c.handler.HandleIdle()
 	c.socket.input = ciphertext
 	buffers.lendTo(c.tls)
+	previousFrameCount := c.splitter.frameCount
 	for plaintext := buffers.plaintext; ; {
 		count, readErr := c.tls.Read(plaintext)
+		c.socket.records.subtractPlaintext(count)
 		if err := c.splitter.splitFrames(plaintext[:count], c.protocol.MaxFrameBytes, c.handler); err != nil {
 			return err
 		}
 		if errors.Is(readErr, errNoInput) {
 			buffers.reclaimFrom(c.tls)
-			return nil
+			if c.socket.records.unreadBytes > 0 {
+				c.transmitControlMessages()
+			}
+			return c.retainInput(c.splitter.frameCount > previousFrameCount)
 		}
 		if readErr != nil {
 			return readErr
@@ -30,7 +32,10 @@ func (c *Conn) receive(ciphertext []byte, buffers *readBuffers) error {
 }
 
 // frameSplitter cuts a byte stream into frames. It copies only a frame that spans several calls.
-type frameSplitter struct{ partial pooledBuffer }
+type frameSplitter struct {
+	partial    pooledBuffer
+	frameCount uint64
+}
 
 // splitFrames passes handler each frame that data completes.
 func (s *frameSplitter) splitFrames(data []byte, maxFrameBytes int, handler Handler) error {
@@ -55,6 +60,7 @@ func (s *frameSplitter) splitFrames(data []byte, maxFrameBytes int, handler Hand
 				return err
 			}
 			s.partial.release()
+			s.frameCount++
 		}
 	}
 	return nil

@@ -8,8 +8,6 @@ import (
 	"time"
 )
 
-const keepAliveInterval = time.Minute
-
 // errNoInput ends a tls.Conn's Read when the input is used up. crypto/tls keeps a
 // partial record, and allows another Read, after a temporary net.Error.
 var errNoInput net.Error = noInputError{}
@@ -26,6 +24,8 @@ type carrier interface {
 	// transmit starts to send the socket's queue, and returns how many bytes must wait.
 	transmit() (waitingBytes int)
 	pauseReading(until time.Time)
+	// isRetransmitting is false if the system does not tell.
+	isRetransmitting() bool
 	// interrupt makes the reader finish the connection. It requires socket.mutex.
 	interrupt()
 }
@@ -39,7 +39,8 @@ type socket struct {
 	// handshake is set during HandshakeLimiter.Handshake.
 	handshake *limitedHandshake
 	// input is the ciphertext that Read has yet to return. The reader owns it.
-	input []byte
+	input   []byte
+	records recordCounter
 
 	mutex    sync.Mutex
 	queue    pooledBuffer
@@ -54,11 +55,21 @@ func (s *socket) startFraming(next carrier) error {
 		return net.ErrClosed
 	}
 	s.carrier = next
+	s.records.startLimit()
 	s.isFraming.Store(true)
 	return nil
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
+	if s.records.isOverLimit() {
+		return 0, errControlMessages
+	}
+	count, err := s.readCiphertext(buffer)
+	s.records.addCiphertext(buffer[:count])
+	return count, err
+}
+
+func (s *socket) readCiphertext(buffer []byte) (int, error) {
 	switch {
 	case s.handshake != nil:
 		return s.handshake.read(s.Conn, buffer)
@@ -100,7 +111,7 @@ func (s *socket) Close() error {
 // Listen returns a TCP listener whose connections, once wrapped in TLS, may be
 // passed to Conn.Serve or used for any other protocol.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	inner, err := (&net.ListenConfig{KeepAlive: keepAliveInterval}).Listen(ctx, "tcp", address)
+	inner, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
