@@ -27,6 +27,8 @@ func (f *verifySession) HandleFrame(payload []byte) error {
 	if err := f.checkExpiry(verifier.Now); err != nil {
 		return err
 	}
+	// An idle connection must not retain its last request, which may have had any size.
+	defer func() { f.decoder, f.request = codec.Coder{}, clientwire.Request{} }()
 	v := f.server.newVerification(f.caller.Name, f, verifier.Now)
 	if err := f.decodeRequest(payload, &v.Certificate); err != nil {
 		return err
@@ -60,7 +62,9 @@ func (f *verifySession) checkRequest() error {
 func (f *verifySession) send(response clientwire.Response) (needsFlush bool) {
 	return f.conn.Send(func(frame []byte) []byte {
 		f.response = response
-		return f.encoder.Append(frame, &f.response)
+		frame = f.encoder.Append(frame, &f.response)
+		f.encoder, f.response = codec.Coder{}, clientwire.Response{}
+		return frame
 	})
 }
 

@@ -77,12 +77,12 @@ func (f *framedConnection) GetReadDelay() time.Duration {
 	return delay + rand.N(time.Duration(max(f.account.GetHeld(admission.Connections), 1))*resumeInterval)
 }
 
-// ResizeQueue implements transport.Limits.
-func (f *framedConnection) ResizeQueue(addedBytes int) bool {
+// ResizeBuffers implements transport.Limits.
+func (f *framedConnection) ResizeBuffers(addedBytes int) bool {
 	if addedBytes > 0 {
-		return f.account.Acquire(admission.Memory, memoryPerQueuedByte*addedBytes)
+		return f.account.Acquire(admission.Memory, addedBytes)
 	}
-	f.account.Release(admission.Memory, memoryPerQueuedByte*-addedBytes)
+	f.account.Release(admission.Memory, -addedBytes)
 	return true
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -41,6 +42,9 @@ func (s voteSession) Authorize(onBehalfOf string) (string, error) {
 	}
 	if s.caller.Role != credentials.RoleNode {
 		return "", fmt.Errorf("identity %q is not a node, so it cannot ask for another", s.caller.Name)
+	}
+	if err := certificate.ValidateName("client", onBehalfOf); err != nil {
+		return "", err
 	}
 	if credentials.FromName(onBehalfOf).Role == credentials.RoleNode {
 		return onBehalfOf, nil

@@ -1,12 +1,14 @@
 package eventloop
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,9 @@ const (
 	// probationTime is how long a dialed link must stay open to count as working. In TLS 1.3 a
 	// client's handshake ends before the server has checked its certificate.
 	probationTime = time.Second
+	// maxAcceptedLinks bounds the links, and so the buffers, of one node key. A node dials one.
+	// The others allow for a second copy of it, and for links that its restarts left half open.
+	maxAcceptedLinks = 4
 )
 
 var peerProtocol = &transport.Protocol{Name: wire.Protocol, MaxFrameBytes: 16 << 20, MaxQueuedBytes: 16 << 20, MaxReadBytes: 256 << 10}
@@ -62,6 +67,7 @@ type link struct {
 	keyGeneration topology.KeyGeneration
 	conn          *transport.Conn
 	hasReceived   bool
+	stall         stallDetector
 }
 
 func (n *network) initialize(ctx context.Context, loop *Loop) {
@@ -76,6 +82,10 @@ func (n *network) newLink(peer host.Peer) *link {
 
 func (n *network) send(to host.Peer, message wire.Encoded) {
 	target := n.links[to]
+	if target != nil && target.stall.isStalled(n.loop.verifier.Now, target.conn) {
+		target.conn.Close()
+		return
+	}
 	if target == nil {
 		target = n.dial(to)
 		if target == nil {
@@ -187,6 +197,18 @@ func (n *network) serve(conn *tls.Conn) error {
 	return nil
 }
 
+// listExcessLinks returns the accepted links of added's key, other than the newest maxAcceptedLinks.
+func (n *network) listExcessLinks(added *link) []*link {
+	var links []*link
+	for peer, open := range n.links {
+		if peer.Link != 0 && peer.Node == added.peer.Node && open.keyGeneration == added.keyGeneration {
+			links = append(links, open)
+		}
+	}
+	slices.SortFunc(links, func(a, b *link) int { return cmp.Compare(a.peer.Link, b.peer.Link) })
+	return links[:max(len(links)-maxAcceptedLinks, 0)]
+}
+
 func (k *link) HandleFrame(payload []byte) error {
 	k.network.received.Push(payload)
 	return nil
@@ -197,6 +219,9 @@ func (k *link) HandleIdle() {
 	if k.peer.Link != 0 && n.links[k.peer] == nil {
 		n.links[k.peer] = k
 		n.redials.allowDial(k.peer.Node)
+		for _, excess := range n.listExcessLinks(k) {
+			excess.conn.Close()
+		}
 	}
 	if n.received.Len() > 0 {
 		k.handleMessages(&n.received)

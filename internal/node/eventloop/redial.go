@@ -60,3 +60,28 @@ func (s redialSchedule) recordSuccess(node topology.NodeID) {
 	}
 	delete(s.outages, node)
 }
+
+// A link is closed, and so dialed again, when maxStalledChecks consecutive checks, stallCheckInterval or more apart,
+// find it stalled. Otherwise it would outlast a partition in exponential backoff, or a peer's move to another IP address.
+const (
+	stallCheckInterval = 500 * time.Millisecond
+	maxStalledChecks   = 4
+)
+
+// stallDetector decides when a link is closed.
+type stallDetector struct {
+	checkedAt    time.Time
+	stalledCount int
+}
+
+func (d *stallDetector) recordMessage(now time.Time) { *d = stallDetector{checkedAt: now} }
+
+func (d *stallDetector) isStalled(now time.Time, conn interface{ IsStalled() bool }) bool {
+	if now.Sub(d.checkedAt) >= stallCheckInterval {
+		d.checkedAt = now
+		if d.stalledCount++; !conn.IsStalled() {
+			d.stalledCount = 0
+		}
+	}
+	return d.stalledCount >= maxStalledChecks
+}

@@ -52,10 +52,12 @@ func (f *flow) isFull(now time.Time) bool {
 
 func (c *Collector) enterFlow(call *Call, f *flow) {
 	if !f.isFull(c.now) {
+		call.reportDequeued()
 		c.startAttempt(call, f)
 		return
 	}
 	if f.failure != (outcome{}) {
+		call.reportDequeued()
 		call.record(f.failure.clone())
 	} else if call.result == nil {
 		call.record(newHold(certificate.ReasonOverloaded))
@@ -64,7 +66,11 @@ func (c *Collector) enterFlow(call *Call, f *flow) {
 		f.backlog = slices.DeleteFunc(f.backlog, func(waiting *Call) bool { return waiting.isFinished })
 		f.sweepSize = 2*len(f.backlog) + 1
 	}
-	f.backlog = append(f.backlog, call)
+	index := len(f.backlog)
+	if call.Dequeued != nil && index > 0 && f.backlog[index-1].Deadline.Sub(c.now) >= AttemptTimeout/2 {
+		index = 0 // in order, unless the next call is about to expire
+	}
+	f.backlog = slices.Insert(f.backlog, index, call)
 	c.wait(call)
 	c.scheduleFlow(f)
 }
