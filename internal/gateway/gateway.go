@@ -21,8 +21,8 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/base/logging"
 	"github.com/wilhaven/qcmesh/internal/node/api"
-	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/rpc/router"
 )
 
 // heapBallastBytes is an allocation that is never written. It raises the garbage collector's
@@ -58,31 +58,32 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 		}
 	})
 
-	handler := api.NewHandler(service{api.Verifier{Backend: &backend{mesh: mesh, logger: logger}}, reads})
-	server := api.NewServer(admitRequests(handler, listener.Addr()))
-	server.Protocols.SetUnencryptedHTTP2(true)
+	handler := api.NewHandler(service{api.Verifier{Backend: &backend{router.GetClientRouter(mesh), logger}}, reads})
+	activity := new(activity)
+	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), listener, activity)
 	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")
 	background.Go(func() {
 		<-ctx.Done()
-		api.Shutdown(server)
+		shutDownServer(server, activity)
 	})
 	logger.Info("listening", "network", listener.Addr().Network(), "address", listener.Addr().String())
-	if err := server.Serve(bufferingListener{listener}); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
-// admitRequests applies the limits of one identity to all requests together.
-func admitRequests(next http.Handler, address net.Addr) http.Handler {
-	caller := (&api.Callers{Policy: admission.NewPolicy(admission.Config{})}).GetCaller("gateway")
+// admitRequests passes on each request within its connection's shares, and counts it toward activity.
+func admitRequests(next http.Handler, address net.Addr, activity *activity) http.Handler {
 	_, isTCP := address.(*net.TCPAddr)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		activity.beginOperation()
+		defer activity.endOperation()
 		if err := checkNotFromBrowser(r); isTCP && err != nil {
 			api.WriteError(w, r, connect.CodePermissionDenied, err)
 			return
 		}
-		caller.Serve(next, w, r, clientwire.MaxRequestBytes)
+		getConnection(r.Context()).caller.Serve(next, w, r, clientwire.MaxRequestBytes)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/gofrs/flock"
@@ -48,11 +49,24 @@ func parseLoopbackHost(host string) (ip netip.Addr, isLoopback bool) {
 // lockedListener holds the lock on its socket's path until it is closed.
 type lockedListener struct {
 	net.Listener
-	lock *flock.Flock
+	close func() error
 }
 
-// Close removes the socket file, and then releases the lock.
-func (l lockedListener) Close() error { return errors.Join(l.Listener.Close(), l.lock.Unlock()) }
+func (l lockedListener) Close() error { return l.close() }
+
+// newLockedListener makes Close remove the socket file at path, and then release lock. The lock does not
+// protect a path whose directory was recreated, so the file stays if it is another gateway's by then.
+func newLockedListener(listener net.Listener, path string, lock *flock.Flock) (net.Listener, error) {
+	created, err := os.Lstat(path)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close(), lock.Unlock())
+	}
+	return lockedListener{listener, sync.OnceValue(func() error {
+		current, err := os.Lstat(path)
+		listener.(*net.UnixListener).SetUnlinkOnClose(err == nil && os.SameFile(created, current))
+		return errors.Join(listener.Close(), lock.Unlock())
+	})}, nil
+}
 
 func listenUnix(path string) (net.Listener, error) {
 	switch {
@@ -79,7 +93,7 @@ func listenUnix(path string) (net.Listener, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
-	return lockedListener{listener, lock}, nil
+	return newLockedListener(listener, path, lock)
 }
 
 // replaceSocket removes the socket that a killed process left at path, and listens there.

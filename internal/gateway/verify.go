@@ -11,7 +11,9 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/node/api"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/rpc/router"
 )
 
 // verifyTimeout leaves a verifier its full time to answer, within the promised 2 s.
@@ -19,7 +21,7 @@ const verifyTimeout = coordinator.RequestTimeout + 200*time.Millisecond
 
 // backend decides certificates through the Go client.
 type backend struct {
-	mesh   *client.Client
+	router *router.Router
 	logger *slog.Logger
 }
 
@@ -27,15 +29,24 @@ type backend struct {
 func (*backend) CheckCaller(context.Context) error { return nil }
 
 // Submit retries holds until verifyTimeout, and then responds with the last one.
-func (b *backend) Submit(request *api.Request) {
-	deadline := time.Now().Add(verifyTimeout - request.Permit.WaitTime)
-	submit := b.mesh.Submit
-	if request.IncludeReceipt {
-		submit = b.mesh.SubmitWithReceipt
+func (b *backend) Submit(ctx context.Context, request *api.Request) {
+	request.Permit.Release() // calls for a failed group must not delay the others
+	queue := getConnection(ctx).queue
+	timeoutStart, err := queue.acquireHead(ctx, time.Now().Add(-request.Permit.WaitTime))
+	if err != nil {
+		request.Respond(new(certificate.NewHold(certificate.ReasonOverloaded)))
+		return
 	}
-	submit(request.Certificate, deadline, func(result *certificate.Result, err error) {
+	call := &collector.Call{
+		Certificate: request.Certificate, IncludeReceipt: request.IncludeReceipt, Retries: true,
+		Deadline: timeoutStart.Add(verifyTimeout), Dequeued: queue.releaseHead,
+	}
+	call.Done = func(result *certificate.Result, err error) {
 		switch {
 		case err == nil:
+			if result.Verdict != certificate.VerdictHold {
+				queue.recordVerdict()
+			}
 			request.Respond(result)
 		case errors.Is(err, client.ErrRejected): // the certificate is well-formed, so the cause is the identity
 			request.Fail(connect.CodePermissionDenied, err)
@@ -44,6 +55,6 @@ func (b *backend) Submit(request *api.Request) {
 			b.logger.Warn("no verifier answered; responding with a hold", "error", err)
 			request.Respond(new(certificate.NewHold(certificate.ReasonNoMajority)))
 		}
-	})
-	request.Permit.Release() // calls for a failed group must not delay the others
+	}
+	b.router.Start(call)
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -47,7 +48,7 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	}
 	framed.conn.SetLimits(framed)
 	// After a refusal, Serve finds the connection closed and finishes it.
-	s.connections.addConnection(&trackedConnection{conn: conn, leaf: state.PeerCertificates[0], account: framed.account, maxIdle: maxIdlePerIdentity, close: framed.conn.Close})
+	s.connections.AddConnection(&api.TrackedConnection{Conn: conn, Leaf: state.PeerCertificates[0], Account: framed.account, MaxIdle: api.MaxIdleConnections, Close: framed.conn.Close})
 	s.clientConnectionCount.Add(1)
 	if state.NegotiatedProtocol == clientwire.VoteProtocol {
 		framed.conn.Serve(ctx, conn, voteSession{framed})
@@ -91,6 +92,6 @@ func (f *framedConnection) HandleIdle() { f.conn.PauseReading(f.GetReadDelay()) 
 
 // HandleClose implements transport.Handler.
 func (f *framedConnection) HandleClose(error) {
-	f.server.connections.removeConnection(f.tls)
+	f.server.connections.RemoveConnection(f.tls)
 	f.server.clientConnectionCount.Add(-1)
 }

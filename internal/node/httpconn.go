@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
@@ -15,21 +14,18 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
-// getConnectionMemory returns the bytes for the goroutines and the TLS and HTTP buffers of conn.
 func getConnectionMemory(conn *tls.Conn) int {
 	if conn.ConnectionState().NegotiatedProtocol == "h2" {
-		return 80 << 10
+		return api.HTTP2ConnectionBytes
 	}
-	return 32 << 10
+	return api.HTTP1ConnectionBytes
 }
 
 // httpConnection is an authenticated connection of the API port that carries HTTP.
 // net/http gets its plaintext, so that the policy sees each byte before it is parsed.
 type httpConnection struct {
 	*api.MeteredConn
-	account     *admission.Account
-	memoryBytes int
-	credential  credential
+	credential credential
 	// expiry closes the connection with its certificate. Only idle connections and streams last that long.
 	expiry *time.Timer
 }
@@ -44,16 +40,8 @@ type credential struct {
 	err error
 }
 
-type credentialKey struct{}
-
-func getCredential(ctx context.Context) *credential { return ctx.Value(credentialKey{}).(*credential) }
-
-// addCredential is an http.Server's ConnContext. A connection of another type has failed its handshake.
-func addCredential(ctx context.Context, conn net.Conn) context.Context {
-	if authenticated, isAuthenticated := conn.(*httpConnection); isAuthenticated {
-		return context.WithValue(ctx, credentialKey{}, &authenticated.credential)
-	}
-	return ctx
+func getCredential(ctx context.Context) *credential {
+	return &api.GetConn(ctx).(*httpConnection).credential
 }
 
 // checkCredential returns an error if c is revoked, or has expired although its
@@ -75,19 +63,16 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 		costPerByte = admission.CostCopiedByte // registry updates are large, and opaque to the API
 	}
 	admitted := &httpConnection{
-		MeteredConn: api.NewMeteredConn(api.CoalesceWrites(conn), account, costPerByte), account: account, memoryBytes: getConnectionMemory(conn),
-		credential: credential{Identity: caller, leaf: leaf, replaceAt: transport.ChooseReplacementTime(time.Now(), leaf.NotAfter), err: err},
+		MeteredConn: api.NewMeteredConn(api.CoalesceWrites(transport.LimitControlMessages(conn)), account, costPerByte),
+		credential:  credential{Identity: caller, leaf: leaf, replaceAt: transport.ChooseReplacementTime(time.Now(), leaf.NotAfter), err: err},
 	}
 	abort := func() {
 		conn.NetConn().Close() // first, because writing the TLS alert may block
 		admitted.Close()
 	}
-	if !account.Acquire(admission.Memory, admitted.memoryBytes) {
-		abort()
-		return nil
-	}
-	if !s.connections.addConnection(&trackedConnection{conn: admitted, leaf: leaf, account: account, maxIdle: maxIdlePerIdentity, close: abort}) {
-		account.Release(admission.Memory, admitted.memoryBytes)
+	if !s.connections.AddConnection(&api.TrackedConnection{
+		Conn: admitted, Leaf: leaf, Account: account, MemoryBytes: getConnectionMemory(conn), MaxIdle: api.MaxIdleConnections, Close: abort,
+	}) {
 		return nil
 	}
 	admitted.expiry = time.AfterFunc(time.Until(leaf.NotAfter), func() { admitted.Close() })
@@ -95,17 +80,11 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 	return admitted
 }
 
-// trackHTTPConnection is the ConnState of the API port.
-func (s *server) trackHTTPConnection(conn net.Conn, state http.ConnState) {
-	admitted, isAuthenticated := conn.(*httpConnection)
-	switch {
-	case !isAuthenticated:
-	case state == http.StateActive, state == http.StateIdle:
-		s.connections.setIdle(conn, state == http.StateIdle)
-	case state == http.StateClosed:
-		s.connections.removeConnection(conn)
+func (s *server) removeHTTPConnection(conn net.Conn) {
+	// A connection of another type has failed its handshake.
+	if admitted, isAuthenticated := conn.(*httpConnection); isAuthenticated {
+		s.connections.RemoveConnection(conn)
 		admitted.expiry.Stop()
-		admitted.account.Release(admission.Memory, admitted.memoryBytes)
 		s.clientConnectionCount.Add(-1)
 	}
 }

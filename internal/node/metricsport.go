@@ -35,11 +35,6 @@ func (s *server) newMetricsServer(listener net.Listener) (*http.Server, net.List
 		if r.Context().Err() == nil {
 			handler.ServeHTTP(w, r)
 		}
-	}))
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateClosed {
-			s.connections.removeConnection(conn.(*api.MeteredConn).Conn)
-		}
-	}
-	return server, meteredListener{anonymousListener{listener, s, metricsPortName, maxMetricsPerAddress}}
+	}), func(conn net.Conn) { s.connections.RemoveConnection(conn.(*api.MeteredConn).Conn) })
+	return server, meteredListener{s.newAnonymousListener(listener, metricsPortName, maxMetricsPerAddress)}
 }

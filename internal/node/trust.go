@@ -4,8 +4,6 @@ import (
 	"crypto/x509"
 	"slices"
 	"time"
-
-	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // handshakeGracePeriod outlasts every handshake that began before a CA was retired.
@@ -28,18 +26,5 @@ func (m *monitor) enforceTrustChanges() {
 func (s *server) closeUntrustedConnections() {
 	trust := s.config.Credentials.GetTrust()
 	s.loop.CloseUntrustedLinks(trust)
-	closeConnections(s.connections.listUntrusted(trust))
-}
-
-// listUntrusted returns the authenticated connections whose certificate no CA of trust has issued.
-func (t *connectionTable) listUntrusted(trust *credentials.Trust) []*trackedConnection {
-	t.mutex.Lock()
-	all := make([]*trackedConnection, 0, len(t.byConn))
-	for _, tracked := range t.byConn {
-		all = append(all, tracked)
-	}
-	t.mutex.Unlock()
-	return slices.DeleteFunc(all, func(tracked *trackedConnection) bool {
-		return tracked.leaf == nil || trust.CheckMember(tracked.leaf, "") == nil
-	})
+	s.connections.CloseByCertificate(func(leaf *x509.Certificate) bool { return trust.CheckMember(leaf, "") != nil })
 }

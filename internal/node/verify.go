@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
@@ -55,7 +57,12 @@ func (b httpBackend) CheckCaller(ctx context.Context) error {
 	return b.server.checkCredential(getCredential(ctx))
 }
 
-func (b httpBackend) Submit(request *api.Request) {
+func (b httpBackend) Submit(ctx context.Context, request *api.Request) {
+	// A revocation may have arrived while the call waited for its body or its permit.
+	if err := b.CheckCaller(ctx); err != nil {
+		request.Fail(connect.CodePermissionDenied, err)
+		return
+	}
 	v := b.server.newVerification(request.Caller.Name, httpSink{request}, time.Now())
 	v.Certificate, v.IncludeReceipt = *request.Certificate, request.IncludeReceipt
 	v.WaitTime, v.releasePermit = request.Permit.WaitTime, request.Permit.Release

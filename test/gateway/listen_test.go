@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"io/fs"
 	"net"
 	"net/http"
@@ -143,4 +144,15 @@ func TestSIGTERMAnswersOpenRequestsAndRemovesTheSocket(t *testing.T) {
 	if _, err := os.Lstat(path); !os.IsNotExist(err) {
 		t.Errorf("stat of the socket returned %v, expected it to be removed", err)
 	}
+}
+
+func TestOldGatewayLeavesTheSocketOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	clientDirectory, path := createClientDirectory(t), meshtest.NewSocketPath(t)
+	old := meshtest.StartGateway(t, clientDirectory, "unix:"+path)
+	meshtest.RequireNoError(t, errors.Join(os.Remove(path), os.Remove(path+".lock")))
+	successor := meshtest.StartGateway(t, clientDirectory, "unix:"+path)
+	meshtest.RequireNoError(t, old.Process.Signal(syscall.SIGTERM))
+	meshtest.RequireNoError(t, old.Wait())
+	requireServing(t, successor)
 }

@@ -4,7 +4,9 @@
 package api
 
 import (
+	"context"
 	"math"
+	"net"
 	"net/http"
 	"time"
 
@@ -23,13 +25,16 @@ const (
 	writeTimeout   = 30 * time.Second
 	idleTimeout    = 5 * time.Minute
 	maxHeaderBytes = 16 << 10
-	// maxConnectionStreams exceeds an identity's limits, so that a client that uses one
-	// HTTP/2 connection meets those limits and their error instead of blocking.
-	maxConnectionStreams = 8192 + 256 + 1
+	// maxConnectionStreams is the number of usual calls that fit an identity's share of memory. A
+	// larger burst waits in its HTTP/2 client, and gets no error.
+	maxConnectionStreams = 3072
 
 	// These bound what net/http buffers for a connection and for a stream that is not read.
 	maxFrameBytes        = 16 << 10
 	maxStreamWindowBytes = 256 << 10
+	// connectionWindowBytes covers the windows of all streams, so that those which are not read
+	// stop no other request. MeteredConn charges what is really buffered.
+	connectionWindowBytes = maxConnectionStreams * maxStreamWindowBytes
 
 	// reflectionPathPrefix matches both versions of the reflection service.
 	reflectionPathPrefix = "/grpc.reflection."
@@ -37,7 +42,7 @@ const (
 
 // HandlerOptions apply to every service.
 var HandlerOptions = connect.WithHandlerOptions(
-	connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
+	connect.WithCodec(binaryProtobuf{}), connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 	// Large responses are mostly keys and signatures, which do not compress.
 	connect.WithCompressMinBytes(math.MaxInt))
 
@@ -49,32 +54,54 @@ func NewHandler(service qcmeshv1connect.VerifierServiceHandler, otherServiceName
 	return chargeDecompression(clientwire.MaxRequestBytes, func(limit connect.HandlerOption) http.Handler {
 		mux, options := http.NewServeMux(), connect.WithHandlerOptions(HandlerOptions, limit)
 		mux.Handle(qcmeshv1connect.NewVerifierServiceHandler(service, options))
-		mux.Handle(grpchealth.NewHandler(&healthChecker{service, serviceNames}, options))
+		options = connect.WithHandlerOptions(options, connect.WithInterceptors(shutdownInterceptor{}))
+		addHealthService(mux, service, serviceNames, options)
 		mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 		mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 		return mux
 	})
 }
 
-// NewServer returns an HTTP/1.1 server with the API's timeouts. The caller adds
-// HTTP/2 to its Protocols.
-func NewServer(handler http.Handler) *http.Server {
+// NewServer returns an HTTP/1.1 server with the API's timeouts. EnableHTTP2 adds
+// HTTP/2. Each connection must be or embed a MeteredConn, and is passed
+// to onClosed when it has ended.
+func NewServer(handler http.Handler, onClosed func(net.Conn)) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	server := &http.Server{
-		Handler:      handler,
+		Handler: reportRequests(handler),
+		// The handler of "OPTIONS *" would read a body outside every share.
+		DisableGeneralOptionsHandler: true,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				onClosed(conn)
+			} else if metered := getMeteredConn(conn); metered != nil && state == http.StateIdle {
+				metered.unserved.remove(math.MaxInt) // the connection has no stream
+			}
+		},
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
 		Protocols:    &protocols,
 		ReadTimeout:  ReadTimeout,
 		WriteTimeout: writeTimeout,
 		HTTP2: &http.HTTP2Config{
 			WriteByteTimeout: writeTimeout, MaxConcurrentStreams: maxConnectionStreams,
-			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: maxStreamWindowBytes,
+			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: maxStreamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
 		},
 		MaxHeaderBytes: maxHeaderBytes,
 		IdleTimeout:    idleTimeout,
 	}
 	endStreamsOnShutdown(server)
 	return server
+}
+
+type connKey struct{}
+
+// GetConn returns the connection of a request to a server from NewServer, or nil for any other ctx.
+func GetConn(ctx context.Context) net.Conn {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	return conn
 }
 
 var errorWriter = connect.NewErrorWriter()

@@ -11,7 +11,7 @@ import (
 
 const (
 	// memoryPerBodyByte covers a body and the response, which grows with it.
-	memoryPerBodyByte = 2
+	memoryPerBodyByte = residentPerLiveByte * 2
 	// bodyOverheadBytes is for a gRPC envelope, and for gzip's framing of incompressible data.
 	bodyOverheadBytes = 1 << 10
 	// initialBodyBytes takes a usual request in one read. Over HTTP/2, each read wakes the
@@ -48,6 +48,23 @@ func (c *Caller) readBody(source io.ReadCloser, maxBytes int) *bufferedBody {
 	body.content.Reset(content.Bytes())
 	body.err, body.isDenied = err, errors.Is(err, errMemoryDenied)
 	return body
+}
+
+// getChunkMemory returns the memory that net/http allocates for the first byte of a body over HTTP/2,
+// which follows the declared length.
+func getChunkMemory(r *http.Request) int {
+	if r.ProtoMajor != 2 {
+		return 0
+	}
+	return residentPerLiveByte * int(min(2*max(r.ContentLength, 0), maxFrameBytes))
+}
+
+// discardUnreadBody frees what net/http has buffered of a body over HTTP/2, up to
+// maxStreamWindowBytes, and makes it drop the rest. Over HTTP/1.1 that rest stays in the socket.
+func discardUnreadBody(r *http.Request) {
+	if r.ProtoMajor == 2 {
+		_ = r.Body.Close() // cannot fail
+	}
 }
 
 func (b *bufferedBody) Read(buffer []byte) (int, error) {

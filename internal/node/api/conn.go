@@ -1,8 +1,11 @@
 package api
 
 import (
+	"errors"
 	"net"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
@@ -19,14 +22,28 @@ type MeteredConn struct {
 	account     *admission.Account
 	costPerByte time.Duration
 	// writeMutex is held during a write.
-	writeMutex sync.Mutex
-	closed     chan struct{}
-	closeOnce  sync.Once
+	writeMutex  sync.Mutex
+	closed      chan struct{}
+	closeOnce   sync.Once
+	headerLines headerLineCounter
+
+	isHTTP2       atomic.Bool
+	preface       prefaceScanner
+	input, output frameScanner
+	// unserved counts the streams that have reached no handler. net/http answers invalid headers
+	// itself, on a goroutine that waits until the client reads the error.
+	unserved backlog
+	// unread counts the bytes of bodies for which net/http has not returned flow-control credit.
+	unread backlog
 }
 
 // NewMeteredConn charges costPerByte for each received byte.
 func NewMeteredConn(conn net.Conn, account *admission.Account, costPerByte time.Duration) *MeteredConn {
-	return &MeteredConn{Conn: conn, account: account, costPerByte: costPerByte, closed: make(chan struct{})}
+	return &MeteredConn{
+		Conn: conn, account: account, costPerByte: costPerByte, closed: make(chan struct{}),
+		unserved: backlog{account: account, resource: admission.Rejections, freeAmount: 1, timeout: time.Second},
+		unread:   backlog{account: account, resource: admission.UnreadBodies, freeAmount: 2 * maxFrameBytes, timeout: ReadTimeout},
+	}
 }
 
 func (c *MeteredConn) Read(buffer []byte) (int, error) {
@@ -35,7 +52,47 @@ func (c *MeteredConn) Read(buffer []byte) (int, error) {
 		sleep(c.closed, c.account.Charge(time.Now(), costPerRead+time.Duration(count)*c.costPerByte))
 		c.waitForWrite()
 	}
+	if err := c.admitInput(buffer[:count]); err != nil {
+		return 0, err
+	}
 	return count, err
+}
+
+// admitInput waits until the account has room for what net/http will hold because of data.
+func (c *MeteredConn) admitInput(data []byte) error {
+	frames, isHTTP2 := c.preface.skipPreface(data)
+	if !isHTTP2 {
+		if !c.headerLines.addInput(data) {
+			return errTooManyHeaderLines
+		}
+		return nil
+	}
+	c.isHTTP2.Store(true)
+	totals := c.input.scanFrames(frames)
+	return errors.Join(c.unserved.add(totals.newStreamCount), c.unread.add(totals.dataBytes))
+}
+
+func (c *MeteredConn) getMetered() *MeteredConn { return c }
+
+// getMeteredConn returns the MeteredConn that conn is or embeds, or nil.
+func getMeteredConn(conn net.Conn) *MeteredConn {
+	if embedding, isMetered := conn.(interface{ getMetered() *MeteredConn }); isMetered {
+		return embedding.getMetered()
+	}
+	return nil
+}
+
+// reportRequests tells the connection of each request that it has reached a handler.
+func reportRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn := getMeteredConn(GetConn(r.Context()))
+		if r.ProtoMajor == 2 {
+			conn.unserved.remove(1)
+		} else {
+			defer conn.headerLines.exemptBody()()
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // waitForWrite blocks while a write does. It thus stops reading from a client that does not read
@@ -49,6 +106,9 @@ func (c *MeteredConn) Write(data []byte) (int, error) {
 	c.account.Charge(time.Now(), time.Duration(len(data))*admission.CostCopiedByte)
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	if c.isHTTP2.Load() {
+		c.unread.remove(c.output.scanFrames(data).windowBytes)
+	}
 	return c.Conn.Write(data)
 }
 
@@ -65,5 +125,7 @@ func closeWrite(conn net.Conn) error {
 // Close also ends a pause.
 func (c *MeteredConn) Close() error {
 	c.closeOnce.Do(func() { close(c.closed) })
+	c.unserved.close()
+	c.unread.close()
 	return c.Conn.Close()
 }

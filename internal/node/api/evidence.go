@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -15,6 +17,8 @@ const (
 	evidencePollInterval = 500 * time.Millisecond
 	// evidenceHeartbeatInterval lets a client tell a quiet mesh from a dead connection.
 	evidenceHeartbeatInterval = 5 * time.Second
+	// memoryPerEvidenceByte covers the encoding of a response, and its messages at twice that size.
+	memoryPerEvidenceByte = residentPerLiveByte * 3
 )
 
 // EvidenceLister is the ListEvidence method of a service.
@@ -58,12 +62,22 @@ func (w *evidenceWatch) sendPage(ctx context.Context) (hasNextPage bool, err err
 	if !isAcquired {
 		return false, connect.NewError(connect.CodeUnavailable, caller.DescribeDenial(admission.Reads))
 	}
+	release = sync.OnceFunc(release)
 	defer release()
 	page, err := w.list(ctx, &qcmeshv1.ListEvidenceRequest{PageToken: w.resumeToken, LoggedOnly: true})
 	if err != nil || page.GetResumeToken() == w.resumeToken && time.Since(w.lastSend) < evidenceHeartbeatInterval {
 		return false, err
 	}
-	w.resumeToken, w.lastSend = page.GetResumeToken(), time.Now()
-	response := &qcmeshv1.WatchEvidenceResponse{Evidence: page.Evidence, ResumeToken: w.resumeToken, Restarted: page.GetRestarted()}
+	response := &qcmeshv1.WatchEvidenceResponse{Evidence: page.Evidence, ResumeToken: page.GetResumeToken(), Restarted: page.GetRestarted()}
+	// Send lasts until the client reads, so it holds memory and no unit of the reads. A response without proofs fits the stream's own buffer.
+	if len(response.Evidence) > 0 {
+		memoryBytes := memoryPerEvidenceByte * proto.Size(response)
+		if caller.GetHeld(admission.Memory)+memoryBytes > getStreamShare(caller.GetShare(admission.Memory)) || !caller.Acquire(admission.Memory, memoryBytes) {
+			return false, nil // the next poll reads the page again
+		}
+		defer caller.releaseStreamMemory(memoryBytes)
+	}
+	release()
+	w.resumeToken, w.lastSend = response.ResumeToken, time.Now()
 	return page.NextPageToken != "", w.stream.Send(response)
 }

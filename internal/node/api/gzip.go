@@ -49,11 +49,11 @@ func chargeDecompression(maxBytes int, newHandler func(connect.HandlerOption) ht
 	shared := newHandler(LimitMessages(maxBytes))
 	var byCaller sync.Map
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isCompressed(r) {
+		caller := GetCaller(r.Context())
+		if !caller.sharesCPU || !isCompressed(r) {
 			shared.ServeHTTP(w, r)
 			return
 		}
-		caller := GetCaller(r.Context())
 		handler, isKnown := byCaller.Load(caller)
 		if !isKnown {
 			handler, _ = byCaller.LoadOrStore(caller, newHandler(limitMessages(maxBytes, func(byteCount int) {

@@ -13,10 +13,12 @@ import (
 )
 
 // The memory of an open request without its headers and messages: goroutines,
-// buffers and the state of net/http.
+// buffers and the state of net/http. A call has 16 KiB of heap and stack.
 const (
-	callMemoryBytes   = 10 << 10
+	callMemoryBytes   = residentPerLiveByte * 16 << 10
 	streamMemoryBytes = 96 << 10
+	// residentPerLiveByte includes the garbage that the collector lets accumulate for each live byte.
+	residentPerLiveByte = 2
 )
 
 // Callers applies Policy to HTTP requests. It never removes an entry: there is one
@@ -30,7 +32,7 @@ type Callers struct {
 func (c *Callers) GetCaller(name string) *Caller {
 	caller, isKnown := c.byName.Load(name)
 	if !isKnown {
-		caller, _ = c.byName.LoadOrStore(name, &Caller{Account: c.Policy.GetAccount(name)})
+		caller, _ = c.byName.LoadOrStore(name, &Caller{Account: c.Policy.GetAccount(name), sharesCPU: true})
 	}
 	return caller.(*Caller)
 }
@@ -38,8 +40,10 @@ func (c *Callers) GetCaller(name string) *Caller {
 // Caller is one identity's use of the HTTP API. It is safe for concurrent use.
 type Caller struct {
 	*admission.Account
-	// These queues have the requests that wait for the identity's own earlier ones to end.
-	permits, reads, streamMemory waitQueue
+	// sharesCPU is set at a verifier. At a gateway, no caller makes another's CPU time count.
+	sharesCPU bool
+	// permits has the requests that wait for the identity's own earlier ones to end.
+	permits waitQueue
 	// permitCount is guarded by the mutex of permits.
 	permitCount int
 }
@@ -62,8 +66,8 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 		return
 	}
 	defer c.Release(resource, 1)
-	headerBytes := countHeaderBytes(r)
-	memoryBytes += headerBytes
+	headerBytes, headerMemoryBytes := measureHeaders(r)
+	memoryBytes += headerMemoryBytes + getChunkMemory(r)
 	if !c.acquireOrReject(w, r, admission.Memory, memoryBytes) {
 		return
 	}
@@ -75,6 +79,7 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 
 	ctx := context.WithValue(r.Context(), callerKey{}, c)
 	if isStream {
+		defer beginRequest(ctx)()
 		sleep(ctx.Done(), delay)
 		r = r.WithContext(ctx)
 		if r.ProtoMajor == 2 { // Connect rejects a bidirectional stream over HTTP/1.1
@@ -86,6 +91,8 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 
 	body := c.readBody(r.Body, maxBodyBytes)
 	defer body.release()
+	discardUnreadBody(r)
+	defer beginRequest(ctx)()
 	sleep(ctx.Done(), time.Until(receivedAt.Add(delay)))
 	switch {
 	case body.isDenied:
@@ -120,10 +127,13 @@ func (c *Caller) acquireOrReject(w http.ResponseWriter, r *http.Request, resourc
 // that is never read occupies a goroutine too, so beyond a bound the request is reset.
 func (c *Caller) reject(w http.ResponseWriter, r *http.Request, resource admission.Resource) {
 	c.ChargeAlways(time.Now(), admission.CostShed)
-	if !c.Acquire(admission.Rejections, 1) {
+	discardUnreadBody(r)
+	_, headerMemoryBytes := measureHeaders(r)
+	units := 1 + (headerMemoryBytes+callMemoryBytes/2)/callMemoryBytes // a unit is the memory of a call
+	if !c.Acquire(admission.Rejections, units) {
 		panic(http.ErrAbortHandler)
 	}
-	defer c.Release(admission.Rejections, 1)
+	defer c.Release(admission.Rejections, units)
 	WriteError(w, r, connect.CodeUnavailable, c.DescribeDenial(resource))
 	flushResponse(w, r)
 }
@@ -133,6 +143,7 @@ func (c *Caller) reject(w http.ResponseWriter, r *http.Request, resource admissi
 // Over HTTP/1.1 the connection counts instead.
 func flushResponse(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 2 {
+		discardUnreadBody(r)
 		_ = http.NewResponseController(w).Flush() // fails only if the client has gone
 	}
 }

@@ -59,32 +59,34 @@ func getReadUnits(path string) int {
 
 // acquireRead waits until the identity may run a call other than Verify.
 func (c *Caller) acquireRead(ctx context.Context, path string) (release func(), isAcquired bool) {
-	if path == qcmeshv1connect.VerifierServiceGetRecordProcedure || path == qcmeshv1connect.VerifierServiceListEvidenceProcedure {
+	if c.sharesCPU && (path == qcmeshv1connect.VerifierServiceGetRecordProcedure || path == qcmeshv1connect.VerifierServiceListEvidenceProcedure) {
 		c.RecordActivity(time.Now())
 	}
 	// An identity's only read takes no more than its share. Otherwise a few slow readers
 	// could shrink every share below the size of a large read.
-	var units int
-	isAcquired = c.reads.acquire(ctx, ReadTimeout, func() bool {
-		units = getReadUnits(path)
-		if c.GetHeld(admission.Reads) == 0 {
-			units = max(min(units, c.GetShare(admission.Reads)), 1)
+	ctx, cancel := context.WithTimeout(ctx, ReadTimeout)
+	defer cancel()
+	units := c.WaitToAcquire(ctx, admission.Reads, func(held, share int) int {
+		if held == 0 {
+			return min(getReadUnits(path), share)
 		}
-		return c.Acquire(admission.Reads, units)
+		return getReadUnits(path)
 	})
-	return func() { c.reads.release(func() { c.Release(admission.Reads, units) }) }, isAcquired
+	return func() { c.Release(admission.Reads, units) }, units > 0
 }
 
 // acquireStreamMemory waits until the identity may hold byteCount more for a stream's
 // request and its response. It fails only if ctx ends.
 func (c *Caller) acquireStreamMemory(ctx context.Context, byteCount int) (isAcquired bool) {
-	// The timeout repeats the attempt, since calls and other identities free memory too.
-	for !isAcquired && ctx.Err() == nil {
-		isAcquired = c.streamMemory.acquire(ctx, maxPermitWait, func() bool { return c.Acquire(admission.Memory, byteCount) })
-	}
-	return isAcquired
+	return c.WaitToAcquire(ctx, admission.Memory, func(held, share int) int {
+		if held+byteCount > getStreamShare(share) {
+			return 0
+		}
+		return byteCount
+	}) > 0
 }
 
-func (c *Caller) releaseStreamMemory(byteCount int) {
-	c.streamMemory.release(func() { c.Release(admission.Memory, byteCount) })
-}
+// getStreamShare leaves a quarter of an identity's share of memory to its calls, which fail instead of waiting.
+func getStreamShare(share int) int { return share / 4 * 3 }
+
+func (c *Caller) releaseStreamMemory(byteCount int) { c.Release(admission.Memory, byteCount) }

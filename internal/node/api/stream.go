@@ -110,7 +110,7 @@ func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error 
 		if conversionErr != nil {
 			request.Fail(connect.CodeInvalidArgument, conversionErr)
 		} else {
-			v.Backend.Submit(request)
+			v.Backend.Submit(ctx, request)
 		}
 	}
 }

@@ -12,9 +12,9 @@ import (
 
 // Backend decides certificates. It is safe for concurrent use.
 type Backend interface {
-	// Submit starts to decide request. Within 2 s, less request.Permit.WaitTime, the
-	// backend calls either request.Respond or request.Fail, once.
-	Submit(request *Request)
+	// Submit starts to decide request. It may wait for the caller's earlier requests until ctx ends.
+	// Within 2 s of its return, the backend calls either request.Respond or request.Fail, once.
+	Submit(ctx context.Context, request *Request)
 	// CheckCaller runs before each request of the stream whose context is ctx. An
 	// error ends the stream.
 	CheckCaller(ctx context.Context) error
@@ -74,7 +74,8 @@ func (v Verifier) Verify(ctx context.Context, request *qcmeshv1.VerifyRequest) (
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	submitted.Permit = ctx.Value(permitKey{}).(Permit)
-	v.Backend.Submit(submitted)
+	request.Reset() // Its unknown fields may have been decompressed, and then are not charged.
+	v.Backend.Submit(ctx, submitted)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()

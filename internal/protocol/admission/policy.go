@@ -2,7 +2,8 @@
 // whichever protocols and connections it uses, and two mechanisms apply to it:
 //
 //   - What a request occupies (memory, a connection, a position in a queue) is a
-//     Resource. An identity may hold no more of one than remains free (share.go).
+//     Resource. An identity may hold no more of one than remains free (share.go),
+//     and some requests wait for it (wait.go).
 //   - What a request consumes (CPU time, disk writes) passes a token bucket. An identity
 //     in debt is not read, so its excess waits in its own sockets, unparsed (rate.go).
 //
@@ -11,7 +12,6 @@
 package admission
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,12 +28,17 @@ type Config struct {
 	ThreadCount int
 	// ConnectionCount is how many file descriptors clients may use.
 	ConnectionCount int
+	// IsAdministrator, if set, selects the identities that have their own pools, with
+	// AdministratorConnectionCount connections. Only their certificates count as a client's do.
+	IsAdministrator              func(name string) bool
+	AdministratorConnectionCount int
 }
 
 // Policy holds the accounts of one verifier.
 type Policy struct {
-	cpuRate rate.Limit
-	pools   [resourceCount]pool
+	cpuRate                   rate.Limit
+	pools, administratorPools poolSet
+	isAdministrator           func(name string) bool
 	// accounts never loses an entry: there is one per identity that the CA issued.
 	accounts sync.Map
 	// congestionLimit is the number of undecided certificates at which senders should wait.
@@ -49,22 +54,20 @@ type Policy struct {
 
 // NewPolicy returns a policy without accounts.
 func NewPolicy(config Config) *Policy {
-	p := &Policy{cpuRate: cpuRatePerThread * rate.Limit(max(config.ThreadCount, 1))}
-	for resource := range p.pools {
-		p.pools[resource].capacity = resources[resource].capacity
-	}
-	connections := &p.pools[Connections]
-	connections.capacity = min(connections.capacity, cmp.Or(int64(config.ConnectionCount), connections.capacity))
+	p := &Policy{cpuRate: cpuRatePerThread * rate.Limit(max(config.ThreadCount, 1)), isAdministrator: config.IsAdministrator}
+	p.pools.setCapacities(config.ConnectionCount)
+	p.administratorPools.setCapacities(config.AdministratorConnectionCount)
 	p.SetCongestionLimit(MaxCertificates)
 	return p
 }
 
 // Account is one identity's use of a verifier.
 type Account struct {
-	Name   string
-	policy *Policy
-	held   [resourceCount]atomic.Int64
-	cpu    tokenBucket
+	Name            string
+	policy          *Policy
+	isAdministrator bool
+	held            [resourceCount]atomic.Int64
+	cpu             tokenBucket
 	// resumeAt is when the debt at cpu ends, in Unix nanoseconds.
 	resumeAt atomic.Int64
 	// sealedWrites bounds the records that this identity creates in sealed epochs.
@@ -75,11 +78,17 @@ type Account struct {
 func (p *Policy) GetAccount(name string) *Account {
 	account, isKnown := p.accounts.Load(name)
 	if !isKnown {
-		account, _ = p.accounts.LoadOrStore(name, &Account{
-			Name: name, policy: p, cpu: tokenBucket{limiter: rate.NewLimiter(p.cpuRate, int(cpuBurst))}, sealedWrites: NewWriteLimiter(),
-		})
+		account, _ = p.accounts.LoadOrStore(name, p.NewAccount(name))
 	}
 	return account.(*Account)
+}
+
+// NewAccount returns an account that the policy does not retain, for a party that ends.
+func (p *Policy) NewAccount(name string) *Account {
+	return &Account{
+		Name: name, policy: p, isAdministrator: p.isAdministrator != nil && p.isAdministrator(name),
+		cpu: tokenBucket{limiter: rate.NewLimiter(p.cpuRate, int(cpuBurst))}, sealedWrites: NewWriteLimiter(),
+	}
 }
 
 // RecordActivity notes that the identity waits for an answer about a key, which makes

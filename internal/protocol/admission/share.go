@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"fmt"
+	"sync"
 	"sync/atomic"
 )
 
@@ -20,6 +21,8 @@ const (
 	Forwards
 	Lookups
 	Reads
+	UnreadBodies
+	ConnectionMemory
 	resourceCount
 )
 
@@ -35,12 +38,16 @@ var resources = [resourceCount]struct {
 	Connections:  {"connections", "connections", 16384, 0},
 	Memory:       {"memory_bytes", "bytes of buffers", 384 << 20, 128 << 20},
 	Calls:        {"calls", "open calls", 16384, 0},
-	Streams:      {"streams", "open streams", 8192, 256},
+	Streams:      {"streams", "open streams", 3072, 256}, // so that idle streams leave Memory for calls
 	Rejections:   {"rejections", "unread errors", 2048, 0},
 	Certificates: {"certificates", "undecided certificates", MaxCertificates, 0},
 	Forwards:     {"forwards", "forwarded certificates", 8192, 0},
 	Lookups:      {"lookups", "requests for unknown epochs", 512, 0},
 	Reads:        {"reads", "units of running reads", 1024, 0},
+	// A lone identity's share exceeds the windows of all its streams.
+	UnreadBodies: {"unread_body_bytes", "bytes of unread request bodies", 144 << 20, 0},
+	// Connections have a pool of their own, so that an admitted one can make a call.
+	ConnectionMemory: {"connection_bytes", "bytes of connection buffers", 320 << 20, 96 << 20},
 }
 
 // String returns the resource's label in metrics.
@@ -48,10 +55,34 @@ func (r Resource) String() string { return resources[r].name }
 
 type pool struct {
 	capacity int64
-	used     atomic.Int64
+	// mutex orders the changes of used, holderCount and the accounts' amounts.
+	mutex sync.Mutex
+	used  atomic.Int64
 	// holderCount is the number of identities that hold any of it.
 	holderCount atomic.Int64
 	denialCount atomic.Uint64
+	queue       waitQueue
+}
+
+type poolSet [resourceCount]pool
+
+func (s *poolSet) setCapacities(connectionCount int) {
+	for resource := range s {
+		s[resource].capacity = resources[resource].capacity
+	}
+	s[Connections].capacity = min(s[Connections].capacity, cmp.Or(int64(connectionCount), s[Connections].capacity))
+}
+
+// SharesPools reports whether a connection that other releases makes room for one of a.
+func (a *Account) SharesPools(other *Account) bool {
+	return a.getPool(Connections) == other.getPool(Connections)
+}
+
+func (a *Account) getPool(resource Resource) *pool {
+	if a.isAdministrator && resource != Certificates && resource != Forwards && resource != Lookups {
+		return &a.policy.administratorPools[resource]
+	}
+	return &a.policy.pools[resource]
 }
 
 // getShare is the fair-share rule: an identity may hold half of what the others leave of
@@ -65,14 +96,24 @@ func (p *pool) getShare(resource Resource, heldByOthers int64) int64 {
 
 // Acquire takes amount of resource, unless that exceeds the identity's fair share.
 func (a *Account) Acquire(resource Resource, amount int) (isAcquired bool) {
-	p := &a.policy.pools[resource]
-	held, used := a.add(resource, int64(amount))
-	if held > p.getShare(resource, used-held) {
-		a.Release(resource, amount)
-		p.denialCount.Add(1)
-		return false
+	isAcquired = a.addWithinShare(resource, amount)
+	if !isAcquired {
+		a.getPool(resource).denialCount.Add(1)
 	}
-	return true
+	return isAcquired
+}
+
+// addWithinShare changes nothing if it fails. An amount that was added and removed again could hide a
+// concurrent release from the waiters.
+func (a *Account) addWithinShare(resource Resource, amount int) (isAdded bool) {
+	p := a.getPool(resource)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isAdded = a.GetHeld(resource)+amount <= a.GetShare(resource)
+	if isAdded {
+		a.add(resource, int64(amount))
+	}
+	return isAdded
 }
 
 // DescribeDenial returns the error for an Acquire of resource that failed.
@@ -82,22 +123,28 @@ func (a *Account) DescribeDenial(resource Resource) error {
 
 // GetShare returns the amount of resource up to which Acquire now succeeds.
 func (a *Account) GetShare(resource Resource) int {
-	p := &a.policy.pools[resource]
+	p := a.getPool(resource)
 	return int(max(p.getShare(resource, p.used.Load()-a.held[resource].Load()), 0))
 }
 
-// Release returns what Acquire took.
-func (a *Account) Release(resource Resource, amount int) { a.add(resource, -int64(amount)) }
+// Release returns what Acquire or WaitToAcquire took, and resumes the requests that then fit.
+func (a *Account) Release(resource Resource, amount int) {
+	p := a.getPool(resource)
+	p.mutex.Lock()
+	a.add(resource, -int64(amount))
+	p.mutex.Unlock()
+	p.queue.grantWaiters(resource)
+}
 
-func (a *Account) add(resource Resource, amount int64) (held, used int64) {
-	p := &a.policy.pools[resource]
-	held = a.held[resource].Add(amount)
+// add requires the pool's mutex.
+func (a *Account) add(resource Resource, amount int64) {
+	p, held := a.getPool(resource), a.held[resource].Add(amount)
 	if held == 0 && amount != 0 {
 		p.holderCount.Add(-1)
 	} else if held == amount && amount != 0 {
 		p.holderCount.Add(1)
 	}
-	return held, p.used.Add(amount)
+	p.used.Add(amount)
 }
 
 // GetHeld returns the amount of resource that the identity holds.

@@ -1,4 +1,4 @@
-package node
+package api
 
 import (
 	"net"
@@ -15,9 +15,10 @@ type numberedConn struct {
 
 // tableFixture has a table with 16 descriptors, of which a lone account gets 8.
 type tableFixture struct {
-	connectionTable
-	policy *admission.Policy
-	closed []int
+	ConnectionTable
+	policy      *admission.Policy
+	closed      []int
+	memoryBytes int
 }
 
 func newTableFixture() *tableFixture {
@@ -25,9 +26,9 @@ func newTableFixture() *tableFixture {
 }
 
 func (f *tableFixture) add(name string, number, maxIdle int) (isAdded bool) {
-	return f.addConnection(&trackedConnection{
-		conn: numberedConn{number: number}, account: f.policy.GetAccount(name), maxIdle: maxIdle,
-		close: func() { f.closed = append(f.closed, number) },
+	return f.AddConnection(&TrackedConnection{
+		Conn: numberedConn{number: number}, Account: f.policy.GetAccount(name), MaxIdle: maxIdle, MemoryBytes: f.memoryBytes,
+		Close: func() { f.closed = append(f.closed, number) },
 	})
 }
 
@@ -42,14 +43,14 @@ func TestOldestIdleConnectionOfTheSameAccountIsClosed(t *testing.T) {
 	f := newTableFixture()
 	f.add("other", 100, 2)
 	f.add("leaking", 0, 2)
-	f.setIdle(numberedConn{number: 0}, false)
+	f.addRequests(numberedConn{number: 0}, 1)
 	f.add("leaking", 1, 2)
-	f.removeConnection(numberedConn{number: 1})
+	f.RemoveConnection(numberedConn{number: 1})
 	for number := 2; number < 5; number++ {
 		f.add("leaking", number, 2)
 	}
 	f.requireClosed(t, 2)
-	f.setIdle(numberedConn{number: 0}, true)
+	f.addRequests(numberedConn{number: 0}, -1)
 	f.requireClosed(t, 2, 3)
 }
 
@@ -60,10 +61,24 @@ func TestAccountAtItsShareLosesIdleConnectionsAndThenNewOnes(t *testing.T) {
 	}
 	f.requireClosed(t, 0, 1)
 	for number := range 10 {
-		f.setIdle(numberedConn{number: number}, false)
+		f.addRequests(numberedConn{number: number}, 1)
 	}
 	if f.add("leaking", 10, 100) || !f.add("other", 11, 100) {
 		t.Fatal("expected the account with 8 busy connections to be refused, and another to be admitted")
 	}
 	f.requireClosed(t, 0, 1, 10)
+}
+
+func TestConnectionsHoldMemoryUntilTheyAreRemoved(t *testing.T) {
+	f := newTableFixture()
+	f.memoryBytes = 40 << 20 // an account's share has room for two
+	for number := range 3 {
+		f.add("leaking", number, 100)
+	}
+	f.requireClosed(t, 0)
+	f.RemoveConnection(numberedConn{number: 0})
+	f.RemoveConnection(numberedConn{number: 1})
+	if held := f.policy.GetAccount("leaking").GetHeld(admission.ConnectionMemory); held != f.memoryBytes {
+		t.Errorf("the account holds %d bytes, expected the %d of one connection", held, f.memoryBytes)
+	}
 }
