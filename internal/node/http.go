@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -43,6 +44,9 @@ func (s *server) authorize(next http.Handler, roles ...credentials.Role) http.Ha
 			api.WriteError(w, r, connect.CodePermissionDenied, err)
 			return
 		}
+		if needsCurrentLog(caller.Identity, r.URL.Path) {
+			r = r.WithContext(context.WithValue(r.Context(), currentLogKey{}, true))
+		}
 		next.ServeHTTP(w, r)
 	})
 }
@@ -52,7 +56,15 @@ func (s *server) authorize(next http.Handler, roles ...credentials.Role) http.Ha
 func callLoop[T any](ctx context.Context, s *server, start func(v *protocol.Verifier, done func(T, error))) (T, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
-	value, err := eventloop.Call(ctx, s.loop, start)
+	value, err := eventloop.Call(ctx, s.loop, func(v *protocol.Verifier, done func(T, error)) {
+		waitForCurrentLog(ctx, v, func(err error) {
+			if err = cmp.Or(recheckCaller(ctx, v), err); err != nil {
+				done(*new(T), err)
+				return
+			}
+			start(v, func(value T, err error) { done(value, cmp.Or(recheckCaller(ctx, v), err)) })
+		})
+	})
 	switch {
 	case err == nil:
 		return value, nil

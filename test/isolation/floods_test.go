@@ -61,6 +61,11 @@ var floods = []struct {
 			return writeRequestHeaders(framer, id, qcmeshv1connect.VerifierServiceGetStatusProcedure, true)
 		})
 	}},
+	{"InvalidHeaders", func(ctx context.Context, m *target) {
+		floodHTTP2(ctx, m, func(framer *http2.Framer, id uint32) error {
+			return writeRequestHeaders(framer, id, "/", true, [2]string{"connection", "close"})
+		})
+	}},
 	{"Pings", func(ctx context.Context, m *target) {
 		floodHTTP2(ctx, m, func(framer *http2.Framer, _ uint32) error { return framer.WritePing(false, [8]byte{}) })
 	}},
@@ -216,10 +221,10 @@ func floodHTTP2(ctx context.Context, m *target, write func(framer *http2.Framer,
 	})
 }
 
-func writeRequestHeaders(framer *http2.Framer, id uint32, path string, endsStream bool) error {
+func writeRequestHeaders(framer *http2.Framer, id uint32, path string, endsStream bool, otherFields ...[2]string) error {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", path}, {"content-type", "application/proto"}} {
+	for _, field := range append([][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", path}, {"content-type", "application/proto"}}, otherFields...) {
 		_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}) // so that no table is needed
 	}
 	return framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndStream: endsStream, EndHeaders: true})
