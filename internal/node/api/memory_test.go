@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"runtime"
 	"slices"
 	"strings"
@@ -48,20 +47,12 @@ type rawClient struct {
 	conn net.Conn
 }
 
-// startRawServer serves one identity, and returns a function that opens a connection of it.
+// startRawServer is startPipeServer for raw clients.
 func startRawServer(t *testing.T) (caller *Caller, dial func() rawClient) {
-	caller = &Caller{Account: admission.NewPolicy(admission.Config{}).GetAccount("raw")}
-	handler, listener := NewHandler(qcmeshv1connect.UnimplementedVerifierServiceHandler{}), make(pipeListener)
-	server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller.Serve(handler, w, r, clientwire.MaxRequestBytes)
-	}), func(net.Conn) {})
-	EnableHTTP2(server)
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() { server.Close() })
+	caller, dialPipe := startPipeServer(t, qcmeshv1connect.UnimplementedVerifierServiceHandler{})
 	return caller, func() rawClient {
-		conn, accepted := net.Pipe()
+		conn := dialPipe()
 		t.Cleanup(func() { conn.Close() })
-		listener <- NewMeteredConn(accepted, caller.Account, 0)
 		go func() { _, _ = io.Copy(io.Discard, conn) }()
 		_, _ = io.WriteString(conn, http2.ClientPreface)
 		client := rawClient{http2.NewFramer(conn, nil), conn}

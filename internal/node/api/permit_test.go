@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,5 +65,23 @@ func TestLargeReadsWaitOnlyForTheirOwnIdentity(t *testing.T) {
 		if _, isAcquired := acquire("first"); isAcquired {
 			t.Error("the identity with half of the capacity got another read")
 		}
+	})
+}
+
+func TestReadsThatWaitForOtherIdentitiesResumeAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		callers, start := newTestCallers(), time.Now()
+		var readers sync.WaitGroup
+		for index := range 100 {
+			readers.Go(func() {
+				release, isAcquired := callers.GetCaller(fmt.Sprint("service-", index)).acquireRead(t.Context(), qcmeshv1connect.VerifierServiceGetTopologyProcedure)
+				if waitTime := time.Since(start); !isAcquired || waitTime > 100*time.Millisecond {
+					t.Errorf("isAcquired is %t after %v, expected a read within 100 ms", isAcquired, waitTime)
+				}
+				time.Sleep(time.Millisecond)
+				release()
+			})
+		}
+		readers.Wait()
 	})
 }

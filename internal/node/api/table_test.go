@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/x509"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -27,7 +29,7 @@ func newTableFixture() *tableFixture {
 
 func (f *tableFixture) add(name string, number, maxIdle int) (isAdded bool) {
 	return f.AddConnection(&TrackedConnection{
-		Conn: numberedConn{number: number}, Account: f.policy.GetAccount(name), MaxIdle: maxIdle, MemoryBytes: f.memoryBytes,
+		Conn: numberedConn{number: number}, Account: f.policy.GetAccount(name), MaxIdle: maxIdle, MemoryBytes: f.memoryBytes, Leaf: new(x509.Certificate),
 		Close: func() { f.closed = append(f.closed, number) },
 	})
 }
@@ -80,5 +82,19 @@ func TestConnectionsHoldMemoryUntilTheyAreRemoved(t *testing.T) {
 	f.RemoveConnection(numberedConn{number: 1})
 	if held := f.policy.GetAccount("leaking").GetHeld(admission.ConnectionMemory); held != f.memoryBytes {
 		t.Errorf("the account holds %d bytes, expected the %d of one connection", held, f.memoryBytes)
+	}
+}
+
+func TestIdleConnectionsOfManyIdentitiesDenyNoConnectionAndNoCall(t *testing.T) {
+	const connectionCount, connectionsPerIdentity = 6000, 3
+	f := &tableFixture{policy: admission.NewPolicy(admission.Config{}), memoryBytes: HTTP2ConnectionBytes}
+	for number := range connectionCount {
+		name := fmt.Sprint("service-", number/connectionsPerIdentity)
+		if !f.add(name, number, MaxIdleConnections) || f.policy.GetAccount(name).GetShare(admission.Memory) < callMemoryBytes {
+			t.Fatalf("connection %d was refused or cannot make a call", number)
+		}
+	}
+	if len(f.closed) == 0 || f.closed[len(f.closed)-1] != len(f.closed)-1 {
+		t.Errorf("the closed connections are %v, expected the oldest", f.closed)
 	}
 }
