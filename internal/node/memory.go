@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -22,11 +23,13 @@ const (
 )
 
 // releaseMemoryAfterBursts returns unused memory to the operating system after each
-// burst of allocations, until ctx ends.
+// burst of allocations, until ctx ends. It also keeps the runtime's memory limit current.
 func releaseMemoryAfterBursts(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var previousTotal, burstBytes, quietCount uint64
+	var memoryLimit int64
 	for ticks := time.Tick(allocationSampleInterval); ; {
+		memoryLimit = limitGarbage(memoryLimit)
 		select {
 		case <-ctx.Done():
 			return
@@ -45,4 +48,19 @@ func releaseMemoryAfterBursts(ctx context.Context) {
 			debug.FreeOSMemory()
 		}
 	}
+}
+
+// softMemoryLimitBytes leaves the executable room in a verifier's documented 512 MiB.
+const softMemoryLimitBytes = 448 << 20
+
+// limitGarbage makes the collector run before garbage takes the process beyond softMemoryLimitBytes, and returns
+// the new limit. That rises with the live memory, so a larger registry does not cause continuous collections.
+func limitGarbage(previousLimit int64) (limit int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(samples)
+	limit = max(softMemoryLimitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*3/2)
+	if limit != previousLimit && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limit) // stops the world
+	}
+	return limit
 }
