@@ -241,6 +241,7 @@ func (k *link) handleMessages(messages *wire.Queue) {
 	}
 	isFirst := !k.hasReceived
 	k.hasReceived = true
+	k.stall.recordMessage(v.Now)
 	if !v.AdmitPeer(k.peer, k.keyGeneration) {
 		return
 	}
