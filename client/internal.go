@@ -3,5 +3,8 @@ package client
 import "github.com/wilhaven/qcmesh/internal/rpc/router"
 
 func init() {
-	router.GetClientRouter = func(client any) *router.Router { return client.(*Client).router }
+	router.GetClientInternals = func(client any) router.ClientInternals {
+		c := client.(*Client)
+		return router.ClientInternals{Router: c.router, Directory: c.routing.Directory, HTTP: c.http}
+	}
 }

@@ -50,15 +50,16 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	reads := newReader(mesh, config.Endpoints)
-	background.Go(func() { reads.refreshEndpoints(ctx) })
+	internals := router.GetClientInternals(mesh)
+	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}, seeds: config.Endpoints}
+	background.Go(func() { reads.followTopology(ctx) })
 	background.Go(func() {
 		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn("cannot connect to the mesh yet", "error", err)
 		}
 	})
 
-	handler := api.NewHandler(service{api.Verifier{Backend: &backend{router.GetClientRouter(mesh), logger}}, reads})
+	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, logger}}, reads})
 	activity := new(activity)
 	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), listener, activity)
 	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -85,4 +86,45 @@ func TestReflectionDescribesEveryListedService(t *testing.T) {
 		}
 		meshtest.RequireEqual(t, "services of the "+server, names, expectedNames[server])
 	}
+}
+
+func TestHealthWatchNamesAnUnknownServiceAndFailsAtShutdown(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	gateway := startGateway(t, mesh)
+	conns := dialServers(t, mesh)
+	conns["gateway"] = dialGateway(t, gateway)
+	var watches []healthv1.Health_WatchClient
+	for name, conn := range conns {
+		watch, err := healthv1.NewHealthClient(conn).Watch(meshtest.NewContext(t), &healthv1.HealthCheckRequest{Service: "other.Service"})
+		meshtest.RequireNoError(t, err)
+		update, err := watch.Recv()
+		meshtest.RequireNoError(t, err)
+		meshtest.RequireEqual(t, "status at the "+name, update.Status, healthv1.HealthCheckResponse_SERVICE_UNKNOWN)
+		watches = append(watches, watch)
+	}
+	meshtest.RequireNoError(t, gateway.Process.Signal(syscall.SIGTERM))
+	mesh.GetProcess(0).Signal(syscall.SIGTERM)
+	for _, watch := range watches {
+		_, err := watch.Recv()
+		meshtest.RequireEqual(t, "code after SIGTERM", status.Code(err), codes.Unavailable)
+	}
+}
+
+func TestGatewayIsServingWhileAnyGroupHasAMajority(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	health := healthv1.NewHealthClient(dialGateway(t, startGateway(t, mesh)))
+	checkHealth := func(expected healthv1.HealthCheckResponse_ServingStatus) error {
+		response, err := health.Check(meshtest.NewContext(t), new(healthv1.HealthCheckRequest))
+		if err == nil && response.Status != expected {
+			return fmt.Errorf("health is %v, expected %v", response.Status, expected)
+		}
+		return err
+	}
+	meshtest.WaitUntil(t, func() error { return checkHealth(healthv1.HealthCheckResponse_SERVING) })
+	mesh.KillNodes(0, 1, 2, 5, 6)
+	meshtest.WaitUntil(t, func() error { return checkHealth(healthv1.HealthCheckResponse_SERVING) })
+	mesh.KillNodes(7) // four verifiers are still ready
+	meshtest.RequireNoError(t, checkHealth(healthv1.HealthCheckResponse_NOT_SERVING))
 }

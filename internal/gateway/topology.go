@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const (
+	refreshInterval = time.Minute
+	// A refresh asks topologySourceCount verifiers, because a revoked one does not report its own
+	// revocation. Those after the first get confirmationTimeout together.
+	topologySourceCount = 3
+	confirmationTimeout = 2 * time.Second
+)
+
+// followTopology keeps the addresses and the revoked keys current until ctx ends, also
+// at a gateway that gets no certificates.
+func (r *reader) followTopology(ctx context.Context) {
+	for ctx.Err() == nil {
+		delay := refreshInterval
+		if r.refreshTopology(ctx) != nil {
+			delay = readTimeout
+		}
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// requireTopology precedes a read, so that the gateway knows the revoked keys.
+func (r *reader) requireTopology(ctx context.Context) error {
+	if r.hasRefreshed.Load() {
+		return nil
+	}
+	return r.refreshTopology(ctx)
+}
+
+// refreshTopology joins the running refresh, or starts one.
+func (r *reader) refreshTopology(ctx context.Context) error {
+	select {
+	case result := <-r.refreshes.DoChan("", func() (any, error) { return nil, r.fetchTopology() }):
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *reader) fetchTopology() error {
+	var sources []string
+	for deadline := time.Now().Add(readTimeout); len(sources) < topologySourceCount; {
+		endpoints := slices.DeleteFunc(r.listEndpoints(), func(endpoint string) bool { return slices.Contains(sources, endpoint) })
+		ctx, cancel := context.WithDeadline(context.Background(), deadline)
+		response, source, err := callEndpoints(ctx, r, endpoints, verifierClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxInt32})
+		cancel()
+		if err != nil && len(sources) == 0 {
+			return err
+		} else if err != nil {
+			break
+		}
+		r.joinTopology(response)
+		if sources = append(sources, source); len(sources) == 1 {
+			deadline = time.Now().Add(confirmationTimeout)
+		}
+	}
+	r.hasRefreshed.Store(true)
+	return nil
+}
+
+func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
+	for _, node := range response.Nodes {
+		r.http.Revocations.RevokeBelow(node.Id, topology.KeyGeneration(node.MinKeyGeneration))
+	}
+	if response.AddressBookVersion >= r.topology.Load().GetAddressBookVersion() {
+		r.topology.Store(response)
+	}
+}
+
+// listGroups returns the owners' endpoints of each group. The Go client may have newer ones than
+// the last refresh, because each verdict shows the version of the address book.
+func (r *reader) listGroups() [][]string {
+	known := r.topology.Load()
+	newer, groups := r.http.Directory.GetEndpoints(known.GetAddressBookVersion()), make(map[uint32][]string)
+	for index, node := range known.GetNodes() {
+		if !slices.Contains(known.RetiredGroups, node.Group) {
+			groups[node.Group] = append(groups[node.Group], cmp.Or(newer[topology.NodeID(index)], node.Endpoint))
+		}
+	}
+	return slices.Collect(maps.Values(groups))
+}
+
+// listEndpoints returns the preferred endpoint, and then the others in random order, which
+// spreads the reads of many gateways.
+func (r *reader) listEndpoints() []string {
+	endpoints := slices.Concat(append(r.listGroups(), r.seeds)...)
+	slices.Sort(endpoints)
+	preferred := r.preferred.Load()
+	return shuffleBehind(slices.Compact(endpoints), func(endpoint string) bool { return preferred != nil && endpoint == *preferred })
+}
+
+// shuffleBehind shuffles values in place, and starts them with one that isFirst if there is one.
+func shuffleBehind[T any](values []T, isFirst func(T) bool) []T {
+	rand.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
+	if index := slices.IndexFunc(values, isFirst); index > 0 {
+		values[0], values[index] = values[index], values[0]
+	}
+	return values
+}
