@@ -72,7 +72,7 @@ func (r *reader) fetchTopology() error {
 		}
 	}
 	r.hasRefreshed.Store(true)
-	return nil
+	return nil //nolint:nilerr // Reads go on while only one verifier answers.
 }
 
 func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
