@@ -35,12 +35,14 @@ type MeteredConn struct {
 	unserved backlog
 	// unread counts the bytes of bodies for which net/http has not returned flow-control credit.
 	unread backlog
+	// ungrantedBytes is the part of the connection's window that net/http has yet to announce. That credit returns no data.
+	ungrantedBytes int
 }
 
 // NewMeteredConn charges costPerByte for each received byte.
 func NewMeteredConn(conn net.Conn, account *admission.Account, costPerByte time.Duration) *MeteredConn {
 	return &MeteredConn{
-		Conn: conn, account: account, costPerByte: costPerByte, closed: make(chan struct{}),
+		Conn: conn, account: account, costPerByte: costPerByte, closed: make(chan struct{}), ungrantedBytes: connectionWindowBytes - defaultWindowBytes,
 		unserved: backlog{account: account, resource: admission.Rejections, freeAmount: 1, timeout: time.Second},
 		unread:   backlog{account: account, resource: admission.UnreadBodies, freeAmount: 2 * maxFrameBytes, timeout: ReadTimeout},
 	}
@@ -107,7 +109,9 @@ func (c *MeteredConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.isHTTP2.Load() {
-		c.unread.remove(c.output.scanFrames(data).windowBytes)
+		creditBytes := c.output.scanFrames(data).windowBytes
+		c.unread.remove(creditBytes - c.ungrantedBytes)
+		c.ungrantedBytes = max(c.ungrantedBytes-creditBytes, 0)
 	}
 	return c.Conn.Write(data)
 }

@@ -3,8 +3,9 @@ package api
 import "encoding/binary"
 
 const (
-	http2Preface     = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
-	frameHeaderBytes = 9
+	http2Preface       = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+	frameHeaderBytes   = 9
+	defaultWindowBytes = 65535
 
 	frameTypeData         = 0
 	frameTypeHeaders      = 1
