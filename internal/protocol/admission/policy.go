@@ -46,8 +46,10 @@ type Policy struct {
 	// pausedNanoseconds sums the pauses of all identities.
 	pausedNanoseconds atomic.Int64
 
+	// origin precedes the first time that the policy got.
+	origin atomic.Pointer[time.Time]
 	// latest sent the latest request at latestAt, and another identity sent one at
-	// previousAt. Both times are Unix nanoseconds.
+	// previousAt. Both times are results of getOffset.
 	latest               atomic.Pointer[Account]
 	latestAt, previousAt atomic.Int64
 }
@@ -61,6 +63,15 @@ func NewPolicy(config Config) *Policy {
 	return p
 }
 
+// getOffset returns the nanoseconds since origin. Unlike Unix time, they follow the monotonic
+// clock, so a step of the wall clock extends no pause.
+func (p *Policy) getOffset(now time.Time) int64 {
+	if p.origin.Load() == nil {
+		p.origin.CompareAndSwap(nil, new(now.Add(-time.Hour))) // so that offset 0 is long past
+	}
+	return int64(now.Sub(*p.origin.Load()))
+}
+
 // Account is one identity's use of a verifier.
 type Account struct {
 	Name            string
@@ -68,7 +79,7 @@ type Account struct {
 	isAdministrator bool
 	held            [resourceCount]atomic.Int64
 	cpu             tokenBucket
-	// resumeAt is when the debt at cpu ends, in Unix nanoseconds.
+	// resumeAt is when the debt at cpu ends, as a result of getOffset.
 	resumeAt atomic.Int64
 	// sealedWrites bounds the records that this identity creates in sealed epochs.
 	sealedWrites *rate.Limiter
@@ -99,7 +110,7 @@ func (a *Account) RecordActivity(now time.Time) {
 		p.previousAt.Store(p.latestAt.Load())
 		p.latest.Store(a)
 	}
-	p.latestAt.Store(now.UnixNano())
+	p.latestAt.Store(p.getOffset(now))
 }
 
 // isContended reports whether another identity was active within contentionPeriod.
@@ -108,5 +119,5 @@ func (a *Account) isContended(now time.Time) bool {
 	if a.policy.latest.Load() == a {
 		otherAt = &a.policy.previousAt
 	}
-	return now.UnixNano()-otherAt.Load() < int64(contentionPeriod)
+	return a.policy.getOffset(now)-otherAt.Load() < int64(contentionPeriod)
 }

@@ -83,8 +83,9 @@ func (a *Account) Charge(now time.Time, cost time.Duration) (delay time.Duration
 func (a *Account) ChargeAlways(now time.Time, cost time.Duration) (delay time.Duration) {
 	delay = a.cpu.reserve(now, cost)
 	if delay > 0 && a.Name != backgroundAccountName {
-		resumeAt := now.Add(delay).UnixNano()
-		added := resumeAt - max(a.resumeAt.Swap(resumeAt), now.UnixNano())
+		offset := a.policy.getOffset(now)
+		resumeAt := offset + int64(delay)
+		added := resumeAt - max(a.resumeAt.Swap(resumeAt), offset)
 		a.policy.pausedNanoseconds.Add(max(added, 0))
 	}
 	return delay
@@ -102,7 +103,12 @@ func (p *Policy) ChargeBackground(now time.Time, workTime time.Duration) (pause 
 }
 
 // GetResumeTime returns the time before which the identity's connections must not be read.
-func (a *Account) GetResumeTime() time.Time { return time.Unix(0, a.resumeAt.Load()) }
+func (a *Account) GetResumeTime() time.Time {
+	if offset := a.resumeAt.Load(); offset != 0 {
+		return a.policy.origin.Load().Add(time.Duration(offset))
+	}
+	return time.Time{}
+}
 
 // GetPausedTime returns for how long identities were not read, summed over them.
 func (p *Policy) GetPausedTime() time.Duration { return time.Duration(p.pausedNanoseconds.Load()) }

@@ -18,3 +18,12 @@ func TestChargesOutOfOrderKeepTheDebt(t *testing.T) {
 		}
 	}
 }
+
+// A time without a monotonic reading is compared by the wall clock, so a step back would extend the pause.
+func TestPauseEndsByTheMonotonicClock(t *testing.T) {
+	account, now := NewPolicy(Config{}).GetAccount("burst"), time.Now()
+	delay := account.ChargeAlways(now, time.Second)
+	if actual, expected := account.GetResumeTime().String(), now.Add(delay).String(); actual != expected {
+		t.Errorf("the pause ends at %s, expected %s", actual, expected)
+	}
+}
