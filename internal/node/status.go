@@ -19,7 +19,11 @@ import (
 
 func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*qcmeshv1.GetStatusResponse, error) {
 	status, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetStatusResponse, error)) {
-		done(describeVerifier(v), nil)
+		status := describeVerifier(v)
+		if status.Ready && s.loop.IsDiskStalled() {
+			status.Ready, status.WaitingFor = false, "a write to its data directory or anchor, whose file system is frozen or stalled"
+		}
+		done(status, nil)
 	})
 	if err != nil {
 		return nil, err

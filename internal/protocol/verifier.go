@@ -105,12 +105,9 @@ func (v *Verifier) StartBatch(now time.Time) {
 	v.Replica.CheckMachine()
 }
 
-// HandleDurable reports that the write-ahead log is durable up to end. It writes that
-// position to the anchor, and only then sends the replies that waited for it.
-func (v *Verifier) HandleDurable(end storage.Position) {
-	v.Replica.HandleDurable(end)
-	v.Host.HandleDurable(end)
-}
+// HandleDurable reports that the write-ahead log is durable up to end. The replies that
+// waited for that position follow in a later event, once the anchor has it too.
+func (v *Verifier) HandleDurable(end storage.Position) { v.Replica.HandleDurable(end) }
 
 // HandleMessages is HandleMessage for each of messages, with the memory of the
 // following ones prefetched.

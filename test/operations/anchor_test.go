@@ -130,7 +130,10 @@ func TestAnchorPathIsConfigurable(t *testing.T) {
 	setAnchorPath := func(path string) {
 		meshtest.RequireNoError(t, os.WriteFile(configPath, append([]byte(`{"anchorPath": "`+path+`",`), original[1:]...), 0o600))
 	}
+	linkPath := filepath.Join(t.TempDir(), "link")
+	meshtest.RequireNoError(t, os.Symlink(filepath.Join(config.GetDataDirectory(mesh.Directory, 0), "MANIFEST"), linkPath))
 	for path, expected := range map[string]string{
+		linkPath:               "inside the data directory",
 		"data/anchor.bin":      "inside the data directory",
 		"key.pem":              "not an anchor",
 		"missing/anchor.bin":   "set anchorPath",

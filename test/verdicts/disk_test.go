@@ -182,7 +182,16 @@ func TestFailingDiskAcknowledgesNothingAndRecoversWithoutARestart(t *testing.T) 
 				mesh.requireHold(node, meshtest.SignFirst(committee, 2), certificate.ReasonNoMajority)
 			}
 			mesh.waitForStatus(2, false, errno.Error())
+			// The paused nodes must recover, which needs node-2.
 			mesh.signalNodes(syscall.SIGCONT, 3, 4)
+			fileSystem.isFailing.Store(false)
+			for _, node := range []topology.NodeID{2, 3, 4} {
+				mesh.waitForStatus(node, true, "")
+			}
+
+			fileSystem.isFailing.Store(true)
+			mesh.requireDecision(0, meshtest.SignFirst(committee, 4), certificate.ReasonQuorumMet, 7)
+			mesh.waitForStatus(2, false, errno.Error())
 			mesh.requireDecision(2, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7) // by forwarding
 
 			fileSystem.isFailing.Store(false)

@@ -3,12 +3,14 @@ package anchor
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"hash/crc32"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -52,7 +54,7 @@ func readPosition(t *testing.T, content []byte) storage.Position {
 	t.Helper()
 	file, err := Open(writeContent(t, content), owner, logger)
 	require.NoError(t, err)
-	defer file.file.Close()
+	defer file.Close()
 	progress, err := file.Read()
 	require.NoError(t, err)
 	return progress.Position
@@ -108,6 +110,8 @@ func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {
 		{content, host.Identity{Node: owner.Node}, "another mesh"},
 		{newer, owner, "format version 2"},
 		{[]byte("-----BEGIN PRIVATE KEY-----"), owner, "not an anchor"},
+		{append(make([]byte, 1024), "a volume's superblock"...), owner, "not an anchor"},
+		{[]byte(strings.Repeat("x", fileSize)), owner, "not an anchor"},
 	} {
 		path := writeContent(t, test.content)
 		if _, err := Open(path, test.opener, logger); err == nil || !strings.Contains(err.Error(), test.expected) {
@@ -119,14 +123,57 @@ func TestForeignFileIsRefusedAndUnchanged(t *testing.T) {
 	}
 }
 
-func TestTruncationWhileOpenIsAnError(t *testing.T) {
-	path := writeContent(t, nil)
+func TestChangedFileIsWrittenAgain(t *testing.T) {
+	older := buildContent(t, 10)
+	for name, change := range map[string]func(path string) error{
+		"overwritten": func(path string) error { return os.WriteFile(path, older, 0o600) },
+		"truncated":   func(path string) error { return os.Truncate(path, 0) },
+		"replaced":    func(path string) error { return os.Rename(writeContent(t, older), path) },
+		"deleted":     os.Remove,
+	} {
+		path := writeContent(t, buildContent(t, 20))
+		file := openFile(t, path)
+		require.NoError(t, change(path))
+		progress, err := file.Read()
+		require.NoError(t, errors.Join(err, file.Close()))
+		require.Equal(t, name+": position in memory", progress.Position, 20)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, name+": position in the file", readPosition(t, content), 20)
+	}
+}
+
+func TestWriteReturnsAfterTheSync(t *testing.T) {
+	path, original := writeContent(t, nil), syncFile
+	t.Cleanup(func() { syncFile = original })
+	var durable []byte
+	syncFile = func(*os.File) (err error) {
+		durable, err = os.ReadFile(path)
+		return err
+	}
 	file := openFile(t, path)
 	defer file.Close()
-	require.NoError(t, os.Truncate(path, 0))
-	if err := file.Write(wire.Progress{Incarnation: 1}); err == nil || !strings.Contains(err.Error(), "truncated") {
-		t.Errorf("error is %v, expected a truncated anchor", err)
+	require.NoError(t, file.Write(wire.Progress{Incarnation: 7, Position: 30}))
+	require.Equal(t, "position after a power loss", readPosition(t, durable), 30)
+
+	syncFile = func(*os.File) error { return syscall.ENOSPC }
+	writeErr := file.Write(wire.Progress{Incarnation: 7, Position: 40})
+	_, readErr := file.Read()
+	require.Equal(t, "Write and Read report a failed sync", errors.Is(writeErr, syscall.ENOSPC) && errors.Is(readErr, syscall.ENOSPC), true)
+}
+
+func TestUnreadableAnchorIsWrittenAgain(t *testing.T) {
+	path, original := writeContent(t, buildContent(t, 10)), readAt
+	t.Cleanup(func() { readAt = original })
+	readAt = func(*os.File, []byte, int64) (int, error) {
+		readAt = original
+		return 0, syscall.EIO
 	}
+	file := openFile(t, path)
+	require.NoError(t, errors.Join(file.Write(wire.Progress{Incarnation: 8, Position: 5}), file.Close()))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "position", readPosition(t, content), 5)
 }
 
 func TestReadSeesAValueThatThisProcessDidNotWrite(t *testing.T) {
@@ -154,17 +201,6 @@ func BenchmarkRead(b *testing.B) {
 	defer file.Close()
 	for b.Loop() {
 		if _, err := file.Read(); err != nil {
-			b.Fatal(err)
-		}
-	}
-}
-
-// BenchmarkWriteBySystemCall is the alternative to the mapping.
-func BenchmarkWriteBySystemCall(b *testing.B) {
-	file := openFile(b, filepath.Join(b.TempDir(), "anchor"))
-	defer file.Close()
-	for progress := (wire.Progress{Incarnation: 1}); b.Loop(); progress.Position++ {
-		if _, err := file.file.WriteAt(file.encodeCopy(0, progress), 0); err != nil {
 			b.Fatal(err)
 		}
 	}

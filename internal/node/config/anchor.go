@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 )
 
 const anchorFile = "anchor.bin"
@@ -15,15 +17,17 @@ func (c *Node) GetAnchorPath() string {
 
 // resolveAnchorPath checks the anchorPath of a node's config.json, which may be empty.
 func resolveAnchorPath(nodeDirectory, dataDirectory, anchorPath string) (string, error) {
-	if anchorPath == "" {
-		return "", nil
-	}
-	if !filepath.IsAbs(anchorPath) {
+	if anchorPath != "" && !filepath.IsAbs(anchorPath) {
 		anchorPath = filepath.Join(nodeDirectory, anchorPath)
 	}
-	relative, err := filepath.Rel(resolveDirectory(dataDirectory), resolveDirectory(filepath.Dir(anchorPath)))
+	path := (&Node{AnchorPath: anchorPath, DataDirectory: dataDirectory}).GetAnchorPath()
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil && atomicfile.IsPresent(path) {
+		return "", fmt.Errorf("anchorPath %s is a symbolic link without a target; name the file itself: %w", path, err)
+	}
+	relative, err := filepath.Rel(resolveDirectory(dataDirectory), resolveDirectory(filepath.Dir(cmp.Or(target, path))))
 	if err == nil && filepath.IsLocal(relative) {
-		return "", fmt.Errorf("anchorPath %s is inside the data directory, so a rollback would include it", anchorPath)
+		return "", fmt.Errorf("anchorPath %s is inside the data directory, so a rollback would include it", path)
 	}
 	return anchorPath, nil
 }

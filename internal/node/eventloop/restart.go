@@ -1,14 +1,10 @@
 package eventloop
 
 import (
-	cryptorand "crypto/rand"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"syscall"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -19,46 +15,18 @@ func IsDiskFault(err error) bool {
 		errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EIO)
 }
 
-// open replaces the verifier with a new start from the disk.
-func (l *Loop) open() error {
-	setAsideDirectory, err := finishSetAside(l.FileSystem, l.Node.DataDirectory, time.Now())
-	if err != nil {
-		return err
-	}
-	if setAsideDirectory != "" {
-		l.Logger.Warn("moved the obsolete store; the node will not read it again", "directory", setAsideDirectory)
-	}
-	var started *protocol.Verifier // set before any event can run
-	store, err := l.openStore(func(err error) { l.post(func() { started.Fail(err) }) })
-	if err != nil {
-		return err
-	}
-	if store.GetOrigin() == storage.OriginSalvaged {
-		l.Logger.Warn("the data directory was corrupt; kept the records that verify, and copying the rest from peers")
-	}
-	machine, err := openMachine(l.Node.GetAnchorPath(), host.NewIdentity(l.Node.Genesis, l.Node.ID), l.Logger)
-	if err != nil {
-		return errors.Join(err, store.Close())
-	}
-	var seed [32]byte
-	cryptorand.Read(seed[:])
-	started = protocol.New(protocol.Config{
-		Host: host.Config{
-			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: environment{l}, Machine: machine,
-			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
-		},
-		Coordinator:    l.Coordinator,
-		AddressBook:    l.initialAddressBook,
-		FingerprintKey: l.Node.FingerprintKey,
-		KeyGeneration:  l.Node.Credentials.Identity().KeyGeneration,
-	}, time.Now())
-	if err := started.Err(); err != nil {
-		return errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), machine.close(), store.Close())
-	}
-	l.store, l.machine, l.verifier, l.isStoreSetAside = store, machine, started, false
-	l.poller.Wake() // for the first Flush
-	l.publish()
-	return nil
+// restartState is the progress of the replacement of a failed verifier.
+type restartState struct {
+	reopenAt time.Time
+	// isStoreSetAside keeps a repeated reopen from moving the new store too. A running reopen owns it.
+	isStoreSetAside bool
+	// result is not nil while a reopen runs.
+	result chan reopenResult
+}
+
+type reopenResult struct {
+	loaded *loadedVerifier
+	err    error
 }
 
 // recoverFromFailure restarts the verifier from its disk, as after a crash,
@@ -69,46 +37,93 @@ func (l *Loop) recoverFromFailure() error {
 	if cause == nil || errors.Is(cause, host.ErrSuperseded) {
 		return cause
 	}
-	now := time.Now()
-	if l.reopenAt.IsZero() && !errors.Is(cause, host.ErrObsoleteDisk) {
+	r, now := &l.restart, time.Now()
+	if r.reopenAt.IsZero() && !errors.Is(cause, host.ErrObsoleteDisk) {
 		message := "storage failed; acknowledging nothing until it works again"
 		if errors.Is(cause, host.ErrResumed) {
 			message = "acknowledging nothing until the node has recovered again"
 		}
 		l.Logger.Error(message, "error", cause)
-		l.reopenAt = now.Add(reopenDelay)
+		r.reopenAt = now.Add(reopenDelay)
 	}
-	if now.Before(l.reopenAt) || l.verifier.Coordinator.HasOpenRequests() {
+	if now.Before(r.reopenAt) || l.verifier.Coordinator.HasOpenRequests() {
 		return nil
 	}
-	l.reopenAt = time.Time{}
-	if err := l.reopen(cause); errors.Is(err, host.ErrSuperseded) {
-		return err
-	} else if err != nil {
-		l.Logger.Error("cannot open the data directory; retrying", "error", err)
-		l.reopenAt = now.Add(reopenDelay)
+	if r.result == nil {
+		l.startReopen(cause)
+	}
+	if len(r.result) == 0 {
+		return nil
+	}
+	result := <-r.result
+	r.result = nil
+	switch {
+	case result.err == nil:
+		l.startVerifier(result.loaded)
+	case errors.Is(result.err, host.ErrSuperseded):
+		return result.err
+	default:
+		l.Logger.Error("cannot open the data directory; retrying", "error", result.err)
+		r.reopenAt = now.Add(reopenDelay)
 	}
 	return nil
 }
 
-// reopen replaces the verifier that stopped with cause.
-func (l *Loop) reopen(cause error) error {
-	l.closeStore()
-	if errors.Is(cause, host.ErrObsoleteDisk) && !l.isStoreSetAside {
-		l.Logger.Warn("setting the store aside, and refilling the data directory from peers", "reason", cause)
-		if err := beginSetAside(l.FileSystem, l.Node.DataDirectory); err != nil {
-			return err
+// startReopen loads the next verifier off the loop. The one that stopped with cause keeps
+// answering if that takes long, as a salvage or a stalled disk does.
+func (l *Loop) startReopen(cause error) {
+	closeStore, addressBook, results := l.detachStore(), l.initialAddressBook, make(chan reopenResult, 1)
+	l.restart.result = results
+	l.diskWork.Go(func() {
+		closeStore()
+		result := reopenResult{err: l.setAsideObsoleteStore(cause)}
+		if result.err == nil {
+			result.loaded, result.err = l.loadVerifier(addressBook)
 		}
-		l.isStoreSetAside = true
-	}
-	return l.open()
+		results <- result
+		l.poller.Wake()
+	})
 }
 
-func (l *Loop) closeStore() {
-	if l.store.isClosed {
-		return
+func (l *Loop) setAsideObsoleteStore(cause error) error {
+	if !errors.Is(cause, host.ErrObsoleteDisk) || l.restart.isStoreSetAside {
+		return nil
 	}
-	if err := errors.Join(l.store.Close(), l.machine.close()); err != nil && l.verifier.Err() == nil {
-		l.Logger.Error("cannot close the data directory", "error", err)
+	l.Logger.Warn("setting the store aside, and refilling the data directory from peers", "reason", cause)
+	err := beginSetAside(l.FileSystem, l.Node.DataDirectory)
+	l.restart.isStoreSetAside = err == nil
+	return err
+}
+
+// detachStore ends the loop's use of the store. Its result closes the store, and may run off the loop.
+func (l *Loop) detachStore() (closeStore func()) {
+	store, handle, hasFailed := l.store, l.machineHandle, l.verifier.Err() != nil
+	if store.isDetached {
+		return func() {}
+	}
+	store.isDetached = true
+	return func() {
+		handle.endWrites()
+		if err := store.Close(); err != nil && !hasFailed {
+			l.Logger.Error("cannot close the data directory", "error", err)
+		}
+	}
+}
+
+// closeFiles closes the store and the anchor, after any reopen.
+func (l *Loop) closeFiles() {
+	l.diskWork.Wait()
+	if l.restart.result != nil {
+		if result := <-l.restart.result; result.err == nil {
+			_ = result.loaded.store.Close() // That verifier has acknowledged nothing.
+		}
+	}
+	if l.store != nil {
+		l.detachStore()()
+	}
+	if l.machine != nil {
+		if err := l.machine.close(); err != nil {
+			l.Logger.Error("cannot close the anchor", "error", err)
+		}
 	}
 }

@@ -20,7 +20,9 @@ const (
 	maxInboxEvents = 2048
 	// reopenDelay lets the open requests of a failed verifier time out.
 	reopenDelay = coordinator.RequestTimeout + 100*time.Millisecond
-	// anchorCheckInterval keeps the system calls that notice a deleted anchor off most passes.
+	// maxWriteDuration is the wait for the disk after which a node is not ready. Its requests have timed out by then.
+	maxWriteDuration = coordinator.RequestTimeout
+	// anchorCheckInterval bounds how long an idle node leaves a deleted or overwritten anchor.
 	anchorCheckInterval = time.Second
 )
 

@@ -2,6 +2,8 @@ package host
 
 import (
 	"errors"
+	"math/rand/v2"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -10,17 +12,31 @@ import (
 // node then starts again from its disk, which it has marked as stale.
 var ErrResumed = errors.New("the process was resumed from a memory snapshot")
 
-// Machine is what a node can learn about a rollback from outside its store. Its
-// methods run for every batch of events, so none may need a system call.
+// MaxPauseDuration is the longest that a process may not run, by either of its clocks, before its
+// disruption marker changes. It is below the time to save and revert a machine, and above a stall under load.
+const MaxPauseDuration = 2 * time.Second
+
+// Machine is what a node can learn about a rollback from outside its store. All its
+// methods but WriteAnchor run for every batch of events, so they may not need a system call.
 type Machine interface {
 	// ReadAnchor returns the last value of WriteAnchor, also of an earlier process.
-	// After a power loss or on a new machine it returns an earlier value, or zero.
+	// On a new or rolled-back machine it returns an earlier value, or zero.
 	ReadAnchor() (wire.Progress, error)
-	// WriteAnchor need not make progress durable.
+	// WriteAnchor makes progress durable. It runs off the event loop.
 	WriteAnchor(progress wire.Progress) error
 	// GetGeneration returns a value that changes when the machine is resumed from a
 	// snapshot, or a constant if the machine cannot tell.
 	GetGeneration() uint64
+	// GetDisruptionMarker is like GetGeneration, but also changes when nothing was lost,
+	// as in a long pause or a live migration.
+	GetDisruptionMarker() uint64
+}
+
+// ReseedRandom mixes the time into Random and the request IDs. A process that is resumed
+// from a snapshot would otherwise repeat the values that it drew after the snapshot.
+func (h *Host) ReseedRandom() {
+	h.Random = rand.New(rand.NewPCG(h.Random.Uint64(), uint64(h.Now.UnixNano())))
+	h.lastRequestID += wire.RequestID(h.Random.Uint64() >> 20)
 }
 
 // FailWhenDurable stops the node with err once every write so far is durable. Until

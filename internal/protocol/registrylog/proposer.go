@@ -24,6 +24,8 @@ type proposerState struct {
 	// nextSend is the time of the next resend, or the end of a backoff.
 	nextSend  time.Time
 	lastRound uint64
+	// incarnation is the one whose ballots the proposer uses.
+	incarnation quorum.Incarnation
 
 	// preferredSlot made the last proposal that this node granted. It proposes
 	// at once; the others take over in slot order. This affects only latency.
@@ -43,6 +45,10 @@ func (l *Log) driveProposer() {
 	h, p := l.host, &l.proposer
 	if !l.isAcceptor() {
 		return
+	}
+	if incarnation := h.Vector[h.Slot]; p.incarnation != incarnation {
+		// A process that was resumed from a snapshot has forgotten what it proposed with its ballot.
+		p.incarnation, p.prepared, p.request = incarnation, wire.Ballot{}, nil
 	}
 	if p.request != nil && p.request.Checkpoint.Size < h.Registry.Size() {
 		p.request, p.nextSend = nil, time.Time{}

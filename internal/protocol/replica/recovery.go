@@ -31,6 +31,10 @@ type recovery struct {
 	spareDeadline time.Time
 	// peerReportsDeadline ends the wait of isAwaitingPeerReports.
 	peerReportsDeadline time.Time
+	// earlierStale has the disks that the previous attempt found stale, if they were a majority.
+	earlierStale quorum.Slots
+	// followsDisruption means that the process may have been resumed from a memory snapshot.
+	followsDisruption bool
 	attempt
 }
 
@@ -47,8 +51,22 @@ type attempt struct {
 	requiredCount int
 	isFencing     bool
 	peers, fenced quorum.Slots
+	// unchecked has the peers of a cold start that were still recovering at their fence.
+	unchecked     quorum.Slots
+	fences        [topology.MaxReplicas]fenceRequest
 	fenceDeadline time.Time
 	ends          [topology.MaxReplicas]wire.Cursor
+}
+
+// restartRecovery makes the node recover from step 1, as after a restart.
+func (r *Replica) restartRecovery() {
+	h, s := r.host, &r.state
+	if !s.Recovering {
+		s.Recovering, s.Progress.Position = true, h.Store.GetEnd()
+	}
+	h.Active, r.recovery, r.addressCheck = false, recovery{}, addressCheck{}
+	r.startAttempt()
+	r.anchor.transitionEnd = h.GetProgressEnd()
 }
 
 // startAttempt begins again at step 2, or at step 1 if a higher incarnation of
@@ -70,17 +88,31 @@ func (r *Replica) getHighestIncarnation() quorum.Incarnation {
 	return max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.getObserved(h.ID).Incarnation, r.getIncarnationFloor())
 }
 
+// detectStaleDisk marks the disk of a recovering node if it is behind the anchor or a report.
+func (r *Replica) detectStaleDisk() {
+	h, s := r.host, &r.state
+	if s.KnownStale || !s.Progress.IsBefore(r.getObserved(h.ID)) {
+		return
+	}
+	h.Logger.Warn("the disk is stale", "disk", s.Progress, "observed", r.getObserved(h.ID))
+	s.KnownStale = true
+	if r.recovery.followsDisruption {
+		// The signal may have come after the resumed process had reused positions.
+		s.Boots = s.Boots[len(s.Boots)-1:]
+	}
+	r.saveState()
+}
+
 func (r *Replica) driveRecovery() {
 	h, s, a := r.host, &r.state, &r.recovery
-	if !s.KnownStale && s.Progress.IsBefore(r.getObserved(h.ID)) {
-		h.Logger.Warn("the disk is stale", "disk", s.Progress, "observed", r.getObserved(h.ID))
-		s.KnownStale = true
-		r.saveState()
-	}
+	r.detectStaleDisk()
 	if s.KnownStale && a.peerReportsDeadline.IsZero() {
 		a.peerReportsDeadline = h.Now.Add(reconnectionQueryTimeout)
 	}
 	if r.isAttemptObsolete() {
+		r.startAttempt()
+	} else if !a.isFencing && r.lacksRestoreOrder() && !r.isStaleMajorityConfirmed() {
+		a.earlierStale = r.getKnownStale()
 		r.startAttempt()
 	}
 	if !a.isFencing {
@@ -106,6 +138,9 @@ func (r *Replica) isAttemptObsolete() bool {
 	if !a.isFencing {
 		return false
 	}
+	if r.hasLostHistory() {
+		return true
+	}
 	copied := r.getCopied()
 	for slot := range a.peers.All() {
 		switch {
@@ -124,27 +159,31 @@ func (r *Replica) isAttemptObsolete() bool {
 
 func (r *Replica) sendRecoveryRequests() {
 	h, a := r.host, &r.recovery
-	request := wire.Reserve{ID: a.id, Incarnation: a.incarnation}
 	if a.isFencing {
-		h.Broadcast(h.Group, ^a.peers|a.fenced, &wire.Fence{Reserve: request})
+		for slot := range (a.peers &^ a.fenced).All() {
+			r.sendFence(slot)
+		}
 		return
 	}
 	// A replaced node must see the new address book before it reaches step 3.
 	r.log.AnnounceToGroup()
 	// Ask every owner each time: one that was recovering may be active by now.
-	h.Broadcast(h.Group, bitset.Only(h.Slot), &request)
+	h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.Reserve{ID: a.id, Incarnation: a.incarnation})
 	r.requestNewIncarnations()
 	r.queryWitnesses()
 }
 
 func (r *Replica) activate() {
 	h, s := r.host, &r.state
+	r.recordColdStart()
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
 	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0
 	r.saveState()
+	r.anchor.transitionEnd, r.reporter.answered = h.GetProgressEnd(), 0
 	// The node becomes active before this write is durable. That is safe because each of
 	// its replies waits for all earlier writes.
 	h.Active = h.Err() == nil
 	h.Logger.Info("recovered", "incarnation", uint64(r.recovery.incarnation), "peers", r.listOwners(h.Group, r.getCopied()))
+	r.checkColdStarts() // Reports may have arrived during the copy.
 }

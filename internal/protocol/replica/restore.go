@@ -43,14 +43,6 @@ func (r *Replica) getIncarnationFloor() quorum.Incarnation {
 	return quorum.Incarnation(max(r.state.RestoreID, r.host.Registry.GetRestoreID(r.host.Group)))
 }
 
-// restartRecovery makes an active node recover as after a restart.
-func (r *Replica) restartRecovery() {
-	h, s := r.host, &r.state
-	h.Active, s.Recovering, s.Progress.Position = false, true, h.Store.GetEnd()
-	r.recovery = recovery{}
-	r.startAttempt()
-}
-
 func (r *Replica) isRestoreUnsealed() bool {
 	return r.state.RestoreID != 0 && r.host.Registry.GetRestoreID(r.host.Group) < r.state.RestoreID
 }

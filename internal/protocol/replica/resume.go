@@ -13,9 +13,10 @@ import (
 // resumeDetector finds out that this process was resumed from a memory snapshot. Such
 // a process runs no recovery, so it would vote without what it acknowledged after the
 // snapshot. Three things outlast a snapshot: the machine's generation, an anchor on
-// storage that was not reverted, and the reports that other nodes have received.
+// storage that was not reverted, and the reports that other nodes have received. The
+// reports come too late, so the node also recovers after anything that a resumption may look like.
 type resumeDetector struct {
-	generation uint64
+	generation, disruptionMarker uint64
 	// reconnection asks the witnesses after a peer has reconnected.
 	reconnection         openQuery
 	reconnectionDeadline time.Time
@@ -42,7 +43,21 @@ func (r *Replica) CheckMachine() {
 	} else if anchored := r.readAnchor(); r.anchor.highest.IsBefore(anchored) {
 		r.observeOwnProgress(anchored)
 		r.stopResumed(fmt.Sprintf("the anchor has %+v, expected %+v", anchored, r.anchor.highest))
+	} else if marker := h.Machine.GetDisruptionMarker(); marker != r.resume.disruptionMarker {
+		r.resume.disruptionMarker = marker
+		r.recoverAfterDisruption()
 	}
+}
+
+// recoverAfterDisruption treats a possible resumption as a start from a disk that may be old.
+// Marking the disk as stale would turn a pause of a group's majority into a restore.
+func (r *Replica) recoverAfterDisruption() {
+	h := r.host
+	h.Logger.Warn("recovering again, because the process was paused, migrated or resumed from a memory snapshot")
+	h.ReseedRandom()
+	r.beginBoot(h.GetDurableEnd())
+	r.restartRecovery()
+	r.recovery.followsDisruption = true
 }
 
 // HandleConnection must be called before the first message on a new connection. A resumed
@@ -97,13 +112,14 @@ func (r *Replica) isAwaitingPeerReports() bool {
 	return r.state.KnownStale && lacksWitnesses && !r.host.IsDue(r.recovery.peerReportsDeadline)
 }
 
-// getResumedPeers returns the active peers that remember less than they have reported.
-// They have not noticed their snapshots yet, and must not be copied. A peer whose report
-// merely overtook its reply leaves the set with its next reply.
+// getResumedPeers returns the peers whose reply is behind a report of the same or a later
+// incarnation. They may not have noticed their snapshots yet, and must not be copied. A peer
+// whose report merely overtook its reply leaves the set with its next reply.
 func (r *Replica) getResumedPeers() (resumed quorum.Slots) {
 	h := r.host
-	for slot := range r.getActiveReservations().All() {
-		if r.recovery.reservations[slot].DiskProgress.IsBefore(r.getObserved(h.Layout.Owner(h.Group, slot))) {
+	for slot := range r.recovery.tally.GetValid().All() {
+		reply, observed := r.recovery.reservations[slot], r.getObserved(h.Layout.Owner(h.Group, slot))
+		if reply.DiskProgress.IsBefore(observed) && observed.Incarnation >= reply.Incarnation {
 			resumed |= bitset.Only(slot)
 		}
 	}
@@ -121,7 +137,7 @@ func (r *Replica) sendObservationsToPeers() {
 // A delayed m has only lower reports, so it cannot cause a false alarm.
 func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	h := r.host
-	if query := &r.resume.reconnection; m.ID == query.id {
+	if query := &r.resume.reconnection; m.ID == query.id && !m.KnownStale {
 		query.answered |= bitset.Only(h.Layout.Slot(from.Node))
 	}
 	current := wire.Progress{Incarnation: h.Vector[h.Slot], Position: r.reporter.reportedEnd}
@@ -151,10 +167,10 @@ func (r *Replica) confirmLostSuccessor(successor quorum.Incarnation, from host.P
 }
 
 // stopResumed marks the disk as stale, because the writes since the resumption may
-// have moved its end beyond every report.
+// have moved its end beyond every report. They have also reused positions, so no peer's cursor is valid.
 func (r *Replica) stopResumed(cause string) {
 	r.sendObservationsToPeers()
-	r.state.KnownStale = true
+	r.state.KnownStale, r.state.Boots = true, nil
 	r.saveState()
 	r.host.FailWhenDurable(fmt.Errorf("%w: %s", host.ErrResumed, cause))
 }

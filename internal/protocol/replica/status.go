@@ -40,15 +40,20 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	h, a := r.host, &r.recovery
 	witnessGroup, answered, lacksWitnesses := r.findMissingWitnesses()
 	switch missing := r.getOtherOwners() &^ a.tally.GetValid(); {
+	case r.hasLostHistory():
+		return "`qcmesh restore`: a majority of the disks was stale when the group started, so acknowledged records may be lost", true
 	case a.isFencing:
 		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied()), false
 	case missing != 0:
 		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
 			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress()), false
-	case r.getResumedPeers() != 0:
+	case r.getResumedPeers() != 0 && !r.isStaleMajorityConfirmed():
 		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them", false
 	case lacksWitnesses:
-		return fmt.Sprintf("answers from %d witnesses (none from %s)", h.Layout.Majority(), r.listOwners(witnessGroup, ^answered)), false
+		return fmt.Sprintf("answers from %d witnesses whose disks are not stale, or from all (none from %s)",
+			h.Layout.Majority(), r.listOwners(witnessGroup, ^answered.all)), false
+	case !r.isStaleMajorityConfirmed():
+		return "the latest reports of its peers", false
 	}
 	return fmt.Sprintf("`qcmesh restore`: the disks of %s are known to be stale, so acknowledged records may be lost; "+
 		"if those nodes' latest data directories still exist, start the nodes on them instead",

@@ -21,6 +21,10 @@ const (
 	// addressProbeInterval exceeds a normal recovery, which then opens no connection
 	// to its own address.
 	addressProbeInterval = time.Second
+	// minProofPageSize and maxProofPageSize bound the proofs of a fence reply, about 240 bytes each.
+	// The pages double, so an attempt that ends early has transferred few.
+	minProofPageSize = 4
+	maxProofPageSize = 256
 	// maxBootCount bounds the stored history of starts. A peer whose cursor names an older
 	// start compares the whole log again.
 	maxBootCount = 32
@@ -70,4 +74,7 @@ const (
 	// address book but not in the registry log. That group may never have run, or this
 	// disk may be older than its activation.
 	addedGroupTimeout = time.Second
+	// maxHistoryLength bounds the remembered cold starts of a group, and the earlier incarnations
+	// of a node. A report still counts if it arrives within that many starts.
+	maxHistoryLength = 8
 )

@@ -22,6 +22,14 @@ func (p Progress) IsBefore(other Progress) bool {
 	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Position, other.Position)) < 0
 }
 
+// Join returns the later of p and other.
+func (p Progress) Join(other Progress) Progress {
+	if p.IsBefore(other) {
+		return other
+	}
+	return p
+}
+
 func (p *Progress) Code(c *codec.Coder) {
 	codec.Uint64(c, &p.Incarnation)
 	codec.Uint(c, &p.Position)
@@ -97,9 +105,29 @@ func (m *ReserveReply) Code(c *codec.Coder) {
 }
 
 // Fence asks a peer to supersede the sender's earlier incarnations.
-type Fence struct{ Reserve }
+type Fence struct {
+	Reserve
+	// ProofCursor names the page of proofs that the sender needs next.
+	ProofCursor ProofCursor
+}
 
 func (*Fence) Kind() Kind { return kindFence }
+
+func (m *Fence) Code(c *codec.Coder) {
+	m.Reserve.Code(c)
+	m.ProofCursor.Code(c)
+}
+
+// ProofCursor is an index into a peer's list of proofs. The zero value is the start of any list.
+type ProofCursor struct {
+	ListID RequestID
+	Index  uint32
+}
+
+func (cursor *ProofCursor) Code(c *codec.Coder) {
+	cursor.ListID.Code(c)
+	codec.Uint(c, &cursor.Index)
+}
 
 // FenceReply is a peer's state at the moment of a Fence. It depends on the peer's whole
 // registry log. The receiver copies the peer's records up to End.
@@ -109,11 +137,15 @@ type FenceReply struct {
 	Incarnation quorum.Incarnation
 	State       GroupState
 	Acceptor    AcceptorState
-	// Proofs are the peer's proofs that are not in its registry log.
-	Proofs []certificate.Evidence
+	// Proofs is the page at ProofCursor of the peer's proofs that are not in its registry
+	// log. While HasMoreProofs is set, the reply has nothing else but its ID.
+	Proofs        []certificate.Evidence
+	ProofCursor   ProofCursor
+	HasMoreProofs bool
 	// AddressBook keeps an old disk from restoring trust in a revoked key.
 	AddressBook AddressBook
 	End         Cursor
+	ColdStarts  []ColdStart
 }
 
 func (*FenceReply) Kind() Kind { return kindFenceReply }
@@ -125,8 +157,11 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	m.State.Code(c)
 	m.Acceptor.Code(c)
 	codec.Slice(c, &m.Proofs, codec.Evidence)
+	m.ProofCursor.Code(c)
+	c.Bool(&m.HasMoreProofs)
 	m.AddressBook.Code(c)
 	m.End.Code(c)
+	codec.Slice(c, &m.ColdStarts, (*ColdStart).Code)
 }
 
 // Report tells peers and witnesses how far an active node's log is durable.

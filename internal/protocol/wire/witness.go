@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // WitnessQuery asks a witness or a peer what it has observed of the sender's group.
@@ -19,8 +20,8 @@ func (m *WitnessQuery) Code(c *codec.Coder) {
 	c.Bool(&m.Active)
 }
 
-// WitnessReply has the highest reports that its sender knows from the receiver's
-// group. It answers a WitnessQuery. With a zero ID, it opens a connection or answers
+// WitnessReply has the highest reports that its sender knows from each recent incarnation
+// of the receiver's group. It answers a WitnessQuery. With a zero ID, it opens a connection or answers
 // a Report that is lower than an earlier one.
 type WitnessReply struct {
 	ID           RequestID
@@ -30,6 +31,10 @@ type WitnessReply struct {
 	GroupCount uint32
 	// Fenced is the receiver's element of the sender's vector, if both are in one group.
 	Fenced quorum.Incarnation
+	// KnownStale means that the sender's disk may have lost reports.
+	KnownStale bool
+	// ColdStarts are those of the sender's group, if the receiver is in it.
+	ColdStarts []ColdStart
 }
 
 func (*WitnessReply) Kind() Kind { return kindWitnessReply }
@@ -39,4 +44,33 @@ func (m *WitnessReply) Code(c *codec.Coder) {
 	codec.Slice(c, &m.Observations, (*Observation).Code)
 	codec.Uint(c, &m.GroupCount)
 	codec.Uint64(c, &m.Fenced)
+	c.Bool(&m.KnownStale)
+	codec.Slice(c, &m.ColdStarts, (*ColdStart).Code)
+}
+
+// ColdStart describes the disks of the owners that were recovering in one cold start.
+type ColdStart struct {
+	Disks []StartedDisk
+	// RestoreID is the group's last restore before the start.
+	RestoreID uint64
+}
+
+func (s *ColdStart) Code(c *codec.Coder) {
+	codec.Slice(c, &s.Disks, (*StartedDisk).Code)
+	codec.Uint(c, &s.RestoreID)
+}
+
+// StartedDisk says that Incarnation of a node started from a disk with Progress.
+type StartedDisk struct {
+	Node        topology.NodeID
+	Progress    Progress
+	Incarnation quorum.Incarnation
+	KnownStale  bool
+}
+
+func (d *StartedDisk) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Node)
+	d.Progress.Code(c)
+	codec.Uint64(c, &d.Incarnation)
+	c.Bool(&d.KnownStale)
 }

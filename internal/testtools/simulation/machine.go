@@ -9,8 +9,8 @@ import (
 // machine is what surrounds a data directory. It implements host.Machine.
 type machine struct {
 	// anchors has every value that the anchor had, oldest first.
-	anchors    []wire.Progress
-	generation uint64
+	anchors                      []wire.Progress
+	generation, disruptionMarker uint64
 }
 
 func (m *machine) getAnchor() wire.Progress {
@@ -32,7 +32,9 @@ func (m *machine) WriteAnchor(progress wire.Progress) error {
 
 func (m *machine) GetGeneration() uint64 { return m.generation }
 
-// revertAnchor keeps the first count values, as a power loss may.
+func (m *machine) GetDisruptionMarker() uint64 { return m.disruptionMarker }
+
+// revertAnchor keeps the first count values.
 func (m *machine) revertAnchor(count int) { m.anchors = slices.Clip(m.anchors[:count]) }
 
 // replaceData is replaceDisk on the same machine, so the anchor stays.

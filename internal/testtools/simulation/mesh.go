@@ -97,6 +97,8 @@ type mesh struct {
 	// addressBook is the authority's latest.
 	addressBook topology.AddressBook
 	restores    restoreHistory
+	// hasAskedForRestore is set if a status request could have seen NeedsRestore.
+	hasAskedForRestore bool
 
 	// processes has every process ever started, indexed by its link minus 1.
 	processes []*process

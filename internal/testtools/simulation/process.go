@@ -114,6 +114,7 @@ func (p *process) runEvent(handle func()) {
 	p.stepCount = 0
 	v.StartBatch(p.getTime())
 	handle()
+	m.hasAskedForRestore = m.hasAskedForRestore || v.Replica.IsBusy() && v.Replica.GetStatus().NeedsRestore
 	v.Flush()
 	m.checker.observeLog(p)
 	p.checkOwnKey()
@@ -156,6 +157,9 @@ func (p *process) pause(duration time.Duration) {
 	p.schedule(duration, func() {
 		backlog := p.backlog
 		p.isPaused, p.backlog = false, nil
+		if duration > host.MaxPauseDuration {
+			p.disk.machine.disruptionMarker++
+		}
 		if len(backlog) == 0 {
 			return
 		}

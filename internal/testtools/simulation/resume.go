@@ -21,6 +21,8 @@ const (
 	noLocalEvidence resumeEvidence = iota
 	changedGeneration
 	retainedAnchor
+	// changedMarker is what a long pause also causes.
+	changedMarker
 )
 
 // isIdle reports whether p is active and has no closure waiting, which a memoryImage
@@ -56,6 +58,9 @@ func (s *processSnapshot) resumeProcess(evidence resumeEvidence) {
 	if evidence == changedGeneration {
 		machine.generation++
 	}
+	if evidence == changedMarker {
+		machine.disruptionMarker++
+	}
 	if evidence != retainedAnchor {
 		machine.revertAnchor(s.anchorCount)
 	}
@@ -83,7 +88,7 @@ func (g *faultGenerator) revertToSnapshot(p *process) {
 		if n := p.node; len(n.disks) > 1 || n.findVoter() != p || !g.canBecomeStale(n) {
 			return
 		}
-		evidence := changedGeneration
+		evidence := drawElement(g.random, changedGeneration, changedMarker)
 		if len(p.disk.machine.anchors) > snapshot.anchorCount && g.drawBool(0.5) {
 			evidence = retainedAnchor
 		}

@@ -65,6 +65,9 @@ func (m *mesh) runSchedule() {
 	}
 
 	w.runFaults()
+	if m.hasAskedForRestore {
+		reportViolation("restore", "a node asked for a restore within the bound on stale disks")
+	}
 	if m.drawBool(0.15) {
 		m.runRandomRollback()
 		m.compareVerdicts(w.submissions)

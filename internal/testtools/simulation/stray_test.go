@@ -194,8 +194,10 @@ func TestColdStartReportsForkUntilItsNodeIsEmptied(t *testing.T) {
 	})
 }
 
+// The forked disk's record of the others' reports would show them their rollback, so that is dropped here.
 func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
+		s.dropPackets(hasType[*wire.WitnessReply])
 		abandoned := s.abandonEpoch(func() {}, s.nodes...)
 		s.waitUntilSettled()
 		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
@@ -209,6 +211,8 @@ func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
 // rollBackAllButLastNode leaves that node active with a longer log, behind a partition.
 func (s *scenario) rollBackAllButLastNode() (survivor *node, partition *filter) {
 	last := len(s.nodes) - 1
+	// Its record of their reports would reach the others after their start, and stop them before they meet its log.
+	s.dropPackets(hasType[*wire.WitnessReply], func(p *packet) bool { return p.message.(*wire.WitnessReply).ID == 0 })
 	s.abandonEpoch(func() { partition, s.restores.isForkExpected = s.isolateNodes(s.nodes[last]), true }, s.nodes[:last]...)
 	s.waitForRecovery(s.getOwners(0)...)
 	return s.nodes[last], partition

@@ -11,15 +11,15 @@ def scenario(work_directory):
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
 
-    def accept_rounds(rounds):
+    def accept_rounds(rounds, settle_seconds=4):
         for round_number in rounds:
             mesh.require_verdict(round_number % 5, sign_certificate("eur", 1, round_number, "release", signers), ACCEPT)
-        time.sleep(4)
+        time.sleep(settle_seconds)
 
     accept_rounds(range(1000, 1030))
     process_id = mesh.processes[2].pid
     snapshot = save_process(process_id, mesh.get_data_directory(2))
-    accept_rounds(range(2000, 2010))
+    accept_rounds(range(2000, 2010), 0.8)  # After 2 s, the clocks would keep the reverted node from voting.
     mesh.create_snapshot([3, 4], "backup")
 
     is_isolated = mesh.is_blocked
@@ -30,13 +30,17 @@ def scenario(work_directory):
         restore_process(process_id, thread_ids, snapshot)
     for node in (0, 1):
         mesh.processes[node].send_signal(signal.SIGSTOP)
-    mesh.run_command("verify", "-", "--timeout", "15s", input_text=json.dumps(sign_certificate("eur", 1, 1, "first", signers[:7])))
+    first = sign_certificate("eur", 1, 1, "first", signers[:7])
+    has_voted = mesh.run_command("verify", "-", "--timeout", "15s", input_text=json.dumps(first), must_succeed=False).returncode == 0
+    print("node-2 voted before it recovered:", has_voted)
     for node in (0, 1):
         mesh.processes[node].send_signal(signal.SIGCONT)
     boot_id = mesh.get_status(2).get("bootId") or mesh.get_status(2).get("bootId")
     mesh.isolate_nodes([])
-    if not (IS_CONTROL or wait_until(lambda: mesh.get_status(2).get("bootId", boot_id) != boot_id, 30)) or not mesh.wait_until_ready(range(5)):
+    if not (IS_CONTROL or not has_voted or wait_until(lambda: mesh.get_status(2).get("bootId", boot_id) != boot_id, 30)) or not mesh.wait_until_ready(range(5)):
         raise RuntimeError(f"node-2 did not recover; exit statuses {mesh.get_exit_statuses()}")
+    if not has_voted:
+        mesh.require_verdict(2, first, ACCEPT)
     time.sleep(10)  # anti-entropy
 
     mesh.stop_nodes([3, 4])

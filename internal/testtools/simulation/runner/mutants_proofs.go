@@ -6,7 +6,7 @@ func init() {
 			{"protocol/registrylog/proofs.go", "l.host.Put(l.getNextProofKey(), 0, proof)", ""},
 		}},
 		mutant{"a recovery that ignores unlogged proofs", []edit{
-			{"protocol/replica/reserve.go", "r.log.ListUnloggedProofs()", "nil"},
+			{"protocol/replica/proofpages.go", "r.log.ListUnloggedProofs()", "nil"},
 		}},
 		mutant{"an owner that ignores its own unlogged proofs", []edit{
 			{"protocol/replica/merge.go", "unlogged := r.log.GetUnlogged(epoch)", "unlogged := m.Unlogged"},

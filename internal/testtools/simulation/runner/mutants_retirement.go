@@ -10,7 +10,7 @@ func init() {
 			{witness, "int(group) >= r.host.GetGroupCount()", "group != r.host.Group+1 || int(group) >= r.host.GetGroupCount()"},
 		}},
 		mutant{"retirement: answers of retired witnesses count for their successors", []edit{
-			{"protocol/replica/witnessquery.go", "w.next, w.fromNext, w.reportedToNext = next, 0, 0", "w.next = next"},
+			{"protocol/replica/witnessquery.go", "w.next, w.fromNext, w.reportedToNext = next, witnessSet{}, 0", "w.next = next"},
 		}},
 		mutant{"retirement: gossip to retired groups", []edit{{groups, "!book.IsRetired(l.host.Layout, group)", "true"}}},
 		mutant{"retirement: a barrier that skips the group after a retired one", []edit{

@@ -13,15 +13,24 @@ func init() {
 		mutant{"identity: adoption without the records' group", []edit{{adoption, "Locate(key); group != h.Group", "Locate(key); false"}}},
 		mutant{"rollback: an anchor that a start ignores", []edit{{anchor, "r.observeOwnProgress(r.anchor.highest)", ""}}},
 		mutant{"rollback: an anchor written after the acknowledgements", []edit{
-			{"protocol/verifier.go", "v.Replica.HandleDurable(end)", "defer v.Replica.HandleDurable(end)"},
+			{anchor, "a.highest, a.isWriting = progress, true", "a.highest, a.isWriting = progress, true; h.HandleDurable(end)"},
 		}},
-		mutant{"rollback: an anchor that names an incarnation before the disk does", []edit{{anchor, " && end >= activation.Position", ""}}},
-		mutant{"rollback: an anchor ahead of the sync", []edit{{anchor, "min(end, r.host.GetProgressEnd())", "r.host.GetProgressEnd()"}}},
+		mutant{"rollback: an anchor that names an incarnation before the disk does", []edit{{anchor, " || end < a.transitionEnd", ""}}},
+		mutant{"rollback: an anchor ahead of the sync", []edit{{anchor, "min(end, h.GetProgressEnd())", "h.GetProgressEnd()"}}},
 		mutant{"rollback: witnesses chosen by an old registry log", []edit{{witnessQuery, "max(h.GetGroupCount(), w.groupCount)", "h.GetGroupCount()"}}},
 		mutant{"rollback: no query to a group that only the address book has", []edit{{witnessQuery, "isNextAdded && ", "false && isNextAdded && "}}},
 		mutant{"rollback: no query to the previous witnesses", []edit{
 			{witnessQuery, "isNextActive && w.reportedToNext.Count() == h.Layout.Replicas", "isNextActive"},
 		}},
+		mutant{"rollback: a witness with a stale disk counts", []edit{{witnessQuery, "if !m.KnownStale {", "if true {"}}},
+		mutant{"rollback: late reports are ignored", []edit{{"protocol/replica/recovery.go", "r.recordColdStart()", ""}}},
+		mutant{"rollback: a new incarnation's report erases the earlier ones", []edit{
+			{"protocol/replica/coldstart.go", "report.Progress.Incarnation == latest.Incarnation", "true"},
+		}},
+		mutant{"restore: asked for during a plain restart", []edit{{"protocol/replica/status.go", "case !r.isStaleMajorityConfirmed():", "case false:"}}},
+		mutant{"recovery: only the first page of proofs", []edit{{"protocol/replica/proofpages.go", "end < len(list.proofs)", "false"}}},
+		mutant{"snapshot: no recovery after a pause", []edit{{resume, "\t\tr.recoverAfterDisruption()\n", ""}}},
+		mutant{"snapshot: a ballot from before the snapshot", []edit{{"protocol/registrylog/proposer.go", "p.incarnation != incarnation", "false"}}},
 		mutant{"snapshot: no check of the generation", []edit{{resume, "generation != r.resume.generation", "false"}}},
 		mutant{"snapshot: no check of the anchor while running", []edit{{resume, "r.anchor.highest.IsBefore(anchored)", "false"}}},
 		mutant{"snapshot: no reports returned on a new connection", []edit{{resume, "r.findObservation(peer.Node) >= 0", "false"}}},
@@ -35,5 +44,10 @@ func init() {
 		mutant{"snapshot: a later incarnation ignored", []edit{
 			{resume, " || r.confirmLostSuccessor(observed.Incarnation, from, m)", ""},
 		}},
+	)
+	progressMutants = append(progressMutants,
+		mutant{"restore: an abandoned order on a stale disk", []edit{{"protocol/replica/replica.go", "s.RestoreID = 0", ""}}},
+		mutant{"snapshot: cursors into reused positions", []edit{{resume, "r.state.Boots = true, nil", "r.state.Boots = true, r.state.Boots"}}},
+		mutant{"snapshot: a pause marks the disk as stale", []edit{{resume, "r.recovery.followsDisruption = true", "r.state.KnownStale = true"}}},
 	)
 }

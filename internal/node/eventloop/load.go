@@ -1,0 +1,103 @@
+package eventloop
+
+import (
+	"bytes"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// loadedVerifier is a start of the verifier that the loop does not run yet.
+type loadedVerifier struct {
+	store       *committingStore
+	handle      *machineHandle
+	environment *deferringEnvironment
+	verifier    *protocol.Verifier
+}
+
+// deferringEnvironment implements host.Environment. It defers the calls until attachLoop, because they need the loop's state.
+type deferringEnvironment struct {
+	environment
+	deferredCalls []func()
+}
+
+func (e *deferringEnvironment) Send(to host.Peer, message wire.Encoded) {
+	if e.loop == nil {
+		retained := bytes.Clone(message)
+		e.deferredCalls = append(e.deferredCalls, func() { e.Send(to, retained) })
+		return
+	}
+	e.environment.Send(to, message)
+}
+
+func (e *deferringEnvironment) Offload(kind host.WorkKind, work, done func()) {
+	if e.loop == nil {
+		e.deferredCalls = append(e.deferredCalls, func() { e.Offload(kind, work, done) })
+		return
+	}
+	e.environment.Offload(kind, work, done)
+}
+
+func (e *deferringEnvironment) attachLoop(l *Loop) {
+	e.loop = l
+	for _, call := range e.deferredCalls {
+		call()
+	}
+	e.deferredCalls = nil
+}
+
+// loadVerifier opens the disk and reads the registry from it. After its first success, it may run off the loop.
+func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, error) {
+	setAsideDirectory, err := finishSetAside(l.FileSystem, l.Node.DataDirectory, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	if setAsideDirectory != "" {
+		l.Logger.Warn("moved the obsolete store; the node will not read it again", "directory", setAsideDirectory)
+	}
+	store, err := l.openStore()
+	if err != nil {
+		return nil, err
+	}
+	if store.GetOrigin() == storage.OriginSalvaged {
+		l.Logger.Warn("the data directory was corrupt; kept the records that verify, and copying the rest from peers")
+	}
+	if l.machine == nil {
+		if l.machine, err = l.openMachine(); err != nil {
+			return nil, errors.Join(err, store.Close())
+		}
+	}
+	loaded := &loadedVerifier{store: store, handle: &machineHandle{machine: l.machine}, environment: new(deferringEnvironment)}
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	loaded.verifier = protocol.New(protocol.Config{
+		Host: host.Config{
+			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle,
+			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
+		},
+		Coordinator:    l.Coordinator,
+		AddressBook:    addressBook,
+		FingerprintKey: l.Node.FingerprintKey,
+		KeyGeneration:  l.Node.Credentials.Identity().KeyGeneration,
+	}, time.Now())
+	if err := loaded.verifier.Err(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), store.Close())
+	}
+	return loaded, nil
+}
+
+// startVerifier replaces the verifier with loaded.
+func (l *Loop) startVerifier(loaded *loadedVerifier) {
+	l.store, l.machineHandle, l.verifier, l.restart = loaded.store, loaded.handle, loaded.verifier, restartState{}
+	l.poller.Wake() // for the first Flush
+	l.publish()
+	loaded.environment.attachLoop(l)
+}

@@ -1,0 +1,87 @@
+package verdicts
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+// A long pause looks like a revert to a memory snapshot, after which only nodes 0 and 1 may have a record.
+func TestPausedNodeVotesOnlyAfterARecovery(t *testing.T) {
+	t.Parallel()
+	mesh := startMesh(t, 5)
+	release := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
+	mesh.pauseNodes(2)
+	mesh.KillNodes(0, 1)
+	time.Sleep(host.MaxPauseDuration + 100*time.Millisecond)
+	mesh.signalNodes(syscall.SIGCONT, 2)
+	mesh.requireHold(3, release, certificate.ReasonNoMajority)
+	mesh.waitForStatus(2, false, "node-0")
+
+	mesh.StartNodes(0, 1)
+	mesh.requireDecision(2, release, certificate.ReasonQuorumMet, 7)
+}
+
+// freezableFS blocks writes and the opening of files while frozen is locked.
+type freezableFS struct {
+	storage.OSFS
+	frozen sync.Mutex
+}
+
+type freezableFile struct {
+	storage.File
+	fileSystem *freezableFS
+}
+
+func (f *freezableFS) Create(path string) (storage.File, error) {
+	file, err := f.OSFS.Create(path)
+	return freezableFile{file, f}, err
+}
+
+func (f *freezableFS) Open(path string) (storage.File, error) {
+	f.frozen.Lock()
+	defer f.frozen.Unlock()
+	file, err := f.OSFS.Open(path)
+	return freezableFile{file, f}, err
+}
+
+func (f *freezableFS) OpenDirect(path string) (storage.WritableFile, error) { return f.Open(path) }
+
+func (f freezableFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.fileSystem.frozen.Lock()
+	defer f.fileSystem.frozen.Unlock()
+	return f.File.WriteAt(data, offset)
+}
+
+func TestNodeOnAFrozenFileSystemStillAnswers(t *testing.T) {
+	t.Parallel()
+	mesh, fileSystem := startMesh(t, 5), new(freezableFS)
+	committee := mesh.RegisterCommittee("eur")
+	mesh.restartInProcess(2, fileSystem)
+	fileSystem.frozen.Lock()
+	unfreeze := sync.OnceFunc(fileSystem.frozen.Unlock)
+	defer unfreeze()
+	mesh.requireDecision(2, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
+	mesh.waitForStatus(2, false, "frozen or stalled")
+
+	// A foreign anchor fails the verifier, and the store's reopening then blocks too.
+	anchorPath := filepath.Join(config.GetNodeDirectory(mesh.Directory, 2), "anchor.bin")
+	meshtest.RequireNoError(t, os.WriteFile(anchorPath+".new", []byte("foreign"), 0o600))
+	meshtest.RequireNoError(t, os.Rename(anchorPath+".new", anchorPath))
+	mesh.waitForStatus(2, false, "not an anchor")
+	time.Sleep(3 * time.Second) // The reopening starts after 2.1 s.
+	mesh.requireDecision(2, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7)
+
+	meshtest.RequireNoError(t, os.Remove(anchorPath))
+	unfreeze()
+	mesh.waitForStatus(2, true, "")
+}
