@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -70,13 +69,7 @@ func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
 
 // exportEvidence writes list, and the proofs that the file at path already has.
 func exportEvidence(path string, list *qcmeshv1.ListEvidenceResponse) error {
-	if path == "" {
-		return writeJSON(os.Stdout, list)
-	}
-	return outputfile.WithLock(path, func() error {
-		if err := evidenceFormat.Check(path); err != nil {
-			return err
-		}
+	return writeOutput(path, evidenceFormat, func(output io.Writer) error {
 		if outputfile.HasContent(path) {
 			missing, err := apiconvert.ListMissingEvidence(path, list.Evidence)
 			if err != nil {
@@ -87,7 +80,7 @@ func exportEvidence(path string, list *qcmeshv1.ListEvidenceResponse) error {
 			}
 			list.Evidence = append(list.Evidence, missing...)
 		}
-		return writeJSONOutput(path, evidenceFormat, list)
+		return writeJSON(output, list)
 	})
 }
 

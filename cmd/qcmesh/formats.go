@@ -11,8 +11,8 @@ var certificateFormat = outputfile.Format{Name: "a certificate", Recognize: func
 	return err
 }}
 
-// evidenceFormat recognizes the files that apiconvert.ReadEvidence reads.
+// evidenceFormat recognizes an export, but not the JSON Lines to which a watch may still append.
 var evidenceFormat = outputfile.Format{Name: "an export of evidence", Recognize: func(path string) error {
-	_, err := apiconvert.ReadEvidence(path)
+	_, err := apiconvert.ListMissingEvidence(path, nil)
 	return err
 }}

@@ -71,11 +71,16 @@ func writeJSON(output io.Writer, value any) error {
 	return err
 }
 
-// writeJSONOutput writes value to the file at path or, if path is empty, to
+// writeOutput writes to the file at path or, if path is empty or "-", to
 // standard output. It replaces only a file that has format.
-func writeJSONOutput(path string, format outputfile.Format, value any) error {
-	if path == "" {
-		return writeJSON(os.Stdout, value)
+func writeOutput(path string, format outputfile.Format, write func(io.Writer) error) error {
+	if path == "" || path == outputfile.StandardOutput {
+		return write(os.Stdout)
 	}
+	return format.Write(path, write)
+}
+
+// writeJSONOutput writes value to the file at path. It replaces only a file that has format.
+func writeJSONOutput(path string, format outputfile.Format, value any) error {
 	return format.Write(path, func(output io.Writer) error { return writeJSON(output, value) })
 }

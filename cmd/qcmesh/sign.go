@@ -1,20 +1,21 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/outputfile"
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
 type signOptions struct {
@@ -35,6 +36,11 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 			"  qcmesh sign --certificate release.json --print-bytes > statement.bin\n" +
 			"  qcmesh sign --certificate release.json --output release.json --public-key d.der --signature d.sig",
 		RunE: func(command *cobra.Command, keyPaths []string) (err error) {
+			// A signal must end the process. It also ends the writer of a piped payload, whose
+			// end of file would otherwise make this command sign a truncated release.
+			if err := makeSignalsFatal(); err != nil {
+				return err
+			}
 			if err := options.external.validate(keyPaths); err != nil {
 				return err
 			}
@@ -47,6 +53,11 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 			if err := certificate.ValidateName("--mesh", options.mesh); err != nil {
 				return err
 			}
+			if command.Flags().Changed("payload") {
+				if options.digest, err = hashPayload(command.Context(), options.payloadPath); err != nil {
+					return err
+				}
+			}
 			if options.external.printsBytes {
 				unsigned, err := options.buildCertificate(command)
 				if err != nil {
@@ -54,11 +65,7 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 				}
 				return global.printSignedBytes(unsigned, options.mesh)
 			}
-			sign := func() error { return options.writeCertificate(command, keyPaths) }
-			if options.outputPath != "" && filepath.Clean(options.outputPath) == filepath.Clean(options.certificatePath) {
-				return outputfile.WithLock(options.outputPath, sign)
-			}
-			return sign()
+			return options.writeCertificate(command, keyPaths)
 		},
 	}
 	addKeyFlags(command, &options.key)
@@ -79,17 +86,21 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 }
 
 func (o *signOptions) writeCertificate(command *cobra.Command, keyPaths []string) error {
-	signed, err := o.buildCertificate(command)
+	var signed *certificate.Certificate
+	// The certificate is read under the lock of the output, which may be the same file.
+	err := writeOutput(o.outputPath, certificateFormat, func(output io.Writer) (err error) {
+		if signed, err = o.buildCertificate(command); err != nil {
+			return err
+		}
+		if err := o.external.attachSignatures(signed, o.mesh); err != nil {
+			return err
+		}
+		if err := addSignatures(signed, o.mesh, keyPaths); err != nil {
+			return err
+		}
+		return writeJSON(output, apiconvert.CertificateToProto(signed))
+	})
 	if err != nil {
-		return err
-	}
-	if err := o.external.attachSignatures(signed, o.mesh); err != nil {
-		return err
-	}
-	if err := addSignatures(signed, o.mesh, keyPaths); err != nil {
-		return err
-	}
-	if err := writeJSONOutput(o.outputPath, certificateFormat, apiconvert.CertificateToProto(signed)); err != nil {
 		return err
 	}
 	printProgress("Signed digest %s for mesh %q, %s.", signed.HeadDigest, o.mesh, signed.Key)
@@ -100,22 +111,52 @@ func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Cer
 	unsigned := &certificate.Certificate{Key: o.key}
 	switch isSet := command.Flags().Changed; {
 	case isSet("certificate"):
-		return apiconvert.ReadCertificate(o.certificatePath)
-	case isSet("digest"):
-		return unsigned, apiconvert.CopyField(unsigned.HeadDigest[:], o.digest, "--digest")
+		signed, err := apiconvert.ReadCertificate(o.certificatePath)
+		if err != nil {
+			return nil, err
+		}
+		return signed, o.checkEarlierSignatures(signed)
 	case isSet("message"):
 		unsigned.HeadDigest = sha256.Sum256([]byte(o.message))
 		return unsigned, nil
 	}
-	payload, err := os.Open(o.payloadPath)
+	return unsigned, apiconvert.CopyField(unsigned.HeadDigest[:], o.digest, "--digest")
+}
+
+// hashPayload fails if ctx has ended, since the payload may then be incomplete.
+func hashPayload(ctx context.Context, path string) ([]byte, error) {
+	payload, err := textfile.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer payload.Close()
 	hash := sha256.New()
-	_, err = io.Copy(hash, payload)
-	unsigned.HeadDigest = certificate.Digest(hash.Sum(nil))
-	return unsigned, err
+	if _, err := io.Copy(hash, payload); err != nil {
+		return nil, err
+	}
+	return hash.Sum(nil), context.Cause(ctx)
+}
+
+// checkEarlierSignatures is the only check of the mesh name, which a certificate does not state.
+// One valid signature confirms the name, so the other invalid ones get only a warning.
+func (o *signOptions) checkEarlierSignatures(signed *certificate.Certificate) error {
+	var warnings []string
+	for _, earlier := range signed.Signatures {
+		if !isSignatureValid(signed, o.mesh, earlier) {
+			warnings = append(warnings, fmt.Sprintf("the earlier signature by key %s is invalid for mesh %q, and does not count", earlier.PublicKey, o.mesh))
+		}
+	}
+	if len(warnings) > 0 && len(warnings) == len(signed.Signatures) {
+		return fmt.Errorf("no signature in %s is valid for mesh %q; pass the mesh's name with --mesh. If that is the name, "+
+			"the file was changed or signed for another mesh, so create the certificate again", o.certificatePath, o.mesh)
+	}
+	printWarnings(warnings)
+	return nil
+}
+
+// isSignatureValid applies the verifiers' rule.
+func isSignatureValid(signed *certificate.Certificate, mesh string, candidate certificate.Signature) bool {
+	return signature.Verify((*[32]byte)(&candidate.PublicKey), certificate.AppendSignedBytes(nil, mesh, signed.Key, signed.HeadDigest), &candidate.Signature)
 }
 
 // addSignatures replaces any earlier signature by the same key.

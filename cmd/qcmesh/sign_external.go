@@ -9,7 +9,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/operations/keyformat"
-	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
 // externalSigning holds the flags of sign for keys that stay in a hardware store.
@@ -52,7 +51,7 @@ func (g *globalOptions) printSignedBytes(unsigned *certificate.Certificate, mesh
 	return err
 }
 
-// attachSignatures checks each signature by the verifiers' rule, and replaces any earlier one by its key.
+// attachSignatures checks each signature, and replaces any earlier one by its key.
 func (e *externalSigning) attachSignatures(signed *certificate.Certificate, mesh string) error {
 	for index, path := range e.signaturePaths {
 		publicKey, err := keyformat.ReadPublicKey(e.publicKeyPaths[index])
@@ -63,12 +62,13 @@ func (e *externalSigning) attachSignatures(signed *certificate.Certificate, mesh
 		if err != nil {
 			return err
 		}
-		if !signature.Verify((*[32]byte)(&publicKey), certificate.AppendSignedBytes(nil, mesh, signed.Key, signed.HeadDigest), &value) {
+		attached := certificate.Signature{PublicKey: publicKey, Signature: value}
+		if !isSignatureValid(signed, mesh, attached) {
 			return fmt.Errorf("%s is not a signature by key %s of digest %s for mesh %q, %s; expected Ed25519 without prehashing over the output of --print-bytes",
 				path, publicKey, signed.HeadDigest, mesh, signed.Key)
 		}
 		removeSignature(signed, publicKey)
-		signed.Signatures = append(signed.Signatures, certificate.Signature{PublicKey: publicKey, Signature: value})
+		signed.Signatures = append(signed.Signatures, attached)
 	}
 	return nil
 }

@@ -1,14 +1,12 @@
 package atomicfile
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
 
-	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 )
 
@@ -34,16 +32,4 @@ func Create(path string, content []byte, mode fs.FileMode) error {
 	}
 	// The file system has no hard links, as on a FAT-formatted USB drive.
 	return file.CloseAtomicallyReplace()
-}
-
-// WithDirectoryLock runs action while it excludes other processes that call
-// WithDirectoryLock for directory. It creates no file.
-func WithDirectoryLock(directory string, action func() error) error {
-	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
-	// NFS reports EBADF, because it locks only files that are open for writing.
-	if err := lock.Lock(); err != nil && !errors.Is(err, syscall.EBADF) {
-		return err
-	}
-	defer lock.Close()
-	return action()
 }

@@ -3,6 +3,7 @@
 package outputfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 )
+
+// StandardOutput is the path that selects standard output, where a command permits that. It never names a file.
+const StandardOutput = "-"
 
 // Format is a kind of output file.
 type Format struct {
@@ -35,7 +39,7 @@ func isStream(path string) bool {
 // HasContent reports whether Write would replace a non-empty file.
 func HasContent(path string) bool {
 	info, err := os.Stat(path)
-	return err == nil && !isStream(path) && (info.IsDir() || info.Size() > 0)
+	return err == nil && path != StandardOutput && !isStream(path) && (info.IsDir() || info.Size() > 0)
 }
 
 // Check returns the error that Write would return before it writes any content.
@@ -43,7 +47,11 @@ func (f Format) Check(path string) error {
 	if isStream(path) {
 		return nil
 	}
-	file, _, err := f.createPendingFile(path)
+	target, err := resolveTarget(path)
+	if err != nil {
+		return err
+	}
+	file, err := f.createPendingFile(path, target)
 	if err != nil {
 		return err
 	}
@@ -52,6 +60,7 @@ func (f Format) Check(path string) error {
 
 // Write atomically and durably replaces path with what write produces. It fails
 // if path is a non-empty file of another format. It appends to a stream.
+// No other process replaces the file meanwhile, so write may read and extend its content.
 func (f Format) Write(path string, write func(io.Writer) error) error {
 	if isStream(path) {
 		stream, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
@@ -60,46 +69,57 @@ func (f Format) Write(path string, write func(io.Writer) error) error {
 		}
 		return errors.Join(write(stream), stream.Close())
 	}
-	file, directory, err := f.createPendingFile(path)
+	target, err := resolveTarget(path)
 	if err != nil {
 		return err
 	}
-	defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	return atomicfile.SyncDirectory(directory)
+	return atomicfile.WithFileLock(target, func() error {
+		file, err := f.createPendingFile(path, target)
+		if err != nil {
+			return err
+		}
+		defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
+		if err := write(file); err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		return atomicfile.SyncDirectory(filepath.Dir(target))
+	})
 }
 
-func (f Format) createPendingFile(path string) (file *renameio.PendingFile, directory string, err error) {
+func (f Format) createPendingFile(path, target string) (*renameio.PendingFile, error) {
 	if HasContent(path) {
 		if err := f.Recognize(path); err != nil {
-			return nil, "", fmt.Errorf("refusing to overwrite %s, which is not %s; choose another output path, or move the file: %w", path, f.Name, err)
+			return nil, fmt.Errorf("refusing to overwrite %s, which is not %s; choose another output path, or move the file: %w", path, f.Name, err)
 		}
 	}
-	// A rename would replace a symbolic link instead of its target.
-	target, err := filepath.EvalSymlinks(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		target = path
-	} else if err != nil {
-		return nil, "", err
-	}
-	directory = filepath.Dir(target)
-	file, err = renameio.NewPendingFile(target, renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+	file, err := renameio.NewPendingFile(target, renameio.WithTempDir(filepath.Dir(target)), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
 	if err != nil {
-		return nil, "", fmt.Errorf("write %s: %w", path, err)
+		return nil, fmt.Errorf("write %s: %w", path, err)
 	}
-	return file, directory, nil
+	return file, nil
 }
 
-// WithLock runs update, which reads path and then writes it, while no other
-// process does the same. Otherwise one of two concurrent changes would be lost.
-func WithLock(path string, update func() error) error {
-	if isStream(path) {
-		return update()
+// resolveTarget follows symbolic links, also dangling ones, because a rename would replace the link itself.
+func resolveTarget(path string) (string, error) {
+	if path == StandardOutput {
+		return "", fmt.Errorf("the output path is %q, expected the path of a file", path)
 	}
-	return atomicfile.WithDirectoryLock(filepath.Dir(path), update)
+	if target, err := filepath.EvalSymlinks(path); !errors.Is(err, fs.ErrNotExist) {
+		return target, err
+	}
+	directory, name := filepath.Split(path)
+	if link, err := os.Readlink(path); err == nil {
+		if !filepath.IsAbs(link) {
+			link = cmp.Or(directory, "./") + link
+		}
+		return resolveTarget(link)
+	}
+	directory, err := filepath.EvalSymlinks(cmp.Or(directory, "."))
+	if err != nil {
+		return "", fmt.Errorf("write %s: %w", path, err)
+	}
+	return filepath.Join(directory, name), nil
 }

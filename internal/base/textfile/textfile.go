@@ -16,21 +16,30 @@ const StandardInput = "-"
 
 const maxBytes = 256 << 20
 
+// Open returns the unchanged bytes of path, which may be StandardInput.
+func Open(path string) (io.ReadCloser, error) {
+	if path == StandardInput {
+		return io.NopCloser(os.Stdin), nil
+	}
+	return os.Open(path)
+}
+
 // Read returns the content of path as UTF-8. It removes a byte order mark, and
 // converts from UTF-16 if the mark says so.
 func Read(path string) ([]byte, error) {
-	file := os.Stdin
-	if path != StandardInput {
-		var err error
-		file, err = os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
+	file, err := Open(path)
+	if err != nil {
+		return nil, err
 	}
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxBytes+1))
+	defer file.Close()
+	return Decode(path, file)
+}
+
+// Decode is Read for the bytes of source. Errors refer to it as name.
+func Decode(name string, source io.Reader) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), maxBytes+1))
 	if len(content) > maxBytes {
-		return nil, fmt.Errorf("%s: size exceeds the limit of %d MiB", path, maxBytes>>20)
+		return nil, fmt.Errorf("%s: size exceeds the limit of %d MiB", name, maxBytes>>20)
 	}
 	return content, err
 }

@@ -4,6 +4,7 @@ package keyformat
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
@@ -12,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"regexp"
 	"strings"
 
@@ -21,6 +21,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/fileformat"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/signature"
 )
@@ -32,8 +33,12 @@ const (
 
 var lineIndentation = regexp.MustCompile(`(?m)^[ \t]+`)
 
-// octetStringHeader precedes the key in the PKCS #11 attribute CKA_EC_POINT.
-var octetStringHeader = []byte{0x04, ed25519.PublicKeySize}
+// pointHeaders can precede the key in the PKCS #11 attribute CKA_EC_POINT. Tokens
+// encode it as nothing but the key, as a DER OCTET STRING, or as a DER BIT STRING.
+var pointHeaders = [][]byte{nil, {0x04, ed25519.PublicKeySize}, {0x03, ed25519.PublicKeySize + 1, 0}}
+
+// vaultPrefix starts a signature from the transit engine of Vault or OpenBao.
+var vaultPrefix = regexp.MustCompile(`^vault:v\d+:`)
 
 var errPrivateKey = errors.New("found a private key, expected a public key; export that with `openssl pkey -pubout` or `ssh-keygen -y`")
 
@@ -53,12 +58,13 @@ func ReadPublicKey(path string) (certificate.PublicKey, error) {
 	})
 }
 
-// ReadSignature reads 64 bytes in binary, hex or base64.
+// ReadSignature reads 64 bytes in binary, hex or base64, the last also with Vault's prefix.
 func ReadSignature(path string) (certificate.SignatureBytes, error) {
 	return readFile(path, func(content []byte, text string) (certificate.SignatureBytes, error) {
-		decoded := decodeBytes(content, text)
+		decoded := decodeBytes(content, vaultPrefix.ReplaceAllString(text, ""))
 		if len(decoded) != ed25519.SignatureSize {
-			return certificate.SignatureBytes{}, fmt.Errorf("signature has %d bytes, expected %d in binary, hex or base64", len(decoded), ed25519.SignatureSize)
+			return certificate.SignatureBytes{}, fmt.Errorf("found %s, expected %d bytes of an Ed25519 signature in binary, hex or base64",
+				describeFormat(decoded, text), ed25519.SignatureSize)
 		}
 		return certificate.SignatureBytes(decoded), nil
 	})
@@ -67,14 +73,11 @@ func ReadSignature(path string) (certificate.SignatureBytes, error) {
 // readFile gives parse both the bytes and their reading as text, because a binary key
 // can start with the bytes of a byte order mark.
 func readFile[T any](path string, parse func(content []byte, text string) (T, error)) (value T, err error) {
-	file := os.Stdin
-	if path != textfile.StandardInput {
-		file, err = os.Open(path)
-		if err != nil {
-			return value, err
-		}
-		defer file.Close()
+	file, err := textfile.Open(path)
+	if err != nil {
+		return value, err
 	}
+	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
 	if err != nil {
 		return value, err
@@ -117,7 +120,7 @@ func parseKey(content []byte, text string) (any, error) {
 		}
 		return key.(ssh.CryptoPublicKey).CryptoPublicKey(), nil
 	}
-	return parseBinary(decodeBytes(content, text))
+	return parseBinary(decodeBytes(content, text), text)
 }
 
 func parsePEM(text string) (any, error) {
@@ -129,26 +132,31 @@ func parsePEM(text string) (any, error) {
 	}
 	block, _ := pem.Decode([]byte(lineIndentation.ReplaceAllString(text, "")))
 	if block == nil {
-		return nil, errors.New("the PEM block is truncated or damaged")
+		return nil, fmt.Errorf("found %s, expected a public key or a certificate", cmp.Or(fileformat.Describe([]byte(text)), "a truncated or damaged PEM block"))
 	}
-	return parseBinary(block.Bytes)
+	return parseBinary(block.Bytes, text)
 }
 
-func parseBinary(data []byte) (any, error) {
-	if len(data) == ed25519.PublicKeySize {
-		return ed25519.PublicKey(data), nil
-	}
-	if point, found := bytes.CutPrefix(data, octetStringHeader); found && len(point) == ed25519.PublicKeySize {
-		return ed25519.PublicKey(point), nil
+func parseBinary(data []byte, text string) (any, error) {
+	for _, header := range pointHeaders {
+		if point, found := bytes.CutPrefix(data, header); found && len(point) == ed25519.PublicKeySize {
+			return ed25519.PublicKey(point), nil
+		}
 	}
 	if key, err := x509.ParsePKIXPublicKey(data); err == nil {
 		return key, nil
 	}
 	if parsed, err := x509.ParseCertificate(data); err == nil {
-		return parsed.PublicKey, nil
+		// parsed.PublicKey is nil for an algorithm that cannot sign certificates, such as X25519.
+		return x509.ParsePKIXPublicKey(parsed.RawSubjectPublicKeyInfo)
 	}
 	if _, err := x509.ParsePKCS8PrivateKey(data); err == nil {
 		return nil, errPrivateKey
 	}
-	return nil, fmt.Errorf("found %d bytes in no known format, expected an Ed25519 public key as PEM, DER, hex, base64, OpenSSH or 32 bytes", len(data))
+	return nil, fmt.Errorf("found %s, expected an Ed25519 public key as PEM, DER, hex, base64, OpenSSH or 32 bytes", describeFormat(data, text))
+}
+
+// describeFormat names the format of a file that has text, which decodes to data.
+func describeFormat(data []byte, text string) string {
+	return cmp.Or(fileformat.Describe([]byte(text)), fileformat.Describe(data), fmt.Sprintf("%d bytes in no known format", len(data)))
 }

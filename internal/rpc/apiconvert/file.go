@@ -2,6 +2,7 @@ package apiconvert
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"regexp"
 	"strings"
@@ -24,8 +25,8 @@ func ReadCertificate(path string) (*certificate.Certificate, error) {
 	return document{path, content}.parseCertificate()
 }
 
-// ReadEvidence reads files that each hold a ListEvidenceResponse or a single
-// Evidence. It verifies no signature.
+// ReadEvidence reads files that each hold a ListEvidenceResponse, a single Evidence,
+// or JSON Lines of them. It verifies no signature.
 func ReadEvidence(paths ...string) ([]*certificate.Evidence, error) {
 	var all []*certificate.Evidence
 	for _, path := range paths {
@@ -64,8 +65,24 @@ func (d document) parseCertificate() (*certificate.Certificate, error) {
 }
 
 func (d document) parseEvidence() ([]*certificate.Evidence, error) {
-	_, proofs, err := d.parseEvidenceMessages()
-	return proofs, err
+	firstLine, _, _ := bytes.Cut(bytes.TrimSpace(d.content), []byte("\n"))
+	if !json.Valid(firstLine) {
+		_, proofs, err := d.parseEvidenceMessages()
+		return proofs, err
+	}
+	var all []*certificate.Evidence
+	for index, line := range bytes.Split(d.content, []byte("\n")) {
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		_, proofs, err := document{d.path, line}.parseEvidenceMessages()
+		if err != nil { // The padding gives the error its line number.
+			_, _, err = document{d.path, append(bytes.Repeat([]byte("\n"), index), line...)}.parseEvidenceMessages()
+			return nil, err
+		}
+		all = append(all, proofs...)
+	}
+	return all, nil
 }
 
 // parseEvidenceMessages also returns each proof as the file has it.
@@ -101,14 +118,21 @@ func (d document) unmarshal(message proto.Message) error {
 	if len(trimmed) == 0 {
 		return fmt.Errorf("%s:1: file is empty, expected a JSON object", d.path)
 	}
+	if index := bytes.IndexByte(d.content, 0); index >= 0 {
+		return fmt.Errorf("%s:%d: file has a NUL byte, expected JSON in UTF-8, or in UTF-16 with a byte order mark", d.path, d.getLineNumber(index))
+	}
 	err := protojson.Unmarshal(d.content, message)
 	if err == nil {
 		return nil
 	}
-	if match := positionPattern.FindStringSubmatch(err.Error()); match != nil {
-		return fmt.Errorf("%s:%s: %.300s", d.path, match[2], strings.TrimPrefix(match[1]+": "+match[3], ": "))
+	var hint string
+	if !json.Valid(d.content) {
+		hint = "; expected one JSON object, without comments, trailing commas or code fences"
 	}
-	return fmt.Errorf("%s:%d: %w", d.path, d.getLineNumber(len(trimmed)), err)
+	if match := positionPattern.FindStringSubmatch(err.Error()); match != nil {
+		return fmt.Errorf("%s:%s: %.300s%s", d.path, match[2], strings.TrimPrefix(match[1]+": "+match[3], ": "), hint)
+	}
+	return fmt.Errorf("%s:%d: %w%s", d.path, d.getLineNumber(len(trimmed)), err, hint)
 }
 
 // locateFieldError adds a position to err, whose message starts with the path of

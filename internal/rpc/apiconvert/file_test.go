@@ -84,6 +84,32 @@ func TestParseEvidence(t *testing.T) {
 	}
 }
 
+func TestParseEvidenceLines(t *testing.T) {
+	line := strings.ReplaceAll(evidenceJSON, "\n", "")
+	content := line + "\r\n\n" + line + "\n"
+	if proofs, err := (document{"f", []byte(content)}).parseEvidence(); err != nil || len(proofs) != 2 {
+		t.Errorf("got %d proofs with error %v, expected 2", len(proofs), err)
+	}
+	if _, err := (document{"f", []byte(content + line[:40])}).parseEvidence(); err == nil || !strings.HasPrefix(err.Error(), "f:4: ") {
+		t.Errorf("error for a truncated line is %v, expected one for f:4", err)
+	}
+}
+
+func TestParseReceiptReadsEveryResponseThatHasOne(t *testing.T) {
+	receipt := `{"version": 1, "round": "7", "genesisHash": "` + zeros32 + `", "headDigest": "` + zeros32 + `"}`
+	response := `{"verdict": "VERDICT_ACCEPT", "receipt": ` + receipt + "}"
+	for _, content := range []string{receipt, "\uFEFF" + receipt, response, `{"requestId": "1", "response": ` + response + "}", `{"response": ` + response + "}"} {
+		if parsed, err := ParseReceipt("f", []byte(content)); err != nil || parsed.Round != 7 {
+			t.Errorf("%s: receipt is %+v with error %v, expected round 7", content, parsed, err)
+		}
+	}
+	for _, content := range []string{`{"response": {"verdict": "VERDICT_HOLD"}}`, `{"response": null}`, `{"requestId": "1", "error": {"code": "invalid_argument"}}`} {
+		if _, err := ParseReceipt("f", []byte(content)); err == nil || !strings.Contains(err.Error(), "has no receipt") {
+			t.Errorf("%s: error is %v, expected one for the missing receipt", content, err)
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	for _, seed := range []string{certificateJSON, evidenceJSON, `{"certificate": null}`, `{"evidence": [null]}`, "null", "{"} {
 		f.Add([]byte(seed))

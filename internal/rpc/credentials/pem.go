@@ -1,6 +1,7 @@
 package credentials
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/x509"
 	"encoding/pem"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wilhaven/qcmesh/internal/base/fileformat"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
 )
 
@@ -82,6 +84,10 @@ func parseAllPEM[T any](path string, content []byte, blockType string, parse fun
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	// CAs hand out single certificates in DER, as .cer or .crt files.
+	if _, err := x509.ParseCertificate(content); err == nil {
+		blocks = []*pem.Block{{Type: certificateBlockType, Bytes: content}}
+	}
 	var values []T
 	var types []string
 	isParsed := make(map[string]bool)
@@ -93,12 +99,16 @@ func parseAllPEM[T any](path string, content []byte, blockType string, parse fun
 		}
 		value, err := parse(block.Bytes)
 		if err != nil {
+			// Windows labels a PKCS #7 bundle "CERTIFICATE", and an encrypted SEC 1 key keeps its label.
+			if format := cmp.Or(fileformat.Describe(block.Bytes), fileformat.Describe(pem.EncodeToMemory(block))); format != "" {
+				err = fmt.Errorf("a PEM block of type %q holds %s", block.Type, format)
+			}
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		values, isParsed[string(block.Bytes)] = append(values, value), true
 	}
 	if len(values) == 0 {
-		return nil, fmt.Errorf("%s: expected a PEM block of type %q, found %q", path, blockType, types)
+		return nil, fmt.Errorf("%s: expected a PEM block of type %q, found %s", path, blockType, cmp.Or(fileformat.Describe(content), fmt.Sprintf("%q", types)))
 	}
 	return values, nil
 }

@@ -1,0 +1,13 @@
+# After Ctrl-C, `sign` signed a truncated release
+
+**Found by** the tester "t-clients", a model.
+
+**Symptom.** With `--payload <(EXPORT)`, SIGINT ended the exporter, and `sign` exited 0 with a signature of "pay 100" for "pay 100000 EUR".
+
+**Cause.** `main` catches the signal for every command, and `sign` took the end of the pipe for the end of the release.
+
+**Fix.** `sign` gives SIGINT and SIGTERM the kernel's default action. The first attempt was only `signal.Reset`, and the test still failed repeatedly in 200 runs: Go then ends the process from a handler, and another thread can sign before that runs. As a container's first process, `sign` has only that weaker form, because the kernel would discard the signal.
+
+**Cost.** An interrupted `sign` ends by the signal, and can leave a hidden temporary file. A pipe does not tell its reader that its writer failed, so an exporter that dies alone still needs the caller's own check.
+
+**Tests.** `TestInterruptedSignSignsNoTruncatedPayload`.
