@@ -5,7 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestJoinMarkKeepsTheEarliestEndorsementInAnyOrder(t *testing.T) {
@@ -36,4 +38,15 @@ func TestRecheckChangesNeitherRecordNorFingerprint(t *testing.T) {
 			t.Errorf("a re-check at time %d would cause a write", unixMilli)
 		}
 	}
+}
+
+func TestRecheckTimeSurvivesEncoding(t *testing.T) {
+	rechecked := sample
+	rechecked.JoinRecheck(9000)
+	encoded := codec.Append(nil, &rechecked)
+	var decoded record.Record
+	require.NoError(t, codec.Decode(encoded, &decoded))
+	require.Equal(t, "decoded record", decoded, rechecked)
+	require.NoError(t, codec.Decode(codec.Append(nil, &sample), &decoded))
+	require.Equal(t, "reused record", decoded, sample)
 }

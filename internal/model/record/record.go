@@ -11,6 +11,9 @@
 //
 //	count | { 32-byte digest | member bitmask | 64 bytes per member }
 //	count | { 32-byte digest | member bitmask | Unix milliseconds | client }
+//
+// The time of a re-check is one more element after the marks, with the last mark's digest
+// and no members.
 package record
 
 import (
@@ -70,7 +73,7 @@ type Mark struct {
 	Digest certificate.Digest
 	// Members are the signers of the endorsed certificates.
 	Members bitset.Set
-	// UnixMilli and Client describe the earliest endorsement, for audit only.
+	// UnixMilli and Client describe the earliest endorsement. No verdict depends on them.
 	UnixMilli uint64
 	Client    string
 }
@@ -87,16 +90,31 @@ func (m *Mark) Code(c *codec.Coder) {
 type Record struct {
 	Sets  []StatementSet
 	Marks []Mark
+	// RecheckUnixMilli is the time of the latest recorded endorsement of an existing mark, or 0.
+	RecheckUnixMilli uint64
 }
 
 // Code implements codec.Value.
 func (r *Record) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Sets, (*StatementSet).Code)
-	codec.Slice(c, &r.Marks, (*Mark).Code)
+	switch {
+	case c.IsDecoding():
+		codec.Slice(c, &r.Marks, (*Mark).Code)
+		r.RecheckUnixMilli = 0
+		if last := len(r.Marks) - 1; last > 0 && r.Marks[last].Members == 0 {
+			r.RecheckUnixMilli = r.Marks[last].UnixMilli
+			r.Marks = r.Marks[:last]
+		}
+	case r.RecheckUnixMilli == 0:
+		codec.Slice(c, &r.Marks, (*Mark).Code)
+	default:
+		elements := append(slices.Clip(r.Marks), Mark{Digest: r.Marks[len(r.Marks)-1].Digest, UnixMilli: r.RecheckUnixMilli})
+		codec.Slice(c, &elements, (*Mark).Code)
+	}
 }
 
 // Reset empties the record and keeps its capacity.
-func (r *Record) Reset() { r.Sets, r.Marks = r.Sets[:0], r.Marks[:0] }
+func (r *Record) Reset() { *r = Record{Sets: r.Sets[:0], Marks: r.Marks[:0]} }
 
 // GetConflicting returns the members that have signed two digests.
 func (r *Record) GetConflicting() bitset.Set {
@@ -150,6 +168,25 @@ func (r *Record) JoinMark(mark *Mark) bool {
 	return added != 0
 }
 
+// JoinRecheck raises RecheckUnixMilli to unixMilli, and reports whether the record changed.
+// Unless unixMilli is 0, the record must have a mark.
+func (r *Record) JoinRecheck(unixMilli uint64) bool {
+	if unixMilli <= r.RecheckUnixMilli {
+		return false
+	}
+	r.RecheckUnixMilli = unixMilli
+	return true
+}
+
+// GetLatestUnixMilli returns the latest time in the record, or 0 if it has no mark.
+func (r *Record) GetLatestUnixMilli() uint64 {
+	latest := r.RecheckUnixMilli
+	for index := range r.Marks {
+		latest = max(latest, r.Marks[index].UnixMilli)
+	}
+	return latest
+}
+
 // Join joins all of other and reports whether the record changed.
 func (r *Record) Join(other *Record) bool {
 	changed := false
@@ -159,7 +196,7 @@ func (r *Record) Join(other *Record) bool {
 	for index := range other.Marks {
 		changed = r.JoinMark(&other.Marks[index]) || changed
 	}
-	return changed
+	return r.JoinRecheck(other.RecheckUnixMilli) || changed
 }
 
 // CopyStatements returns the statements of members, sharing no memory with r.
@@ -209,6 +246,9 @@ func (r *Record) ComputeFingerprint(key *FingerprintKey) uint64 {
 			input = append(input, r.Sets[index].Digest[:]...)
 			input = binary.LittleEndian.AppendUint32(input, uint32(members))
 		}
+	}
+	if r.RecheckUnixMilli != 0 {
+		input = binary.LittleEndian.AppendUint64(input, r.RecheckUnixMilli)
 	}
 	return siphash.Hash(binary.LittleEndian.Uint64(key[:8]), binary.LittleEndian.Uint64(key[8:]), input)
 }

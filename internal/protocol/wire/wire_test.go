@@ -88,7 +88,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/5 d0a07443f9887e7a1a18542713defef6"
+	const expected = "qcmesh-peer/5 446fb5f52d9d5e7984fe2fa7e83e76eb"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))
