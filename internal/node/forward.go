@@ -7,6 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/receipt"
@@ -47,7 +48,7 @@ func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 		v.releasePermit() // calls for a failed group must not delay the others
 	}
 	f.Start(&collector.Call{
-		Certificate: &v.Certificate, Client: v.Client, Stripes: topology.Stripes{group}, Deadline: arrival.Add(collector.AttemptTimeout),
+		Certificate: &v.Certificate, Client: v.Client, Stripes: coordinator.GetRedirectionStripes(group), Deadline: arrival.Add(collector.AttemptTimeout),
 		IncludeReceipt: v.IncludeReceipt,
 		Done: func(result *certificate.Result, err error) {
 			account.Release(admission.Forwards, 1)

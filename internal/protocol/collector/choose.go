@@ -44,23 +44,51 @@ func (c *Collector) filterRecentLinks() (links []*Link) {
 	return links
 }
 
+// chooseFurtherLink returns a link to a verifier that is not in asked, or nil. It prefers
+// another group, because the recent links often lead to one, which may have failed as a whole.
+func (c *Collector) chooseFurtherLink(asked []*Link) *Link {
+	layout := topology.Layout{Replicas: c.Directory.getReplicas()}
+	isInAskedGroup := func(node topology.NodeID) bool {
+		return slices.ContainsFunc(asked, func(link *Link) bool { return link.owner != nil && layout.Group(link.Node) == layout.Group(node) })
+	}
+	nodeIDs, seeds := c.Directory.listLookupTargets()
+	links := c.addLinksFrom(slices.Clip(asked), len(asked)+1, slices.DeleteFunc(slices.Clone(nodeIDs), isInAskedGroup), nil)
+	if links = c.addLinksFrom(links, len(asked)+1, nodeIDs, seeds); len(links) > len(asked) {
+		return links[len(asked)]
+	}
+	return nil
+}
+
+// listLookupTargets returns the known nodes, and the seeds that are neither among them nor retired.
+func (d *Directory) listLookupTargets() (nodeIDs []topology.NodeID, seeds []string) {
+	isKnown := make(map[string]bool)
+	if d.getReplicas() > 0 {
+		nodeIDs = d.listNodeIDs()
+	}
+	for _, id := range nodeIDs {
+		isKnown[d.getNode(id).Endpoint] = true
+	}
+	return nodeIDs, slices.DeleteFunc(slices.Clone(d.seeds), func(seed string) bool { return isKnown[seed] || d.isEndpointRetired(seed) })
+}
+
 // addRandomLinks extends links to count verifiers, if that many are known.
 func (c *Collector) addRandomLinks(links []*Link, count int) []*Link {
 	if len(links) >= count {
 		return links
 	}
-	layout, seeds := topology.Layout{Replicas: c.Directory.getReplicas()}, c.Directory.seeds
-	var nodeIDs []topology.NodeID
-	if layout.Replicas > 0 {
-		nodeIDs = c.Directory.listNodeIDs()
-	}
+	nodeIDs, seeds := c.Directory.listLookupTargets()
+	return c.addLinksFrom(links, count, nodeIDs, seeds)
+}
+
+func (c *Collector) addLinksFrom(links []*Link, count int, nodeIDs []topology.NodeID, seeds []string) []*Link {
+	layout := topology.Layout{Replicas: c.Directory.getReplicas()}
 	for _, index := range c.Random.Perm(len(nodeIDs) + len(seeds)) {
 		switch {
 		case len(links) == count:
 			return links
 		case index < len(nodeIDs):
 			links = appendLink(links, c.getOrAddGroup(layout.Group(nodeIDs[index]), layout).openVoteLink(c, layout.Slot(nodeIDs[index]), true))
-		case !c.Directory.isEndpointRetired(seeds[index-len(nodeIDs)]):
+		default:
 			links = appendLink(links, c.openEndpointLink(linkAddress{seeds[index-len(nodeIDs)], clientwire.VoteProtocol}))
 		}
 	}

@@ -11,7 +11,7 @@
 //
 //  1. Find the key's group (directory.go, lookup.go).
 //  2. Wait for room in the window for that group (flow.go).
-//  3. Ask the owners (attempt.go, link.go), or one coordinator (coordinated.go).
+//  3. Ask the owners (attempt.go, link.go, progress.go), or one coordinator (coordinated.go).
 //  4. Count their votes (count.go), and repair a disagreement (repair.go).
 //  5. If a majority of the owners has restarted, check it for a rollback (audit.go).
 package collector
@@ -41,6 +41,8 @@ type Environment interface {
 	Send(link *Link, frame []byte)
 	// Close closes link. The collector ignores its later events.
 	Close(link *Link)
+	// IsStalled reports whether the network is known to lose the packets of link.
+	IsStalled(link *Link) bool
 }
 
 // Config holds a collector's inputs.

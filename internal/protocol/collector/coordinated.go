@@ -59,6 +59,9 @@ func (c *Collector) handleResponse(link *Link, frame []byte) error {
 		c.endAttempt(a, newRejection(link, response.Rejection))
 	case response.Result.Reason == certificate.ReasonNoMajority:
 		c.failSlot(a, slot, outcome{result: response.Result}, response.Load)
+	case response.Result.Reason == certificate.ReasonUnknownCommittee && a.flow != nil:
+		c.Directory.forgetEpoch(a.call.Certificate.Key)
+		c.succeed(a, response.Result, response.Load)
 	default:
 		isMisdirected := response.IsForwarded && a.flow != nil
 		if isMisdirected {

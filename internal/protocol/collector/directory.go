@@ -111,11 +111,13 @@ func (d *Directory) FindStripes(key certificate.Key) topology.Stripes {
 	return nil
 }
 
-// forgetCommittee drops placements that an owner has contradicted, as after a restore.
-func (d *Directory) forgetCommittee(committee string) {
+// forgetEpoch drops a placement that an owner has contradicted, as after a compaction or a restore.
+func (d *Directory) forgetEpoch(key certificate.Key) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delete(d.placements, committee)
+	if known, isKnown := d.placements[key.Committee]; isKnown {
+		d.placements[key.Committee] = slices.DeleteFunc(known, func(p clientwire.Placement) bool { return p.Epoch == key.Epoch })
+	}
 }
 
 // getNode returns a node whose Endpoint is empty if it is unknown.

@@ -27,9 +27,9 @@ type request struct {
 // harness is the environment and the driver of a collector. A test plays the verifiers.
 type harness struct {
 	*Collector
-	t        *testing.T
-	requests []request
-	links    []*Link
+	t                   *testing.T
+	requests            []request
+	links, stalledLinks []*Link
 	// addressBookVersion and minKeyGenerations are what the verifiers report.
 	addressBookVersion uint64
 	minKeyGenerations  map[topology.NodeID]topology.KeyGeneration
@@ -68,6 +68,8 @@ type environment struct{ *harness }
 func (e environment) Open(link *Link) { e.links = append(e.links, link) }
 
 func (environment) Close(*Link) {}
+
+func (e environment) IsStalled(link *Link) bool { return slices.Contains(e.stalledLinks, link) }
 
 func (e environment) Send(link *Link, frame []byte) {
 	sent := request{link: link}

@@ -25,8 +25,15 @@ type lookup struct {
 	request clientwire.Lookup
 	// unanswered has the links whose reply is outstanding.
 	unanswered []*Link
-	failure    outcome
-	calls      []*Call
+	// asked has every link that got the request.
+	asked     []*Link
+	startedAt time.Time
+	failure   outcome
+	// Of calls, only the first initialCallCount began before the request was sent.
+	calls            []*Call
+	initialCallCount int
+	// group, if set, has attempts that wait for its addresses.
+	group *group
 	// done, if set, gets the outcome of reading all pages.
 	done func(error)
 }
@@ -100,12 +107,30 @@ func (c *Collector) awaitLookup(call *Call) {
 
 func (c *Collector) startLookup(l *lookup, links []*Link) {
 	l.timer.owner, l.request.ID, l.failure = l, c.newRequestID(), outcome{err: context.DeadlineExceeded}
-	l.unanswered = links
+	l.unanswered, l.asked, l.startedAt, l.initialCallCount = links, slices.Clone(links), c.now, len(l.calls)
 	c.lookups.open = append(c.lookups.open, l)
-	c.setTimer(&l.timer, c.now.Add(AttemptTimeout))
+	c.setTimer(&l.timer, c.now.Add(lookupHedgeDelay))
 	for _, link := range l.unanswered {
 		c.sendRequest(link, c.encode(&l.request))
 	}
+}
+
+// widenLookup asks one more verifier, and reports whether it did.
+func (c *Collector) widenLookup(l *lookup) bool {
+	limit := maxLookupLinks
+	if l.done == nil && len(l.calls) == 0 {
+		limit = lookupFanOut
+	}
+	if l.group != nil || len(l.asked) >= limit {
+		return false
+	}
+	link := c.chooseFurtherLink(l.asked)
+	if link == nil {
+		return false
+	}
+	l.asked, l.unanswered = append(l.asked, link), append(l.unanswered, link)
+	c.sendRequest(link, c.encode(&l.request))
+	return true
 }
 
 // takeLookup returns the open lookup that link answers with id, or nil.
@@ -145,13 +170,17 @@ func (c *Collector) handleLookupReply(link *Link, reply *clientwire.LookupReply)
 func (c *Collector) failLookupLink(l *lookup, failure outcome) {
 	l.failure.raise(failure)
 	// A verifier reports an unknown committee only after a majority read of the registry log.
-	isFinal := failure.result != nil && failure.result.Reason == certificate.ReasonUnknownCommittee
-	if isFinal || len(l.unanswered) == 0 {
+	if failure.isUnknownCommittee() || len(l.unanswered) == 0 && (rankFailure(l.failure) > rankUnreachable || !c.widenLookup(l)) {
 		c.endLookup(l, l.failure)
 	}
 }
 
 func (l *lookup) handleTimeout(c *Collector) {
+	if age := c.now.Sub(l.startedAt); age < AttemptTimeout {
+		c.widenLookup(l)
+		c.setTimer(&l.timer, l.startedAt.Add(min(2*age, AttemptTimeout)))
+		return
+	}
 	clear(c.lookups.recentLinks[:]) // the next lookup asks other verifiers
 	c.endLookup(l, l.failure)
 }
@@ -170,6 +199,14 @@ func (c *Collector) endLookup(l *lookup, failure outcome) {
 	}
 	if l.done != nil {
 		l.done(failure.toError())
+	}
+	if l.group != nil && !hasFailed {
+		c.applyNewerAddresses(l.group)
+	}
+	if late := l.calls[l.initialCallCount:]; len(late) > 0 && failure.isUnknownCommittee() {
+		// The epoch may have been registered between the request and the start of these calls.
+		l.calls = l.calls[:l.initialCallCount]
+		c.startLookup(&lookup{request: clientwire.Lookup{Key: l.request.Key}, calls: late}, c.chooseLookupLinks())
 	}
 	for _, call := range l.calls {
 		if !call.isWaiting {

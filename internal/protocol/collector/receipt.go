@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -81,6 +82,7 @@ func (c *Collector) HandleSignatureCheck(check *SignatureCheck) {
 	if check.err == nil {
 		c.handleVote(check.link, &check.vote)
 	} else if a, slot := c.takeAnswer(check.link, check.vote.ID); a != nil {
+		a.serving |= bitset.Only(slot)
 		c.failSlot(a, slot, outcome{err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)}, clientwire.LoadNormal)
 	}
 	if a := c.byID[check.vote.ID]; a != nil {

@@ -16,6 +16,15 @@ const (
 	// linkTimeout closes a link that has answered none of its requests for this long. A working
 	// verifier answers each within 2 s.
 	linkTimeout = 10 * time.Second
+	// progressCheckInterval separates the checks of an attempt that lacks a verdict (progress.go),
+	// and bounds the rate at which they dial one owner.
+	progressCheckInterval = 250 * time.Millisecond
+	// minStallTime lets TCP repeat a lost segment twice before such a check replaces its link.
+	minStallTime = time.Second
+	// descriptorReleaseDelay is the time for the driver to close a link's socket.
+	descriptorReleaseDelay = 10 * time.Millisecond
+	// markComparisonTimeout is how long a refusal waits for further votes if its own differ in their marks.
+	markComparisonTimeout = 100 * time.Millisecond
 	// maxDrainTime is how long after the last verdict a closing client waits for the other owners.
 	maxDrainTime = 250 * time.Millisecond
 	// maxRequestsPerOwner ends a repair that false votes would prolong.
@@ -46,6 +55,10 @@ const (
 	// lookupFanOut verifiers get each lookup for which a call waits, so that no
 	// single one delays it. That many also confirm a small group size.
 	lookupFanOut = 3
+	// A lookup asks one more verifier if all so far were unreachable, and after lookupHedgeDelay and each
+	// doubling of it. It asks at most maxLookupLinks or, if nothing waits for it, lookupFanOut.
+	lookupHedgeDelay = 250 * time.Millisecond
+	maxLookupLinks   = 16
 	// minRefreshInterval bounds the background reads of the directory that votes can cause.
 	minRefreshInterval = 250 * time.Millisecond
 	// maxRefreshInterval bounds the age of the directory while calls arrive.

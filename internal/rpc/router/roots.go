@@ -39,6 +39,15 @@ func (r *Roots) reload() *rootSet {
 	return r.current.Load()
 }
 
+// Follow returns a copy of config whose CAs UpdateConfig replaces, if they are the current ones.
+func (r *Roots) Follow(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	if config.RootCAs.Equal(r.reload().pool) {
+		config.RootCAs = r.initial
+	}
+	return config
+}
+
 // UpdateConfig returns a copy of config for one handshake. Unless config
 // has its own CAs, the copy has the current ones.
 func (r *Roots) UpdateConfig(config *tls.Config) *tls.Config {

@@ -106,6 +106,9 @@ func (s *service) Close(link *collector.Link) {
 	s.connections = slices.DeleteFunc(slices.Clone(s.connections), func(other *connection) bool { return other == c })
 }
 
+// IsStalled implements collector.Environment. A simulated connection resumes as soon as its cut ends.
+func (*service) IsStalled(*collector.Link) bool { return false }
+
 // closeWithError must run in an event of the service.
 func (c *connection) closeWithError(cause error) {
 	c.service.Close(c.link)

@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 )
 
@@ -176,7 +177,7 @@ func (p *process) forward(c *call, group topology.GroupID, arrival time.Time) {
 	if deadline.Before(f.getTime()) {
 		deadline = f.getTime() // p was paused
 	}
-	f.runCall(c, &collector.Call{Client: "client", Stripes: topology.Stripes{group}, Deadline: deadline})
+	f.runCall(c, &collector.Call{Client: "client", Stripes: coordinator.GetRedirectionStripes(group), Deadline: deadline})
 }
 
 // stopConnections ends what p's memory held of the API port. After a power loss no
