@@ -72,7 +72,8 @@ func TestPruneFreesDiskAndOldDisksDoNotRestoreKeys(t *testing.T) {
 				meshtest.RequireEqual(t, "count of possiblyAcceptedDigests", len(result.PossiblyAcceptedDigests), 0)
 			}
 		}
-		mesh.RequireReason(meshtest.SignFirst(committee, keptRound), certificate.ReasonQuorumMet)
+		// The conflicts above quarantine three signers, so the kept release needs the other members too.
+		mesh.RequireReason(committee.SignRelease(keptRound, "first", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 		waitForDiskSizes(1, prunedSignatureBytes/2)
 	}
 	acceptRounds(t, mesh, committee, keptRound+1)

@@ -5,10 +5,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/signature"
 )
 
 // repairState is what an attempt has learned from some owners and passes to the others.
@@ -65,7 +65,9 @@ func (c *Collector) addProof(a *attempt, proof *certificate.Evidence) {
 	}
 	index := slices.IndexFunc(r.Proofs, func(known certificate.Evidence) bool { return known.PublicKey == proof.PublicKey })
 	isNew := index < 0 && len(r.Proofs) < certificate.MaxMembers || index >= 0 && proof.Key == signed.Key && r.Proofs[index].Key != signed.Key
-	if positions == 0 || !isNew || !isSignedForMesh(signed, positions, proof.Mesh) || !c.verifyProof(proof) {
+	// A client does not know its mesh's name, and owners ignore a proof from another mesh.
+	// Such a proof must not make every honest vote unusable.
+	if positions == 0 || !isNew || !attestation.HasValidSignature(signed, proof.Mesh, proof.PublicKey) || !c.verifyProof(proof) {
 		return
 	}
 	if index < 0 {
@@ -74,21 +76,6 @@ func (c *Collector) addProof(a *attempt, proof *certificate.Evidence) {
 		r.Proofs[index] = *proof
 	}
 	r.accused, r.informed = r.accused|positions, 0
-}
-
-// isSignedForMesh reports whether a signature at positions is valid in mesh. A client does not know its mesh's name, and
-// owners ignore a proof from another mesh. Such a proof would otherwise make every honest vote unusable.
-func isSignedForMesh(signed *certificate.Certificate, positions clientwire.Positions, mesh string) bool {
-	if certificate.ValidateName("mesh", mesh) != nil {
-		return false
-	}
-	message := certificate.AppendSignedBytes(nil, mesh, signed.Key, signed.HeadDigest)
-	for position := range signed.Signatures {
-		if entry := &signed.Signatures[position]; positions.Has(position) && signature.Verify((*[32]byte)(&entry.PublicKey), message, &entry.Signature) {
-			return true
-		}
-	}
-	return false
 }
 
 func (c *Collector) verifyProof(proof *certificate.Evidence) (isValid bool) {

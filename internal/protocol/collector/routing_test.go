@@ -106,3 +106,14 @@ func TestVoteDoesNotCountBesideOnesThatKnowItsRevocation(t *testing.T) {
 	h.advanceTime(AttemptTimeout)
 	h.requireReason(call, certificate.ReasonNoMajority)
 }
+
+func TestCertifiedGroupSizeNeedsNoFurtherEndpoint(t *testing.T) {
+	h := newHarness(t, 0, 6)
+	h.startCall(false, time.Minute)
+	to := h.takeRequests()[0]
+	reply := h.buildLookupReply(to)
+	reply.Replicas = 2
+	h.requireNoError(h.Directory.GroupSize.AddCertified(h.getNode(to.link), reply.Replicas))
+	h.reply(to, reply)
+	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 1)
+}

@@ -60,6 +60,7 @@ func (c *Coordinator) sendAttempt(o *operation) {
 		Unlogged:   a.unlogged,
 		Conflicts:  o.conflicts.Sets,
 		Client:     o.Client,
+		Unrecorded: o.listUnrecorded(),
 	}
 	h.Broadcast(h.Group, a.tally.GetValid(), &c.merge)
 }

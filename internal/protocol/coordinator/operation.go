@@ -9,6 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
 // operation is an admitted request.
@@ -24,6 +25,8 @@ type operation struct {
 	// accused is epoch.Accused at the start of the signature check. The check runs off the
 	// event loop, so it needs its own copy.
 	accused bitset.Set
+	// outsiders is the result of findOutsiders. Their signatures get a second check, which unknown keys do not cause.
+	outsiders clientwire.Positions
 	// isInFlight is set from the start of the signature check until a majority has replied
 	// or the vote is sent. A wait for registry entries or evidence also clears it.
 	isInFlight bool
@@ -54,6 +57,13 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 
 // dispatchOperation continues o after its signature checks, as a vote or as a coordination.
 func (c *Coordinator) dispatchOperation(o *operation) {
+	if o.outsiders == 0 {
+		if o.outsiders = c.findOutsiders(o); o.outsiders != 0 {
+			c.clearInFlight(o)
+			c.queue.enqueue(o)
+			return
+		}
+	}
 	o.index, c.dispatched = len(c.dispatched), append(c.dispatched, o)
 	switch {
 	case o.VoteResponder != nil:

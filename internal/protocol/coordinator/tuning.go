@@ -88,3 +88,11 @@ const (
 	// maxLightQueueCount is the number of waiting queues that delay even a light client by a batch.
 	maxLightQueueCount = maxBatchSize / 2
 )
+
+// The cache of statements that have no record (unrecorded.go).
+const (
+	// statementsPerGeneration of 128 bytes each take 8 MiB, and their index up to as much again.
+	statementsPerGeneration = 1 << 16
+	// maxCachedStatementsPerKey bounds the linear search for a signer.
+	maxCachedStatementsPerKey = 128
+)

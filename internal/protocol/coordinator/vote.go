@@ -115,6 +115,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	c.merge.Checkpoint.Size = o.epoch.Version
 	merged := c.replica.MergeRecord(o.epoch, &c.merge, stored)
 	o.conflicts.Join(&record.Record{Sets: merged.Conflicts})
+	c.compareUnrecorded(o.listUnrecorded())
 
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)

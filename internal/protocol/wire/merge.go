@@ -28,6 +28,9 @@ type Merge struct {
 	// Conflicts are statements from earlier replies that a refusal relies on.
 	Conflicts []record.StatementSet
 	Client    string
+	// Unrecorded has at most one element, with the valid statements that the record may omit.
+	// It has the full key, because all compacted epochs share one ID.
+	Unrecorded []certificate.Certificate
 }
 
 func (*Merge) Kind() Kind { return kindMerge }
@@ -40,6 +43,7 @@ func (m *Merge) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Unlogged)
 	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
 	c.String(&m.Client)
+	codec.Slice(c, &m.Unrecorded, codec.Certificate)
 }
 
 // PeekMergeKey returns the key of message, if it is a Merge. It validates nothing,

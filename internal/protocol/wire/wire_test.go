@@ -88,7 +88,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/5 446fb5f52d9d5e7984fe2fa7e83e76eb"
+	const expected = "qcmesh-peer/5 4c59d98593378a6f4f63a5ec8810cd6a"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -132,7 +132,9 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 		case certificate.SignerStatusSharedLineage:
 			k.mesh.mark(sharedLineage)
 			isJustified = k.logged.related[signer.First()]&c.valid&^signer != 0
-		case certificate.SignerStatusInvalidSignature, certificate.SignerStatusNotMember:
+		case certificate.SignerStatusNotMember:
+			isJustified = k.findEpoch(c.key).FindMember(&result.PublicKey) < 0
+		case certificate.SignerStatusInvalidSignature:
 			isJustified = c.valid&signer == 0
 		}
 		if !isJustified {
@@ -151,7 +153,11 @@ func (k *checker) checkWeight(c *call, counted signerSet) {
 	if proven := counted & c.decider.getProvenSigners(); proven != 0 {
 		reportViolation("pending evidence", "%s counted signer %d for %s, although it had a proof", c.decider, proven.First(), c.submission)
 	}
-	lowest, highest := k.logged.computeWeight(c.valid&^k.equivocators), c.start.weighed.computeWeight(counted)
+	var members signerSet
+	for _, member := range k.findEpoch(c.key).Members {
+		members |= findSignerByKey(member.PublicKey)
+	}
+	lowest, highest := k.logged.computeWeight(c.valid&members&^k.equivocators), c.start.weighed.computeWeight(counted)
 	if weight := c.result.Weight; weight != counted.Count() || weight < lowest || weight > highest {
 		reportViolation("P4", "%s gave weight %d with %d counted signers to %s, expected %d to %d",
 			c.decider, weight, counted.Count(), c.submission, lowest, highest)

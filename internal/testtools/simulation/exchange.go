@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -20,13 +21,17 @@ type exchange struct {
 	proven signerSet
 	// served is the coordinator's call, once its response has reached the service.
 	served *call
+	// isDecided means that a verdict has used the votes, and isAudited that an audit may have fixed one.
+	isDecided, isAudited bool
 }
 
 type exchangeLog struct {
 	exchanges map[clientwire.RequestID]*exchange
 	// current is the exchange whose reply the collector is handling, or nil.
-	current     *exchange
-	signedVotes []*signedVote
+	current *exchange
+	// isCurrentInferred means that current lasts only for the check of one verdict.
+	isCurrentInferred bool
+	signedVotes       []*signedVote
 }
 
 // observeRequest returns the submission of the open call whose certificate is being sent.
@@ -46,8 +51,13 @@ func (s *service) observeRequest(id clientwire.RequestID, sent *certificate.Cert
 // observeAudit continues, under a new ID, the exchange whose votes caused the audit.
 // The verdict is fixed by then, so later replies to the old ID belong to neither.
 func (s *service) observeAudit(id clientwire.RequestID) {
-	if s.current != nil { // the audit before a re-check follows no vote
+	if s.current != nil {
 		s.exchanges[id] = new(*s.current)
+		s.current.isAudited = true
+	} else { // The audit precedes a re-check, or follows a lookup or a timeout.
+		for _, e := range s.exchanges {
+			e.isAudited = e.isAudited || len(e.voters) >= s.mesh.layout.Majority()
+		}
 	}
 	s.mesh.mark(auditedGroup)
 }
@@ -72,20 +82,49 @@ func (s *service) observeReply(sender *node, message clientwire.Message) {
 		m.markIf(obsoleteVote, reply.Vector[m.layout.Slot(sender.id)] < sender.incarnation)
 	case *clientwire.Proofs:
 		for _, proof := range reply.Evidence {
-			s.exchanges[reply.ID].proven |= findSignerByKey(proof.PublicKey)
+			if e := s.exchanges[reply.ID]; !e.isAudited {
+				e.proven |= findSignerByKey(proof.PublicKey)
+			}
 		}
 	case *clientwire.AuditReply:
 		s.current = s.exchanges[reply.ID]
 	}
 }
 
+// findUnusedMajority returns an exchange for c that has a majority of votes and no verdict, or nil. Calls
+// may be identical, so it prefers the earliest that explains the result, which leaves most to the others.
+func (s *service) findUnusedMajority(c *call) (found *exchange) {
+	for _, id := range slices.Sorted(maps.Keys(s.exchanges)) {
+		e := s.exchanges[id]
+		if e.submission != c.submission || e.startEvent < c.startEvent || e.isDecided || s.countVoters(e) < s.mesh.layout.Majority() {
+			continue
+		}
+		found = e
+		if !slices.ContainsFunc(c.result.Signers, func(signer certificate.SignerResult) bool {
+			return signer.Status == certificate.SignerStatusCounted && e.proven&findSignerByKey(signer.PublicKey) != 0
+		}) {
+			break
+		}
+	}
+	return found
+}
+
+func (s *service) countVoters(e *exchange) int {
+	return s.mesh.countOwners(s.mesh.checker.locateRecord(e.key), func(owner *node) bool { return slices.Contains(e.voters, owner) })
+}
+
 // countReachedOwners implements decider. It counts only the votes on c's own
 // certificate, for a request that left after c began.
 func (s *service) countReachedOwners(c *call) int {
+	if s.current == nil { // The verdict has waited for a lookup, or for further votes.
+		s.current = s.findUnusedMajority(c)
+		s.isCurrentInferred = true
+	}
 	m, e := s.mesh, s.current
 	if e == nil || e.submission != c.submission || e.startEvent < c.startEvent {
 		return 0
 	}
+	e.isDecided = true
 	if served := e.served; served != nil && served.result.Verdict == c.result.Verdict {
 		m.mark(coordinatedVerdict)
 		return served.reachedCount
@@ -93,7 +132,7 @@ func (s *service) countReachedOwners(c *call) int {
 	m.markIf(directVerdict, s.host == nil)
 	m.markIf(forwardedVerdict, s.host != nil)
 	m.markIf(votesAfterCoordinator, s.collector.IsCoordinated)
-	return m.countOwners(m.checker.locateRecord(c.key), func(owner *node) bool { return slices.Contains(e.voters, owner) })
+	return s.countVoters(e)
 }
 
 // getProvenSigners implements decider.

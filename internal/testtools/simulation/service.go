@@ -72,7 +72,8 @@ func (m *mesh) addService(config serviceConfig) *service {
 	s := m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, 0), config.isCoordinated)
 	s.directory.GroupSize.RequireReplicas(config.configuredReplicas, "configuredReplicas")
 	s.isMisconfigured = config.configuredReplicas != 0 && config.configuredReplicas != m.layout.Replicas
-	if !config.learnsReplicas {
+	// A mesh that can shrink below three nodes needs certificates with the size, because two liars could claim it.
+	if !config.learnsReplicas || m.layout.Replicas < 3 && m.getGroupCount() > 1 {
 		s.certifiedReplicas = m.layout.Replicas
 	}
 	s.asksForReceipts = config.asksForReceipts
@@ -158,6 +159,9 @@ func (s *service) runCall(c *call, request *collector.Call) {
 		}
 		s.checkReceipt(c, result)
 		c.Respond(result)
+		if s.isCurrentInferred {
+			s.current, s.isCurrentInferred = nil, false
+		}
 	}
 	s.openCalls = append(s.openCalls, c)
 	s.runEvent(func() { s.collector.Start(request) })

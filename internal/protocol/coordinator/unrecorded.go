@@ -1,0 +1,87 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+type cachedStatement struct {
+	signer certificate.PublicKey
+	certificate.Statement
+}
+
+// statementCache has the latest statements that a record may omit: those for a sealed key, which may be
+// pruned or beyond the quota, and those of registered signers outside the epoch. It keeps two generations.
+type statementCache struct {
+	current, previous map[certificate.Key][]cachedStatement
+	currentCount      int
+}
+
+// findOrAdd returns the statement that the signer of added has for key, after adding that one if there is none.
+func (s *statementCache) findOrAdd(key certificate.Key, added cachedStatement) certificate.Statement {
+	for _, cached := range [...][]cachedStatement{s.current[key], s.previous[key]} {
+		if index := slices.IndexFunc(cached, func(other cachedStatement) bool { return other.signer == added.signer }); index >= 0 {
+			return cached[index].Statement
+		}
+	}
+	if s.current == nil || s.currentCount == statementsPerGeneration {
+		*s = statementCache{current: make(map[certificate.Key][]cachedStatement), previous: s.current}
+	}
+	if len(s.current[key]) < maxCachedStatementsPerKey {
+		key.Committee = strings.Clone(key.Committee)
+		s.current[key] = append(s.current[key], added)
+		s.currentCount++
+	}
+	return added.Statement
+}
+
+// findOutsiders returns the signatures of registered signers without evidence that are no members of the epoch.
+func (c *Coordinator) findOutsiders(o *operation) (outsiders clientwire.Positions) {
+	for position := range o.Certificate.Signatures {
+		if o.members[position] >= 0 {
+			continue
+		}
+		signer := o.Certificate.Signatures[position].PublicKey
+		if _, isRegistered := c.host.Registry.FindSignerID(signer); isRegistered && !c.log.HasVerifiedProof(signer) {
+			outsiders |= 1 << position
+		}
+	}
+	return outsiders
+}
+
+// listUnrecorded returns wire.Merge.Unrecorded for o.
+func (o *operation) listUnrecorded() []certificate.Certificate {
+	positions := o.validOutsiders
+	if o.epoch.IsSealed(o.Certificate.Round) {
+		for member := range o.statements.Members.All() {
+			positions |= 1 << o.chosen[member]
+		}
+	}
+	if positions == 0 {
+		return nil
+	}
+	selected := certificate.Certificate{Key: o.Certificate.Key, HeadDigest: o.Certificate.HeadDigest}
+	for position, signature := range o.Certificate.Signatures {
+		if positions.Has(position) {
+			selected.Signatures = append(selected.Signatures, signature)
+		}
+	}
+	return []certificate.Certificate{selected}
+}
+
+// compareUnrecorded submits a proof for each signer who recently signed another digest for the same key.
+func (c *Coordinator) compareUnrecorded(unrecorded []certificate.Certificate) {
+	if len(unrecorded) == 0 || !c.replica.IsServing() {
+		return
+	}
+	signed := &unrecorded[0]
+	for _, signature := range signed.Signatures {
+		added := certificate.Statement{HeadDigest: signed.HeadDigest, Signature: signature.Signature}
+		if first := c.statements.findOrAdd(signed.Key, cachedStatement{signature.PublicKey, added}); first.HeadDigest != added.HeadDigest {
+			c.log.SubmitProof(new(certificate.NewEvidence(c.host.Genesis.Anchor.Mesh, signature.PublicKey, signed.Key, first, added)))
+		}
+	}
+}
