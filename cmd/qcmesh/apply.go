@@ -38,8 +38,8 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and change nothing")
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight, or epochs are registered that a rollback may have erased")
+	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		path := arguments[0]
 		file, err := readRegistryFile(path)
 		if err != nil {
@@ -53,6 +53,9 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 		} else {
 			warnings, err = mesh.ApplyAfterReview(ctx, update, func(effects *registryfile.Effects) error {
 				result.Changes = effects
+				if err := confirmUnusedEpochs(ctx, effects, *isConfirmed, path == textfile.StandardInput); err != nil {
+					return err
+				}
 				losses := effects.ListLosses()
 				printLosses(losses)
 				if len(losses) == 0 || *isConfirmed {

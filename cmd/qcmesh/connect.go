@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
 // runFunc is the body of a command that works on a mesh through a T.
@@ -19,13 +20,28 @@ func addTimeoutFlag(command *cobra.Command) *admin.Options {
 	return options
 }
 
-// bindAdmin makes command call run with the keys in the admin directory.
+// bindAdmin makes command call run with the keys in the admin directory, which it locks from before it reads them.
 func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
 	return g.bindAdminWith(admin.Open, command, run)
 }
 
 func (g *globalOptions) bindAdminWith(open func(meshDirectory string) (*admin.Admin, error), command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
-	return bindOpened(command, run, func(context.Context, admin.Options) (*admin.Admin, error) { return open(g.directory) })
+	var unlock func()
+	bindOpened(command, run, func(ctx context.Context, options admin.Options) (_ *admin.Admin, err error) {
+		if unlock, err = meshdirectory.LockAdminDirectory(ctx, g.directory, options.Timeout); err != nil {
+			return nil, err
+		}
+		return open(g.directory)
+	})
+	// After an error, the exit of the process releases the lock.
+	command.PostRun = func(*cobra.Command, []string) { unlock() }
+	return command
+}
+
+// bindRegistryAdmin is bindAdmin without the lock, for a command that changes at most the registry.
+// The registry log orders such commands, and a long one must not delay a repair.
+func (g *globalOptions) bindRegistryAdmin(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
+	return bindOpened(command, run, func(context.Context, admin.Options) (*admin.Admin, error) { return admin.Open(g.directory) })
 }
 
 // bindReader is bindAdmin for a command that signs nothing, and so also works
@@ -61,18 +77,21 @@ func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.
 		defer mesh.Close()
 		var background sync.WaitGroup
 		defer background.Wait()
-		background.Go(func() { completeJournal(command.Context(), g.directory) })
+		background.Go(func() { completeJournal(command.Context(), g.directory, *options) })
 		return run(command.Context(), mesh, arguments)
 	}
 	return command
 }
 
-// completeJournal is best effort: a read must work without an admin directory,
+// completeJournal only warns: a read must work without an admin directory,
 // with a read-only one, and while the registry group is down.
-func completeJournal(ctx context.Context, meshDirectory string) {
-	if authority, err := admin.Open(meshDirectory); err == nil {
+func completeJournal(ctx context.Context, meshDirectory string, options admin.Options) {
+	if authority, err := admin.OpenWithoutAuthorityKey(meshDirectory); err == nil {
 		defer authority.Close()
-		_ = authority.CopyRecentUpdates(ctx)
+		authority.Options = options
+		if err := authority.CopyRecentUpdates(ctx); err != nil && ctx.Err() == nil {
+			printWarnings([]string{err.Error()})
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 	})
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the epochs, and change nothing")
 	requireFlags(command, "older-than")
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
 		result, err := mesh.PruneSupersededEpochs(ctx, options)
 		if err != nil {
 			return err

@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
@@ -29,7 +33,8 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	flags.StringSliceVar(&replacedTexts, "replaced", nil, "`nodes` that are down and whose disks will never be used again")
 	flags.StringSliceVar(&stoppedTexts, "confirm-stopped", nil, "state that the old machines of these replaced `nodes` are off")
 	flags.StringArrayVar(&evidencePaths, "evidence", nil, "import the proofs in this `file` from \"evidence export\"; may be repeated")
-	flags.BoolVar(&options.DryRun, "dry-run", false, "check the preconditions, print the groups and change nothing")
+	flags.BoolVar(&options.DryRun, "dry-run", false, "check the preconditions, print the effect and change nothing in the mesh")
+	isConfirmed := flags.BoolP("yes", "y", false, "do not ask for confirmation on a terminal")
 	command.MarkFlagsMutuallyExclusive("group", "all")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
 		options.Groups, err = parseEach(groupTexts, parseGroupID)
@@ -48,21 +53,71 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := mesh.Restore(ctx, options)
-		if err != nil {
+		options.Review = func(plan *admin.RestoreResult) error {
+			printRestorePlan(os.Stderr, plan)
+			if *isConfirmed {
+				return nil
+			}
+			return confirmOnTerminal(ctx, "Restore these groups?", slices.Contains(evidencePaths, textfile.StandardInput))
+		}
+		options.Report = func(result *admin.RestoreResult) error {
+			printWarnings(result.Warnings)
+			return global.printResult(result, func(w io.Writer) {
+				fmt.Fprintf(w, "Restored groups %v and replayed %d updates. %d committees need a new epoch.\n",
+					result.Groups, result.ReplayedUpdateCount, len(result.SealedEpochs))
+				printSealedEpochs(w, result, "is sealed")
+			})
+		}
+		plan, err := mesh.Restore(ctx, options)
+		if err != nil || !options.DryRun {
 			return err
 		}
-		printWarnings(result.Warnings)
-		return global.printResult(result, func(w io.Writer) {
-			if options.DryRun {
-				fmt.Fprintf(w, "A restore would seal the committee epochs of groups %v.\n", result.Groups)
-				return
-			}
-			fmt.Fprintf(w, "Restored groups %v and replayed %d updates. %d committees need a new epoch.\n",
-				result.Groups, result.ReplayedUpdateCount, len(result.SealedEpochs))
-			for _, epoch := range result.SealedEpochs {
-				fmt.Fprintf(w, "  %s\tepoch %d is sealed\n", epoch.Committee, epoch.Epoch)
-			}
+		printWarnings(plan.Warnings)
+		return global.printResult(plan, func(w io.Writer) {
+			printRestorePlan(w, plan)
+			printSealedEpochs(w, plan, "would be sealed")
 		})
 	})
+}
+
+func printRestorePlan(w io.Writer, plan *admin.RestoreResult) {
+	fmt.Fprintf(w, "A restore would seal the committee epochs of groups %v.\n", plan.Groups)
+	if plan.ReplayedUpdateCount > 0 {
+		fmt.Fprintf(w, "It would replay %d updates, with %d prunes.\n", plan.ReplayedUpdateCount, plan.ReplayedPruneCount)
+	}
+	if plan.ImportedProofCount > 0 {
+		fmt.Fprintf(w, "It would quarantine %d signers.\n", plan.ImportedProofCount)
+	}
+	if len(plan.ActivatedGroups) > 0 {
+		fmt.Fprintf(w, "It would activate groups %v.\n", plan.ActivatedGroups)
+	}
+	for _, lost := range plan.LostUpdates {
+		fmt.Fprintf(w, "It would end with an error, because it cannot replay an update that may have been confirmed: %s\n", lost)
+	}
+	fmt.Fprintf(w, "It would permanently seal %d epochs, and %d committees would need a new epoch.\n", plan.SealedEpochCount, len(plan.SealedEpochs))
+}
+
+func printSealedEpochs(w io.Writer, result *admin.RestoreResult, predicate string) {
+	for _, epoch := range result.SealedEpochs {
+		fmt.Fprintf(w, "  %s\tepoch %d %s\n", epoch.Committee, epoch.Epoch, predicate)
+	}
+	if result.MayLackEpochs {
+		fmt.Fprintln(w, "A rollback of whole machines may have erased later epochs. Choose numbers above every one that the committees have\n"+
+			"signed for, and confirm them to `qcmesh registry apply`.")
+	}
+}
+
+// confirmUnusedEpochs has the operator vouch for the new epochs that a rollback may have erased.
+func confirmUnusedEpochs(ctx context.Context, effects *registryfile.Effects, isConfirmed, isInputConsumed bool) error {
+	epochs := slices.DeleteFunc(slices.Clone(effects.Committees), func(change registryfile.WeightChange) bool { return !change.MayHaveBeenUsed })
+	if len(epochs) == 0 {
+		return nil
+	}
+	effect := fmt.Sprintf("%d new epochs, such as committee %q epoch %d, may have been in use before a rollback, and would then accept a second digest for a key",
+		len(epochs), epochs[0].Committee, epochs[0].Epoch)
+	if isConfirmed {
+		printWarnings([]string{effect})
+		return nil
+	}
+	return requireConfirmation(ctx, effect, isInputConsumed)
 }

@@ -68,6 +68,9 @@ func printStatus(w io.Writer, status *admin.Status) {
 	if status.ProtocolMismatch != "" {
 		fmt.Fprintf(w, "Version mismatch: %s.\n", status.ProtocolMismatch)
 	}
+	if status.AddressBookError != "" {
+		fmt.Fprintf(w, "Groups may be missing: %s.\n", status.AddressBookError)
+	}
 	fmt.Fprintf(w, "Nodes:\t%d of %d ready\n", status.ReadyCount, status.NodeCount)
 	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)
 	fmt.Fprintf(w, "Evidence:\t%d stored, %d pending\n", status.StoredEvidenceCount, status.PendingEvidenceCount)

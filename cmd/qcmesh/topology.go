@@ -16,7 +16,7 @@ import (
 func newTopologyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "topology", Short: "Show the groups and their nodes, or change them", Args: cobra.NoArgs}
 	command.AddCommand(newAddCommand(global), newActivateCommand(global), newReplaceCommand(global), newDrainCommand(global), newRetireCommand(global))
-	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
 		result, err := mesh.DescribeTopology(ctx)
 		if err != nil {
 			return err

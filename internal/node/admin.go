@@ -7,7 +7,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol"
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -41,10 +40,8 @@ func (s *server) ImportEvidence(ctx context.Context, request *qcmeshv1.ImportEvi
 
 // changeDurably runs change on the loop and waits until its writes are durable.
 func changeDurably[Response any](ctx context.Context, s *server, change func(*protocol.Verifier) error) (*Response, error) {
-	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*Response, error)) {
-		if err := v.Err(); err != nil {
-			done(nil, fmt.Errorf("%w: %w", host.ErrUnavailable, err))
-		} else if err := change(v); err != nil {
+	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*Response, error)) {
+		if err := change(v); err != nil {
 			done(nil, markRejection(err))
 		} else {
 			v.RunWhenDurable(func() { done(new(Response), nil) })
@@ -58,10 +55,23 @@ func (s *server) InstallAddressBook(ctx context.Context, request *qcmeshv1.Insta
 	})
 }
 
+func (s *server) GetAddressBook(ctx context.Context, _ *qcmeshv1.GetAddressBookRequest) (*qcmeshv1.GetAddressBookResponse, error) {
+	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetAddressBookResponse, error)) {
+		done(&qcmeshv1.GetAddressBookResponse{SignedAddressBook: v.Log.GetSignedAddressBook().Signed}, nil)
+	})
+}
+
 func (s *server) BeginRestore(ctx context.Context, request *qcmeshv1.BeginRestoreRequest) (*qcmeshv1.BeginRestoreResponse, error) {
-	return changeDurably[qcmeshv1.BeginRestoreResponse](ctx, s, func(v *protocol.Verifier) error {
+	response, err := changeDurably[qcmeshv1.BeginRestoreResponse](ctx, s, func(v *protocol.Verifier) error {
 		return v.Replica.BeginRestore(request.SignedOrder)
 	})
+	if order := new(registry.RestoreOrder); err == nil && s.config.Genesis.Anchor.Open(request.SignedOrder, order) == nil {
+		// The admin directory's journal has the order too, so a failure here must not block the restore.
+		if err := s.saveReceivedOrder(order); err != nil {
+			s.logger.Warn("cannot save a restore order outside the data directory", "error", err)
+		}
+	}
+	return response, err
 }
 
 func convertCheckpoint(checkpoint registry.Checkpoint) *qcmeshv1.Checkpoint {

@@ -6,24 +6,29 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
-	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// A node keeps each update that a command sends it as received-updates/HASH.update,
-// beside its data directory. A backup of that directory therefore does not roll
-// the files back, and a restore learns every epoch that was ever registered, from
-// whichever copy of the admin directory.
-const receivedUpdateSuffix = ".update"
-
-func (s *server) getReceivedUpdatesDirectory() string {
-	return filepath.Join(filepath.Dir(s.config.DataDirectory), "received-updates")
-}
+// A node keeps what a restore needs in received-updates/, beside its data directory, so that
+// a backup of that directory does not roll it back.
+//
+//	HASH.update                   an update that a command sent to this node
+//	LOGSIZE-HEAD-RESTOREID.entry  the valid updates and the proofs of a log entry (received_entries.go)
+//	ID-MININCARNATION.order       empty: a restore order
+const (
+	receivedUpdatesDirectory = "received-updates"
+	receivedUpdateSuffix     = ".update"
+	receivedEntryFormat      = "%012d-%x-%d.entry"
+	receivedOrderFormat      = "%d-%d.order"
+)
 
 // saveReceivedUpdate ignores an update that the registry would reject as unsigned.
 func (s *server) saveReceivedUpdate(signed authority.Signed) error {
@@ -31,34 +36,77 @@ func (s *server) saveReceivedUpdate(signed authority.Signed) error {
 	if !isAuthentic {
 		return nil
 	}
-	directory := s.getReceivedUpdatesDirectory()
-	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
-		return err
-	}
-	return atomicfile.WriteDurably(filepath.Join(directory, fmt.Sprintf("%x%s", sha256.Sum256(signed), receivedUpdateSuffix)), signed)
+	return s.config.SaveReceivedFile(filepath.Join(receivedUpdatesDirectory, formatUpdateName(signed)), signed)
 }
 
-// ListReceivedUpdates pages by file name.
-func (s *server) ListReceivedUpdates(_ context.Context, request *qcmeshv1.ListReceivedUpdatesRequest) (*qcmeshv1.ListReceivedUpdatesResponse, error) {
-	directory := s.getReceivedUpdatesDirectory()
-	files, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func formatUpdateName(signed authority.Signed) string {
+	return fmt.Sprintf("%x%s", sha256.Sum256(signed), receivedUpdateSuffix)
+}
+
+func (s *server) saveReceivedOrder(order *registry.RestoreOrder) error {
+	return s.config.SaveReceivedFile(filepath.Join(receivedUpdatesDirectory, fmt.Sprintf(receivedOrderFormat, order.ID, order.MinIncarnation)), nil)
+}
+
+// findReceivedFiles returns the path of each file by its name.
+func (s *server) findReceivedFiles() (map[string]string, error) {
+	paths := make(map[string]string)
+	for _, parent := range s.config.ListReceivedDirectories() {
+		directory := filepath.Join(parent, receivedUpdatesDirectory)
+		files, err := os.ReadDir(directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, file := range files {
+			paths[file.Name()] = filepath.Join(directory, file.Name())
+		}
+	}
+	return paths, nil
+}
+
+// parseEntryName returns an entry without its content, or nil for another kind of file.
+func parseEntryName(name string) *qcmeshv1.ReceivedEntry {
+	entry := &qcmeshv1.ReceivedEntry{Checkpoint: new(qcmeshv1.Checkpoint)}
+	if _, err := fmt.Sscanf(name+"\n", receivedEntryFormat+"\n", &entry.Checkpoint.Size, &entry.Checkpoint.HeadHash, &entry.RestoreId); err != nil {
+		return nil
+	}
+	return entry
+}
+
+// ListReceivedUpdates pages by file name. It reports a file that it cannot read, because another node may have a copy.
+func (s *server) ListReceivedUpdates(ctx context.Context, request *qcmeshv1.ListReceivedUpdatesRequest) (*qcmeshv1.ListReceivedUpdatesResponse, error) {
+	page, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ListReceivedUpdatesResponse, error)) {
+		done(&qcmeshv1.ListReceivedUpdatesResponse{SurvivedRollback: s.received.checkSurvival(v)}, nil)
+	})
+	if err != nil {
 		return nil, err
 	}
-	page, byteCount := new(qcmeshv1.ListReceivedUpdatesResponse), 0
-	for _, file := range files {
-		if file.Name() < request.PageToken || filepath.Ext(file.Name()) != receivedUpdateSuffix {
+	paths, err := s.findReceivedFiles()
+	if err != nil {
+		page.ReadErrors = append(page.ReadErrors, err.Error())
+	}
+	byteCount := 0
+	for _, name := range slices.Sorted(maps.Keys(paths)) {
+		var id, minIncarnation uint64
+		if _, err := fmt.Sscanf(name, receivedOrderFormat, &id, &minIncarnation); err == nil {
+			page.RestoreId, page.MinIncarnation = max(page.RestoreId, id), max(page.MinIncarnation, minIncarnation)
+		}
+		entry := parseEntryName(name)
+		if request.OmitFiles || name < request.PageToken || entry == nil && filepath.Ext(name) != receivedUpdateSuffix {
 			continue
 		}
 		if byteCount >= logPageBytes {
-			page.NextPageToken = file.Name()
+			page.NextPageToken = name
 			break
 		}
-		signed, err := os.ReadFile(filepath.Join(directory, file.Name()))
-		if err != nil {
-			return nil, err
+		content, err := os.ReadFile(paths[name])
+		switch byteCount += len(content); {
+		case err != nil:
+			page.ReadErrors = append(page.ReadErrors, err.Error())
+		case entry != nil:
+			entry.Entry, page.Entries = content, append(page.Entries, entry)
+		default:
+			page.SignedUpdates = append(page.SignedUpdates, content)
 		}
-		page.SignedUpdates, byteCount = append(page.SignedUpdates, signed), byteCount+len(signed)
 	}
 	return page, nil
 }

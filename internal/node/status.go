@@ -23,6 +23,7 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 		if status.Ready && s.loop.IsDiskStalled() {
 			status.Ready, status.WaitingFor = false, "a write to its data directory or anchor, whose file system is frozen or stalled"
 		}
+		status.UnresponsivePeers = s.loop.ListUnresponsivePeers()
 		done(status, nil)
 	})
 	if err != nil {

@@ -59,6 +59,7 @@ func TestDisksWithAnAbandonedRegistryLogAreSetAside(t *testing.T) {
 	waitForStoredEvidence(t, mesh, 0)
 	waitForStoredEvidence(t, mesh, 9)
 	rollBackNodes := mesh.BackUpDisks(0, 9)
+	removeReceivedFiles(t, mesh)
 	rollBackMesh()
 	waitForAnswers(t, mesh)
 	mesh.RunCommand(exitSuccess, "restore", "--all")

@@ -24,7 +24,7 @@ func requireSealedUntilNextEpoch(t *testing.T, mesh *meshtest.Mesh, committee *d
 	result := mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonSealed)
 	meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
 	committee.Epoch++
-	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate())))
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate())))
 	mesh.RequireReason(committee.SignRelease(mesh.FindRound(committee, group), "next", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 }
 

@@ -83,6 +83,7 @@ func TestEvidenceTokensSkipNothingAfterARestore(t *testing.T) {
 	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0)...)
 	client, endpoints := mesh.OpenClient()
 	resumeToken, _ := receiveProofs(t, openEvidenceStream(t, client.Service(endpoints[0]), ""), equivocate(mesh, eur))
+	removeReceivedFiles(t, mesh)
 	rollBack()
 	waitForRecoveryState(t, mesh, "qcmesh restore", meshtest.ListOwners(0)...)
 	mesh.RunCommand(exitSuccess, "restore", "--all")

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
@@ -71,6 +72,10 @@ type change struct {
 	memberNodes   []lineage.Node
 	newCommittees map[epochKey]*Committee
 	addedSeals    map[epochKey]roundPrefix
+	// isRestored has the existing epochs that the update registers as restored.
+	isRestored       map[epochKey]bool
+	reusedEpochs     []epochKey
+	hasUnknownEpochs bool
 }
 
 // CheckUpdate validates update against the state and returns its status. An
@@ -105,7 +110,9 @@ func (s *State) prepareChange(update *Update) (*change, error) {
 	if err := checkItems(KindRevocation, update.Revocations, c.addRevocation); err != nil {
 		return nil, err
 	}
-	return c, checkItems(KindRestore, update.Restores, c.addRestore)
+	err := checkItems(KindRestore, update.Restores, c.addRestore)
+	c.hasUnknownEpochs = len(c.facts.Restores) > 0 && slices.Contains(update.Restores, UnknownEpochsMarker)
+	return c, err
 }
 
 func checkItems[T any](kind ItemKind, items []T, checkItem func(*T) error) error {

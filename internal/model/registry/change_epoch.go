@@ -33,6 +33,9 @@ func (c *change) addCommittee(committee *Committee) error {
 	earlier := c.newCommittees[key]
 	if _, packed, isRegistered := c.state.epochs.findEpoch(key); isRegistered {
 		earlier = c.state.buildCommittee(key, packed)
+		if committee.Restored {
+			setMapEntry(&c.isRestored, key, true)
+		}
 	}
 	if earlier != nil {
 		return compareDefinitions(committee, earlier)
@@ -121,6 +124,9 @@ func (c *change) addSeal(seal *Range) error {
 	}
 	key, round := epochKey{seal.Committee, seal.Epoch}, seal.ThroughRound
 	setMapEntry(&c.addedSeals, key, c.addedSeals[key].join(newRoundPrefix(round)))
+	if c.isRestored[key] && round == AllRounds {
+		c.addReusedEpoch(key)
+	}
 	addFact(c, &c.facts.Seals, *seal, getFactStatus(logged.sealed.contains(round), stored.sealed.contains(round)))
 	return nil
 }

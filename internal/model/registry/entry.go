@@ -167,7 +167,8 @@ type Committee struct {
 	// DefaultStripeCount.
 	StripeCount int
 	// Restored registers the epoch as sealed, with an incomplete history. It is
-	// not part of the definition, and has no effect if the epoch exists.
+	// not part of the definition, and affects an existing epoch only if the
+	// same update seals all of it.
 	Restored bool
 }
 
@@ -213,15 +214,18 @@ func (r *Restore) Code(c *codec.Coder) {
 type RestoreOrder struct {
 	Restore
 	BootIDs []uint64
+	// MinIncarnation is below every incarnation after the restore. See MinRestoreIDStep.
+	MinIncarnation uint64
 }
 
 // SigningDomain implements authority.Document.
-func (*RestoreOrder) SigningDomain() string { return "qcmesh/restore-order/v1" }
+func (*RestoreOrder) SigningDomain() string { return "qcmesh/restore-order/v2" }
 
 // Code implements codec.Value.
 func (o *RestoreOrder) Code(c *codec.Coder) {
 	o.Restore.Code(c)
 	codeIntegers(c, &o.BootIDs)
+	codec.Uint(c, &o.MinIncarnation)
 }
 
 func codeStrings(c *codec.Coder, values *[]string) {

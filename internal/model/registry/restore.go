@@ -1,8 +1,92 @@
 package registry
 
-// MinRestoreIDStep is the least difference between the IDs of consecutive restores.
+import "github.com/wilhaven/qcmesh/internal/base/codec"
+
+// MinRestoreIDStep is the least difference between a restore order's MinIncarnation and every
+// restore ID and incarnation that is known when it is signed.
 //
-// A restore ID is a time in nanoseconds. The restored group's incarnations start above it, and
-// each start of a node adds 1<<32. The next restore's ID must exceed all those incarnations. This
-// step allows for 1,024 starts, or for one start per 4.3 s between the two restores if that is more.
+// Each start of a node adds 1<<32 to its incarnation, and a rollback erases those starts. The
+// restored group's incarnations must exceed them all. This step allows for 1,024 erased starts. The
+// restore ID, a time in nanoseconds, is a floor too, and allows for one start per 4.3 s.
 const MinRestoreIDStep = 1 << 42
+
+// UnknownEpochsMarker is an element for Update.Restores that restores no group. Beside a
+// new restore, it records that the rollback may have erased epochs which the restore could not name.
+var UnknownEpochsMarker = Restore{}
+
+// unknownEpochs describes the epochs that may have been erased before the last UnknownEpochsMarker.
+type unknownEpochs struct {
+	arePossible bool
+	// lowestSince has, by committee, the lowest number of the open epochs that were registered since.
+	lowestSince []optionalNumber
+}
+
+type optionalNumber struct {
+	value uint64
+	isSet bool
+}
+
+func (u *unknownEpochs) Code(c *codec.Coder) {
+	c.Bool(&u.arePossible)
+	codec.Slice(c, &u.lowestSince, func(number *optionalNumber, c *codec.Coder) {
+		codec.Uint(c, &number.value)
+		c.Bool(&number.isSet)
+	})
+}
+
+func (u *unknownEpochs) addRegistration(committee committeeIndex, number uint64) {
+	if u.mayInclude(committee, number) {
+		u.lowestSince = append(u.lowestSince, make([]optionalNumber, max(int(committee)+1-len(u.lowestSince), 0))...)
+		u.lowestSince[committee] = optionalNumber{value: number, isSet: true}
+	}
+}
+
+func (u *unknownEpochs) mayInclude(committee committeeIndex, number uint64) bool {
+	return u.arePossible && (int(committee) >= len(u.lowestSince) || !u.lowestSince[committee].isSet || number < u.lowestSince[committee].value)
+}
+
+// MayHaveLostEpoch reports whether an unregistered epoch may have been in use before a rollback.
+// An epoch that was registered after the restore vouches for its own number and all higher ones.
+func (s *State) MayHaveLostEpoch(name string, number uint64) bool {
+	committee, isKnown := s.epochs.byName[name]
+	return s.unknownEpochs.arePossible && (!isKnown || s.unknownEpochs.mayInclude(committee, number))
+}
+
+// GetHighestRestoreID returns the highest ID among all groups' restores, or 0.
+func (s *State) GetHighestRestoreID() (id uint64) {
+	for index := range s.groups {
+		id = max(id, s.groups[index].restoreID)
+	}
+	return id
+}
+
+// addReusedEpoch notes an existing epoch that the update both registers as restored and seals.
+func (c *change) addReusedEpoch(key epochKey) {
+	if row, _, _ := c.state.epochs.findEpoch(key); row != nil && row.closure.Value().restoredGroups != row.stripes {
+		c.reusedEpochs, c.status = append(c.reusedEpochs, key), UpdateNew
+	}
+}
+
+// markRestored records that every stripe of the epoch may have lost records.
+func (s *State) markRestored(key epochKey) {
+	row, _, _ := s.epochs.findEpoch(key)
+	next := row.closure.Value()
+	next.restoredGroups, row.version = row.stripes, s.Size()
+	s.setClosure(row, next)
+}
+
+// BuildReuseSeal returns an update that seals, with an incomplete history, those of epochs which are
+// registered and do not have that history yet.
+func (s *State) BuildReuseSeal(epochs []Committee) *Update {
+	update := new(Update)
+	for _, epoch := range epochs {
+		key := epochKey{epoch.Name, epoch.Epoch}
+		if row, definition, _ := s.epochs.findEpoch(key); row != nil && row.closure.Value().restoredGroups != row.stripes {
+			committee := s.buildCommittee(key, definition)
+			committee.Restored = true
+			update.Committees = append(update.Committees, *committee)
+			update.Seals = append(update.Seals, Range{Committee: key.name, Epoch: key.number, ThroughRound: AllRounds})
+		}
+	}
+	return update
+}

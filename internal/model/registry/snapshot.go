@@ -10,7 +10,7 @@ import (
 
 // snapshotFormatVersion must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const snapshotFormatVersion = 4
+const snapshotFormatVersion = 5
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
@@ -57,6 +57,7 @@ func (p *snapshot) Code(c *codec.Coder) {
 	codeOwnedBytes(c, (*[]byte)(&s.everMembers))
 	codec.Uint(c, &s.pruneVersion)
 	codec.Uint(c, &s.compactedEpoch.Version)
+	s.unknownEpochs.Code(c)
 	s.codeEvidence(c)
 	s.codeRevocations(c)
 	codec.Uint(c, &s.lastBarrierID)

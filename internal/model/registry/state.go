@@ -60,7 +60,8 @@ type State struct {
 	compactedEpoch Epoch
 	views          viewCache
 	// currentIDs caches listCurrentIDs, and is nil after a registration or a seal.
-	currentIDs []uint32
+	currentIDs    []uint32
+	unknownEpochs unknownEpochs
 
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -16,18 +18,65 @@ import (
 // generation. It is outside data/, so an old or empty disk restores no trust in an old key.
 const receivedAddressBookFile = "received-address-book.bin"
 
+// latestAddressBookFile holds the newest book, so an old or empty disk forgets no group and no revocation.
+const latestAddressBookFile = "latest-address-book.bin"
+
+// ListReceivedDirectories returns where a node may have kept the files that a rollback of data/ must
+// not affect: its own directory and, for the case that this is read-only, one beside its anchor.
+func (c *Node) ListReceivedDirectories() []string {
+	return []string{filepath.Dir(c.DataDirectory), c.GetAnchorPath() + ".received"}
+}
+
+// FindWritableReceivedDirectory returns the one of ListReceivedDirectories for new files. It may not exist yet.
+func (c *Node) FindWritableReceivedDirectory() (string, error) {
+	directories := c.ListReceivedDirectories()
+	err := unix.Faccessat(unix.AT_FDCWD, directories[0], unix.W_OK, unix.AT_EACCESS)
+	if err == nil {
+		return directories[0], nil
+	}
+	if unix.Faccessat(unix.AT_FDCWD, filepath.Dir(directories[1]), unix.W_OK, unix.AT_EACCESS) == nil {
+		return directories[1], nil
+	}
+	return "", fmt.Errorf("%s: %w; expected this directory or that of anchorPath to be writable, to save key rotations and registry entries outside data/", directories[0], err)
+}
+
+// SaveReceivedFile durably writes a file at relativePath in FindWritableReceivedDirectory.
+func (c *Node) SaveReceivedFile(relativePath string, content []byte) error {
+	directory, err := c.FindWritableReceivedDirectory()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(directory, relativePath)
+	if err := atomicfile.MakeDirectory(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(path, content)
+}
+
 // SaveReceivedAddressBook keeps signed, an opened book, for the node's later starts.
 func (c *Node) SaveReceivedAddressBook(signed authority.Signed) error {
-	return atomicfile.WriteDurably(c.getReceivedAddressBookPath(), signed)
+	return c.SaveReceivedFile(receivedAddressBookFile, signed)
 }
 
-func (c *Node) getReceivedAddressBookPath() string {
-	return filepath.Join(filepath.Dir(c.DataDirectory), receivedAddressBookFile)
+// SaveLatestAddressBook is SaveReceivedAddressBook for any newer book. The two may run concurrently.
+func (c *Node) SaveLatestAddressBook(signed authority.Signed) error {
+	return c.SaveReceivedFile(latestAddressBookFile, signed)
 }
 
-// loadReceivedAddressBook prefers the saved book if it has a later generation than the configured one.
+// loadReceivedAddressBook prefers a saved book if it is newer than the configured one.
 func (c *Node) loadReceivedAddressBook() error {
-	signed, err := os.ReadFile(c.getReceivedAddressBookPath())
+	for _, directory := range c.ListReceivedDirectories() {
+		for _, name := range []string{receivedAddressBookFile, latestAddressBookFile} {
+			if err := c.adoptAddressBook(filepath.Join(directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Node) adoptAddressBook(path string) error {
+	signed, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -39,8 +88,8 @@ func (c *Node) loadReceivedAddressBook() error {
 	switch {
 	case errors.Is(err, authority.ErrSuperseded), errors.Is(err, authority.ErrConflict):
 	case err != nil:
-		return fmt.Errorf("%s is damaged or from another mesh; delete it, and use the newest %s: %w", c.getReceivedAddressBookPath(), AddressBookFile, err)
-	case len(authority.GetChain(signed)) > len(configured):
+		return fmt.Errorf("%s is damaged or from another mesh; delete it, and use the newest %s: %w", path, AddressBookFile, err)
+	case book.Version > c.AddressBook.Version && int(c.ID) < len(book.Nodes):
 		c.AddressBook, c.SignedAddressBook = *book, signed
 	}
 	return nil

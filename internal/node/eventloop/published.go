@@ -17,6 +17,9 @@ type publishedState struct {
 	nodeKeys    credentials.NodeRevocations
 	// revokedCount is the number of the registry's revocations in revoked.
 	revokedCount int
+	// registryChanges gets a signal when the address book or logSize has changed.
+	registryChanges chan struct{}
+	logSize         uint64
 }
 
 // publish copies the verifier's store, address book and revocations to l.published. It runs after
@@ -26,6 +29,10 @@ func (l *Loop) publish() {
 	if p.store.Load() != l.store.Store {
 		p.store.Store(l.store.Store)
 		p.revokedCount = 0 // The verifier is a new start, whose registry log may be shorter.
+	}
+	if size := l.verifier.Registry.Size(); size != p.logSize {
+		p.logSize = size
+		p.signalRegistryChange()
 	}
 	book, names := l.verifier.Log.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]
 	if book == p.addressBook.Load() && len(names) == 0 {
@@ -40,8 +47,23 @@ func (l *Loop) publish() {
 	}
 	l.saveAuthorityGeneration()
 	p.addressBook.Store(book)
+	p.signalRegistryChange()
 	l.network.closeMovedLinks(book)
 }
 
 // GetAddressBook returns the newest address book, which is immutable.
 func (l *Loop) GetAddressBook() *topology.AddressBook { return l.published.addressBook.Load() }
+
+// SubscribeToRegistry returns a channel that gets a signal after the registry log or the address
+// book has changed. Call it once, before Run.
+func (l *Loop) SubscribeToRegistry() <-chan struct{} {
+	l.published.registryChanges = make(chan struct{}, 1)
+	return l.published.registryChanges
+}
+
+func (p *publishedState) signalRegistryChange() {
+	select {
+	case p.registryChanges <- struct{}{}:
+	default:
+	}
+}

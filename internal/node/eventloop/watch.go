@@ -28,6 +28,7 @@ func (l *Loop) Watch(ctx context.Context) {
 		l.Logger.Warn("io_uring is unavailable, so a commit of the writer goroutine blocks a thread", "error", err)
 	}
 	w := &watcher{loop: l}
+	l.watcher = w
 	l.post(w.logChanges)
 	go func() {
 		for ticks := time.Tick(watchInterval); ; {
@@ -71,18 +72,13 @@ func (w *watcher) logQuarantines() {
 
 func (w *watcher) logMajority() {
 	v := w.loop.verifier
-	// An idle owner reports to one of its peers each second, in round robin.
-	maxMissedCheckCount := 2 * v.Layout.Replicas
-	var unresponsive []string
 	for slot := range v.Layout.Replicas {
 		w.missedCheckCounts[slot]++
 		if hasReceived := &w.loop.network.hasReceived[slot]; *hasReceived || slot == v.Slot {
 			w.missedCheckCounts[slot], *hasReceived = 0, false
 		}
-		if w.missedCheckCounts[slot] > maxMissedCheckCount {
-			unresponsive = append(unresponsive, v.Layout.Owner(v.Group, slot).String())
-		}
 	}
+	unresponsive := w.loop.ListUnresponsivePeers()
 	isLost := v.Layout.Replicas-len(unresponsive) < v.Layout.Majority()
 	if isLost && !w.isMajorityLost {
 		w.loop.Logger.Error("lost contact with a majority of the group", "group", v.Group, "unresponsive", unresponsive)
@@ -90,6 +86,20 @@ func (w *watcher) logMajority() {
 		w.loop.Logger.Info("regained contact with a majority of the group", "group", v.Group, "unresponsive", unresponsive)
 	}
 	w.isMajorityLost = isLost
+}
+
+// ListUnresponsivePeers returns the owners of the group whose messages are overdue. Call it only on the loop, after Watch.
+func (l *Loop) ListUnresponsivePeers() []string {
+	v := l.verifier
+	// An idle owner reports to one of its peers each second, in round robin.
+	maxMissedCheckCount := 2 * v.Layout.Replicas
+	var unresponsive []string
+	for slot := range v.Layout.Replicas {
+		if l.watcher.missedCheckCounts[slot] > maxMissedCheckCount && !l.network.hasReceived[slot] {
+			unresponsive = append(unresponsive, v.Layout.Owner(v.Group, slot).String())
+		}
+	}
+	return unresponsive
 }
 
 // markReceived notes a message from node for logMajority.

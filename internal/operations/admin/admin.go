@@ -36,6 +36,7 @@ type Observer struct {
 	Options
 	layout    topology.Layout
 	addresses []topology.Address
+	book      bookSource
 	http      *http.Client
 }
 
@@ -46,6 +47,8 @@ type Admin struct {
 	identity credentials.Identity
 	// isReader is set if there is no admin directory, and so no key and no journal.
 	isReader bool
+	// logSource, if set, is the node whose log is read as it is, because the registry group may have no majority.
+	logSource *topology.NodeID
 }
 
 // Open loads the admin directory of meshDirectory. It contacts no node.
@@ -73,6 +76,7 @@ func newAdmin(mesh *meshdirectory.Mesh) *Admin {
 		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
 		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
 		addresses: mesh.AddressBook.Nodes,
+		book:      bookSource{version: mesh.AddressBook.Version, anchor: &mesh.Genesis.Anchor, chain: mesh.Authority.Chain},
 		http:      newHTTPClient(nil),
 	}}
 }
@@ -96,17 +100,8 @@ func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*
 	for _, endpoint := range config.Endpoints {
 		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
 	}
-	response, err := observer.FetchTopology(ctx)
-	if err != nil {
+	if err := observer.fetchPublicAddresses(ctx, observer.listNodes()); err != nil {
 		return nil, err
-	}
-	observer.layout, observer.addresses = topology.Layout{Replicas: int(response.Replicas)}, nil
-	for _, node := range response.Nodes {
-		address := topology.Address{API: node.Endpoint, Site: node.Site}
-		if slices.Contains(response.RetiredGroups, node.Group) {
-			address = topology.Address{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}
-		}
-		observer.addresses = append(observer.addresses, address)
 	}
 	return observer, nil
 }
@@ -164,6 +159,14 @@ func (o *Observer) listNodes() []topology.NodeID {
 
 func (o *Observer) listOwners(group topology.GroupID) []topology.NodeID {
 	return listNodeRange(o.layout.Owner(group, 0), o.layout.Replicas)
+}
+
+func (o *Observer) listOwnersOfGroups(groups []topology.GroupID) []topology.NodeID {
+	var owners []topology.NodeID
+	for _, group := range groups {
+		owners = append(owners, o.listOwners(group)...)
+	}
+	return owners
 }
 
 // ParseNodeID parses the ID of a node of this mesh.

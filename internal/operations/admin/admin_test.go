@@ -46,8 +46,11 @@ func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	journal, err := admin.readJournal()
-	if actual := chooseRestoreID(nil, journal); actual != futureID+registry.MinRestoreIDStep {
-		t.Fatalf("restore ID is %d with error %v, expected %d", actual, err, futureID+registry.MinRestoreIDStep)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0); err != nil || order.ID != futureID+1 || order.MinIncarnation != futureID+registry.MinRestoreIDStep {
+		t.Fatalf("order is %+v with error %v, expected ID %d and incarnations above %d", order, err, futureID+1, futureID+registry.MinRestoreIDStep)
 	}
 	if err := os.Truncate(journal[0].path, 70); err != nil {
 		t.Fatal(err)

@@ -136,6 +136,9 @@ func (a *Admin) checkAddressBookReplaceable(ctx context.Context, discardNewer bo
 // logGeneration stores an empty update, from which the log learns signer's chain. It then
 // completes the journal, which later accepts no update of an earlier generation outside the log.
 func (a *Admin) logGeneration(ctx context.Context, signer authority.Signer) error {
+	if err := a.checkNotRolledBack(ctx); err != nil {
+		return err
+	}
 	if err := a.sendUpdate(ctx, signer.Sign(new(registry.Update))); err != nil {
 		return err
 	}

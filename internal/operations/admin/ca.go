@@ -80,7 +80,15 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
 
 // waitForAnswers returns once every node has completed a handshake and a call.
 func (a *Admin) waitForAnswers(ctx context.Context) error {
-	return a.waitForNodes(ctx, a.listNodes(), func(*qcmeshv1.GetStatusResponse) error { return nil })
+	if _, err := a.adoptAddressBook(ctx); err != nil {
+		return err
+	}
+	return a.waitForNodes(ctx, a.listNodes(), func(status *qcmeshv1.GetStatusResponse) error {
+		if status.AddressBookVersion > a.book.version {
+			return fmt.Errorf("its address book has version %d, expected at most %d; run the command again", status.AddressBookVersion, a.book.version)
+		}
+		return nil
+	})
 }
 
 // AddExtraHosts makes all later node certificates and signing requests include hosts.

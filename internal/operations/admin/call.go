@@ -24,6 +24,9 @@ const (
 	surveyTimeoutPerNode = 10 * time.Millisecond
 )
 
+// errRejected ends waitUntil.
+var errRejected = errors.New("rejects the request")
+
 // method is a method expression of nodeClient.
 type method[Request, Response any] func(nodeClient, context.Context, *Request) (*Response, error)
 
@@ -76,13 +79,29 @@ func (o *Observer) startTimeout(ctx context.Context) (context.Context, context.C
 	return context.WithTimeoutCause(ctx, o.Timeout, fmt.Errorf("timeout after %s", o.Timeout))
 }
 
-// waitForNodes polls the status of nodes until check has passed for each.
-func (o *Observer) waitForNodes(ctx context.Context, nodes []topology.NodeID, check func(*qcmeshv1.GetStatusResponse) error) error {
+// waitUntil repeats check until it passes, or fails with errRejected.
+func (o *Observer) waitUntil(ctx context.Context, check func() error) error {
 	timeout, cancel := o.startTimeout(ctx)
 	defer cancel()
 	for progress := time.Tick(progressInterval); ; {
+		failure := check()
+		if failure == nil || errors.Is(failure, errRejected) {
+			return failure
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-progress:
+			o.ReportProgress("Waiting: %v", failure)
+		case <-timeout.Done():
+			return fmt.Errorf("%w: %w", context.Cause(timeout), failure)
+		}
+	}
+}
+
+// waitForNodes polls the status of nodes until check has passed for each.
+func (o *Observer) waitForNodes(ctx context.Context, nodes []topology.NodeID, check func(*qcmeshv1.GetStatusResponse) error) error {
+	return o.waitUntil(ctx, func() (failure error) {
 		var remaining []topology.NodeID
-		var failure error
 		for _, result := range o.fetchStatuses(ctx, nodes) {
 			if result.err == nil {
 				result.err = check(result.response)
@@ -92,17 +111,8 @@ func (o *Observer) waitForNodes(ctx context.Context, nodes []topology.NodeID, ch
 			}
 		}
 		nodes = remaining
-		if failure == nil {
-			return nil
-		}
-		select {
-		case <-time.After(retryInterval):
-		case <-progress:
-			o.ReportProgress("Waiting for %d nodes, such as %v", len(nodes), failure)
-		case <-timeout.Done():
-			return fmt.Errorf("%w: %w", context.Cause(timeout), failure)
-		}
-	}
+		return failure
+	})
 }
 
 func checkReady(status *qcmeshv1.GetStatusResponse) error {

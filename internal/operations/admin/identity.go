@@ -87,7 +87,10 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool)
 		return nil, err
 	}
 	// A revocation has no barrier, so it takes effect as gossip delivers it.
-	statuses := a.fetchStatuses(ctx, a.listNodes())
+	statuses, err := a.adoptAddressBook(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, status := range statuses {
 		if status.err != nil {
 			warnings = append(warnings, fmt.Sprintf("%s does not answer; it rejects the identity once it has caught up", status.node))

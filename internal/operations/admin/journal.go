@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -25,16 +24,28 @@ import (
 // reached the mesh, so that a restore can repeat those which a backup lacks.
 //
 //	LOGSIZE-PART-HASH.update     an authority-signed update
-//	LOGSIZE-HEAD-HASH.confirmed  empty: the log with that checkpoint ended with the update
-//	LOGSIZE-HEAD-HASH.lost       the same after a restore without that log, until the update is replayed
+//	LOGSIZE-HEAD-HASH.confirmed  the log with that checkpoint ended with the update; see confirmationFormat
+//	LOGSIZE-HEAD-HASH.lost       empty: a restore has abandoned that log, or has replayed the update without a confirmation
+//	LOGSIZE-HEAD-HASH.replayed   empty: a later log has had the lost update's facts
+//	LOGSIZE-PART-HASH.jsonl      the facts of a lost update that conflicts with the log
+//	LOGSIZE-PART-HASH.resolved   from the operator, who has repeated those facts
+//	ID.order                     an orderRecord
+//	ID.finished                  empty: a command has reported the result of that restore
 //
 // HASH identifies the update. In the first form, LOGSIZE is the size of the log
 // before the update, so names sort in dependency order without a clock or a lock.
-// No file is ever modified, so copying files merges two journals.
+// No file is ever modified, renamed or deleted, so copying files merges two journals.
 const (
 	journalSuffix   = ".update"
 	confirmedSuffix = ".confirmed"
 	lostSuffix      = ".lost"
+	replayedSuffix  = ".replayed"
+	factsSuffix     = ".jsonl"
+	resolvedSuffix  = ".resolved"
+	orderSuffix     = ".order"
+	finishedSuffix  = ".finished"
+	// confirmationFormat has the highest restore ID in the log that held the update.
+	confirmationFormat = "v1 restore %d\n"
 )
 
 // maxJournalReaders keeps the files that were read from outrunning the garbage collector.
@@ -57,35 +68,7 @@ type journalEntry struct {
 	path string
 	hash registry.UpdateHash
 	// restoreID is the highest in the update, or 0.
-	restoreID  uint64
-	groupCount int
-}
-
-// confirmation records that the registry log has held an update.
-type confirmation struct {
-	logSize uint64
-	head    string // in hexadecimal
-	hash    updateHash
-}
-
-func newConfirmation(checkpoint registry.Checkpoint, hash updateHash) confirmation {
-	return confirmation{logSize: checkpoint.Size, head: hex.EncodeToString(checkpoint.Head[:]), hash: hash}
-}
-
-func (c confirmation) isInLog(state *registry.State) bool {
-	return c.logSize <= state.Size() && c == newConfirmation(state.CheckpointAt(c.logSize), c.hash)
-}
-
-// journalIndex is what the names of the journal's files say.
-type journalIndex struct {
-	directory   string
-	updateNames map[updateHash]string
-	confirmed   map[confirmation]bool
-	lost        []confirmation
-}
-
-func (j *journalIndex) getMarkerPath(c confirmation, suffix string) string {
-	return filepath.Join(j.directory, fmt.Sprintf("%012d-%s-%s%s", c.logSize, c.head, c.hash, suffix))
+	restoreID uint64
 }
 
 func (a *Admin) getJournalDirectory() string {
@@ -100,73 +83,50 @@ func (a *Admin) listJournalFiles() ([]os.DirEntry, error) {
 	return files, err
 }
 
-// readJournalIndex opens no file, so its cost does not depend on the updates' sizes.
-func (a *Admin) readJournalIndex() (*journalIndex, error) {
-	files, err := a.listJournalFiles()
-	index := &journalIndex{directory: a.getJournalDirectory(), updateNames: map[updateHash]string{}, confirmed: map[confirmation]bool{}}
-	for _, file := range files {
-		suffix := filepath.Ext(file.Name())
-		fields := strings.Split(strings.TrimSuffix(file.Name(), suffix), "-")
-		logSize, parseErr := strconv.ParseUint(fields[0], 10, 64)
-		if parseErr != nil || len(fields) != 3 {
-			continue
-		}
-		switch marker := (confirmation{logSize: logSize, head: fields[1], hash: updateHash(fields[2])}); suffix {
-		case journalSuffix:
-			index.updateNames[marker.hash] = file.Name()
-		case confirmedSuffix:
-			index.confirmed[marker] = true
-		case lostSuffix:
-			index.lost = append(index.lost, marker)
-		}
-	}
-	return index, err
-}
-
 // appendJournal returns once signed is durable.
 func (a *Admin) appendJournal(logSize uint64, partIndex int, signed authority.Signed) error {
 	directory := a.getJournalDirectory()
 	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%012d-%06d-%s%s", logSize, partIndex, hashUpdate(signed), journalSuffix)
-	return atomicfile.WriteDurably(filepath.Join(directory, name), signed)
+	return atomicfile.WriteDurably(filepath.Join(directory, formatUpdateName(logSize, partIndex, signed)), signed)
+}
+
+func formatUpdateName(logSize uint64, partIndex int, signed authority.Signed) string {
+	return fmt.Sprintf("%012d-%06d-%s%s", logSize, partIndex, hashUpdate(signed), journalSuffix)
 }
 
 // appendIfMissing is appendJournal for an update that comes from a node. It
 // ignores one that this mesh's authority did not sign, as the registry does.
 func (a *Admin) appendIfMissing(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) error {
 	if index.updateNames[hashUpdate(signed)] == "" && a.mesh.Genesis.Anchor.Open(signed, new(registry.Update)) == nil {
+		index.updateNames[hashUpdate(signed)] = formatUpdateName(logSize, partIndex, signed)
 		return a.appendJournal(logSize, partIndex, signed)
 	}
 	return nil
 }
 
-func (a *Admin) listUpdatePaths() ([]string, error) {
+func (a *Admin) listJournalPaths(suffix string) ([]string, error) {
 	files, err := a.listJournalFiles()
 	var paths []string
 	for _, file := range files {
 		// A name that starts with a dot is a temporary file, or an archiver's metadata.
-		if strings.HasSuffix(file.Name(), journalSuffix) && !strings.HasPrefix(file.Name(), ".") {
+		if strings.HasSuffix(file.Name(), suffix) && !strings.HasPrefix(file.Name(), ".") {
 			paths = append(paths, filepath.Join(a.getJournalDirectory(), file.Name()))
 		}
 	}
 	return paths, err
 }
 
-// appendIfCurrent is appendIfMissing for an update that no registry state vouches for. One of an
-// earlier generation may be from a stolen key, and a restore would sign it with the current one.
-func (a *Admin) appendIfCurrent(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) (isIgnored bool, err error) {
-	isCurrent := authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) == nil
-	if !isCurrent {
-		return index.updateNames[hashUpdate(signed)] == "", nil
-	}
-	return false, a.appendIfMissing(index, logSize, partIndex, signed)
+// hasCurrentSignature is required of an update that no log vouches for. One of an earlier
+// generation may be from a stolen key, and a restore would sign it with the current one.
+func (a *Admin) hasCurrentSignature(signed authority.Signed) bool {
+	return authority.GetChain(signed).CheckExtends(a.mesh.Authority.Chain) == nil
 }
 
 // readJournal fails on a damaged entry, which may have registered an epoch.
 func (a *Admin) readJournal() ([]journalEntry, error) {
-	paths, err := a.listUpdatePaths()
+	paths, err := a.listJournalPaths(journalSuffix)
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +168,7 @@ func (a *Admin) readJournalEntry(path string) (journalEntry, *registry.Update, e
 
 // listJournalRevocations returns the revoked names. Of a routine update it reads only the end.
 func (a *Admin) listJournalRevocations() ([]string, error) {
-	paths, err := a.listUpdatePaths()
+	paths, err := a.listJournalPaths(journalSuffix)
 	if err != nil {
 		return nil, err
 	}

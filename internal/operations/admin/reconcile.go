@@ -1,22 +1,25 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
+	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/hedge"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// recentUpdatesTimeout bounds the delay that CopyRecentUpdates adds to a command.
-const recentUpdatesTimeout = time.Second
+// recentUpdatesTimeout bounds each of the two attempts of CopyRecentUpdates to reach the registry group.
+const recentUpdatesTimeout = 2 * time.Second
 
 // ErrRolledBack reports a registry log that lacks an update which it once held.
 var ErrRolledBack = errors.New("the mesh was rolled back")
@@ -25,8 +28,31 @@ var ErrRolledBack = errors.New("the mesh was rolled back")
 // what only the log has. The caller must read index before state, or else a
 // concurrent command's confirmation would look like a rollback.
 func (a *Admin) reconcileJournal(ctx context.Context, index *journalIndex, state *registry.State) error {
-	unrecorded, reader := listUnrecordedUpdates(index, state), &logReader{admin: a, state: state}
-	for _, update := range unrecorded {
+	if err := a.copyMissingUpdates(ctx, index, state); err != nil {
+		return fmt.Errorf("complete the authority's journal: %w", err)
+	}
+	if err := a.checkRollbackRestored(index, state); err != nil {
+		return err
+	}
+	// Confirming the restore first could make a crash here look like another rollback.
+	if err := index.markLost(index.listContradicted(state)); err != nil {
+		return err
+	}
+	confirmedCount, restoreID := len(index.confirmed), state.GetHighestRestoreID()
+	for _, update := range state.ListUpdates() {
+		if err := index.addConfirmation(buildConfirmation(state, update), restoreID); err != nil {
+			return fmt.Errorf("complete the authority's journal: %w", err)
+		}
+	}
+	if len(index.confirmed) == confirmedCount {
+		return nil
+	}
+	return atomicfile.SyncDirectory(index.directory)
+}
+
+func (a *Admin) copyMissingUpdates(ctx context.Context, index *journalIndex, state *registry.State) error {
+	reader := &logReader{admin: a, state: state}
+	for _, update := range state.ListUpdates() {
 		if index.updateNames[formatUpdateHash(update.Hash)] != "" {
 			continue
 		}
@@ -35,158 +61,145 @@ func (a *Admin) reconcileJournal(ctx context.Context, index *journalIndex, state
 			err = a.appendIfMissing(index, update.LogSize-1, indexInEntry, signed)
 		}
 		if err != nil {
-			return fmt.Errorf("complete the authority's journal: %w", err)
+			return err
 		}
 	}
-	// Confirming the restore first would make a crash here look like another rollback.
-	if err := a.markLostUpdates(ctx, index, reader, unrecorded); err != nil || len(unrecorded) == 0 {
-		return err
-	}
-	for _, update := range unrecorded {
-		if err := os.WriteFile(index.getMarkerPath(buildConfirmation(state, update), confirmedSuffix), nil, 0o600); err != nil {
-			return fmt.Errorf("complete the authority's journal: %w", err)
-		}
-	}
-	return atomicfile.SyncDirectory(index.directory)
-}
-
-// listUnrecordedUpdates returns the log's updates that lack a file or a confirmation.
-func listUnrecordedUpdates(index *journalIndex, state *registry.State) []registry.LoggedUpdate {
-	var unrecorded []registry.LoggedUpdate
-	for _, update := range state.ListUpdates() {
-		if marker := buildConfirmation(state, update); !index.confirmed[marker] || index.updateNames[marker.hash] == "" {
-			unrecorded = append(unrecorded, update)
-		}
-	}
-	return unrecorded
+	return nil
 }
 
 func buildConfirmation(state *registry.State, update registry.LoggedUpdate) confirmation {
 	return newConfirmation(state.CheckpointAt(update.LogSize), formatUpdateHash(update.Hash))
 }
 
-// findNewRestore reports whether one of unrecorded is a restore without a confirmation.
-func (a *Admin) findNewRestore(ctx context.Context, index *journalIndex, reader *logReader, unrecorded []registry.LoggedUpdate) (bool, error) {
-	for _, logged := range unrecorded {
-		if index.confirmed[buildConfirmation(reader.state, logged)] {
-			continue
-		}
-		signed, _, err := reader.fetchUpdate(ctx, logged)
-		if err != nil {
-			return false, err
-		}
-		if update := new(registry.Update); a.mesh.Genesis.Anchor.Open(signed, update) == nil && len(update.Restores) > 0 {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// markLostUpdates renames the confirmations that the log contradicts. It fails
-// with ErrRolledBack unless the log has had a restore since they were written.
-func (a *Admin) markLostUpdates(ctx context.Context, index *journalIndex, reader *logReader, unrecorded []registry.LoggedUpdate) error {
-	var lost []confirmation
-	for marker := range index.confirmed {
-		if !marker.isInLog(reader.state) {
-			lost = append(lost, marker)
-		}
-	}
-	if len(lost) == 0 {
+// checkRollbackRestored fails with ErrRolledBack if the log contradicts a confirmation, unless every group has
+// been restored since. Every node holds the log, so its loss shows that any group may have lost records.
+func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State) error {
+	contradicted := index.listContradicted(state)
+	if len(contradicted) == 0 {
 		return nil
 	}
-	hasNewRestore, err := a.findNewRestore(ctx, index, reader, unrecorded)
+	restore, restoreID, err := a.findMeshRestore(index, state)
 	if err != nil {
 		return err
 	}
-	if !hasNewRestore {
-		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; "+
-			"block clients and run `qcmesh restore --all`", ErrRolledBack, len(lost), index.directory)
-	}
-	for _, marker := range lost {
-		err := os.Rename(index.getMarkerPath(marker, confirmedSuffix), index.getMarkerPath(marker, lostSuffix))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // A concurrent command may have renamed it.
-			return err
+	contradicted = slices.DeleteFunc(contradicted, func(marker confirmation) bool {
+		if earlierID, isKnown := index.readRestoreID(marker); isKnown {
+			return restoreID > earlierID
 		}
-		index.lost = append(index.lost, marker)
+		return restoreID > 0 && (!index.confirmed[restore] || marker.logSize <= restore.logSize)
+	})
+	if len(contradicted) > 0 {
+		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; "+
+			"block clients and run `qcmesh restore --all`", ErrRolledBack, len(contradicted), index.directory)
 	}
-	return atomicfile.SyncDirectory(index.directory)
+	return nil
 }
 
-// CopyRecentUpdates adds to the journal the updates after its last confirmation,
-// from the first registry owner that answers. It is for commands that do not read
-// the whole log: it builds no state, needs no majority and confirms nothing.
+// findMeshRestore returns the log's last restore of the registry group, and the lowest
+// restore ID among the groups that existed then. That is 0 if one was never restored.
+func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (restore confirmation, lowestID uint64, err error) {
+	last := registry.Restore{ID: state.GetRestoreID(topology.RegistryGroup), Group: topology.RegistryGroup}
+	for _, logged := range slices.Backward(state.ListUpdates()) {
+		name := index.updateNames[formatUpdateHash(logged.Hash)]
+		path := filepath.Join(index.directory, name)
+		if last.ID == 0 || name == "" || isRoutineUpdateFile(path) {
+			continue
+		}
+		_, update, err := a.readJournalEntry(path)
+		if err != nil {
+			return confirmation{}, 0, err
+		}
+		if slices.Contains(update.Restores, last) {
+			lowestID = last.ID
+			for group := range topology.GroupID(update.GroupCount) {
+				if !a.mesh.AddressBook.IsRetired(a.layout, group) {
+					lowestID = min(lowestID, state.GetRestoreID(group))
+				}
+			}
+			return buildConfirmation(state, logged), lowestID, nil
+		}
+	}
+	return confirmation{}, 0, nil
+}
+
+// CopyRecentUpdates completes the journal for a command that does not read the registry. It reads the
+// whole registry only if the log has an update after the last confirmation, or contradicts that.
 func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, recentUpdatesTimeout)
-	defer cancel()
 	index, err := a.readJournalIndex()
 	if err != nil {
 		return err
 	}
-	var startIndex uint64
-	for marker := range index.confirmed {
-		startIndex = max(startIndex, marker.logSize)
+	start := index.findLastCheckpoint(registry.NewState(a.mesh.Genesis).Checkpoint())
+	owners, request := a.listOwners(topology.RegistryGroup), &qcmeshv1.ReadRegistryLogRequest{StartIndex: start.Size}
+	timeout, cancel := context.WithTimeout(ctx, min(a.Timeout, recentUpdatesTimeout))
+	defer cancel()
+	page, _, err := hedge.CallAny(timeout, hedge.Policy{IsPermanent: isPermanent}, owners, func(ctx context.Context, id topology.NodeID) (*qcmeshv1.ReadRegistryLogResponse, error) {
+		return a.getNodeClient(id).ReadRegistryLog(ctx, request)
+	})
+	if err != nil {
+		a.copyUnconfirmedUpdates(ctx, index, start.Size)
+		return fmt.Errorf("the journal may lack recent updates, because no majority of the registry group answers: %w", err)
 	}
-	for _, owner := range a.listOwners(topology.RegistryGroup) {
-		err = a.copyLoggedUpdates(ctx, owner, index, startIndex)
-		if err == nil {
-			break
-		}
+	if isUnchangedSince(start, page) {
+		return nil
 	}
-	return err
+	if _, err := a.FetchRegistry(ctx); err != nil {
+		return fmt.Errorf("the journal lacks recent updates: %w", err)
+	}
+	return nil
 }
 
-func (a *Admin) copyLoggedUpdates(ctx context.Context, id topology.NodeID, index *journalIndex, entryIndex uint64) error {
-	for {
-		page, err := a.getNodeClient(id).ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{StartIndex: entryIndex, Local: true})
-		if err != nil {
+// isUnchangedSince reports whether page leads from checkpoint to the end of the log, without an update.
+func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistryLogResponse) bool {
+	for _, encoded := range page.Entries {
+		var entry registry.Entry
+		if codec.Decode(encoded, &entry) != nil || len(entry.Updates) > 0 {
+			return false
+		}
+		checkpoint = checkpoint.Extend(encoded)
+	}
+	return bytes.Equal(checkpoint.Head[:], page.Checkpoint.GetHeadHash())
+}
+
+// copyUnconfirmedUpdates saves what it can from the logs of single registry owners.
+func (a *Admin) copyUnconfirmedUpdates(ctx context.Context, index *journalIndex, startIndex uint64) {
+	ctx, cancel := context.WithTimeout(ctx, min(a.Timeout, recentUpdatesTimeout))
+	defer cancel()
+	var copies sync.WaitGroup
+	var indexMutex sync.Mutex
+	for _, owner := range a.listOwners(topology.RegistryGroup) {
+		copies.Go(func() {
+			for entryIndex := startIndex; ; {
+				page, err := a.getNodeClient(owner).ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{StartIndex: entryIndex, Local: true})
+				if err != nil || len(page.Entries) == 0 {
+					return
+				}
+				indexMutex.Lock()
+				err = a.appendEntryUpdates(index, entryIndex, page.Entries)
+				indexMutex.Unlock()
+				if err != nil {
+					return
+				}
+				entryIndex += uint64(len(page.Entries))
+			}
+		})
+	}
+	copies.Wait()
+}
+
+func (a *Admin) appendEntryUpdates(index *journalIndex, startIndex uint64, entries [][]byte) error {
+	for offset, encoded := range entries {
+		var entry registry.Entry
+		if err := codec.Decode(encoded, &entry); err != nil {
 			return err
 		}
-		for _, encoded := range page.Entries {
-			var entry registry.Entry
-			if err := codec.Decode(encoded, &entry); err != nil {
+		for indexInEntry, signed := range entry.Updates {
+			if !a.hasCurrentSignature(signed) {
+				continue
+			}
+			if err := a.appendIfMissing(index, startIndex+uint64(offset), indexInEntry, signed); err != nil {
 				return err
 			}
-			for indexInEntry, signed := range entry.Updates {
-				if _, err := a.appendIfCurrent(index, entryIndex, indexInEntry, signed); err != nil {
-					return err
-				}
-			}
-			entryIndex++
-		}
-		if len(page.Entries) == 0 || entryIndex >= page.Checkpoint.GetSize() {
-			return nil
-		}
-	}
-}
-
-// collectReceivedUpdates adds to the journal the updates that the registry owners
-// keep outside their data directories. After a rollback of every disk, these are
-// the mesh's only trace of what another copy of the admin directory registered.
-func (a *Admin) collectReceivedUpdates(ctx context.Context, logSize uint64) error {
-	index, err := a.readJournalIndex()
-	if err != nil {
-		return err
-	}
-	for _, owner := range a.listOwners(topology.RegistryGroup) {
-		for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
-			page, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.ListReceivedUpdates, request)
-			if err != nil {
-				return fmt.Errorf("list the received updates: %w", err)
-			}
-			for _, signed := range page.SignedUpdates {
-				isIgnored, err := a.appendIfCurrent(index, logSize, 0, signed)
-				if err != nil {
-					return err
-				}
-				if isIgnored {
-					a.ReportProgress("warning: ignoring update %s at %s, which is not in the journal and has a superseded key's signature; "+
-						"if it was yours, do not register its committee epochs again", hashUpdate(signed), owner)
-				}
-			}
-			if page.NextPageToken == "" {
-				break
-			}
-			request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
 		}
 	}
 	return nil

@@ -16,11 +16,8 @@ import (
 // result includes every update that was stored before the call.
 func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
 	index, journalErr := a.readJournalIndex()
-	state, err := a.fetchInitialState(ctx)
+	state, err := a.fetchState(ctx)
 	if err != nil {
-		return nil, err
-	}
-	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
 	if a.isReader {
@@ -34,6 +31,29 @@ func (a *Admin) FetchRegistry(ctx context.Context) (*registry.State, error) {
 		a.ReportProgress("warning: %v", journalErr)
 	}
 	return state, nil
+}
+
+// fetchState is FetchRegistry without the journal.
+func (a *Admin) fetchState(ctx context.Context) (*registry.State, error) {
+	state, err := a.fetchInitialState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state, a.syncRegistry(ctx, state)
+}
+
+// checkNotRolledBack precedes an update that does not go through Apply. An entry in a
+// rolled-back log would conflict with a later disk that has survived.
+func (a *Admin) checkNotRolledBack(ctx context.Context) error {
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return err
+	}
+	state, err := a.fetchState(ctx)
+	if err != nil {
+		return err
+	}
+	return a.reconcileJournal(ctx, index, state)
 }
 
 // syncWithJournal is syncRegistry that also gives the journal and the log each
@@ -73,10 +93,13 @@ func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 	}
 }
 
-// readLogPage returns entries from startIndex on, after a majority read of the log.
+// readLogPage returns entries from startIndex on, after a majority read of the log unless a.logSource is set.
 func (a *Admin) readLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.ReadRegistryLogResponse, error) {
-	request := &qcmeshv1.ReadRegistryLogRequest{StartIndex: startIndex}
-	page, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ReadRegistryLog, request)
+	request, nodes := &qcmeshv1.ReadRegistryLogRequest{StartIndex: startIndex}, a.listOwners(topology.RegistryGroup)
+	if a.logSource != nil {
+		request.Local, nodes = true, []topology.NodeID{*a.logSource}
+	}
+	page, err := callAny(ctx, &a.Observer, nodes, nodeClient.ReadRegistryLog, request)
 	if err != nil {
 		return nil, fmt.Errorf("read the registry log: %w", err)
 	}
@@ -105,8 +128,8 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 	if err != nil {
 		return nil, err
 	}
-	if err := a.mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
-		return nil, fmt.Errorf("the admin directory is out of date; use its newest copy, or finish an interrupted `qcmesh authority enroll`: %w", err)
+	if err := a.checkAuthorityCurrent(state); err != nil {
+		return nil, err
 	}
 	parts, warnings, err := registryfile.Plan(state, update, review)
 	if err != nil {
@@ -131,7 +154,26 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 	for _, entry := range skipped {
 		warnings = append(warnings, entry.describe())
 	}
-	return warnings, nil
+	return warnings, checkNotRestored(state, parts)
+}
+
+func (a *Admin) checkAuthorityCurrent(state *registry.State) error {
+	if err := a.mesh.Authority.Chain.CheckExtends(state.GetAuthorityChain()); err != nil {
+		return fmt.Errorf("the admin directory is out of date; use its newest copy, or finish an interrupted `qcmesh authority enroll`: %w", err)
+	}
+	return nil
+}
+
+// checkNotRestored fails if a concurrent restore has sealed an epoch that parts register.
+func checkNotRestored(state *registry.State, parts []*registry.Update) error {
+	for _, part := range parts {
+		for _, committee := range part.Committees {
+			if epoch := state.FindEpoch(committee.Name, committee.Epoch); !committee.Restored && (epoch == nil || epoch.IsRestored()) {
+				return fmt.Errorf("the update was stored, but a concurrent restore has sealed committee %q epoch %d; register a new epoch", committee.Name, committee.Epoch)
+			}
+		}
+	}
+	return nil
 }
 
 // fetchRegistryForUpdate fails if update could reopen an epoch that a rollback erased.
@@ -140,14 +182,11 @@ func (a *Admin) fetchRegistryForUpdate(ctx context.Context, update *registry.Upd
 	if err != nil {
 		return nil, err
 	}
-	if len(update.Restores) > 0 { // the one update that a rolled-back mesh needs
-		return state, a.syncRegistry(ctx, state)
-	}
 	skipped, err := a.syncWithJournal(ctx, state)
 	if err != nil {
 		return nil, err
 	}
-	return state, checkEpochsUnused(state, update, skipped)
+	return state, checkRegistrations(update, skipped)
 }
 
 func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {

@@ -1,13 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -25,84 +26,220 @@ type RestoreOptions struct {
 	ConfirmedStopped []topology.NodeID
 	// Evidence holds exported proofs that the backup may lack.
 	Evidence []*certificate.Evidence
-	// DryRun checks the preconditions and changes nothing.
+	// DryRun returns the planned result, and does not change the mesh.
 	DryRun bool
+	// Review, unless it is nil, gets the planned result before the first permanent step. Its error ends the restore.
+	Review func(*RestoreResult) error
+	// Report, unless it is nil, gets the result of a real restore. Until it has succeeded, a rerun reports that result too.
+	Report func(*RestoreResult) error
 }
 
-// RestoreResult describes a restore.
+// RestoreResult is the effect of a restore, planned or done.
 type RestoreResult struct {
 	Groups              []topology.GroupID `json:"groups"`
 	ReplayedUpdateCount int                `json:"replayedUpdateCount"`
-	// SealedEpochs lists the sealed epochs that are the latest of their committees.
-	SealedEpochs []EpochName `json:"sealedEpochs"`
-	Warnings     []string    `json:"warnings,omitempty"`
+	ReplayedPruneCount  int                `json:"replayedPruneCount"`
+	// ImportedProofCount counts the signers that the surviving log does not accuse.
+	ImportedProofCount int `json:"importedProofCount"`
+	// SealedEpochCount counts the open epochs that the restore seals, and the lost ones, which return sealed.
+	SealedEpochCount int `json:"sealedEpochCount"`
+	// SealedEpochs has the highest of those for each committee, or its latest epoch if an earlier restore sealed that.
+	SealedEpochs    []EpochName        `json:"sealedEpochs"`
+	ActivatedGroups []topology.GroupID `json:"activatedGroups,omitempty"`
+	// MayLackEpochs means that the rollback may have erased epochs of which nothing is left.
+	MayLackEpochs bool `json:"mayLackEpochs"`
+	// LostUpdates describes the updates for which the restore ends with ErrUpdateLost.
+	LostUpdates []string `json:"lostUpdates,omitempty"`
+	Warnings    []string `json:"warnings,omitempty"`
 }
+
+var errNoGroupWaits = errors.New("no running group waits for a restore with a majority of its owners; start all owners of the restored groups, " +
+	"or name the groups with --group or --all, since nodes cannot detect a rollback that includes their anchors and witnesses")
 
 // Restore activates groups that may have lost acknowledged records, after it has
 // sealed every committee epoch that they served. An interrupted Restore leaves
-// the groups on hold, and can run again.
+// the groups on hold, and can run again. With ErrUpdateLost it also returns a result.
 func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
-	journal, err := a.readJournal()
-	if err != nil {
-		return nil, err
-	}
 	for _, proof := range options.Evidence {
 		if err := CheckEvidence(proof, a.Mesh()); err != nil {
 			return nil, fmt.Errorf("evidence against %s: %w", proof.PublicKey, err)
 		}
 	}
-	statuses := a.fetchStatuses(ctx, a.listNodes())
-	result := &RestoreResult{SealedEpochs: []EpochName{}}
-	result.Groups, err = a.selectRestoreGroups(statuses, options)
+	statuses, err := a.fetchStatusesForChange(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkRestoreParticipants(statuses, result.Groups, options.Replaced); err != nil {
+	groups, err := a.selectRestoreGroups(statuses, options)
+	if errors.Is(err, errNoGroupWaits) && !options.DryRun {
+		return a.resumeRestore(ctx, options)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := a.checkReplacedMachines(result.Groups, options.ConfirmedStopped); err != nil {
+	if err := cmp.Or(a.checkRestoreParticipants(statuses, groups, options.Replaced), a.checkReplacedMachines(groups, options.ConfirmedStopped)); err != nil {
 		return nil, err
 	}
+	mayLackEpochs := false
+	if slices.Contains(groups, topology.RegistryGroup) {
+		received, err := a.collectReceivedFiles(ctx, findLongestLog(statuses).response.GetCheckpoint().GetSize())
+		if err != nil {
+			return nil, err
+		}
+		options.Evidence = slices.Concat(received.proofs, options.Evidence)
+		mayLackEpochs = received.completeCount < a.layout.Majority() && !a.hasIntactGroup(statuses, groups)
+	}
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return nil, err
+	}
+	nodes := listAnswering(statuses)
+	statuses, err = a.waitForSurvivingLog(ctx, nodes, options.DryRun)
+	if err != nil {
+		return nil, err
+	}
+	order, err := a.planRestore(ctx, index, statuses, groups, options.Evidence)
+	if err != nil {
+		return nil, err
+	}
+	order.Plan.MayLackEpochs = order.Plan.MayLackEpochs || mayLackEpochs
 	if options.DryRun {
-		return result, nil
+		return &order.Plan, nil
 	}
+	if options.Review != nil {
+		if err := options.Review(&order.Plan); err != nil {
+			return nil, err
+		}
+	}
+	return a.executeRestore(ctx, order, nodes, options)
+}
 
+// hasIntactGroup reports whether a group that is not restored serves, and so still has the registry log.
+func (a *Admin) hasIntactGroup(statuses []statusReply, restored []topology.GroupID) bool {
+	return slices.ContainsFunc(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), func(group topology.GroupID) bool {
+		return !slices.Contains(restored, group)
+	})
+}
+
+func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
+	counts := map[topology.GroupID]int{}
+	for _, status := range statuses {
+		if matches(status.response) {
+			counts[a.layout.Group(status.node)]++
+		}
+	}
+	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < a.layout.Majority() })
+}
+
+// waitForSurvivingLog returns the statuses of nodes once their logs agree and, unless isDryRun is set, all have the longest.
+func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID, isDryRun bool) (statuses []statusReply, err error) {
+	checkLogs := checkSingleView
+	if !isDryRun {
+		a.publishAddressBook(ctx) // The backup may predate a topology change, without which the log cannot spread.
+		if err := a.waitForAddressBook(ctx, nodes); err != nil {
+			return nil, err
+		}
+		a.ReportProgress("Waiting for the longest registry log to reach every node.")
+		checkLogs = newLogTarget().checkReached
+	}
+	err = a.waitUntil(ctx, func() error {
+		statuses = a.fetchStatuses(ctx, nodes)
+		return checkLogs(statuses)
+	})
+	return statuses, err
+}
+
+func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []topology.NodeID, options RestoreOptions) (*RestoreResult, error) {
 	if err := a.recordStoppedMachines(ctx, options.ConfirmedStopped); err != nil {
 		return nil, err
 	}
-	a.publishAddressBook(ctx) // The backup may predate a topology change.
-	if err := a.waitForAddressBook(ctx, listAnswering(statuses)); err != nil {
+	if err := a.appendOrder(order); err != nil {
+		return nil, fmt.Errorf("write the authority's journal: %w", err)
+	}
+	a.ReportProgress("Recovering groups %v from their surviving data.", order.Plan.Groups)
+	if err := a.beginRestores(ctx, order, nodes); err != nil {
 		return nil, err
 	}
-	a.ReportProgress("Waiting for the longest registry log to reach every node.")
-	if err := a.waitForLongestLog(ctx, statuses); err != nil {
-		return nil, err
-	}
-	a.ReportProgress("Recovering groups %v from their surviving data.", result.Groups)
-	restores, err := a.beginRestores(ctx, statuses, result.Groups, chooseRestoreID(statuses, journal))
+	a.ReportProgress("Replaying %d journal entries and importing %d proofs.", order.Plan.ReplayedUpdateCount, order.Plan.ImportedProofCount)
+	index, err := a.readJournalIndex()
 	if err != nil {
 		return nil, err
 	}
-	a.ReportProgress("Replaying %d journal entries and importing %d proofs.", len(journal), len(options.Evidence))
-	state, err := a.fetchInitialState(ctx)
+	state, err := a.fetchState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.replayJournal(ctx, state, journal, result); err != nil {
+	run, proofs := newRestoreRun(a.newMeshReplayer(ctx, state), index, order.Plan.Groups), listNewProofs(state, options.Evidence)
+	run.result.MayLackEpochs, run.result.ImportedProofCount = order.Plan.MayLackEpochs, len(proofs)
+	skipped, err := run.replayJournal(index.markLost)
+	if err != nil {
 		return nil, err
 	}
-	if err := a.ImportEvidence(ctx, options.Evidence); err != nil {
+	if err := a.ImportEvidence(ctx, proofs); err != nil {
 		return nil, err
 	}
 	a.ReportProgress("Sealing the groups' committee epochs.")
-	if err := a.finishRestores(ctx, restores); err != nil {
+	if err := a.appendJournal(state.Size(), 0, a.mesh.Authority.Sign(run.buildSeal(order))); err != nil {
+		return nil, fmt.Errorf("write the authority's journal: %w", err)
+	}
+	if err := run.sealEpochs(order); err != nil {
 		return nil, err
 	}
-	if err := a.syncRegistry(ctx, state); err != nil {
+	run.addSkipped(skipped)
+	return a.finishRestore(ctx, state, &run.result, options)
+}
+
+// resumeRestore completes a restore that was interrupted after its seal had entered the log.
+func (a *Admin) resumeRestore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
+	orders, err := a.readUnfinishedOrders()
+	if err != nil || len(orders) == 0 {
+		return nil, cmp.Or(err, errNoGroupWaits)
+	}
+	state, err := a.fetchState(ctx)
+	order := orders[len(orders)-1]
+	if err != nil || state.GetRestoreID(order.Plan.Groups[0]) != order.ID {
+		return nil, cmp.Or(err, errNoGroupWaits)
+	}
+	if err := a.ImportEvidence(ctx, listNewProofs(state, options.Evidence)); err != nil {
 		return nil, err
 	}
-	result.SealedEpochs = listLatestRestoredEpochs(state)
-	return result, nil
+	// The log has these facts, so the call only waits for their barrier.
+	if err := a.sendUpdate(ctx, a.mesh.Authority.Sign(&registry.Update{Restores: order.listRestores()})); err != nil {
+		return nil, err
+	}
+	return a.finishRestore(ctx, state, &order.Plan, options)
+}
+
+// finishRestore waits for the groups, and reports result together with what interrupted restores have sealed.
+func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result *RestoreResult, options RestoreOptions) (*RestoreResult, error) {
+	skipped, err := a.syncWithJournal(ctx, state)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.waitForNodes(ctx, a.listOwnersOfGroups(result.Groups), checkReady); err != nil {
+		return nil, err
+	}
+	orders, err := a.readUnfinishedOrders()
+	if err != nil {
+		return nil, err
+	}
+	for _, order := range orders {
+		result.addSealedEpochs(slices.DeleteFunc(order.Plan.SealedEpochs, func(name EpochName) bool {
+			epoch := state.FindEpoch(name.Committee, name.Epoch)
+			return epoch == nil || !epoch.IsRestored()
+		}))
+	}
+	if options.Report != nil {
+		if err := options.Report(result); err != nil {
+			return nil, err
+		}
+	}
+	for _, order := range orders {
+		if err := atomicfile.WriteDurably(a.getOrderPath(order, finishedSuffix), nil); err != nil {
+			return nil, err
+		}
+	}
+	// A lost update does not keep the groups on hold, because its correction needs them.
+	return result, checkSkippedResolved(skipped)
 }
 
 func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptions) ([]topology.GroupID, error) {
@@ -115,17 +252,23 @@ func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptio
 			return nil, fmt.Errorf("group %d is retired, so it has nothing to restore", group)
 		}
 	}
-	selected := slices.Clone(options.Groups)
-	for _, status := range statuses {
-		// Counting known-stale disks would also select a group that is refilling from intact peers.
-		if status.response.GetNeedsRestore() {
-			selected = append(selected, a.layout.Group(status.node))
+	// A minority's reports may be outdated, and without that minority the group still decides.
+	// Counting known-stale disks would also select a group that is refilling from intact peers.
+	selected := slices.Concat(options.Groups, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetNeedsRestore))
+	orders, err := a.readUnfinishedOrders()
+	if err != nil {
+		return nil, err
+	}
+	for _, order := range orders { // An interrupted restore may have reached only some of its groups.
+		if slices.ContainsFunc(statuses, func(status statusReply) bool {
+			return status.response.GetNeedsRestore() && status.response.RestoreId == order.ID
+		}) {
+			selected = append(selected, order.Plan.Groups...)
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return !options.AllGroups && !slices.Contains(selected, group) })
 	if len(groups) == 0 {
-		return nil, errors.New("no running group waits for a restore; start all owners of the restored groups, " +
-			"or name the groups with --group or --all, since nodes cannot detect a rollback that includes their anchors and witnesses")
+		return nil, errNoGroupWaits
 	}
 	return groups, nil
 }
@@ -142,83 +285,5 @@ func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topolo
 			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %[1]s if its disk will never be used again: %w", status.node, status.err)
 		}
 	}
-	if compareCheckpoints(statuses) == SplitView {
-		return errors.New("the registry log has a split view, which a restore cannot resolve")
-	}
 	return nil
-}
-
-// waitForLongestLog waits until the nodes that answered hold the longest log in
-// statuses. Rolled-back acceptors then cannot choose a second entry for an index.
-func (a *Admin) waitForLongestLog(ctx context.Context, statuses []statusReply) error {
-	var longestSize uint64
-	for _, status := range statuses {
-		longestSize = max(longestSize, status.response.GetCheckpoint().GetSize())
-	}
-	return a.waitForNodes(ctx, listAnswering(statuses), func(status *qcmeshv1.GetStatusResponse) error {
-		if status.SplitView {
-			return errors.New("the registry log has a split view")
-		}
-		if size := status.Checkpoint.GetSize(); size < longestSize {
-			return fmt.Errorf("the registry log has %d entries, expected %d", size, longestSize)
-		}
-		return nil
-	})
-}
-
-// chooseRestoreID exceeds every earlier ID by registry.MinRestoreIDStep, even if
-// the clock has gone back.
-// Otherwise an earlier restore in the log would activate the groups unsealed.
-func chooseRestoreID(statuses []statusReply, journal []journalEntry) uint64 {
-	id := uint64(time.Now().UnixNano())
-	for _, status := range statuses {
-		id = max(id, status.response.GetRestoreId()+registry.MinRestoreIDStep)
-	}
-	for _, entry := range journal {
-		id = max(id, entry.restoreID+registry.MinRestoreIDStep)
-	}
-	return id
-}
-
-// beginRestores lets the groups recover. They decide nothing until the registry
-// log holds the returned restores.
-func (a *Admin) beginRestores(ctx context.Context, statuses []statusReply, groups []topology.GroupID, id uint64) ([]registry.Restore, error) {
-	var restores []registry.Restore
-	for _, group := range groups {
-		order := registry.RestoreOrder{Restore: registry.Restore{ID: id, Group: group}}
-		for _, owner := range a.listOwners(group) {
-			order.BootIDs = append(order.BootIDs, findStatus(statuses, owner).response.BootId)
-		}
-		request := &qcmeshv1.BeginRestoreRequest{SignedOrder: a.mesh.Authority.Sign(&order)}
-		for _, owner := range a.listOwners(group) {
-			if _, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.BeginRestore, request); err != nil {
-				return nil, fmt.Errorf("begin the restore of group %d: %w", group, err)
-			}
-		}
-		restores = append(restores, order.Restore)
-	}
-	return restores, nil
-}
-
-func (a *Admin) finishRestores(ctx context.Context, restores []registry.Restore) error {
-	// The last group may have been added but not yet activated.
-	groupCount := int(restores[len(restores)-1].Group) + 1
-	if _, err := a.Apply(ctx, &registry.Update{GroupCount: groupCount, Restores: restores}); err != nil {
-		return err
-	}
-	var owners []topology.NodeID
-	for _, restore := range restores {
-		owners = append(owners, a.listOwners(restore.Group)...)
-	}
-	return a.waitForNodes(ctx, owners, checkReady)
-}
-
-func listLatestRestoredEpochs(state *registry.State) []EpochName {
-	names := []EpochName{}
-	for _, committee := range state.ListCommittees() {
-		if epoch := state.FindEpoch(committee, slices.Max(state.ListEpochNumbers(committee))); epoch.IsRestored() {
-			names = append(names, getEpochName(epoch))
-		}
-	}
-	return names
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
@@ -43,11 +42,7 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 		})); err != nil {
 			return nil, err
 		}
-		var nodes []topology.NodeID
-		for _, group := range groups {
-			nodes = append(nodes, a.listOwners(group)...)
-		}
-		return nodes, a.mesh.RetireGroups(groups, joinObservations(statuses))
+		return a.listOwnersOfGroups(groups), a.mesh.RetireGroups(groups, joinObservations(statuses))
 	})
 	if err != nil {
 		return nil, err
@@ -141,22 +136,4 @@ func joinObservations(statuses []statusReply) map[topology.NodeID]topology.Progr
 		}
 	}
 	return observed
-}
-
-// drainRetiredGroups precedes the replay of a journal. A replayed epoch is placed anew,
-// and could otherwise get a stripe on a retired group that the restored log has not drained.
-func (a *Admin) drainRetiredGroups(ctx context.Context, state *registry.State, journal []journalEntry) error {
-	update := new(registry.Update)
-	for group := range topology.GroupID(a.getGroupCount()) {
-		if a.isRetired(group) && !state.IsDrained(group) {
-			update.Drains, update.GroupCount = append(update.Drains, group), int(group)+1
-		}
-	}
-	if len(update.Drains) == 0 {
-		return nil
-	}
-	for _, entry := range journal { // the only undrained group may have been added later
-		update.GroupCount = max(update.GroupCount, entry.groupCount)
-	}
-	return a.sendAndSync(ctx, state, update)
 }

@@ -78,11 +78,13 @@ type Status struct {
 	Groups               []GroupStatus `json:"groups"`
 	// ProtocolMismatch is set if a node speaks another peer protocol than this binary.
 	ProtocolMismatch string `json:"protocolMismatch,omitempty"`
+	// AddressBookError is set if a node has a newer address book that is unusable, so that groups may be missing.
+	AddressBookError string `json:"addressBookError,omitempty"`
 }
 
 // IsAvailable reports whether every group decides and no split view is known.
 func (s *Status) IsAvailable() bool {
-	return s.Registry != SplitView && !slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.Health == Unavailable })
+	return s.Registry != SplitView && s.AddressBookError == "" && !slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.Health == Unavailable })
 }
 
 type statusReply = reply[qcmeshv1.GetStatusResponse]
@@ -103,10 +105,14 @@ func findStatus(statuses []statusReply, node topology.NodeID) statusReply {
 	return statuses[slices.IndexFunc(statuses, func(status statusReply) bool { return status.node == node })]
 }
 
-// FetchStatus asks every node once. It omits the retired groups.
+// FetchStatus asks every node of the newest address book. It omits the retired groups.
 func (o *Observer) FetchStatus(ctx context.Context) *Status {
-	replies := slices.DeleteFunc(o.fetchStatuses(ctx, o.listNodes()), func(status statusReply) bool { return errors.Is(status.err, errRetired) })
+	o, replies, err := o.surveyMesh(ctx)
+	replies = slices.DeleteFunc(replies, func(status statusReply) bool { return errors.Is(status.err, errRetired) })
 	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies)}
+	if err != nil {
+		status.AddressBookError = err.Error()
+	}
 	for owners := range slices.Chunk(replies, o.layout.Replicas) {
 		group := o.summarizeGroup(owners)
 		status.Groups = append(status.Groups, group)
@@ -122,6 +128,7 @@ func (o *Observer) FetchStatus(ctx context.Context) *Status {
 
 func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 	group := GroupStatus{ID: o.layout.Group(owners[0].node), Health: Unavailable}
+	ready := listReady(owners)
 	for _, owner := range owners {
 		address, response := o.addresses[owner.node], owner.response
 		node := NodeStatus{
@@ -138,6 +145,9 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 		} else if group.MinFreeDiskBytes == nil || node.FreeDiskBytes < *group.MinFreeDiskBytes {
 			group.MinFreeDiskBytes = &node.FreeDiskBytes
 		}
+		if node.Ready && len(ready) >= o.layout.Majority() && countConnected(owner, ready) < o.layout.Majority() {
+			node.Ready, node.WaitingFor = false, "contact with a majority of its group"
+		}
 		if node.Ready {
 			group.ReadyCount++
 		}
@@ -149,6 +159,34 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 		group.Health = Degraded
 	}
 	return group
+}
+
+func listReady(owners []statusReply) []statusReply {
+	return slices.DeleteFunc(slices.Clone(owners), func(owner statusReply) bool { return !owner.response.GetReady() })
+}
+
+// countConnected counts those of others, owner included, that exchange messages with owner.
+func countConnected(owner statusReply, others []statusReply) (count int) {
+	for _, other := range others {
+		if !slices.Contains(owner.response.UnresponsivePeers, other.node.String()) && !slices.Contains(other.response.UnresponsivePeers, owner.node.String()) {
+			count++
+		}
+	}
+	return count
+}
+
+// findConnectedSet returns a largest subset of owners in which every two exchange messages.
+func findConnectedSet(owners []statusReply) []statusReply {
+	if len(owners) == 0 {
+		return nil
+	}
+	first, others := owners[0], owners[1:]
+	connected := slices.DeleteFunc(slices.Clone(others), func(other statusReply) bool { return countConnected(other, owners[:1]) == 0 })
+	with, without := append(findConnectedSet(connected), first), findConnectedSet(others)
+	if len(without) > len(with) {
+		return without
+	}
+	return with
 }
 
 func compareCheckpoints(replies []statusReply) Consistency {
@@ -178,19 +216,29 @@ type StopCheck struct {
 	Reason     string `json:"reason"`
 }
 
-// CheckSafeToStop tests whether the node's ready peers suffice both to decide
-// without it and to let it recover afterwards.
+// CheckSafeToStop tests whether the node's ready peers that reach each other suffice both to
+// decide without it and to let it recover afterwards.
 func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) StopCheck {
 	group := o.layout.Group(id)
-	owners := o.fetchStatuses(ctx, o.listOwners(group))
+	var owners []statusReply
+	for current, isNewer := *o, true; isNewer; {
+		owners = current.fetchStatuses(ctx, o.listOwners(group))
+		var err error
+		if isNewer, err = current.fetchNewerAddresses(ctx, owners); err != nil {
+			return StopCheck{Node: id.String(), Reason: err.Error()}
+		}
+	}
 	if mismatch := describeProtocolMismatch(owners); mismatch != "" {
 		return StopCheck{Node: id.String(), Reason: mismatch}
 	}
 	peers := slices.DeleteFunc(owners, func(owner statusReply) bool { return owner.node == id })
+	connected := listAnswering(findConnectedSet(listReady(peers)))
 	var unready []string
 	for _, peer := range peers {
 		if !peer.response.GetReady() {
 			unready = append(unready, peer.node.String())
+		} else if !slices.Contains(connected, peer.node) {
+			unready = append(unready, peer.node.String()+" is cut off")
 		}
 	}
 	readyCount, requiredCount := len(peers)-len(unready), o.layout.RecoveryQuorum()

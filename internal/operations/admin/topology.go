@@ -68,12 +68,15 @@ func (a *Admin) describeNodes(ids []topology.NodeID) []Node {
 
 // DescribeTopology combines the address book with the registry.
 func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
+	if err := a.useNewestAddresses(ctx); err != nil {
+		return nil, err
+	}
 	state, err := a.fetchRegistryForGroups(ctx)
 	if err != nil {
 		return nil, err
 	}
 	result := &Topology{
-		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.mesh.AddressBook.Version,
+		Mesh: a.Mesh(), Replicas: a.layout.Replicas, AddressBookVersion: a.book.version,
 		Warnings: a.mesh.ListPlacementWarnings(),
 	}
 	for id := range topology.GroupID(a.getGroupCount()) {
@@ -94,9 +97,22 @@ func (a *Admin) DescribeTopology(ctx context.Context) (*Topology, error) {
 	return result, nil
 }
 
+// useNewestAddresses is adoptAddressBook for a command that must not change the admin directory's book.
+func (a *Admin) useNewestAddresses(ctx context.Context) error {
+	current, _, err := a.surveyMesh(ctx)
+	if own := a.mesh.AddressBook.Version; current.book.version > own && !a.isReader {
+		a.ReportProgress("warning: the admin directory has address book version %d; using version %d from the mesh", own, current.book.version)
+	}
+	a.Observer = *current
+	return err
+}
+
 // fetchRegistryForGroups also checks that every registered group has addresses.
 func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, error) {
 	state, err := a.FetchRegistry(ctx)
+	if err == nil && state.GroupCount() > a.getGroupCount() {
+		err = a.useNewestAddresses(ctx)
+	}
 	if groupCount := a.getGroupCount(); err == nil && state.GroupCount() > groupCount {
 		return nil, fmt.Errorf("the admin directory is out of date: it has %d groups, and the registry has %d; %s",
 			groupCount, state.GroupCount(), meshdirectory.StaleAdminAdvice)
@@ -122,6 +138,9 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 // publishes its address. It does not need the registry group.
 func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdirectory.Host) (*TopologyChange, error) {
 	return a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
+		if a.addresses[id].IsRetired() {
+			return nil, fmt.Errorf("%s: %w", id, errRetired)
+		}
 		if findStatus(statuses, id).err == nil {
 			return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
 		}
@@ -150,17 +169,14 @@ func (a *Admin) listSigningWarnings(ids []topology.NodeID) []string {
 	return []string{"first have the CA sign the request.pem in each new directory, and run `qcmesh identity install`"}
 }
 
-// fetchStatusesForChange fails if a node has a newer address book than the admin
-// directory, or if the mesh has another one with the same version.
+// fetchStatusesForChange first adopts the mesh's newest address book. It fails if the nodes
+// do not admit this command, or if the mesh has another book with the same version.
 func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, error) {
-	statuses := a.fetchStatuses(ctx, a.listNodes())
-	for _, status := range statuses {
-		if version := status.response.GetAddressBookVersion(); version > a.mesh.AddressBook.Version {
-			return nil, fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d; %s",
-				a.mesh.AddressBook.Version, status.node, version, meshdirectory.StaleAdminAdvice)
-		}
+	statuses, err := a.adoptAddressBook(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return statuses, cmp.Or(a.checkAddressBookAccepted(ctx, statuses), ctx.Err())
+	return statuses, cmp.Or(checkAdmitted(statuses), a.checkAddressBookAccepted(ctx, statuses), ctx.Err())
 }
 
 // checkAddressBookAccepted fails if all nodes that have the version of the admin
@@ -186,7 +202,7 @@ func (a *Admin) checkAddressBookAccepted(ctx context.Context, statuses []statusR
 
 // publishChange adopts and publishes the address book that a.mesh has just written.
 func (a *Admin) publishChange(ctx context.Context) (warnings []string) {
-	a.addresses, warnings = a.mesh.AddressBook.Nodes, a.mesh.ListPlacementWarnings()
+	a.addresses, a.book.version, warnings = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, a.mesh.ListPlacementWarnings()
 	if a.publishAddressBook(ctx) == 0 {
 		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the mesh runs")
 	}

@@ -17,7 +17,7 @@ import (
 const pendingVersionFile = "address-book.pending"
 
 // StaleAdminAdvice tells an operator how to update the admin directory's address book.
-const StaleAdminAdvice = "use its newest copy, or replace its " + config.AddressBookFile + " with the newest one from a node's directory"
+const StaleAdminAdvice = "use its newest copy, or replace its " + config.AddressBookFile + " with the newest *address-book.bin from a node's directory"
 
 func (m *Mesh) getPendingVersionPath() string {
 	return filepath.Join(GetAdminDirectory(m.Directory), pendingVersionFile)

@@ -30,6 +30,8 @@ type WeightChange struct {
 	// LosesWeight reports that the update's parents lower the weight. For a new epoch,
 	// that is in comparison with the lineage from before the update.
 	LosesWeight bool `json:"losesWeight"`
+	// MayHaveBeenUsed reports a new epoch whose number may have been in use before a rollback.
+	MayHaveBeenUsed bool `json:"mayHaveBeenUsed,omitempty"`
 	// Cause names the shared ancestors, if there are any.
 	Cause string `json:"cause,omitempty"`
 }
@@ -54,7 +56,7 @@ func describeEffects(state *registry.State, preview *registry.Preview) *Effects 
 	}
 	for _, committee := range added.Committees {
 		change := compareWeights(state, preview.Lineage, committee)
-		change.WeightBefore = nil
+		change.WeightBefore, change.MayHaveBeenUsed = nil, state.MayHaveLostEpoch(committee.Name, committee.Epoch)
 		effects.Committees = append(effects.Committees, change)
 	}
 	for _, committee := range preview.Reweighted {

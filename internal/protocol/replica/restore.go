@@ -21,9 +21,14 @@ func (r *Replica) BeginRestore(signed authority.Signed) error {
 		return fmt.Errorf("restore order is for group %d and boot IDs %v, but this node has group %d and boot ID %d",
 			order.Group, order.BootIDs, r.host.Group, r.boot)
 	}
+	if logged := r.host.Registry.GetRestoreID(order.Group); order.ID <= logged {
+		// The logged restore would count as this one's seal.
+		return fmt.Errorf("restore order has ID %d, expected one above the logged restore %d", order.ID, logged)
+	}
 	r.state.RestoreID = max(r.state.RestoreID, order.ID)
+	r.raiseIncarnation(&r.state.Reserved[r.host.Slot], quorum.Incarnation(order.MinIncarnation))
 	r.log.ObserveRestoreOrder(order.ID)
-	if r.host.Active && r.recovery.incarnation < r.getIncarnationFloor() {
+	if r.host.Active && r.recovery.incarnation < max(r.getIncarnationFloor(), quorum.Incarnation(order.MinIncarnation)) {
 		r.restartRecovery()
 	}
 	if r.state.Recovering {
@@ -37,12 +42,17 @@ func (r *Replica) BeginRestore(signed authority.Signed) error {
 //
 // A rollback of a whole group also rolls back its incarnations, so a later backup
 // can name higher ones than the running nodes have. Every incarnation after a
-// restore exceeds the floor, and every earlier one is below it (see
-// registry.MinRestoreIDStep). Such a backup is then an ordinary old disk.
+// restore exceeds the floor and the order's MinIncarnation, and every earlier one is below
+// one of them (see registry.MinRestoreIDStep). Such a backup is then an ordinary old disk.
 func (r *Replica) getIncarnationFloor() quorum.Incarnation {
 	return quorum.Incarnation(max(r.state.RestoreID, r.host.Registry.GetRestoreID(r.host.Group)))
 }
 
 func (r *Replica) isRestoreUnsealed() bool {
 	return r.state.RestoreID != 0 && r.host.Registry.GetRestoreID(r.host.Group) < r.state.RestoreID
+}
+
+// IsAnchorAhead reports whether the node recovers from a store that is older than its anchor.
+func (r *Replica) IsAnchorAhead() bool {
+	return r.state.Recovering && r.state.Progress.IsBefore(r.anchor.highest)
 }

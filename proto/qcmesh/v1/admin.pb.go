@@ -102,8 +102,10 @@ func (*ApplyUpdateResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListReceivedUpdatesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PageToken     string                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PageToken string                 `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Return no updates and no entries.
+	OmitFiles     bool `protobuf:"varint,2,opt,name=omit_files,json=omitFiles,proto3" json:"omit_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,13 +147,29 @@ func (x *ListReceivedUpdatesRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListReceivedUpdatesRequest) GetOmitFiles() bool {
+	if x != nil {
+		return x.OmitFiles
+	}
+	return false
+}
+
 type ListReceivedUpdatesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SignedUpdates [][]byte               `protobuf:"bytes,1,rep,name=signed_updates,json=signedUpdates,proto3" json:"signed_updates,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The updates that ApplyUpdate has given this node.
+	SignedUpdates [][]byte `protobuf:"bytes,1,rep,name=signed_updates,json=signedUpdates,proto3" json:"signed_updates,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What the logs of an owner of the registry group have held.
+	Entries    []*ReceivedEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	ReadErrors []string         `protobuf:"bytes,4,rep,name=read_errors,json=readErrors,proto3" json:"read_errors,omitempty"`
+	// The node's data directory was rolled back, and these files were not.
+	SurvivedRollback bool `protobuf:"varint,5,opt,name=survived_rollback,json=survivedRollback,proto3" json:"survived_rollback,omitempty"`
+	// With omit_files, the highest values in the restore orders that the node has obeyed.
+	RestoreId      uint64 `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	MinIncarnation uint64 `protobuf:"varint,7,opt,name=min_incarnation,json=minIncarnation,proto3" json:"min_incarnation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListReceivedUpdatesResponse) Reset() {
@@ -198,6 +216,104 @@ func (x *ListReceivedUpdatesResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *ListReceivedUpdatesResponse) GetEntries() []*ReceivedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListReceivedUpdatesResponse) GetReadErrors() []string {
+	if x != nil {
+		return x.ReadErrors
+	}
+	return nil
+}
+
+func (x *ListReceivedUpdatesResponse) GetSurvivedRollback() bool {
+	if x != nil {
+		return x.SurvivedRollback
+	}
+	return false
+}
+
+func (x *ListReceivedUpdatesResponse) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *ListReceivedUpdatesResponse) GetMinIncarnation() uint64 {
+	if x != nil {
+		return x.MinIncarnation
+	}
+	return 0
+}
+
+type ReceivedEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log that ended with the entry.
+	Checkpoint *Checkpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The highest restore ID in a log that held the entry.
+	RestoreId uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// The entry without its markers and its invalid updates.
+	Entry         []byte `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceivedEntry) Reset() {
+	*x = ReceivedEntry{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceivedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceivedEntry) ProtoMessage() {}
+
+func (x *ReceivedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceivedEntry.ProtoReflect.Descriptor instead.
+func (*ReceivedEntry) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReceivedEntry) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *ReceivedEntry) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *ReceivedEntry) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 type ImportEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Evidence      []*Evidence            `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
@@ -207,7 +323,7 @@ type ImportEvidenceRequest struct {
 
 func (x *ImportEvidenceRequest) Reset() {
 	*x = ImportEvidenceRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +335,7 @@ func (x *ImportEvidenceRequest) String() string {
 func (*ImportEvidenceRequest) ProtoMessage() {}
 
 func (x *ImportEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[4]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +348,7 @@ func (x *ImportEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ImportEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportEvidenceRequest) GetEvidence() []*Evidence {
@@ -250,7 +366,7 @@ type ImportEvidenceResponse struct {
 
 func (x *ImportEvidenceResponse) Reset() {
 	*x = ImportEvidenceResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +378,7 @@ func (x *ImportEvidenceResponse) String() string {
 func (*ImportEvidenceResponse) ProtoMessage() {}
 
 func (x *ImportEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[5]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +391,7 @@ func (x *ImportEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ImportEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type ReadRegistryLogRequest struct {
@@ -289,7 +405,7 @@ type ReadRegistryLogRequest struct {
 
 func (x *ReadRegistryLogRequest) Reset() {
 	*x = ReadRegistryLogRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +417,7 @@ func (x *ReadRegistryLogRequest) String() string {
 func (*ReadRegistryLogRequest) ProtoMessage() {}
 
 func (x *ReadRegistryLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[6]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +430,7 @@ func (x *ReadRegistryLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRegistryLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadRegistryLogRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRegistryLogRequest) GetStartIndex() uint64 {
@@ -342,7 +458,7 @@ type ReadRegistryLogResponse struct {
 
 func (x *ReadRegistryLogResponse) Reset() {
 	*x = ReadRegistryLogResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +470,7 @@ func (x *ReadRegistryLogResponse) String() string {
 func (*ReadRegistryLogResponse) ProtoMessage() {}
 
 func (x *ReadRegistryLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[7]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +483,7 @@ func (x *ReadRegistryLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRegistryLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadRegistryLogResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadRegistryLogResponse) GetEntries() [][]byte {
@@ -395,7 +511,7 @@ type ReadRegistrySnapshotRequest struct {
 
 func (x *ReadRegistrySnapshotRequest) Reset() {
 	*x = ReadRegistrySnapshotRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +523,7 @@ func (x *ReadRegistrySnapshotRequest) String() string {
 func (*ReadRegistrySnapshotRequest) ProtoMessage() {}
 
 func (x *ReadRegistrySnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[8]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +536,7 @@ func (x *ReadRegistrySnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRegistrySnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadRegistrySnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadRegistrySnapshotRequest) GetOffset() uint64 {
@@ -453,7 +569,7 @@ type ReadRegistrySnapshotResponse struct {
 
 func (x *ReadRegistrySnapshotResponse) Reset() {
 	*x = ReadRegistrySnapshotResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +581,7 @@ func (x *ReadRegistrySnapshotResponse) String() string {
 func (*ReadRegistrySnapshotResponse) ProtoMessage() {}
 
 func (x *ReadRegistrySnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[9]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +594,7 @@ func (x *ReadRegistrySnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRegistrySnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadRegistrySnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRegistrySnapshotResponse) GetCheckpoint() *Checkpoint {
@@ -518,7 +634,7 @@ type InstallAddressBookRequest struct {
 
 func (x *InstallAddressBookRequest) Reset() {
 	*x = InstallAddressBookRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +646,7 @@ func (x *InstallAddressBookRequest) String() string {
 func (*InstallAddressBookRequest) ProtoMessage() {}
 
 func (x *InstallAddressBookRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[10]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +659,7 @@ func (x *InstallAddressBookRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallAddressBookRequest.ProtoReflect.Descriptor instead.
 func (*InstallAddressBookRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InstallAddressBookRequest) GetSignedAddressBook() []byte {
@@ -561,7 +677,7 @@ type InstallAddressBookResponse struct {
 
 func (x *InstallAddressBookResponse) Reset() {
 	*x = InstallAddressBookResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +689,7 @@ func (x *InstallAddressBookResponse) String() string {
 func (*InstallAddressBookResponse) ProtoMessage() {}
 
 func (x *InstallAddressBookResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[11]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +702,87 @@ func (x *InstallAddressBookResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallAddressBookResponse.ProtoReflect.Descriptor instead.
 func (*InstallAddressBookResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type GetAddressBookRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAddressBookRequest) Reset() {
+	*x = GetAddressBookRequest{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAddressBookRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAddressBookRequest) ProtoMessage() {}
+
+func (x *GetAddressBookRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAddressBookRequest.ProtoReflect.Descriptor instead.
+func (*GetAddressBookRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+type GetAddressBookResponse struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	SignedAddressBook []byte                 `protobuf:"bytes,1,opt,name=signed_address_book,json=signedAddressBook,proto3" json:"signed_address_book,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GetAddressBookResponse) Reset() {
+	*x = GetAddressBookResponse{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAddressBookResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAddressBookResponse) ProtoMessage() {}
+
+func (x *GetAddressBookResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAddressBookResponse.ProtoReflect.Descriptor instead.
+func (*GetAddressBookResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetAddressBookResponse) GetSignedAddressBook() []byte {
+	if x != nil {
+		return x.SignedAddressBook
+	}
+	return nil
 }
 
 type BeginRestoreRequest struct {
@@ -598,7 +794,7 @@ type BeginRestoreRequest struct {
 
 func (x *BeginRestoreRequest) Reset() {
 	*x = BeginRestoreRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +806,7 @@ func (x *BeginRestoreRequest) String() string {
 func (*BeginRestoreRequest) ProtoMessage() {}
 
 func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[12]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +819,7 @@ func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
 func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginRestoreRequest) GetSignedOrder() []byte {
@@ -641,7 +837,7 @@ type BeginRestoreResponse struct {
 
 func (x *BeginRestoreResponse) Reset() {
 	*x = BeginRestoreResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +849,7 @@ func (x *BeginRestoreResponse) String() string {
 func (*BeginRestoreResponse) ProtoMessage() {}
 
 func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[13]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +862,7 @@ func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
 func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type ScanMarksRequest struct {
@@ -687,7 +883,7 @@ type ScanMarksRequest struct {
 
 func (x *ScanMarksRequest) Reset() {
 	*x = ScanMarksRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +895,7 @@ func (x *ScanMarksRequest) String() string {
 func (*ScanMarksRequest) ProtoMessage() {}
 
 func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +908,7 @@ func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksRequest.ProtoReflect.Descriptor instead.
 func (*ScanMarksRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanMarksRequest) GetPublicKey() []byte {
@@ -761,7 +957,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +969,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +982,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochRange) GetFirstId() uint32 {
@@ -818,7 +1014,7 @@ type EpochMark struct {
 
 func (x *EpochMark) Reset() {
 	*x = EpochMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1026,7 @@ func (x *EpochMark) String() string {
 func (*EpochMark) ProtoMessage() {}
 
 func (x *EpochMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1039,7 @@ func (x *EpochMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochMark.ProtoReflect.Descriptor instead.
 func (*EpochMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EpochMark) GetEpochId() uint32 {
@@ -900,7 +1096,7 @@ type KeyMark struct {
 
 func (x *KeyMark) Reset() {
 	*x = KeyMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1108,7 @@ func (x *KeyMark) String() string {
 func (*KeyMark) ProtoMessage() {}
 
 func (x *KeyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1121,7 @@ func (x *KeyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMark.ProtoReflect.Descriptor instead.
 func (*KeyMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyMark) GetCommittee() string {
@@ -967,7 +1163,7 @@ type ScanMarksResponse struct {
 
 func (x *ScanMarksResponse) Reset() {
 	*x = ScanMarksResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1175,7 @@ func (x *ScanMarksResponse) String() string {
 func (*ScanMarksResponse) ProtoMessage() {}
 
 func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1188,7 @@ func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksResponse.ProtoReflect.Descriptor instead.
 func (*ScanMarksResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanMarksResponse) GetMarks() []*KeyMark {
@@ -1023,13 +1219,29 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x15qcmesh/v1/admin.proto\x12\tqcmesh.v1\x1a\x18qcmesh/v1/verifier.proto\"9\n" +
 	"\x12ApplyUpdateRequest\x12#\n" +
 	"\rsigned_update\x18\x01 \x01(\fR\fsignedUpdate\"\x15\n" +
-	"\x13ApplyUpdateResponse\";\n" +
+	"\x13ApplyUpdateResponse\"Z\n" +
 	"\x1aListReceivedUpdatesRequest\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x01 \x01(\tR\tpageToken\"l\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"omit_files\x18\x02 \x01(\bR\tomitFiles\"\xb6\x02\n" +
 	"\x1bListReceivedUpdatesResponse\x12%\n" +
 	"\x0esigned_updates\x18\x01 \x03(\fR\rsignedUpdates\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"H\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
+	"\aentries\x18\x03 \x03(\v2\x18.qcmesh.v1.ReceivedEntryR\aentries\x12\x1f\n" +
+	"\vread_errors\x18\x04 \x03(\tR\n" +
+	"readErrors\x12+\n" +
+	"\x11survived_rollback\x18\x05 \x01(\bR\x10survivedRollback\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x06 \x01(\x04R\trestoreId\x12'\n" +
+	"\x0fmin_incarnation\x18\a \x01(\x04R\x0eminIncarnation\"{\n" +
+	"\rReceivedEntry\x125\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x15.qcmesh.v1.CheckpointR\n" +
+	"checkpoint\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x02 \x01(\x04R\trestoreId\x12\x14\n" +
+	"\x05entry\x18\x03 \x01(\fR\x05entry\"H\n" +
 	"\x15ImportEvidenceRequest\x12/\n" +
 	"\bevidence\x18\x01 \x03(\v2\x13.qcmesh.v1.EvidenceR\bevidence\"\x18\n" +
 	"\x16ImportEvidenceResponse\"O\n" +
@@ -1055,7 +1267,10 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"K\n" +
 	"\x19InstallAddressBookRequest\x12.\n" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"\x1c\n" +
-	"\x1aInstallAddressBookResponse\"8\n" +
+	"\x1aInstallAddressBookResponse\"\x17\n" +
+	"\x15GetAddressBookRequest\"H\n" +
+	"\x16GetAddressBookResponse\x12.\n" +
+	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"8\n" +
 	"\x13BeginRestoreRequest\x12!\n" +
 	"\fsigned_order\x18\x01 \x01(\fR\vsignedOrder\"\x16\n" +
 	"\x14BeginRestoreResponse\"\xd5\x01\n" +
@@ -1091,14 +1306,15 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x125\n" +
 	"\vepoch_marks\x18\x03 \x03(\v2\x14.qcmesh.v1.EpochMarkR\n" +
-	"epochMarks2\xd8\x05\n" +
+	"epochMarks2\xaf\x06\n" +
 	"\fAdminService\x12L\n" +
 	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
 	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
 	"\x0eImportEvidence\x12 .qcmesh.v1.ImportEvidenceRequest\x1a!.qcmesh.v1.ImportEvidenceResponse\x12X\n" +
 	"\x0fReadRegistryLog\x12!.qcmesh.v1.ReadRegistryLogRequest\x1a\".qcmesh.v1.ReadRegistryLogResponse\x12g\n" +
 	"\x14ReadRegistrySnapshot\x12&.qcmesh.v1.ReadRegistrySnapshotRequest\x1a'.qcmesh.v1.ReadRegistrySnapshotResponse\x12a\n" +
-	"\x12InstallAddressBook\x12$.qcmesh.v1.InstallAddressBookRequest\x1a%.qcmesh.v1.InstallAddressBookResponse\x12O\n" +
+	"\x12InstallAddressBook\x12$.qcmesh.v1.InstallAddressBookRequest\x1a%.qcmesh.v1.InstallAddressBookResponse\x12U\n" +
+	"\x0eGetAddressBook\x12 .qcmesh.v1.GetAddressBookRequest\x1a!.qcmesh.v1.GetAddressBookResponse\x12O\n" +
 	"\fBeginRestore\x12\x1e.qcmesh.v1.BeginRestoreRequest\x1a\x1f.qcmesh.v1.BeginRestoreResponse\x12F\n" +
 	"\tScanMarks\x12\x1b.qcmesh.v1.ScanMarksRequest\x1a\x1c.qcmesh.v1.ScanMarksResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
 
@@ -1114,60 +1330,67 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ApplyUpdateRequest)(nil),           // 0: qcmesh.v1.ApplyUpdateRequest
 	(*ApplyUpdateResponse)(nil),          // 1: qcmesh.v1.ApplyUpdateResponse
 	(*ListReceivedUpdatesRequest)(nil),   // 2: qcmesh.v1.ListReceivedUpdatesRequest
 	(*ListReceivedUpdatesResponse)(nil),  // 3: qcmesh.v1.ListReceivedUpdatesResponse
-	(*ImportEvidenceRequest)(nil),        // 4: qcmesh.v1.ImportEvidenceRequest
-	(*ImportEvidenceResponse)(nil),       // 5: qcmesh.v1.ImportEvidenceResponse
-	(*ReadRegistryLogRequest)(nil),       // 6: qcmesh.v1.ReadRegistryLogRequest
-	(*ReadRegistryLogResponse)(nil),      // 7: qcmesh.v1.ReadRegistryLogResponse
-	(*ReadRegistrySnapshotRequest)(nil),  // 8: qcmesh.v1.ReadRegistrySnapshotRequest
-	(*ReadRegistrySnapshotResponse)(nil), // 9: qcmesh.v1.ReadRegistrySnapshotResponse
-	(*InstallAddressBookRequest)(nil),    // 10: qcmesh.v1.InstallAddressBookRequest
-	(*InstallAddressBookResponse)(nil),   // 11: qcmesh.v1.InstallAddressBookResponse
-	(*BeginRestoreRequest)(nil),          // 12: qcmesh.v1.BeginRestoreRequest
-	(*BeginRestoreResponse)(nil),         // 13: qcmesh.v1.BeginRestoreResponse
-	(*ScanMarksRequest)(nil),             // 14: qcmesh.v1.ScanMarksRequest
-	(*EpochRange)(nil),                   // 15: qcmesh.v1.EpochRange
-	(*EpochMark)(nil),                    // 16: qcmesh.v1.EpochMark
-	(*KeyMark)(nil),                      // 17: qcmesh.v1.KeyMark
-	(*ScanMarksResponse)(nil),            // 18: qcmesh.v1.ScanMarksResponse
-	(*Evidence)(nil),                     // 19: qcmesh.v1.Evidence
-	(*Checkpoint)(nil),                   // 20: qcmesh.v1.Checkpoint
-	(*Mark)(nil),                         // 21: qcmesh.v1.Mark
+	(*ReceivedEntry)(nil),                // 4: qcmesh.v1.ReceivedEntry
+	(*ImportEvidenceRequest)(nil),        // 5: qcmesh.v1.ImportEvidenceRequest
+	(*ImportEvidenceResponse)(nil),       // 6: qcmesh.v1.ImportEvidenceResponse
+	(*ReadRegistryLogRequest)(nil),       // 7: qcmesh.v1.ReadRegistryLogRequest
+	(*ReadRegistryLogResponse)(nil),      // 8: qcmesh.v1.ReadRegistryLogResponse
+	(*ReadRegistrySnapshotRequest)(nil),  // 9: qcmesh.v1.ReadRegistrySnapshotRequest
+	(*ReadRegistrySnapshotResponse)(nil), // 10: qcmesh.v1.ReadRegistrySnapshotResponse
+	(*InstallAddressBookRequest)(nil),    // 11: qcmesh.v1.InstallAddressBookRequest
+	(*InstallAddressBookResponse)(nil),   // 12: qcmesh.v1.InstallAddressBookResponse
+	(*GetAddressBookRequest)(nil),        // 13: qcmesh.v1.GetAddressBookRequest
+	(*GetAddressBookResponse)(nil),       // 14: qcmesh.v1.GetAddressBookResponse
+	(*BeginRestoreRequest)(nil),          // 15: qcmesh.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),         // 16: qcmesh.v1.BeginRestoreResponse
+	(*ScanMarksRequest)(nil),             // 17: qcmesh.v1.ScanMarksRequest
+	(*EpochRange)(nil),                   // 18: qcmesh.v1.EpochRange
+	(*EpochMark)(nil),                    // 19: qcmesh.v1.EpochMark
+	(*KeyMark)(nil),                      // 20: qcmesh.v1.KeyMark
+	(*ScanMarksResponse)(nil),            // 21: qcmesh.v1.ScanMarksResponse
+	(*Checkpoint)(nil),                   // 22: qcmesh.v1.Checkpoint
+	(*Evidence)(nil),                     // 23: qcmesh.v1.Evidence
+	(*Mark)(nil),                         // 24: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
-	19, // 0: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	20, // 1: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	20, // 2: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	15, // 3: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
-	21, // 4: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
-	17, // 5: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
-	16, // 6: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
-	0,  // 7: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
-	2,  // 8: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
-	4,  // 9: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
-	6,  // 10: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
-	8,  // 11: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
-	10, // 12: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
-	12, // 13: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	14, // 14: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	1,  // 15: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 16: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	5,  // 17: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	7,  // 18: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	9,  // 19: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
-	11, // 20: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	13, // 21: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	18, // 22: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 0: qcmesh.v1.ListReceivedUpdatesResponse.entries:type_name -> qcmesh.v1.ReceivedEntry
+	22, // 1: qcmesh.v1.ReceivedEntry.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	23, // 2: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	22, // 3: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	22, // 4: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	18, // 5: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
+	24, // 6: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	20, // 7: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
+	19, // 8: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
+	0,  // 9: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
+	2,  // 10: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
+	5,  // 11: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
+	7,  // 12: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
+	9,  // 13: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
+	11, // 14: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
+	13, // 15: qcmesh.v1.AdminService.GetAddressBook:input_type -> qcmesh.v1.GetAddressBookRequest
+	15, // 16: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
+	17, // 17: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	1,  // 18: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 19: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	6,  // 20: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	8,  // 21: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	10, // 22: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	12, // 23: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	14, // 24: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
+	16, // 25: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	21, // 26: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	18, // [18:27] is the sub-list for method output_type
+	9,  // [9:18] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_admin_proto_init() }
@@ -1182,7 +1405,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2285,9 +2285,12 @@ type GetStatusResponse struct {
 	NeedsRestore bool `protobuf:"varint,34,opt,name=needs_restore,json=needsRestore,proto3" json:"needs_restore,omitempty"`
 	// The latest reports that this node knows of its peers, and of the nodes that
 	// it witnesses.
-	Observations  []*Observation `protobuf:"bytes,40,rep,name=observations,proto3" json:"observations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Observations []*Observation `protobuf:"bytes,40,rep,name=observations,proto3" json:"observations,omitempty"`
+	// The owners of this node's group from which it has had no message for about
+	// two seconds per owner.
+	UnresponsivePeers []string `protobuf:"bytes,61,rep,name=unresponsive_peers,json=unresponsivePeers,proto3" json:"unresponsive_peers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2484,6 +2487,13 @@ func (x *GetStatusResponse) GetNeedsRestore() bool {
 func (x *GetStatusResponse) GetObservations() []*Observation {
 	if x != nil {
 		return x.Observations
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetUnresponsivePeers() []string {
+	if x != nil {
+		return x.UnresponsivePeers
 	}
 	return nil
 }
@@ -2902,7 +2912,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xb2\a\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xe1\a\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2934,7 +2944,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
 	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12#\n" +
 	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12:\n" +
-	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\"d\n" +
+	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12-\n" +
+	"\x12unresponsive_peers\x18= \x03(\tR\x11unresponsivePeers\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +

@@ -51,6 +51,9 @@ const (
 	// AdminServiceInstallAddressBookProcedure is the fully-qualified name of the AdminService's
 	// InstallAddressBook RPC.
 	AdminServiceInstallAddressBookProcedure = "/qcmesh.v1.AdminService/InstallAddressBook"
+	// AdminServiceGetAddressBookProcedure is the fully-qualified name of the AdminService's
+	// GetAddressBook RPC.
+	AdminServiceGetAddressBookProcedure = "/qcmesh.v1.AdminService/GetAddressBook"
 	// AdminServiceBeginRestoreProcedure is the fully-qualified name of the AdminService's BeginRestore
 	// RPC.
 	AdminServiceBeginRestoreProcedure = "/qcmesh.v1.AdminService/BeginRestore"
@@ -64,8 +67,8 @@ type AdminServiceClient interface {
 	// barrier included. Only an active owner of the registry group serves it;
 	// others fail with unavailable. It is idempotent.
 	ApplyUpdate(context.Context, *v1.ApplyUpdateRequest) (*v1.ApplyUpdateResponse, error)
-	// ListReceivedUpdates returns a page of the updates that ApplyUpdate has given
-	// this node, whether or not its log has them. It works during recovery.
+	// ListReceivedUpdates returns a page of what this node keeps outside its data
+	// directory, whether or not its log has it. It works during recovery.
 	ListReceivedUpdates(context.Context, *v1.ListReceivedUpdatesRequest) (*v1.ListReceivedUpdatesResponse, error)
 	// ImportEvidence returns once the signers are quarantined.
 	ImportEvidence(context.Context, *v1.ImportEvidenceRequest) (*v1.ImportEvidenceResponse, error)
@@ -76,6 +79,8 @@ type AdminServiceClient interface {
 	ReadRegistrySnapshot(context.Context, *v1.ReadRegistrySnapshotRequest) (*v1.ReadRegistrySnapshotResponse, error)
 	// InstallAddressBook gives the node an address book, which it gossips.
 	InstallAddressBook(context.Context, *v1.InstallAddressBookRequest) (*v1.InstallAddressBookResponse, error)
+	// GetAddressBook returns the node's newest address book.
+	GetAddressBook(context.Context, *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
@@ -131,6 +136,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("InstallAddressBook")),
 			connect.WithClientOptions(opts...),
 		),
+		getAddressBook: connect.NewClient[v1.GetAddressBookRequest, v1.GetAddressBookResponse](
+			httpClient,
+			baseURL+AdminServiceGetAddressBookProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetAddressBook")),
+			connect.WithClientOptions(opts...),
+		),
 		beginRestore: connect.NewClient[v1.BeginRestoreRequest, v1.BeginRestoreResponse](
 			httpClient,
 			baseURL+AdminServiceBeginRestoreProcedure,
@@ -154,6 +165,7 @@ type adminServiceClient struct {
 	readRegistryLog      *connect.Client[v1.ReadRegistryLogRequest, v1.ReadRegistryLogResponse]
 	readRegistrySnapshot *connect.Client[v1.ReadRegistrySnapshotRequest, v1.ReadRegistrySnapshotResponse]
 	installAddressBook   *connect.Client[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse]
+	getAddressBook       *connect.Client[v1.GetAddressBookRequest, v1.GetAddressBookResponse]
 	beginRestore         *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
 	scanMarks            *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
 }
@@ -212,6 +224,15 @@ func (c *adminServiceClient) InstallAddressBook(ctx context.Context, req *v1.Ins
 	return nil, err
 }
 
+// GetAddressBook calls qcmesh.v1.AdminService.GetAddressBook.
+func (c *adminServiceClient) GetAddressBook(ctx context.Context, req *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error) {
+	response, err := c.getAddressBook.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BeginRestore calls qcmesh.v1.AdminService.BeginRestore.
 func (c *adminServiceClient) BeginRestore(ctx context.Context, req *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error) {
 	response, err := c.beginRestore.CallUnary(ctx, connect.NewRequest(req))
@@ -236,8 +257,8 @@ type AdminServiceHandler interface {
 	// barrier included. Only an active owner of the registry group serves it;
 	// others fail with unavailable. It is idempotent.
 	ApplyUpdate(context.Context, *v1.ApplyUpdateRequest) (*v1.ApplyUpdateResponse, error)
-	// ListReceivedUpdates returns a page of the updates that ApplyUpdate has given
-	// this node, whether or not its log has them. It works during recovery.
+	// ListReceivedUpdates returns a page of what this node keeps outside its data
+	// directory, whether or not its log has it. It works during recovery.
 	ListReceivedUpdates(context.Context, *v1.ListReceivedUpdatesRequest) (*v1.ListReceivedUpdatesResponse, error)
 	// ImportEvidence returns once the signers are quarantined.
 	ImportEvidence(context.Context, *v1.ImportEvidenceRequest) (*v1.ImportEvidenceResponse, error)
@@ -248,6 +269,8 @@ type AdminServiceHandler interface {
 	ReadRegistrySnapshot(context.Context, *v1.ReadRegistrySnapshotRequest) (*v1.ReadRegistrySnapshotResponse, error)
 	// InstallAddressBook gives the node an address book, which it gossips.
 	InstallAddressBook(context.Context, *v1.InstallAddressBookRequest) (*v1.InstallAddressBookResponse, error)
+	// GetAddressBook returns the node's newest address book.
+	GetAddressBook(context.Context, *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
@@ -299,6 +322,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("InstallAddressBook")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetAddressBookHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetAddressBookProcedure,
+		svc.GetAddressBook,
+		connect.WithSchema(adminServiceMethods.ByName("GetAddressBook")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceBeginRestoreHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceBeginRestoreProcedure,
 		svc.BeginRestore,
@@ -325,6 +354,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceReadRegistrySnapshotHandler.ServeHTTP(w, r)
 		case AdminServiceInstallAddressBookProcedure:
 			adminServiceInstallAddressBookHandler.ServeHTTP(w, r)
+		case AdminServiceGetAddressBookProcedure:
+			adminServiceGetAddressBookHandler.ServeHTTP(w, r)
 		case AdminServiceBeginRestoreProcedure:
 			adminServiceBeginRestoreHandler.ServeHTTP(w, r)
 		case AdminServiceScanMarksProcedure:
@@ -360,6 +391,10 @@ func (UnimplementedAdminServiceHandler) ReadRegistrySnapshot(context.Context, *v
 
 func (UnimplementedAdminServiceHandler) InstallAddressBook(context.Context, *v1.InstallAddressBookRequest) (*v1.InstallAddressBookResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.InstallAddressBook is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetAddressBook(context.Context, *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.GetAddressBook is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error) {

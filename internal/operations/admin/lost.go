@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
+)
+
+// ErrUpdateLost reports an update that a rollback erased, and that cannot be replayed.
+var ErrUpdateLost = errors.New("the mesh lacks an update that may have been confirmed before a rollback")
+
+// replayLostUpdates repeats the updates that a restore from another copy of the
+// admin directory did not know. It returns those that conflict with the log.
+func (a *Admin) replayLostUpdates(ctx context.Context, index *journalIndex, state *registry.State) ([]skippedEntry, error) {
+	markers := index.listUnreplayed()
+	if len(markers) == 0 {
+		return nil, nil
+	}
+	replayer := a.newMeshReplayer(ctx, state)
+	skipped, err := replayer.replayLost(index, markers)
+	for _, warning := range replayer.warnings {
+		a.ReportProgress("warning: %s", warning)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if replayer.replayedCount > 0 {
+		a.ReportProgress("warning: replayed %d updates that the mesh lost in a rollback; their committee epochs are sealed", replayer.replayedCount)
+	}
+	// Only the replays' confirmations show a later loss of these facts, so they come first.
+	if err := a.reconcileJournal(ctx, index, state); err != nil {
+		return nil, err
+	}
+	skippedPaths := listSkippedPaths(skipped)
+	return skipped, index.addMarkers(index.replayed, replayedSuffix, slices.DeleteFunc(markers, func(marker confirmation) bool {
+		return slices.Contains(skippedPaths, filepath.Join(index.directory, index.updateNames[marker.hash]))
+	}))
+}
+
+func (s skippedEntry) getSiblingPath(suffix string) string {
+	return strings.TrimSuffix(s.path, journalSuffix) + suffix
+}
+
+// isBlocking reports whether verdicts may lack a fact of the entry. A drain has an update of its own, and affects none.
+func (s skippedEntry) isBlocking() bool {
+	return len(s.update.Drains) == 0 && !atomicfile.IsPresent(s.getSiblingPath(resolvedSuffix))
+}
+
+// writeFacts saves the entry as a registry file, from which the operator can repeat its facts.
+func (s skippedEntry) writeFacts() error {
+	var content bytes.Buffer
+	if err := registryfile.Write(&content, &registry.Update{Lineage: s.update.Lineage, Seals: s.update.Seals, Prunes: s.update.Prunes}); err != nil {
+		return err
+	}
+	if path := s.getSiblingPath(factsSuffix); !atomicfile.IsPresent(path) {
+		return atomicfile.WriteDurably(path, content.Bytes())
+	}
+	return nil
+}
+
+// checkSkippedResolved fails with ErrUpdateLost if one of skipped is blocking.
+func checkSkippedResolved(skipped []skippedEntry) error {
+	var failures []error
+	for _, entry := range skipped {
+		if entry.isBlocking() {
+			failures = append(failures, fmt.Errorf("%w: %s; correct and apply the parents and seals in %s, then create the empty file %s; "+
+				"until then no epoch can be registered", ErrUpdateLost, entry.describe(), entry.getSiblingPath(factsSuffix), entry.getSiblingPath(resolvedSuffix)),
+				entry.writeFacts())
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// checkRegistrations fails if update registers an epoch that one of skipped had registered,
+// or any epoch while one of skipped is blocking: its members could be clones.
+func checkRegistrations(update *registry.Update, skipped []skippedEntry) error {
+	usedBy := map[EpochName]string{}
+	for _, entry := range skipped {
+		for _, committee := range entry.update.Committees {
+			usedBy[EpochName{committee.Name, committee.Epoch}] = entry.path
+		}
+	}
+	for index, committee := range update.Committees {
+		if path, isUsed := usedBy[EpochName{committee.Name, committee.Epoch}]; isUsed {
+			return &registry.ItemError{Kind: registry.KindCommittee, Index: index,
+				Err: fmt.Errorf("epoch %d was in use before a rollback, according to %s; choose a new epoch", committee.Epoch, path)}
+		}
+	}
+	if len(update.Committees) == 0 {
+		return nil
+	}
+	return checkSkippedResolved(skipped)
+}

@@ -1,0 +1,219 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const orderFormatVersion = 1
+
+// orderRecord is the journal's record of a restore, from before its first order is sent.
+type orderRecord struct {
+	FormatVersion  int           `json:"formatVersion"`
+	ID             uint64        `json:"id,string"`
+	MinIncarnation uint64        `json:"minIncarnation,string"`
+	Plan           RestoreResult `json:"plan"`
+}
+
+func (a *Admin) getOrderPath(order *orderRecord, suffix string) string {
+	return filepath.Join(a.getJournalDirectory(), fmt.Sprint(order.ID, suffix))
+}
+
+func (a *Admin) appendOrder(order *orderRecord) error {
+	content, err := json.Marshal(order)
+	if err := cmp.Or(err, atomicfile.MakeDirectory(a.getJournalDirectory(), 0o700)); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(a.getOrderPath(order, orderSuffix), content)
+}
+
+func (a *Admin) readOrders() ([]*orderRecord, error) {
+	paths, err := a.listJournalPaths(orderSuffix)
+	orders := make([]*orderRecord, len(paths))
+	for index, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		orders[index] = new(orderRecord)
+		if json.Unmarshal(content, orders[index]) != nil || orders[index].FormatVersion != orderFormatVersion || len(orders[index].Plan.Groups) == 0 {
+			return nil, fmt.Errorf("%s is damaged or not in format version %d; take it from a backup, or move it away", path, orderFormatVersion)
+		}
+	}
+	return orders, err
+}
+
+// readUnfinishedOrders returns those whose command did not report a result.
+func (a *Admin) readUnfinishedOrders() ([]*orderRecord, error) {
+	orders, err := a.readOrders()
+	return slices.DeleteFunc(orders, func(order *orderRecord) bool { return atomicfile.IsPresent(a.getOrderPath(order, finishedSuffix)) }), err
+}
+
+func (o *orderRecord) listRestores() []registry.Restore {
+	restores := make([]registry.Restore, len(o.Plan.Groups))
+	for index, group := range o.Plan.Groups {
+		restores[index] = registry.Restore{ID: o.ID, Group: group}
+	}
+	return restores
+}
+
+// chooseOrder exceeds every restore ID in the journal, in the log and at the owners, even if the clock has gone
+// back: an earlier restore in the log would otherwise activate the groups unsealed. The ID stays at the clock if
+// it can, so that it is also below that of a later restore which knows nothing of this one.
+func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners []topology.NodeID, loggedID uint64) (*orderRecord, error) {
+	journal, err := a.readJournal()
+	if err != nil {
+		return nil, err
+	}
+	orders, err := a.readOrders()
+	if err != nil {
+		return nil, err
+	}
+	id, incarnation := loggedID, uint64(0)
+	for _, entry := range journal {
+		id = max(id, entry.restoreID)
+	}
+	for _, order := range orders {
+		id, incarnation = max(id, order.ID), max(incarnation, order.MinIncarnation)
+	}
+	for _, status := range statuses {
+		id, incarnation = max(id, status.response.GetRestoreId()), max(incarnation, status.response.GetIncarnation())
+	}
+	for _, owner := range owners {
+		saved, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.ListReceivedUpdates, &qcmeshv1.ListReceivedUpdatesRequest{OmitFiles: true})
+		if err != nil {
+			return nil, fmt.Errorf("list the earlier restore orders: %w", err)
+		}
+		id, incarnation = max(id, saved.RestoreId), max(incarnation, saved.MinIncarnation)
+	}
+	if incarnation = max(id, incarnation); incarnation > math.MaxUint64-2*registry.MinRestoreIDStep {
+		return nil, fmt.Errorf("a node or the journal has the restore ID or incarnation %d, which leaves no room for a higher one", incarnation)
+	}
+	id = max(id+1, uint64(max(time.Now().UnixNano(), 0)))
+	return &orderRecord{FormatVersion: orderFormatVersion, ID: id, MinIncarnation: max(id, incarnation+registry.MinRestoreIDStep)}, nil
+}
+
+// orderSender delivers restore orders. An order is valid for one boot of a node, so a node
+// that restarts or sets its store aside needs another.
+type orderSender struct {
+	admin *Admin
+	order *orderRecord
+	// results has nil for a boot that has stored its order, and otherwise its rejection.
+	results map[nodeBoot]error
+}
+
+type nodeBoot struct {
+	node   topology.NodeID
+	bootID uint64
+}
+
+// beginRestores returns once the order's groups have recovered from their surviving
+// data. They decide nothing until the registry log holds its restores.
+func (a *Admin) beginRestores(ctx context.Context, order *orderRecord, answering []topology.NodeID) error {
+	sender, target := orderSender{admin: a, order: order, results: map[nodeBoot]error{}}, newLogTarget()
+	owners := a.listOwnersOfGroups(order.Plan.Groups)
+	nodes := owners
+	if slices.Contains(order.Plan.Groups, topology.RegistryGroup) {
+		nodes = answering
+	}
+	return a.waitUntil(ctx, func() error {
+		statuses := a.fetchStatuses(ctx, nodes)
+		// Rolled-back acceptors without the longest log could choose a second entry for an index.
+		if err := target.checkReached(statuses); err != nil {
+			return err
+		}
+		var recovering error
+		// The registry group is last: once it appends entries, no other group may adopt an abandoned log.
+		for _, owner := range slices.Backward(owners) {
+			status := findStatus(statuses, owner).response
+			boot := nodeBoot{owner, status.BootId}
+			switch rejection, hasAnswered := sender.results[boot]; {
+			case rejection != nil: // The boot ID is unchanged, so no restart caused the rejection.
+				return fmt.Errorf("begin the restore of group %d: %s %w: %w", a.layout.Group(owner), owner, errRejected, rejection)
+			case !hasAnswered:
+				if err := sender.sendOrder(ctx, boot); err != nil {
+					return fmt.Errorf("%s: %w", owner, err)
+				}
+				recovering = fmt.Errorf("%s: its recovery has not finished", owner)
+			case !status.NeedsRestore && !status.Ready: // After its order, a node needs only the seal once it has recovered.
+				recovering = fmt.Errorf("%s: %w", owner, checkReady(status))
+			}
+		}
+		return recovering
+	})
+}
+
+func (s *orderSender) sendOrder(ctx context.Context, boot nodeBoot) error {
+	a := s.admin
+	order := &registry.RestoreOrder{
+		Restore: registry.Restore{ID: s.order.ID, Group: a.layout.Group(boot.node)}, BootIDs: []uint64{boot.bootID}, MinIncarnation: s.order.MinIncarnation,
+	}
+	request := &qcmeshv1.BeginRestoreRequest{SignedOrder: a.mesh.Authority.Sign(order)}
+	err := callEach(ctx, &a.Observer, []topology.NodeID{boot.node}, nodeClient.BeginRestore, request)[0].err
+	if err == nil || isPermanent(err) {
+		s.results[boot] = err
+	}
+	return err
+}
+
+// logTarget is the size of the longest registry log, which every node must reach. It ignores later
+// entries, and decreases if the longest log was an abandoned one whose node has set its store aside.
+type logTarget struct{ size uint64 }
+
+func newLogTarget() *logTarget { return &logTarget{size: math.MaxUint64} }
+
+// checkReached fails unless all of statuses show one log of at least the target size.
+func (t *logTarget) checkReached(statuses []statusReply) error {
+	if err := checkSingleView(statuses); err != nil || len(statuses) == 0 {
+		return err
+	}
+	t.size = min(t.size, findLongestLog(statuses).response.Checkpoint.GetSize())
+	for _, reply := range statuses {
+		status := reply.response
+		// Between an order and its seal, a node takes entries only from an active registry group.
+		awaitsSeal := topology.GroupID(status.Group) != topology.RegistryGroup && status.RestoreId != 0 && !status.Ready
+		if size := status.Checkpoint.GetSize(); size < t.size && !awaitsSeal {
+			return fmt.Errorf("%s: the registry log has %d entries, expected %d", reply.node, size, t.size)
+		}
+	}
+	return nil
+}
+
+func findLongestLog(statuses []statusReply) statusReply {
+	return slices.MaxFunc(statuses, func(a, b statusReply) int {
+		return cmp.Compare(a.response.GetCheckpoint().GetSize(), b.response.GetCheckpoint().GetSize())
+	})
+}
+
+// checkSingleView fails unless every node has answered, and no two logs differ. Logs also differ
+// just before a node sets an abandoned one aside, so callers wait for it to pass.
+func checkSingleView(statuses []statusReply) error {
+	if compareCheckpoints(statuses) == SplitView {
+		return errors.New("the registry log has a split view, which a restore cannot resolve")
+	}
+	for _, status := range statuses {
+		if status.err != nil {
+			return fmt.Errorf("%s: %w", status.node, status.err)
+		}
+	}
+	return nil
+}
+
+// waitForLongestLog waits until the nodes that answered in statuses hold the longest of their logs.
+func (a *Admin) waitForLongestLog(ctx context.Context, statuses []statusReply) error {
+	target := newLogTarget()
+	return a.waitUntil(ctx, func() error { return target.checkReached(a.fetchStatuses(ctx, listAnswering(statuses))) })
+}

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// bookSource describes the address book that an Observer's addresses come from.
+type bookSource struct {
+	version uint64
+	// anchor is nil without an admin directory. The addresses then come from GetTopology.
+	anchor *authority.Anchor
+	chain  authority.Chain
+	// signed is set if the book came from a node.
+	signed authority.Signed
+}
+
+// surveyMesh returns a copy of o with the newest address book that any node has, and the
+// statuses of that book's nodes. With an error, it returns those of the last book that it could read.
+func (o *Observer) surveyMesh(ctx context.Context) (*Observer, []statusReply, error) {
+	for current := *o; ; {
+		statuses := current.fetchStatuses(ctx, current.listNodes())
+		if isNewer, err := current.fetchNewerAddresses(ctx, statuses); err != nil || !isNewer {
+			return &current, statuses, err
+		}
+	}
+}
+
+// fetchNewerAddresses replaces the addresses if one of statuses shows a newer address book.
+func (o *Observer) fetchNewerAddresses(ctx context.Context, statuses []statusReply) (isNewer bool, err error) {
+	var nodes []topology.NodeID
+	known := o.book.version
+	for _, status := range statuses {
+		if status.response.GetAddressBookVersion() > known {
+			nodes = append(nodes, status.node)
+		}
+	}
+	if len(nodes) == 0 {
+		return false, nil
+	}
+	if o.book.anchor == nil {
+		err = o.fetchPublicAddresses(ctx, nodes)
+	} else {
+		err = o.fetchSignedAddresses(ctx, nodes)
+	}
+	if err == nil && o.book.version <= known {
+		err = fmt.Errorf("a node returned version %d", o.book.version)
+	}
+	if err != nil {
+		return false, fmt.Errorf("address book version %d is out of date, and the newer one of %s is unusable: %w", known, nodes[0], err)
+	}
+	return true, nil
+}
+
+func (o *Observer) fetchPublicAddresses(ctx context.Context, nodes []topology.NodeID) error {
+	response, err := callAny(ctx, o, nodes, nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32})
+	if err != nil {
+		return err
+	}
+	o.layout, o.addresses, o.book.version = topology.Layout{Replicas: int(response.Replicas)}, nil, response.AddressBookVersion
+	for _, node := range response.Nodes {
+		address := topology.Address{API: node.Endpoint, Site: node.Site}
+		if slices.Contains(response.RetiredGroups, node.Group) {
+			address = topology.Address{Keys: topology.KeyState{MinGeneration: topology.RetiredGeneration}}
+		}
+		o.addresses = append(o.addresses, address)
+	}
+	return nil
+}
+
+func (o *Observer) fetchSignedAddresses(ctx context.Context, nodes []topology.NodeID) error {
+	response, err := callAny(ctx, o, nodes, nodeClient.GetAddressBook, new(qcmeshv1.GetAddressBookRequest))
+	if err != nil {
+		return err
+	}
+	book, err := topology.OpenAddressBook(*o.book.anchor, o.book.chain, response.SignedAddressBook)
+	if err != nil {
+		return err
+	}
+	for index, known := range o.addresses {
+		if id := topology.NodeID(index); index >= len(book.Nodes) || book.GetKeys(id).MinGeneration < known.Keys.MinGeneration {
+			return fmt.Errorf("version %d is from another copy of the admin directory, and lacks %s or the revocation of its key", book.Version, id)
+		}
+	}
+	o.addresses, o.book.version, o.book.signed = book.Nodes, book.Version, response.SignedAddressBook
+	return nil
+}
+
+// adoptAddressBook gives the admin directory the mesh's newest address book, and returns the statuses of its nodes.
+func (a *Admin) adoptAddressBook(ctx context.Context) ([]statusReply, error) {
+	current, statuses, err := a.surveyMesh(ctx)
+	if previous := a.mesh.AddressBook.Version; err == nil && current.book.version > previous {
+		if err := a.mesh.AdoptAddressBook(current.book.signed); err != nil {
+			return nil, err
+		}
+		a.Observer = *current
+		a.ReportProgress("warning: the admin directory had address book version %d, and has adopted version %d from the mesh", previous, a.book.version)
+	}
+	return statuses, err
+}
+
+// isRejection reports whether err comes from a running node that does not trust this command, or the reverse.
+func isRejection(err error) bool {
+	operation, isNetworkError := errors.AsType[*net.OpError](err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return isNetworkError && operation.Op == "remote error" || isUntrusted || connect.CodeOf(err) == connect.CodePermissionDenied
+}
+
+// checkAdmitted fails unless most running nodes admit the command. The others may
+// have a newer address book, but a few faulty nodes must not prevent their own revocation.
+func checkAdmitted(statuses []statusReply) error {
+	rejections := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return !isRejection(status.err) })
+	if len(rejections) > 0 && len(rejections) >= len(listAnswering(statuses)) {
+		return fmt.Errorf("the admin directory may be out of date: %d running nodes and this command do not accept each other's certificates, such as %s: %w",
+			len(rejections), rejections[0].node, rejections[0].err)
+	}
+	return nil
+}

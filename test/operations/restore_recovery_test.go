@@ -1,0 +1,85 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+func TestRestoreFromABackupWhoseOnlyUndrainedGroupIsRetired(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "0")
+	pruned := mesh.RegisterCommittee("eur")
+	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0)...)
+
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	added := meshtest.ListOwners(2)
+	mesh.StartNodes(added...)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	current := registerNextEpoch(mesh, pruned)
+	pruneEpoch(mesh, pruned)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	waitForGroupExit(t, mesh, 1)
+
+	mesh.KillNodes(added...)
+	removeDataDirectories(t, mesh, added...)
+	rollBack()
+	meshtest.RequireNoError(t, mesh.Start(added...))
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	requireSealedUntilNextEpoch(t, mesh, current, 1, 2)
+}
+
+func removeDataDirectories(t *testing.T, mesh *meshtest.Mesh, ids ...topology.NodeID) {
+	t.Helper()
+	for _, id := range ids {
+		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
+	}
+}
+
+// A node that sets its store aside gets a new boot ID and an empty store, as these nodes do.
+func TestRestoreContinuesAfterOwnersRestartWithEmptyStores(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	committee := mesh.RegisterCommittee("eur")
+	rollBack := mesh.BackUpDisks(owners...)
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	rollBack()
+	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
+
+	operator, restartCount := mesh.OpenAdmin(), 0
+	operator.ReportProgress = func(format string, _ ...any) {
+		if restarted := owners[2:]; strings.HasPrefix(format, "Recovering groups") {
+			restartCount++
+			mesh.KillNodes(restarted...)
+			removeDataDirectories(t, mesh, restarted...)
+			meshtest.RequireNoError(t, mesh.Start(restarted...))
+		}
+	}
+	_, err := operator.Restore(t.Context(), admin.RestoreOptions{})
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "restart count", restartCount, 1)
+	requireSealedUntilNextEpoch(t, mesh, committee, 1, 0)
+}
+
+// removeReceivedFiles kills the registry owners, and deletes the updates and proofs that they keep outside data/.
+func removeReceivedFiles(t *testing.T, mesh *meshtest.Mesh) {
+	t.Helper()
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	for _, id := range meshtest.ListOwners(0) {
+		meshtest.RequireNoError(t, os.RemoveAll(getReceivedDirectory(mesh, id)))
+	}
+}
+
+func getReceivedDirectory(mesh *meshtest.Mesh, id topology.NodeID) string {
+	return filepath.Join(config.GetNodeDirectory(mesh.Directory, id), "received-updates")
+}
