@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,15 @@ func readResumeToken(path string) (string, error) {
 	return file.ResumeToken, nil
 }
 
+// saveResumeToken first makes the output durable, so a crash can repeat a proof but not skip one.
+func saveResumeToken(path, token string, syncOutput func() error) error {
+	// EINVAL means a pipe or a terminal.
+	if err := syncOutput(); err != nil && !errors.Is(err, syscall.EINVAL) {
+		return err
+	}
+	return writeJSONOutput(path, resumeFileFormat, resumeFile{resumeFileVersion, token})
+}
+
 func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch",
@@ -63,11 +73,10 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 			if page.GetRestarted() {
 				printProgress("warning: a restore has changed the earlier proofs, so all proofs follow again")
 			}
-			// The token is saved after the output, so a crash can repeat a proof but not skip one.
 			if err := global.printEvidenceLines(os.Stdout, page.Evidence); err != nil || *resumePath == "" {
 				return err
 			}
-			return writeJSONOutput(*resumePath, resumeFileFormat, resumeFile{resumeFileVersion, page.GetResumeToken()})
+			return saveResumeToken(*resumePath, page.GetResumeToken(), os.Stdout.Sync)
 		})
 		if errors.Is(err, context.Canceled) {
 			return nil

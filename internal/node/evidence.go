@@ -10,27 +10,34 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // formatEvidenceToken returns "COUNT.HASH" for a prefix of the logged proofs. A count alone
 // would skip proofs after a restore, which can shorten and reorder them, so HASH covers
-// the prefix's signers. It reads only immutable fields, so it may run off the event loop.
+// the whole proofs. It reads only immutable fields, so it may run off the event loop.
 func formatEvidenceToken(prefix []*registry.LoggedEvidence) string {
 	hash := sha256.New()
+	var encoded []byte
+	message := wire.Proofs{Evidence: make([]certificate.Evidence, 1)}
 	for _, proof := range prefix {
-		hash.Write(proof.PublicKey[:])
+		message.Evidence[0] = proof.Evidence
+		encoded = codec.Append(encoded[:0], &message)
+		hash.Write(encoded)
 	}
 	return fmt.Sprintf("%d.%x", len(prefix), hash.Sum(nil)[:16])
 }
 
 // evidencePage is a response without tokens, and the logged proofs at the time of its read.
 type evidencePage struct {
-	response *qcmeshv1.ListEvidenceResponse
-	logged   []*registry.LoggedEvidence
+	response    *qcmeshv1.ListEvidenceResponse
+	logged      []*registry.LoggedEvidence
+	hasUnlogged bool
 }
 
 func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenceRequest) (*qcmeshv1.ListEvidenceResponse, error) {
@@ -41,7 +48,15 @@ func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenc
 	}
 	offset := int(parsed)
 	page, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(evidencePage, error)) {
-		v.Log.SyncEvidence(func(err error) { done(buildEvidencePage(v, offset, request.LoggedOnly), err) })
+		v.Log.SyncEvidence(func(err error) {
+			if err != nil {
+				done(evidencePage{}, err)
+			} else if page := buildEvidencePage(v, offset, request.LoggedOnly); page.hasUnlogged {
+				v.RunWhenDurable(func() { done(page, nil) }) // This disk may have the only copy.
+			} else {
+				done(page, nil)
+			}
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -67,7 +82,7 @@ func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenc
 // buildEvidencePage lists logged proofs in log order, which is the same at every node.
 // Unless isLoggedOnly, the last page also has the proofs that are still on their way there.
 func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evidencePage {
-	page := evidencePage{new(qcmeshv1.ListEvidenceResponse), v.Registry.ListEvidence()}
+	page := evidencePage{response: new(qcmeshv1.ListEvidenceResponse), logged: v.Registry.ListEvidence()}
 	add := func(evidence certificate.Evidence, isStored bool) {
 		message := apiconvert.EvidenceToProto(&evidence)
 		message.Id, _ = v.Registry.FindSignerID(evidence.PublicKey)
@@ -84,6 +99,7 @@ func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evid
 	if len(remaining) <= evidencePageSize && !isLoggedOnly {
 		for _, proof := range v.Log.ListVerifiedProofs(math.MaxInt) {
 			add(proof, false)
+			page.hasUnlogged = true
 		}
 	}
 	return page

@@ -11,7 +11,7 @@ import (
 // acceptedLink is a connection that another process has opened. Its TLS key shows only that
 // the process is some copy of a node, such as one from a rehearsal with a registry log of its
 // own. The link is verified once it returns a nonce that was sent to the node's address in the
-// address book. Until then none of its messages changes any state.
+// address book. Until then it only gets the replies that let a surplus copy exit.
 type acceptedLink struct {
 	isVerified           bool
 	challenge            wire.LinkChallenge
@@ -52,8 +52,7 @@ func (v *Verifier) handleUnverifiedMessage(from host.Peer, encoded wire.Encoded)
 			return
 		}
 	default:
-		// These replies let a surplus copy exit.
-		v.Log.AnswerUnverified(from, message)
+		v.Log.HandleUnverified(from, message)
 		v.Replica.AnswerUnverified(from, message)
 		link.holdMessage(encoded)
 	}

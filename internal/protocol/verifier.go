@@ -21,6 +21,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/prefetch"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/record"
@@ -42,6 +43,8 @@ type Config struct {
 	FingerprintKey record.FingerprintKey
 	// KeyGeneration is that of the node's TLS key.
 	KeyGeneration topology.KeyGeneration
+	// InheritedProofs are those of each registrylog.ObsoleteLogError with which the node has stopped.
+	InheritedProofs []certificate.Evidence
 }
 
 // Verifier is one start of a node.
@@ -96,7 +99,7 @@ func (v *Verifier) loadOwnStore(config Config) {
 	}
 	v.SaveFormat()
 	v.SaveIdentity()
-	v.Log.FinishLoading()
+	v.Log.FinishLoading(config.InheritedProofs)
 }
 
 // StartBatch sets the time of the following events, which must all have arrived.
@@ -194,6 +197,8 @@ func (v *Verifier) Flush() {
 	}
 	if v.Err() == nil {
 		v.Store.Commit()
+	} else {
+		v.Log.FailWaiters()
 	}
 }
 

@@ -61,7 +61,7 @@ func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, erro
 		return nil, err
 	}
 	if setAsideDirectory != "" {
-		l.Logger.Warn("moved the obsolete store; the node will not read it again", "directory", setAsideDirectory)
+		l.Logger.Warn("moved the obsolete store; the node keeps only its evidence", "directory", setAsideDirectory)
 	}
 	store, err := l.openStore()
 	if err != nil {
@@ -83,10 +83,11 @@ func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, erro
 			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
 		},
-		Coordinator:    l.Coordinator,
-		AddressBook:    addressBook,
-		FingerprintKey: l.Node.FingerprintKey,
-		KeyGeneration:  l.Node.Credentials.Identity().KeyGeneration,
+		Coordinator:     l.Coordinator,
+		AddressBook:     addressBook,
+		FingerprintKey:  l.Node.FingerprintKey,
+		KeyGeneration:   l.Node.Credentials.Identity().KeyGeneration,
+		InheritedProofs: readSetAsideProofs(l.Node.DataDirectory, l.Logger),
 	}, time.Now())
 	if err := loaded.verifier.Err(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), store.Close())

@@ -48,9 +48,10 @@ type network struct {
 
 	// Owned by the loop.
 	// hasReceived is set, by slot, when an owner of this node's group sends a message.
-	hasReceived [topology.MaxReplicas]bool
-	links       map[host.Peer]*link
-	redials     redialSchedule
+	hasReceived  [topology.MaxReplicas]bool
+	links        map[host.Peer]*link
+	redials      redialSchedule
+	pingBackoffs map[topology.NodeID]*pingBackoff
 	// received has the messages of the current read.
 	received wire.Queue
 }
@@ -68,10 +69,13 @@ type link struct {
 	conn          *transport.Conn
 	hasReceived   bool
 	stall         stallDetector
+	// ping and pingBackoff are used if the link was dialed.
+	ping        pingState
+	pingBackoff *pingBackoff
 }
 
 func (n *network) initialize(ctx context.Context, loop *Loop) {
-	n.ctx, n.loop = ctx, loop
+	n.ctx, n.loop, n.pingBackoffs = ctx, loop, make(map[topology.NodeID]*pingBackoff)
 	n.links, n.redials = make(map[host.Peer]*link), newRedialSchedule(loop.Logger)
 }
 
@@ -93,8 +97,15 @@ func (n *network) send(to host.Peer, message wire.Encoded) {
 		}
 	}
 	n.sentCount.Add(1)
-	if target.conn.Send(func(frame []byte) []byte { return append(frame, message...) }) {
-		n.loop.FlushLater(target.conn)
+	if to.Link == 0 {
+		target.checkSilence()
+	}
+	target.sendFrame(message)
+}
+
+func (k *link) sendFrame(payload []byte) {
+	if k.conn.Send(func(frame []byte) []byte { return append(frame, payload...) }) {
+		k.network.loop.FlushLater(k.conn)
 	}
 }
 
@@ -104,7 +115,8 @@ func (n *network) dial(to host.Peer) *link {
 		return nil
 	}
 	dialed := n.newLink(to)
-	dialed.destination = addresses[to.Node]
+	n.pingBackoffs[to.Node] = cmp.Or(n.pingBackoffs[to.Node], new(pingBackoff))
+	dialed.destination, dialed.pingBackoff = addresses[to.Node], n.pingBackoffs[to.Node]
 	n.links[to] = dialed
 	config := n.loop.Node.Credentials.ClientConfig()
 	// Nodes that share a host have certificates for the same address, and a
@@ -210,12 +222,17 @@ func (n *network) listExcessLinks(added *link) []*link {
 }
 
 func (k *link) HandleFrame(payload []byte) error {
-	k.network.received.Push(payload)
+	if len(payload) > 0 {
+		k.network.received.Push(payload)
+	} else if k.peer.Link != 0 {
+		k.sendFrame(nil) // answers a ping
+	}
 	return nil
 }
 
 func (k *link) HandleIdle() {
 	n := k.network
+	k.ping = pingState{receivedAt: n.loop.verifier.Now}
 	if k.peer.Link != 0 && n.links[k.peer] == nil {
 		n.links[k.peer] = k
 		n.redials.allowDial(k.peer.Node)

@@ -90,7 +90,7 @@ func (l *Loop) setAsideObsoleteStore(cause error) error {
 		return nil
 	}
 	l.Logger.Warn("setting the store aside, and refilling the data directory from peers", "reason", cause)
-	err := beginSetAside(l.FileSystem, l.Node.DataDirectory)
+	err := beginSetAside(l.FileSystem, l.Node.DataDirectory, cause)
 	l.restart.isStoreSetAside = err == nil
 	return err
 }

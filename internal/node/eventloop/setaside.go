@@ -4,10 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -20,8 +26,17 @@ const (
 	setAsideTimeLayout  = "set-aside-20060102T150405.000Z"
 )
 
-// beginSetAside makes the next finishSetAside move the store in dataDirectory.
-func beginSetAside(fileSystem storage.FS, dataDirectory string) error {
+// proofsFileName has the evidence of an obsolete store, and moves with it. The name has the format's version.
+const proofsFileName = "proofs-v1.bin"
+
+// beginSetAside makes the next finishSetAside move the store in dataDirectory, which stopped with cause.
+func beginSetAside(fileSystem storage.FS, dataDirectory string, cause error) error {
+	if obsolete, hasProofs := errors.AsType[*registrylog.ObsoleteLogError](cause); hasProofs {
+		content := codec.Append(nil, &wire.Proofs{Evidence: obsolete.Proofs})
+		if err := atomicfile.WriteDurably(filepath.Join(dataDirectory, proofsFileName), content); err != nil {
+			return err
+		}
+	}
 	return fileSystem.MakeDirectory(filepath.Join(dataDirectory, pendingSetAsideName))
 }
 
@@ -62,4 +77,23 @@ func moveFiles(fileSystem storage.FS, source, destination string) error {
 		}
 	}
 	return errors.Join(fileSystem.SyncDirectory(destination), fileSystem.SyncDirectory(source))
+}
+
+// readSetAsideProofs returns the unverified evidence of the stores that were set aside in
+// dataDirectory. It skips a damaged file, because an earlier start has usually stored its proofs.
+func readSetAsideProofs(dataDirectory string, logger *slog.Logger) (proofs []certificate.Evidence) {
+	directory := os.DirFS(dataDirectory)
+	paths, _ := fs.Glob(directory, "set-aside-*/"+proofsFileName)
+	for _, path := range paths {
+		var saved wire.Proofs
+		content, err := fs.ReadFile(directory, path)
+		if err == nil {
+			err = codec.Decode(content, &saved)
+		}
+		if err != nil {
+			logger.Error("cannot read all proofs of a store that was set aside", "path", filepath.Join(dataDirectory, path), "error", err)
+		}
+		proofs = append(proofs, saved.Evidence...)
+	}
+	return proofs
 }

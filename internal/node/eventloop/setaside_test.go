@@ -1,12 +1,15 @@
 package eventloop
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -42,7 +45,7 @@ func TestInterruptedSetAsideEndsWithTheWholeStoreMoved(t *testing.T) {
 		for _, name := range fileNames {
 			meshtest.RequireNoError(t, os.WriteFile(filepath.Join(dataDirectory, name), []byte(name), 0o600))
 		}
-		meshtest.RequireNoError(t, beginSetAside(storage.OSFS{}, dataDirectory))
+		meshtest.RequireNoError(t, beginSetAside(storage.OSFS{}, dataDirectory, nil))
 		if _, err := finishSetAside(&failingRenameFS{remainingCount: renameCount}, dataDirectory, now); err == nil {
 			t.Fatalf("the move succeeded with %d renames, expected an error", renameCount)
 		}
@@ -55,5 +58,18 @@ func TestInterruptedSetAsideEndsWithTheWholeStoreMoved(t *testing.T) {
 		movedDirectory, err = finishSetAside(storage.OSFS{}, dataDirectory, now)
 		meshtest.RequireNoError(t, err)
 		meshtest.RequireEqual(t, "directory of a move that was not begun", movedDirectory, "")
+	}
+}
+
+func TestProofsMoveWithTheStore(t *testing.T) {
+	dataDirectory := t.TempDir()
+	var expected []certificate.Evidence
+	for round := range uint64(2) {
+		cause := &registrylog.ObsoleteLogError{Proofs: []certificate.Evidence{{Key: certificate.Key{Committee: "eur", Round: round}}}}
+		meshtest.RequireNoError(t, beginSetAside(storage.OSFS{}, dataDirectory, cause))
+		_, err := finishSetAside(storage.OSFS{}, dataDirectory, time.Unix(int64(round), 0))
+		meshtest.RequireNoError(t, err)
+		expected = append(expected, cause.Proofs...)
+		meshtest.RequireEqual(t, "proofs", readSetAsideProofs(dataDirectory, slog.New(slog.DiscardHandler)), expected)
 	}
 }

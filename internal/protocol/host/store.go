@@ -45,13 +45,15 @@ const (
 	SpaceProofs      // Round counts the proofs that this node found
 	SpaceSnapshot    // the registry's state, which follows from SpaceRegistryLog
 	SpacePlacements  // Round is the index of the entry that registered the epochs
+	SpaceOrphans     // keys of salvaged records whose epochs the registry log lacks
 
 	// FirstMetadataSpace leaves room for later kinds of metadata.
 	FirstMetadataSpace uint32 = math.MaxUint32 - 255
 )
 
-// formatVersion covers the key spaces and the encoding of every stored value.
-const formatVersion format = 1
+// formatVersion covers the key spaces and the encoding of every stored value. Version 2 adds
+// values and a second layout of registry entries, so a store of version 1 needs no conversion.
+const formatVersion format = 2
 
 type format uint32
 
@@ -61,15 +63,15 @@ var formatKey = storage.Key{Space: SpaceFormat}
 
 // CheckFormat stops the node if the store has an unknown format.
 func (h *Host) CheckFormat() {
-	if version := formatVersion; h.Load(formatKey, &version) && version != formatVersion {
-		h.Fail(fmt.Errorf("stored values have format version %d, this release reads version %d", version, formatVersion))
+	if version := formatVersion; h.Load(formatKey, &version) && (version == 0 || version > formatVersion) {
+		h.Fail(fmt.Errorf("stored values have format version %d, this release reads versions 1 to %d", version, formatVersion))
 	}
 }
 
-// SaveFormat stamps a store that has no format yet.
+// SaveFormat stamps a store that has an earlier format or none.
 func (h *Host) SaveFormat() {
-	if h.Get(formatKey) == nil {
-		version := formatVersion
+	if version := format(0); !h.Load(formatKey, &version) || version < formatVersion {
+		version = formatVersion
 		h.Put(formatKey, 0, &version)
 	}
 }

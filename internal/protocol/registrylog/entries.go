@@ -10,10 +10,34 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// storedEntry is a log entry as a stored value.
-type storedEntry []byte
+// StoredEntry is a log entry as a stored value. It names its predecessor, because a salvage
+// keeps the entries behind a damaged one, and a restore may then continue the log differently.
+// No entry is empty, so the first byte separates the two layouts:
+//
+//	format 1   length | entry
+//	format 2   0 | previous head (32) | length | entry
+type StoredEntry struct {
+	// PreviousHead is zero in format 1.
+	PreviousHead [32]byte
+	Data         []byte
+}
 
-func (e *storedEntry) Code(c *codec.Coder) { c.Bytes((*[]byte)(e)) }
+func (e *StoredEntry) isLinked() bool { return e.PreviousHead != [32]byte{} }
+
+// Code implements codec.Value.
+func (e *StoredEntry) Code(c *codec.Coder) {
+	var unlinked []byte
+	if !e.isLinked() {
+		unlinked = e.Data
+	}
+	c.Bytes(&unlinked)
+	if len(unlinked) == 0 {
+		c.Array(e.PreviousHead[:])
+		c.Bytes(&e.Data)
+	} else if c.IsDecoding() {
+		*e = StoredEntry{Data: unlinked}
+	}
+}
 
 func getEntryKey(index uint64) storage.Key {
 	return storage.Key{Space: host.SpaceRegistryLog, Round: index}
@@ -21,16 +45,27 @@ func getEntryKey(index uint64) storage.Key {
 
 // replayEntries applies the stored entries that follow the registry's state.
 func (l *Log) replayEntries() {
-	for entry := storedEntry(nil); l.host.Load(getEntryKey(l.host.Registry.Size()), &entry); {
-		l.replayEntry(entry)
+	h := l.host
+	var previous, entry StoredEntry
+	if size := h.Registry.Size(); size > 0 {
+		h.Load(getEntryKey(size-1), &previous)
+	}
+	for ; h.Load(getEntryKey(h.Registry.Size()), &entry); previous = entry {
+		// An entry of format 1 behind one of format 2 is older than its predecessor.
+		if (entry.isLinked() || previous.isLinked()) && entry.PreviousHead != h.Registry.Checkpoint().Head {
+			return
+		}
+		l.replayEntry(entry.Data)
 	}
 }
 
 // appendEntry stores and applies a chosen entry.
 func (l *Log) appendEntry(data []byte) {
-	key, entry := getEntryKey(l.host.Registry.Size()), storedEntry(bytes.Clone(data))
-	l.applyEntry(entry)
-	l.host.Put(key, 0, &entry)
+	previous := l.host.Registry.Checkpoint()
+	entry := StoredEntry{PreviousHead: previous.Head, Data: bytes.Clone(data)}
+	l.applyEntry(entry.Data)
+	l.checkOrphans()
+	l.host.Put(getEntryKey(previous.Size), 0, &entry)
 	l.savePlacements()
 }
 
@@ -94,7 +129,7 @@ func (l *Log) ReadEntries(start uint64, maxBytes int, done func([][]byte, error)
 func readStoredEntries(store host.Store, start, end uint64, maxBytes int) ([][]byte, error) {
 	var entries [][]byte
 	for index := start; index < end; index++ {
-		var entry storedEntry
+		var entry StoredEntry
 		data, err := store.GetCopy(getEntryKey(index))
 		if err == nil {
 			err = codec.Decode(data, &entry)
@@ -102,11 +137,11 @@ func readStoredEntries(store host.Store, start, end uint64, maxBytes int) ([][]b
 		if err != nil {
 			return nil, fmt.Errorf("read registry log entry %d: %w", index, err)
 		}
-		maxBytes -= len(entry)
+		maxBytes -= len(entry.Data)
 		if maxBytes < 0 {
 			break
 		}
-		entries = append(entries, entry)
+		entries = append(entries, entry.Data)
 	}
 	return entries, nil
 }

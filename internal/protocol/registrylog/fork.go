@@ -2,9 +2,9 @@ package registrylog
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -17,41 +17,37 @@ import (
 // the one with the earlier restore is therefore obsolete. Any other difference is
 // a split view, which no node can resolve. See journal/stray-copies.md.
 type forkState struct {
-	// orderedRestoreID is the registry group's latest restore order that named
-	// this process. The order precedes that restore's entry in the log.
-	orderedRestoreID uint64
 	// suspected is a split view between this node and a peer that are both recovering.
-	// The recovery continues. Its success clears suspected, and so does suspectedUntil.
+	// The recovery continues. Its success clears suspected, and so do suspectedUntil and a matching log at suspectedNode.
 	suspected      error
 	suspectedUntil time.Time
+	suspectedNode  topology.NodeID
 	// reported has the nodes whose forks are already in the process log.
 	reported map[topology.NodeID]bool
 }
 
 // GetSplitView returns an error if this node must hold because another node
-// showed a different log.
+// showed a different log, or is beyond the address book.
 func (l *Log) GetSplitView() error {
-	if l.splitView == nil && !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil) {
+	switch {
+	case l.splitView != nil:
+		return l.splitView
+	case !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil):
 		return l.fork.suspected
 	}
-	return l.splitView
+	return l.checkUnlistedNodes()
 }
 
-// ObserveRestoreOrder records a restore order that names this process.
-func (l *Log) ObserveRestoreOrder(restoreID uint64) {
-	if l.host.Group == topology.RegistryGroup {
-		l.fork.orderedRestoreID = max(l.fork.orderedRestoreID, restoreID)
+func (l *Log) clearSuspicion(node topology.NodeID) {
+	if l.fork.suspectedNode == node {
+		l.fork.suspectedUntil = time.Time{}
 	}
-}
-
-func (l *Log) getRegistryRestoreID() uint64 {
-	return max(l.fork.orderedRestoreID, l.host.Registry.GetRestoreID(topology.RegistryGroup))
 }
 
 // buildFork describes this node to a peer whose first size entries differ.
 func (l *Log) buildFork(size uint64, isReply bool) *wire.Fork {
 	h := l.host
-	return &wire.Fork{Checkpoint: h.Registry.CheckpointAt(size), RestoreID: l.getRegistryRestoreID(), Active: h.Active, IsReply: isReply}
+	return &wire.Fork{Checkpoint: h.Registry.CheckpointAt(size), RestoreID: l.getRegistryRestoreID(), Active: l.hasCheckedLog(), IsReply: isReply}
 }
 
 func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
@@ -65,9 +61,8 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 	difference := fmt.Errorf("at registry log size %d, %s has head %x and this node has %x",
 		size, from.Node, m.Checkpoint.Head, h.Registry.CheckpointAt(size).Head)
 	switch ownRestoreID := l.getRegistryRestoreID(); {
-	case m.RestoreID > ownRestoreID && !h.Active:
-		l.sendAllProofs(from)
-		h.Fail(fmt.Errorf("%w: %s has restore %d, and %w", host.ErrObsoleteDisk, from.Node, m.RestoreID, difference))
+	case m.RestoreID > ownRestoreID && !l.hasCheckedLog():
+		l.failAsObsolete(fmt.Errorf("%s has restore %d, and %w", from.Node, m.RestoreID, difference))
 	case m.RestoreID > ownRestoreID && m.Active:
 		// An active node's disk may hold acknowledged records, so one peer's
 		// message must not reset it.
@@ -76,21 +71,28 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 		l.reportSplitView(difference)
 	case m.RestoreID == ownRestoreID && !h.Active:
 		l.fork.suspected, l.fork.suspectedUntil = fmt.Errorf("split view: %w", difference), h.Now.Add(suspicionTimeout)
+		l.fork.suspectedNode = from.Node
 	default:
 		l.logIgnoredFork(from.Node, difference)
 	}
 }
 
-// sendAllProofs passes on the evidence of an obsolete log. A proof is valid in
-// any log, and this disk may have the only copy.
-func (l *Log) sendAllProofs(to host.Peer) {
+// ObsoleteLogError is a host.ErrObsoleteDisk with the evidence of the obsolete store. A proof is
+// valid in any log, and that store may have the only copy. The driver must therefore keep
+// Proofs durably, for the node's later starts, before it sets the store aside.
+type ObsoleteLogError struct {
+	error
+	Proofs []certificate.Evidence
+}
+
+func (e *ObsoleteLogError) Unwrap() error { return e.error }
+
+func (l *Log) failAsObsolete(cause error) {
 	proofs := l.ListUnloggedProofs()
 	for _, logged := range l.host.Registry.ListEvidence() {
 		proofs = append(proofs, logged.Evidence)
 	}
-	for chunk := range slices.Chunk(proofs, maxProofsPerMessage) {
-		l.host.Send(to, &wire.Proofs{Evidence: chunk})
-	}
+	l.host.Fail(&ObsoleteLogError{fmt.Errorf("%w: %w", host.ErrObsoleteDisk, cause), proofs})
 }
 
 func (l *Log) reportSplitView(err error) {

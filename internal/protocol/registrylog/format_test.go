@@ -2,6 +2,7 @@ package registrylog
 
 import (
 	"encoding/hex"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -18,7 +19,8 @@ func TestStoredFormatsNeverChange(t *testing.T) {
 			MinProgress: topology.Progress{Incarnation: 5, Position: 6}},
 	}}
 	for expected, value := range map[string]codec.Value{
-		"02abcd": &storedEntry{0xab, 0xcd},
+		"02abcd": &StoredEntry{Data: []byte{0xab, 0xcd}},
+		"00" + "07" + strings.Repeat("00", 31) + "02abcd": &StoredEntry{PreviousHead: [32]byte{7}, Data: []byte{0xab, 0xcd}},
 		"01" + "02030400000000000000" + "05060700000000000000" + "0108": &wire.AcceptorState{
 			Index:    1,
 			Promised: wire.Ballot{Round: 2, Slot: 3, Incarnation: 4},

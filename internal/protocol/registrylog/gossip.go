@@ -18,6 +18,8 @@ type gossipState struct {
 	groupList      groupList
 	// pullDeadline limits the node to one pull at a time.
 	pullDeadline time.Time
+	// pullBackoff is added to the timeout of the next pull.
+	pullBackoff time.Duration
 	// nextSource showed nextSize entries while a pull was outstanding.
 	nextSource *host.Peer
 	nextSize   uint64
@@ -133,13 +135,6 @@ func (l *Log) openBarrierConnections() {
 	}
 }
 
-// AnswerUnverified answers a process that may not be at its node's address, and changes no state.
-func (l *Log) AnswerUnverified(from host.Peer, message wire.Message) {
-	if m, isGossip := message.(*wire.Gossip); isGossip {
-		l.sendNewerAddressBook(from, m)
-	}
-}
-
 func (l *Log) sendNewerAddressBook(to host.Peer, announced *wire.Gossip) {
 	if announced.AddressBookVersion < l.addressBook.book.Version {
 		l.SendAddressBook(to)
@@ -148,9 +143,12 @@ func (l *Log) sendNewerAddressBook(to host.Peer, announced *wire.Gossip) {
 
 func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
 	l.sendNewerAddressBook(from, m)
+	if !l.Observe(from, &m.Checkpoint) {
+		return // If the node with the shorter log answered, two nodes would answer each other forever.
+	}
+	l.clearSuspicion(from.Node)
 	lacksAddressBook := m.AddressBookVersion > l.addressBook.book.Version
-	// A node with the shorter log must not answer, or two nodes would answer each other forever.
-	if l.Observe(from, &m.Checkpoint) && (m.Checkpoint.Size < l.host.Registry.Size() || lacksAddressBook) {
+	if m.Checkpoint.Size < l.host.Registry.Size() || lacksAddressBook {
 		l.host.Send(from, l.buildGossip())
 	}
 }

@@ -13,6 +13,7 @@ package registrylog
 import (
 	"errors"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -31,41 +32,50 @@ type Log struct {
 	recentEntries     [][]byte
 	unsavedPlacements []unsavedValue
 	snapshots         snapshotState
+	salvage           salvageState
 
 	addressBook addressBook
 	gossip      gossipState
+	unlisted    unlistedNodes
 	fork        forkState
+	restore     restoreState
 	proofs      proofPool
 	sync        syncState
 	waiters     []*waiter
 
 	// Used in the registry group only.
-	acceptor wire.AcceptorState
-	proposer proposerState
-	barriers []*entryBarriers
-	relay    relayState
+	acceptor   wire.AcceptorState
+	proposer   proposerState
+	contention contentionState
+	barriers   []*entryBarriers
+	relay      relayState
 }
 
 // New loads the log from the store. initialBook is the address book in the
 // node's configuration. An error stops the host.
 func New(h *host.Host, initialBook authority.Signed) *Log {
-	l := &Log{host: h}
+	l := &Log{host: h, unlisted: unlistedNodes{nodes: make(map[topology.NodeID]unlistedNode)}}
 	l.loadSnapshot()
 	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)
 	l.loadAddressBook(initialBook)
 	l.loadProofs()
+	l.loadSalvageState()
+	l.loadRestoreState()
 	l.gossip.pushedSize = h.Registry.Size()
 	return l
 }
 
 // FinishLoading makes the writes that New has postponed. Call it once the store is known to
 // be this node's, and before its origin is cleared, which is the only other trace of a salvage.
-func (l *Log) FinishLoading() {
+// inherited has the proofs of the node's earlier stores.
+func (l *Log) FinishLoading(inherited []certificate.Evidence) {
 	if l.snapshots.mustEraseHeader {
 		l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))
 	}
 	l.savePlacements()
+	l.saveSalvageState()
+	l.adoptProofs(inherited)
 }
 
 // canVote reports whether this node counts in majorities.

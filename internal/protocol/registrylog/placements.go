@@ -38,15 +38,13 @@ type rawValue []byte
 func (v rawValue) Code(c *codec.Coder) { c.Array(v) }
 
 // recordPlacements queues for saving the placements of the epochs from firstID on, which the
-// last entry registered.
+// last entry registered. An empty list replaces that of any abandoned entry with the same index.
 func (l *Log) recordPlacements(firstID uint32) {
 	state, record := l.host.Registry, placementRecord{firstID: firstID}
 	for _, placement := range state.GetPlacements(firstID) {
 		record.placements = append(record.placements, placement)
 	}
-	if len(record.placements) > 0 {
-		l.unsavedPlacements = append(l.unsavedPlacements, unsavedValue{getPlacementKey(state.Size() - 1), codec.Append(nil, &record)})
-	}
+	l.unsavedPlacements = append(l.unsavedPlacements, unsavedValue{getPlacementKey(state.Size() - 1), codec.Append(nil, &record)})
 }
 
 func (l *Log) savePlacements() {

@@ -79,6 +79,18 @@ func (l *Log) loadProofs() {
 	}
 }
 
+// adoptProofs saves and submits the valid proofs whose signers have none yet. It is for the start of a node.
+func (l *Log) adoptProofs(proofs []certificate.Evidence) {
+	proofs = l.selectUnchecked(proofs, l.isNewSigner)
+	for index, err := range l.verifyInParallel(proofs) {
+		if err == nil && l.isNewSigner(&proofs[index]) {
+			adopted := l.addProof(&proofs[index])
+			l.writeProof(adopted)
+			l.startSubmitting(adopted)
+		}
+	}
+}
+
 func (l *Log) writeProof(proof *pendingProof) {
 	l.host.Put(l.getNextProofKey(), 0, proof)
 	l.proofs.savedCount++

@@ -14,6 +14,7 @@ import (
 type proposerState struct {
 	// request is the outstanding phase, or nil.
 	request *wire.Proposal
+	since   time.Time
 	tally   quorum.Tally
 	// highest is the highest accepted pair in the phase 1 votes.
 	highest wire.AcceptorState
@@ -27,18 +28,12 @@ type proposerState struct {
 	// incarnation is the one whose ballots the proposer uses.
 	incarnation quorum.Incarnation
 
-	// preferredSlot made the last proposal that this node granted. It proposes
+	// preferredSlot has the last ballot that this node has seen. It proposes
 	// at once; the others take over in slot order. This affects only latency.
 	preferredSlot int
 	// idleSince is when this node last saw a proposal or found new work.
 	idleSince time.Time
 	hasWork   bool
-}
-
-// getTakeoverDelay returns how long this node leaves work to the preferred proposer.
-func (l *Log) getTakeoverDelay() time.Duration {
-	replicas := l.host.Layout.Replicas
-	return time.Duration((l.host.Slot-l.proposer.preferredSlot+replicas)%replicas) * takeoverStep
 }
 
 func (l *Log) driveProposer() {
@@ -73,8 +68,8 @@ func (l *Log) driveProposer() {
 func (l *Log) pollForWork() bool {
 	p := &l.proposer
 	// Only this node knows of its updates and completed barriers.
-	if l.findNewUpdate() != nil || l.hasDueMarker() {
-		return true
+	if l.findNewUpdate() != nil || l.hasDueMarker() || l.findCandidate() != nil {
+		return !l.isEntryContested() || l.host.IsDue(p.idleSince.Add(l.getTakeoverDelay()))
 	}
 	// Every acceptor knows of new proofs and of a proposal left unfinished.
 	hadWork := p.hasWork
@@ -87,7 +82,7 @@ func (l *Log) pollForWork() bool {
 
 func (l *Log) startPhase(ballot wire.Ballot, value []byte) {
 	h := l.host
-	l.proposer.tally = quorum.Tally{}
+	l.proposer.since, l.proposer.tally = h.Now, quorum.Tally{}
 	l.proposer.request = &wire.Proposal{
 		Dependency: h.DependOn(h.Registry.Size()), ID: h.NewRequestID(), Ballot: ballot, Value: value,
 	}
@@ -95,7 +90,7 @@ func (l *Log) startPhase(ballot wire.Ballot, value []byte) {
 }
 
 func (l *Log) sendProposal() {
-	l.proposer.nextSend = l.host.Now.Add(resendInterval)
+	l.proposer.nextSend = l.host.GetResendTime(l.proposer.since, resendInterval)
 	l.host.Broadcast(topology.RegistryGroup, l.proposer.tally.GetValid(), l.proposer.request)
 }
 
@@ -111,15 +106,19 @@ func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 		// Reusing the ballot would propose a second value for this index.
 		p.prepared = wire.Ballot{}
 		p.request, p.lastRound = nil, max(p.lastRound, m.State.Promised.Round)
-		p.nextSend = h.Now.Add(time.Duration(h.Random.Int64N(int64(maxPreemptionBackoff))))
+		l.contention.recordLatency(h.Now.Sub(p.since))
+		l.observeBallot(m.State.Promised)
 		return
 	}
 	p.tally.Add(h.Layout.Slot(from.Node), &m.Vector)
 	if p.highest.Accepted.IsBefore(m.State.Accepted) {
 		p.highest = m.State
 	}
+	if p.tally.GetValid().Count() < h.Layout.Majority() {
+		return
+	}
+	l.contention.recordLatency(h.Now.Sub(p.since))
 	switch {
-	case p.tally.GetValid().Count() < h.Layout.Majority():
 	case len(request.Value) > 0:
 		p.prepared = request.Ballot
 		l.appendEntry(request.Value)
@@ -133,6 +132,9 @@ func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 // buildEntry batches this node's work. The entry is empty if the only work was
 // to settle a register that no majority accepted.
 func (l *Log) buildEntry() []byte {
+	if candidate := l.findCandidate(); candidate != nil {
+		return candidate
+	}
 	entry := registry.Entry{Evidence: l.ListVerifiedProofs(maxProofsPerMessage), Markers: l.listCompleteBarriers()}
 	if update := l.findNewUpdate(); update != nil {
 		entry.Updates = append(entry.Updates, update)

@@ -17,11 +17,14 @@ func (l *Log) Observe(from host.Peer, checkpoint *registry.Checkpoint) bool {
 		local := h.Registry.CheckpointAt(checkpoint.Size)
 		if local != *checkpoint {
 			h.Send(from, l.buildFork(local.Size, false))
+			return false
 		}
-		return local == *checkpoint
+		l.recordHolder(from.Node, local.Size)
+		return true
 	}
 	if h.IsDue(l.gossip.pullDeadline) {
-		l.gossip.pullDeadline = h.Now.Add(pullTimeout)
+		l.gossip.pullDeadline = h.Now.Add(pullTimeout + l.gossip.pullBackoff)
+		l.gossip.pullBackoff = min(pullTimeout+2*l.gossip.pullBackoff, maxPullBackoff)
 		h.Send(from, &wire.LogPull{StartIndex: h.Registry.Size()})
 	} else {
 		source := from
@@ -49,7 +52,7 @@ func (l *Log) handlePull(from host.Peer, m *wire.LogPull) {
 	l.ReadEntries(start, maxPullBytes, func(entries [][]byte, err error) {
 		l.gossip.openPullCount--
 		if err == nil {
-			l.host.Send(from, &wire.LogEntries{Start: state.CheckpointAt(start), Entries: entries, Latest: state.Checkpoint()})
+			l.host.Send(from, l.describeEntries(start, entries))
 		}
 	})
 }
@@ -58,7 +61,15 @@ func (l *Log) handlePull(from host.Peer, m *wire.LogPull) {
 // maxBytes. The receiver pulls the others.
 func (l *Log) buildEntries(start uint64, maxBytes int) *wire.LogEntries {
 	entries, _ := l.findRecentEntries(start, maxBytes)
-	return &wire.LogEntries{Start: l.host.Registry.CheckpointAt(start), Entries: entries, Latest: l.host.Registry.Checkpoint()}
+	return l.describeEntries(start, entries)
+}
+
+func (l *Log) describeEntries(start uint64, entries [][]byte) *wire.LogEntries {
+	state := l.host.Registry
+	return &wire.LogEntries{
+		Start: state.CheckpointAt(start), Entries: entries, Latest: state.Checkpoint(),
+		RestoreID: max(l.getRegistryRestoreID(), state.GetRestoreID(l.host.Group)), IsConfirmed: l.isLogConfirmed(),
+	}
 }
 
 // pushEntries forwards new entries without waiting for the local disk: a chosen
@@ -83,15 +94,22 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 	if l.splitView != nil || !l.Observe(from, &m.Start) {
 		return
 	}
+	size := state.Size()
 	for offset, entry := range m.Entries {
 		switch index := m.Start.Size + uint64(offset); {
 		case index == state.Size():
+			if index == size && !l.admitEntries(from, m, m.Entries[offset:]) {
+				return
+			}
 			l.appendEntry(entry)
-			l.gossip.pullDeadline = time.Time{}
 		case index < state.Size() && state.CheckpointAt(index).Extend(entry) != state.CheckpointAt(index+1):
 			l.host.Send(from, l.buildFork(index+1, false))
 			return
 		}
+	}
+	if state.Size() > size {
+		// Repeated pulls may still occupy the link, so the next one keeps a part of the backoff.
+		l.gossip.pullDeadline, l.gossip.pullBackoff = time.Time{}, l.gossip.pullBackoff/4
 	}
 	l.Observe(from, &m.Latest)
 	l.resumePull()

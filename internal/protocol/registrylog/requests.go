@@ -68,6 +68,11 @@ func (l *Log) expireWaiters() {
 	})
 }
 
+// FailWaiters ends every wait of a failed verifier, which the driver may discard at any time.
+func (l *Log) FailWaiters() {
+	l.completeWaiters(func(*waiter) (bool, error) { return true, fmt.Errorf("%w: %w", host.ErrUnavailable, l.host.Err()) })
+}
+
 func (l *Log) findNewUpdate() authority.Signed {
 	for _, w := range l.waiters {
 		if w.newUpdate != nil {

@@ -118,9 +118,9 @@ func (l *Log) authenticateSnapshot(header *SnapshotHeader, data []byte) (*regist
 	if err != nil {
 		return nil, err
 	}
-	var entry storedEntry
+	var entry StoredEntry
 	lastIndex := state.Size() - 1
-	if !l.host.Load(getEntryKey(lastIndex), &entry) || state.CheckpointAt(lastIndex).Extend(entry) != state.Checkpoint() {
+	if !l.host.Load(getEntryKey(lastIndex), &entry) || state.CheckpointAt(lastIndex).Extend(entry.Data) != state.Checkpoint() {
 		return nil, fmt.Errorf("the registry snapshot does not follow from the stored entry %d", lastIndex)
 	}
 	return state, nil

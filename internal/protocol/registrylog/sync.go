@@ -18,9 +18,12 @@ type syncState struct {
 	nextStart, nextSend time.Time
 
 	request *wire.Sync
-	tally   quorum.Tally
-	// size bounds the entries that were chosen before the round started.
-	size uint64
+	since   time.Time
+	// tally counts the replies whose sender had no entry or accepted value that this node lacks.
+	// Any majority of those shows that no other entry was chosen before the round started.
+	tally quorum.Tally
+	// uncounted has, by slot, the last reply that is not in tally.
+	uncounted [topology.MaxReplicas]*wire.SyncReply
 	// restoreID is the highest restore order in the round's replies.
 	restoreID uint64
 }
@@ -66,19 +69,24 @@ func (l *Log) driveSync() {
 		s.request = nil
 		return
 	}
-	if s.request != nil && s.tally.GetValid().Count() >= h.Layout.Majority() && h.Registry.Size() >= s.size {
+	if s.request != nil && s.requestedRound > s.startedRound && h.IsDue(s.since.Add(syncTimeout)) {
+		s.request = nil // The round's callers have timed out, and later ones need a new round.
+	}
+	l.countSyncReplies()
+	if s.request != nil && s.tally.GetValid().Count() >= h.Layout.Majority() {
 		s.request, s.finishedRound = nil, s.startedRound
 		l.pollWaiters()
 	}
 	if s.request == nil && s.requestedRound > s.startedRound && h.IsDue(s.nextStart) {
 		s.startedRound++
-		s.request, s.tally, s.size, s.restoreID = &wire.Sync{ID: h.NewRequestID()}, quorum.Tally{}, 0, 0
+		s.request, s.since, s.tally, s.restoreID = &wire.Sync{ID: h.NewRequestID()}, h.Now, quorum.Tally{}, 0
+		clear(s.uncounted[:])
 		credit := min(h.Now.Sub(s.nextStart), (maxSyncBurst-1)*syncInterval)
 		s.nextStart, s.nextSend = h.Now.Add(syncInterval-credit), h.Now
 	}
 	if s.request != nil && h.IsDue(s.nextSend) {
 		// Ask every owner again: a new reply also brings an awaited entry.
-		s.nextSend = h.Now.Add(resendInterval)
+		s.nextSend = h.GetResendTime(s.since, resendInterval)
 		h.Broadcast(topology.RegistryGroup, 0, s.request)
 	}
 }
@@ -95,10 +103,17 @@ func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
 
 func (l *Log) handleSyncReply(from host.Peer, m *wire.SyncReply) {
 	if s := &l.sync; s.request != nil && m.ID == s.request.ID {
-		s.tally.Add(l.host.Layout.Slot(from.Node), &m.Vector)
-		s.restoreID = max(s.restoreID, m.RestoreID)
-		if m.HasValue {
-			s.size = max(s.size, m.Checkpoint.Size+1)
+		l.countSyncReplies()
+		s.uncounted[l.host.Layout.Slot(from.Node)], s.restoreID = m, max(s.restoreID, m.RestoreID)
+	}
+}
+
+func (l *Log) countSyncReplies() {
+	s := &l.sync
+	for slot, reply := range s.uncounted {
+		if reply != nil && (!reply.HasValue || reply.Checkpoint.Size < l.host.Registry.Size()) {
+			s.tally.Add(slot, &reply.Vector)
+			s.uncounted[slot] = nil
 		}
 	}
 }

@@ -8,14 +8,14 @@ import (
 
 // Paxos and barriers.
 const (
-	// resendInterval separates the transmissions of a proposal, a barrier or a majority read.
+	// resendInterval separates the first transmissions of a proposal, a barrier or a majority read.
 	// It is short because answers wait for new evidence to be stored.
 	resendInterval = 100 * time.Millisecond
 	// takeoverStep separates the times at which successive owners take over from the
 	// preferred proposer. It exceeds resendInterval, so one lost message causes no takeover.
-	takeoverStep = 150 * time.Millisecond
-	// maxPreemptionBackoff bounds the random delay that separates competing proposers.
-	maxPreemptionBackoff = 200 * time.Millisecond
+	// It grows with the measured latency, and doubles with each new ballot for one entry, up to maxTakeoverStep.
+	takeoverStep    = 150 * time.Millisecond
+	maxTakeoverStep = 4 * time.Second
 	// maxRelayLag is how many entries a registry owner may lack and still be used as
 	// a relay. Mistaking a slow one for a failed one doubles the requester's packets.
 	maxRelayLag = 2
@@ -30,8 +30,12 @@ const (
 	// suspicionTimeout lets a suspected split view end once the other node has stopped.
 	// It is several heartbeats, each of which can show the difference again.
 	suspicionTimeout = 5 * heartbeatInterval
+	// unlistedNodeTimeout exceeds the time between two heartbeats from one node to another.
+	unlistedNodeTimeout = 20 * heartbeatInterval
 	// pullTimeout is how long a node waits for one pull before it may ask another peer.
-	pullTimeout = 100 * time.Millisecond
+	// It doubles with each unanswered pull, until it has grown by maxPullBackoff.
+	pullTimeout    = 100 * time.Millisecond
+	maxPullBackoff = 1500 * time.Millisecond
 	// maxPushBytes is small because a node receives each push from several neighbors.
 	// It pulls larger entries, from one.
 	maxPushBytes = 8 << 10

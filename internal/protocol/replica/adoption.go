@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -49,11 +50,6 @@ func (a *Adoption) rejectMesh(content string) {
 	a.host.RejectStore(fmt.Errorf("belongs to another mesh (its %s)", content))
 }
 
-// storedBytes is the stored form of a registry entry.
-type storedBytes []byte
-
-func (b *storedBytes) Code(c *codec.Coder) { c.Bytes((*[]byte)(b)) }
-
 func (a *Adoption) checkAuthority() {
 	h, book := a.host, new(wire.AddressBook)
 	if h.Load(storage.Key{Space: host.SpaceAddressBook}, book) && h.Genesis.Anchor.Open(book.Signed, new(topology.AddressBook)) != nil {
@@ -62,9 +58,9 @@ func (a *Adoption) checkAuthority() {
 	// A prune moves the first entry out of the sample, and a salvage may leave only later ones.
 	hasUpdate := false
 	for _, summary := range append([]storage.Summary{{Key: storage.Key{Space: host.SpaceRegistryLog}}}, a.sample...) {
-		var encoded storedBytes
+		var encoded registrylog.StoredEntry
 		var entry registry.Entry
-		if summary.Key.Space != host.SpaceRegistryLog || !h.Load(summary.Key, &encoded) || codec.Decode(encoded, &entry) != nil {
+		if summary.Key.Space != host.SpaceRegistryLog || !h.Load(summary.Key, &encoded) || codec.Decode(encoded.Data, &entry) != nil {
 			continue
 		}
 		if slices.ContainsFunc(entry.Updates, a.isAuthentic) {

@@ -88,6 +88,7 @@ func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
 
 func (r *Replica) driveCopies() {
 	h := r.host
+	r.rewindForOrphans()
 	for slot := range h.Layout.Replicas {
 		if s := &r.sources[slot]; s.isCopying && h.IsDue(s.startTime) && !h.IsBacklogged() {
 			for index := range s.fetches {
@@ -168,7 +169,7 @@ func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now 
 func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 	s := &r.sources[slot]
 	index := slices.IndexFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.id == m.ID })
-	if index < 0 || !s.acceptReply(&s.fetches[index], &m.CopyHeader, r.host.Now) {
+	if index < 0 || r.hasUncheckedRecords(m) || !s.acceptReply(&s.fetches[index], &m.CopyHeader, r.host.Now) {
 		return
 	}
 	var copied record.Record
@@ -177,7 +178,7 @@ func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
 		r.host.Store.Prefetch(following.Key)
 		prefetch.Slice(following.Value)
 		r.host.Decode(stored.Key, stored.Value, &copied)
-		if r.host.Err() == nil {
+		if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key) {
 			r.joinCopiedRecord(stored.Key, &copied)
 		}
 	}

@@ -33,6 +33,11 @@ type LogEntries struct {
 	Entries [][]byte
 	// Latest is the sender's checkpoint, which may be beyond Entries.
 	Latest registry.Checkpoint
+	// RestoreID is the latest restore, of the sender's group or of the registry group, that
+	// continues the sender's log.
+	RestoreID uint64
+	// IsConfirmed means that the sender is an active owner of the registry group, which continues its log.
+	IsConfirmed bool
 }
 
 func (*LogEntries) Kind() Kind { return kindLogEntries }
@@ -41,6 +46,8 @@ func (m *LogEntries) Code(c *codec.Coder) {
 	m.Start.Code(c)
 	codec.Slice(c, &m.Entries, func(entry *[]byte, c *codec.Coder) { c.Bytes(entry) })
 	m.Latest.Code(c)
+	codec.Uint(c, &m.RestoreID)
+	c.Bool(&m.IsConfirmed)
 }
 
 // Proofs spreads evidence that is not in the registry log yet.

@@ -88,7 +88,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/5 4c59d98593378a6f4f63a5ec8810cd6a"
+	const expected = "qcmesh-peer/5 406ed97d1ede2353c4a1ee09b9b2b16c"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -40,6 +40,7 @@ const (
 	restoredAfterRetirement
 	abandonedBackup
 	obsoleteDisk
+	obsoleteRecords
 	strayCopy
 	divergedStrayCopy
 	replacedMachine
@@ -104,6 +105,7 @@ var situationNames = [situationCount]string{
 	restoredAfterRetirement:  "a mesh was restored from before a retirement",
 	abandonedBackup:          "a node started from a backup that a restore had abandoned",
 	obsoleteDisk:             "a disk with abandoned registry entries was set aside",
+	obsoleteRecords:          "a salvaged disk with records of an abandoned epoch was set aside",
 	strayCopy:                "a stray copy of a node ran",
 	divergedStrayCopy:        "a stray copy had a registry log and an address book of its own",
 	replacedMachine:          "a node moved to a new machine",

@@ -191,13 +191,17 @@ func (g *faultGenerator) eraseDisk(p *process) { g.replaceDisk(p.node, emptyImag
 
 // corruptDisk leaves what salvage would: any subset of the records.
 func (g *faultGenerator) corruptDisk(p *process) {
-	if g.hasAbandonedEntries(&p.disk.image) {
-		return // outside the fault model: the damage could erase the only sign of the fork
+	g.replaceDisk(p.node, g.drawSalvage(p.disk.image), corruptDisk)
+}
+
+func (g *faultGenerator) drawSalvage(content image) image {
+	salvaged, lossRate := content, drawElement(g.random, 0.1, 0.5)
+	if g.drawBool(0.5) {
+		salvaged.pruned = nil // Only the salvages of earlier releases kept the ranges.
 	}
-	salvaged, lossRate := p.disk.image, drawElement(g.random, 0.1, 0.5)
 	salvaged.origin = storage.OriginSalvaged
 	salvaged.records = slices.DeleteFunc(slices.Clone(salvaged.records), func(logRecord) bool { return g.drawBool(lossRate) })
-	g.replaceDisk(p.node, salvaged, corruptDisk)
+	return salvaged
 }
 
 func (g *faultGenerator) duplicateDisk(p *process) {

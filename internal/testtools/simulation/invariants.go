@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -22,7 +24,7 @@ func (k *checker) observeUpdate(update *registry.Update) {
 
 // observeLog checks that p's registry log agrees with every log seen so far.
 func (k *checker) observeLog(p *process) {
-	if p.disk.isStray() {
+	if p.disk.isStray() || errors.Is(p.verifier.Err(), host.ErrObsoleteDisk) {
 		return
 	}
 	p.checkAddressBook()

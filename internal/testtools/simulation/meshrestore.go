@@ -1,12 +1,17 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // restoreHistory is what the restores of one run have left.
@@ -34,6 +39,9 @@ func (h *restoreHistory) chooseID() uint64 {
 func (m *mesh) runMeshRestore() {
 	backup := m.backUpMesh()
 	backup.keepsAnchors = m.drawBool(0.5)
+	if m.getGroupCount() == 1 && m.layout.Replicas > 1 && m.drawBool(0.5) {
+		backup.damagedSurvivor = drawElement(m.random, m.nodes...)
+	}
 	for range m.random.IntN(4) {
 		m.restartSequentially(m.getOwners(m.drawGroup())...)
 	}
@@ -101,6 +109,8 @@ type meshBackup struct {
 	checker     *checker
 	// keepsAnchors makes a rollback replace only the data directories.
 	keepsAnchors bool
+	// damagedSurvivor, if not nil, keeps its latest disk, without the first entry after the backup.
+	damagedSurvivor *node
 }
 
 func (m *mesh) backUpMesh() meshBackup {
@@ -117,6 +127,13 @@ func (m *mesh) backUpMesh() meshBackup {
 func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []image) {
 	m.runFor(witnessDelay)
 	abandoned = m.listCurrentDisks()
+	m.restores.abandonedLog, m.restores.sharedSize = m.checker.log, backup.checker.log.Size()
+	for index := range abandoned {
+		abandoned[index].isAbandoned = m.hasAbandonedEntries(&abandoned[index])
+	}
+	if n := backup.damagedSurvivor; n != nil {
+		backup.disks[n.id] = abandoned[n.id].loseEntry(m.restores.sharedSize)
+	}
 	replace := (*node).replaceDisk
 	if backup.keepsAnchors {
 		replace = (*node).replaceData
@@ -126,7 +143,6 @@ func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []imag
 		n.backups = backup.olderImages[n.id]
 	}
 	m.runFor(witnessDelay) // no connection outlives its machine's rollback
-	m.restores.abandonedLog, m.restores.sharedSize = m.checker.log, backup.checker.log.Size()
 	*m.checker, m.restores.isRolledBack = *backup.checker, true
 	for _, n := range nodes {
 		n.start()
@@ -154,13 +170,13 @@ func (k *checker) clone() *checker {
 }
 
 // hasAbandonedLog reports whether p has an entry that the restore abandoned. Such
-// a process must not be active.
+// a process may be active only while it waits for the restore's seals.
 func (m *mesh) hasAbandonedLog(p *process) bool {
 	log, size, local := m.restores.abandonedLog, m.restores.sharedSize+1, p.verifier.Registry
 	if log == nil || min(log.Size(), local.Size()) < size || local.CheckpointAt(size) != log.CheckpointAt(size) {
 		return false
 	}
-	if p.verifier.Active {
+	if p.verifier.Active && !p.isAwaitingSeals() {
 		reportViolation("log agreement", "%s is active with an abandoned registry log", p)
 	}
 	return true
@@ -173,12 +189,40 @@ func (m *mesh) hasAbandonedEntries(content *image) bool {
 
 // checkObsoleteDisk requires a reason for which p sets its disk aside.
 func (m *mesh) checkObsoleteDisk(p *process) {
-	if m.restores.lastID == 0 || !m.hasAbandonedLog(p) || p.activationEnd != 0 {
+	hasOnlyRecords := p.disk.isAbandoned && strings.Contains(p.verifier.Err().Error(), "salvaged records")
+	m.markIf(obsoleteRecords, hasOnlyRecords)
+	if !hasOnlyRecords && (m.restores.lastID == 0 || !m.hasAbandonedLog(p) || p.activationEnd != 0 && !p.isAwaitingSeals()) {
 		reportViolation("restore", "%s set a good disk aside: %v", p, p.verifier.Err())
 	}
 	m.mark(obsoleteDisk)
 }
 
 func (g *faultGenerator) startAbandonedBackup(p *process) {
-	g.replaceDisk(p.node, g.restores.abandonedDisks[p.node.id], abandonedBackup)
+	content := g.restores.abandonedDisks[p.node.id]
+	if g.drawBool(0.5) {
+		content = g.drawSalvage(content)
+	}
+	g.replaceDisk(p.node, content, abandonedBackup)
+}
+
+func (p *process) isAwaitingSeals() bool {
+	v := p.verifier
+	return *v.RestoreID > v.Registry.GetRestoreID(v.Group)
+}
+
+// setStoreAside does what the event loop does after an ObsoleteLogError.
+func (p *process) setStoreAside() {
+	obsolete, _ := errors.AsType[*registrylog.ObsoleteLogError](p.verifier.Err())
+	p.disk.image, p.disk.inheritedProofs = emptyImage, append(p.disk.inheritedProofs, obsolete.Proofs...)
+	if p.node.current == p.disk {
+		p.node.current = nil
+	}
+}
+
+// loseEntry returns the image after a salvage that has lost the registry entry at index.
+func (i image) loseEntry(index uint64) image {
+	i.origin = storage.OriginSalvaged
+	return i.removeRecords(func(key storage.Key) bool {
+		return key == storage.Key{Space: host.SpaceRegistryLog, Round: index} || key.Space == host.SpaceAcceptor
+	})
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -16,6 +17,8 @@ type disk struct {
 	placement
 	machine machine
 	process *process // nil while none runs
+	// inheritedProofs are those of the stores that were set aside.
+	inheritedProofs []certificate.Evidence
 }
 
 // node is one identity. It has two disks while it is duplicated.

@@ -79,9 +79,10 @@ func startProcess(n *node, d *disk) *process {
 			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
-		Coordinator:   coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
-		AddressBook:   d.addressBook,
-		KeyGeneration: d.keyGeneration,
+		Coordinator:     coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
+		AddressBook:     d.addressBook,
+		KeyGeneration:   d.keyGeneration,
+		InheritedProofs: d.inheritedProofs,
 	}, p.getTime())
 	p.snapshotSize = p.verifier.Log.GetSnapshotHeader().Checkpoint.Size
 	p.runEvent(func() {})
@@ -241,7 +242,7 @@ func (p *process) crash() {
 	switch isSuperseded := errors.Is(p.verifier.Err(), host.ErrSuperseded); {
 	case p.disk.isStray(), p.resumeCount > 0 && !isSuperseded:
 	case errors.Is(p.verifier.Err(), host.ErrObsoleteDisk):
-		p.disk.image = emptyImage
+		p.setStoreAside()
 	case isSuperseded && n.hasReplaced(p.disk),
 		(isSuperseded || p.hasRecovered) && p.disk != n.current:
 		n.removeDisk(p.disk)

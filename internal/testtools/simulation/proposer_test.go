@@ -86,6 +86,15 @@ func TestPreemptedBallotProposesNoSecondValue(t *testing.T) {
 		s.proposeValue(c.getProcess(), "second")
 		voteOfB := s.dropPackets(hasType[*wire.ProposalReply], matchSender(b))
 		rejection := s.holdPackets(hasType[*wire.ProposalReply], matchSender(c))
+		// Duplicates of A's proposal keep B from taking over.
+		s.network.onSend = func(p *packet) {
+			if hasType[*wire.Proposal](p) && matchSender(a)(p) && matchReceiver(b)(p) {
+				s.network.onSend = nil
+				for delay := 3 * shortWait; delay < longWait; delay += shortWait {
+					s.schedule(delay, func() { s.network.transmit(p) })
+				}
+			}
+		}
 		s.proposeValue(a.getProcess(), "first")
 		// These proofs change the entry that A would build.
 		a.getProcess().submit(certificateY)

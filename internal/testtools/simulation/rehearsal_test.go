@@ -1,6 +1,13 @@
 package simulation
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
 
 func TestRehearsedCopyChangesNoRunningNode(t *testing.T) {
 	runScenario(t, 5, 2, func(s *scenario) {
@@ -24,6 +31,41 @@ func TestRehearsedCopySetsNoRecoveringStoreAside(t *testing.T) {
 		s.runFor(3 * longWait)
 		if s.coverage[obsoleteDisk] {
 			t.Error("a store was set aside")
+		}
+	})
+}
+
+// sendAsUnlistedNode delivers message to p from a node that is beyond the address book.
+func (s *scenario) sendAsUnlistedNode(p *process, slot int, message wire.Message) {
+	s.dropPackets(func(sent *packet) bool { return int(sent.to.Node) >= len(s.nodes) })
+	from := host.Peer{Node: topology.NodeID(len(s.nodes) + slot), Link: 1}
+	p.runEvent(func() { p.verifier.HandleMessage(from, wire.Append(new(codec.Coder), nil, message)) })
+}
+
+func TestNodeHoldsWhileMajorityOfUnlistedGroupRuns(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		p := s.nodes[0].getProcess()
+		s.restores.isForkExpected = true
+		for slot, expected := range []bool{true, false} {
+			if s.sendAsUnlistedNode(p, slot, new(wire.WitnessQuery)); p.verifier.Replica.IsServing() != expected {
+				t.Errorf("with %d unlisted nodes, IsServing is not %t", slot+1, expected)
+			}
+		}
+		s.waitUntilSettled()
+	})
+}
+
+func TestOnlyActiveUnlistedNodeBringsAddressBook(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		p := s.nodes[0].getProcess()
+		s.addressBook.Version++
+		for _, message := range []wire.Message{new(wire.WitnessQuery), new(wire.Report)} {
+			s.sendAsUnlistedNode(p, 0, message)
+			s.sendAsUnlistedNode(p, 0, &wire.AddressBook{Signed: s.signAddressBook()})
+			_, isActive := message.(*wire.Report)
+			if version := p.verifier.Log.GetAddressBook().Version; (version == s.addressBook.Version) != isActive {
+				t.Errorf("after a %T, the address book has version %d", message, version)
+			}
 		}
 	})
 }

@@ -113,7 +113,14 @@ func (m *mesh) acceptInNewEpoch(group topology.GroupID) submission {
 	m.restores.lastEpoch++
 	epoch := m.restores.lastEpoch
 	definition := registry.Committee{Name: "restore", Epoch: epoch, Threshold: restoreSigners.Count()}
-	m.applyUpdate(buildCommitteeUpdate(definition, restoreSigners))
+	update := buildCommitteeUpdate(definition, restoreSigners)
+	if m.countOwners(group, func(owner *node) bool { return owner.disks[0].isAbandoned }) > 0 {
+		// That owner sets its store aside on this entry, and fails its open requests.
+		m.drawProcess(topology.RegistryGroup).proposeUpdate(update)
+		m.runFor(witnessDelay)
+		m.waitUntilSettled()
+	}
+	m.applyUpdate(update)
 	s := submission{key: certificate.Key{Committee: definition.Name, Epoch: epoch}, valid: restoreSigners}
 	for m.checker.locateKey(s.key) != group {
 		s.key.Round++

@@ -24,6 +24,8 @@ type image struct {
 	end     storage.Position
 	origin  storage.Origin
 	pruned  storage.KeySet
+	// isAbandoned means that the disk once had an entry which a restore abandoned.
+	isAbandoned bool
 }
 
 // findRecord returns the latest record of key, or nil.

@@ -126,7 +126,12 @@ func TestOwnersIgnoreAClientsFalseProofs(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		client := s.addService(serviceConfig{})
 		client.isForgingProofs = true
-		s.requireReason(client.submitOnce(certificateX), certificate.ReasonQuorumMet)
+		x := client.submitOnce(certificateX)
+		s.runFor(longWait)
+		if members := s.checker.loadDurableRecord(s.nodes[0].current, scenarioKey).GetConflicting(); members != 0 {
+			reportViolation("evidence", "an owner has stored false conflicts of the members %012b", members)
+		}
+		s.requireReason(x, certificate.ReasonQuorumMet)
 		s.expectQuarantined(0)
 	})
 }

@@ -32,7 +32,7 @@ func init() {
 			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID && m.Active && !h.Active:"},
 		}},
 		mutant{"a forked disk set aside without a later restore", []edit{
-			{"protocol/registrylog/fork.go", "case m.RestoreID > ownRestoreID && !h.Active:", "case m.RestoreID >= ownRestoreID && !h.Active:"},
+			{"protocol/registrylog/fork.go", "case m.RestoreID > ownRestoreID && !", "case m.RestoreID >= ownRestoreID && !"},
 		}},
 		mutant{"evidence listed during a restore", []edit{
 			{"protocol/registrylog/sync.go", "RestoreID: *h.RestoreID,", ""},

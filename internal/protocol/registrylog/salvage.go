@@ -1,0 +1,116 @@
+package registrylog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// salvageScanCount is the number of summaries that the scan of a salvaged store holds at once.
+const salvageScanCount = 4096
+
+var orphansKey = storage.Key{Space: host.SpaceOrphans}
+
+// salvageState covers what a salvage has kept behind a lost entry or proof.
+//
+// A record is stored under its epoch's ID, which is an index in the log. If the entry
+// that registered the epoch is lost, the record is an orphan, and a restore can give its ID
+// to another epoch. The record's signatures show whether it has.
+type salvageState struct {
+	// orphans has the key of one record for each epoch ID that the log lacks.
+	orphans []storage.Key
+	// proofs may exist nowhere else. They wait for saveSalvageState.
+	proofs []certificate.Evidence
+}
+
+func (s *salvageState) Code(c *codec.Coder) {
+	codec.Slice(c, &s.orphans, func(key *storage.Key, c *codec.Coder) {
+		codec.Uint(c, &key.Space)
+		codec.Uint(c, &key.Round)
+	})
+}
+
+func (l *Log) loadSalvageState() {
+	h, s := l.host, &l.salvage
+	if h.Store.GetOrigin() == storage.OriginSalvaged {
+		l.scanSalvagedStore()
+		return
+	}
+	h.Load(orphansKey, s)
+	// An entry is stored only after checkOrphans.
+	s.orphans = slices.DeleteFunc(s.orphans, func(key storage.Key) bool { return key.Space < h.Registry.EpochCount() })
+}
+
+func (l *Log) scanSalvagedStore() {
+	h, s, isSampled := l.host, &l.salvage, make(map[uint32]bool)
+	var page []storage.Summary
+	for position, end := storage.Position(0), h.GetDurableEnd(); position < end && h.Err() == nil; {
+		var err error
+		if page, position, err = h.Store.ScanSummaries(page, position, end, salvageScanCount); err != nil {
+			h.Fail(fmt.Errorf("scan the salvaged store: %w", err))
+		}
+		for _, summary := range page {
+			switch key := summary.Key; {
+			case key.Space == host.SpaceProofs && key.Round >= l.proofs.savedCount:
+				if saved := new(pendingProof); h.Load(key, saved) {
+					s.proofs = append(s.proofs, saved.evidence)
+				}
+			case key.Space == host.SpaceRegistryLog && key.Round >= h.Registry.Size():
+				if entry := new(StoredEntry); h.Load(key, entry) {
+					s.proofs = append(s.proofs, listEntryProofs(entry.Data)...)
+				}
+			case key.Space < host.FirstMetadataSpace && key.Space >= h.Registry.EpochCount() && !isSampled[key.Space]:
+				if orphan := new(record.Record); h.Load(key, orphan) && len(orphan.Sets) > 0 {
+					s.orphans, isSampled[key.Space] = append(s.orphans, key), true
+				}
+			}
+		}
+	}
+}
+
+func (l *Log) saveSalvageState() {
+	h, s := l.host, &l.salvage
+	if h.Store.GetOrigin() != storage.OriginSalvaged {
+		return
+	}
+	h.Put(orphansKey, 0, s)
+	// The stored register may be for an entry behind the lost one.
+	h.Put(acceptorKey, 0, l.advanceAcceptor())
+	l.adoptProofs(s.proofs)
+	s.proofs = nil
+}
+
+// checkOrphans sets the store aside if the last entry has given an orphan's ID to another epoch.
+func (l *Log) checkOrphans() {
+	h, s := l.host, &l.salvage
+	s.orphans = slices.DeleteFunc(s.orphans, func(key storage.Key) bool {
+		if key.Space >= h.Registry.EpochCount() {
+			return false
+		}
+		epoch, orphan := h.FindEpoch(key), new(record.Record)
+		if epoch.ID != registry.CompactedEpochID && h.Load(key, orphan) && !l.isSignedFor(epoch, key.Round, &orphan.Sets[0]) {
+			l.failAsObsolete(fmt.Errorf("epoch ID %d is %s/%d, but its salvaged records are of another epoch", key.Space, epoch.Name, epoch.Number))
+		}
+		return true
+	})
+}
+
+// isSignedFor reports whether set has only statements of epoch's members for round.
+func (l *Log) isSignedFor(epoch *registry.Epoch, round uint64, set *record.StatementSet) bool {
+	key := certificate.Key{Committee: epoch.Name, Epoch: epoch.Number, Round: round}
+	signed := certificate.AppendSignedBytes(nil, l.host.Genesis.Anchor.Mesh, key, set.Digest)
+	for index := range set.Members.All() {
+		if index >= len(epoch.Members) ||
+			!signature.Verify((*[32]byte)(&epoch.Members[index].PublicKey), signed, (*certificate.SignatureBytes)(set.GetSignature(index))) {
+			return false
+		}
+	}
+	return true
+}

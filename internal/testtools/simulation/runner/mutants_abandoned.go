@@ -1,0 +1,33 @@
+package main
+
+func init() {
+	mutants = append(mutants,
+		mutant{"abandoned: an entry replayed after another predecessor", []edit{
+			{"protocol/registrylog/entries.go", "(entry.isLinked() || previous.isLinked())", "!entry.isLinked() && previous.isLinked()"},
+		}},
+		mutant{"abandoned: an entry of format 1 replayed after one of format 2", []edit{
+			{"protocol/registrylog/entries.go", " || previous.isLinked()", ""},
+		}},
+		mutant{"abandoned: placements that outlive their entry", []edit{
+			{"protocol/registrylog/placements.go", "\tl.unsavedPlacements = append(", "\tif len(record.placements) == 0 { return }\nl.unsavedPlacements = append("},
+		}},
+		mutant{"abandoned: orphans that a restart forgets", []edit{
+			{"protocol/registrylog/salvage.go", "h.Put(orphansKey, 0, s)", ""},
+		}},
+		mutant{"abandoned: orphans copied to peers", []edit{
+			{"protocol/replica/copier.go", " && !r.skipOrphan(slot, stored.Key)", ""},
+		}},
+		mutant{"abandoned: orphans copied to a peer with a longer log", []edit{
+			{"protocol/replica/copier.go", " || r.hasUncheckedRecords(m)", ""},
+		}},
+		mutant{"abandoned: cursors that stay beyond skipped orphans", []edit{
+			{"protocol/replica/copier.go", "r.rewindForOrphans()", ""},
+		}},
+		mutant{"abandoned: proofs behind damage are dropped", []edit{
+			{"protocol/registrylog/salvage.go", "l.adoptProofs(s.proofs)", ""},
+		}},
+		mutant{"abandoned: entries from any node during a restore", []edit{
+			{"protocol/registrylog/restore.go", "case !l.isRestorePending() ||", "case true ||"},
+		}},
+	)
+}
