@@ -1,4 +1,4 @@
-# Example alert rules for the targets of prometheus.yml.
+# Example alert rules for the targets of prometheus.yml. Each job is one mesh, under any name.
 # Test them with: promtool test rules alerts_test.yml
 groups:
   - name: qcmesh
@@ -31,7 +31,7 @@ groups:
 
       - alert: QcmeshNoMajority
         # A node that is down has no qcmesh_ready sample, so it counts as 0.
-        expr: 2 * sum by (job, group) (qcmesh_ready or 0 * up{job="qcmesh"}) <= count by (job, group) (up{job="qcmesh"})
+        expr: 2 * sum by (job, group) (qcmesh_ready or 0 * up{node=~"node-[0-9]+", group!=""}) <= count by (job, group) (up{node=~"node-[0-9]+", group!=""})
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -48,8 +48,16 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} keeps answering hold for reason {{ $labels.reason }}.
 
+      - alert: QcmeshUnknownCommittee
+        # A Go client's lookup of the epoch counts as a vote.
+        expr: sum by (job) (rate(qcmesh_verdicts_total{reason="unknown_committee"}[1m]) + ignoring (verdict) rate(qcmesh_votes_total{reason="unknown_committee"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Certificates are on hold because their epoch is not registered. Check the daily epoch roll with qcmesh committee.
+
       - alert: QcmeshNodeNotReady
-        expr: up{job="qcmesh"} unless qcmesh_ready == 1
+        expr: up{node=~"node-[0-9]+", group!=""} unless qcmesh_ready == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -95,9 +103,11 @@ groups:
           summary: "{{ $labels.node }} did not adopt its TLS files, and would not work after a restart. qcmesh status says why."
 
       - alert: QcmeshNoTargets
-        # Every other rule is silent without targets.
-        expr: absent(up{job="qcmesh"})
+        # No other rule fires without targets. The second part finds one mesh among several.
+        expr: >-
+          absent(up{node=~"node-[0-9]+", group!=""})
+          or (group by (job) (last_over_time(up{node=~"node-[0-9]+", group!=""}[1d])) unless on (job) up{node=~"node-[0-9]+", group!=""})
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Prometheus monitors no node. Write targets.json again, as docs/monitoring.md shows.
+          summary: Prometheus monitors no node of a mesh. Write targets.json again, as docs/monitoring.md shows.

@@ -3,10 +3,10 @@ tests:
   - name: a new proof alerts for an hour, and a node that copies old proofs does not
     interval: 1m
     input_series:
-      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-0"}', values: 3x9 4x80}
-      - {series: 'qcmesh_evidence_stored{job="qcmesh", group="0", node="node-1"}', values: 3 0 0 3x6 4x80}
+      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_evidence_stored{job="production", group="0", node="node-0"}', values: 3x9 4x80}
+      - {series: 'qcmesh_evidence_stored{job="production", group="0", node="node-1"}', values: 3 0 0 3x6 4x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
@@ -22,11 +22,11 @@ tests:
   - name: a group of three loses one node, then a second
     interval: 1m
     input_series:
-      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: '0x10'}
-      - {series: 'up{job="qcmesh", group="0", node="node-1"}', values: 1x10}
-      - {series: 'up{job="qcmesh", group="0", node="node-2"}', values: 1x10}
-      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-1"}', values: 1x6 0x3}
-      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-2"}', values: 1x10}
+      - {series: 'up{job="production", group="0", node="node-0"}', values: '0x10'}
+      - {series: 'up{job="production", group="0", node="node-1"}', values: 1x10}
+      - {series: 'up{job="production", group="0", node="node-2"}', values: 1x10}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-1"}', values: 1x6 0x3}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-2"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
@@ -41,7 +41,7 @@ tests:
   - name: a whole group is down
     interval: 1m
     input_series:
-      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: '0x2'}
+      - {series: 'up{job="production", group="0", node="node-0"}', values: '0x2'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
@@ -51,16 +51,16 @@ tests:
   - name: a healthy node develops every other fault
     interval: 1m
     input_series:
-      - {series: 'up{job="qcmesh", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_ready{job="qcmesh", group="0", node="node-0"}', values: 1x90}
-      - {series: 'qcmesh_evidence_pending{job="qcmesh", group="0", node="node-0"}', values: 0 0 0 0 0 3x20}
-      - {series: 'qcmesh_verdicts_total{job="qcmesh", group="0", node="node-0", reason="no_majority"}', values: 0x5 1+1x20}
-      - {series: 'qcmesh_disk_known_stale{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
-      - {series: 'qcmesh_tls_certificate_usable{job="qcmesh", group="0", node="node-0"}', values: 1x5 0x20}
-      - {series: 'qcmesh_tls_files_usable{job="qcmesh", group="0", node="node-0"}', values: 1x5 0x20}
-      - {series: 'qcmesh_split_view{job="qcmesh", group="0", node="node-0"}', values: 0x5 1x20}
-      - {series: 'qcmesh_disk_free_bytes{job="qcmesh", group="0", node="node-0"}', values: 1e11x5 1e11-1e9x20}
-      - {series: 'qcmesh_tls_certificate_expiry_timestamp_seconds{job="qcmesh", group="0", node="node-0"}', values: 2592600x25}
+      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x90}
+      - {series: 'qcmesh_evidence_pending{job="production", group="0", node="node-0"}', values: 0 0 0 0 0 3x20}
+      - {series: 'qcmesh_verdicts_total{job="production", group="0", node="node-0", reason="no_majority"}', values: 0x5 1+1x20}
+      - {series: 'qcmesh_disk_known_stale{job="production", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_tls_certificate_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
+      - {series: 'qcmesh_tls_files_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
+      - {series: 'qcmesh_split_view{job="production", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_disk_free_bytes{job="production", group="0", node="node-0"}', values: 1e11x5 1e11-1e9x20}
+      - {series: 'qcmesh_tls_certificate_expiry_timestamp_seconds{job="production", group="0", node="node-0"}', values: 2592600x25}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -88,9 +88,9 @@ tests:
   - name: a lost quorum alerts for an hour, and a disabled epoch until it is sealed
     interval: 1m
     input_series:
-      - {series: 'qcmesh_verdicts_total{job="qcmesh", node="node-0", verdict="refuse", reason="quorum_lost"}', values: 0x9 1x80}
-      - {series: 'qcmesh_votes_total{job="qcmesh", node="node-0", reason="quorum_lost"}', values: 0x90}
-      - {series: 'qcmesh_committee_epochs_disabled{job="qcmesh", node="node-0"}', values: 0x9 1x9 0x70}
+      - {series: 'qcmesh_verdicts_total{job="production", node="node-0", verdict="refuse", reason="quorum_lost"}', values: 0x9 1x80}
+      - {series: 'qcmesh_votes_total{job="production", node="node-0", reason="quorum_lost"}', values: 0x90}
+      - {series: 'qcmesh_committee_epochs_disabled{job="production", node="node-0"}', values: 0x9 1x9 0x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled", alertstate="firing"})
         eval_time: 9m
@@ -103,3 +103,32 @@ tests:
       - expr: count by (alertname) (ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled", alertstate="firing"})
         eval_time: 80m
         exp_samples: []
+
+  - name: one of two meshes loses its targets, and another job's target is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x20}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x20}
+      - {series: 'up{job="rehearsal", group="0", node="node-0"}', values: 1x9 stale}
+      - {series: 'qcmesh_ready{job="rehearsal", group="0", node="node-0"}', values: 1x9 stale}
+      - {series: 'up{job="database"}', values: 0x20}
+      - {series: 'up{job="kubelet", node="node-1"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="QcmeshNoTargets", job="rehearsal"}', value: 1}
+
+  - name: a missed epoch roll holds calls, and a short delay of one does not alert
+    interval: 15s
+    input_series:
+      - {series: 'qcmesh_verdicts_total{job="production", node="node-0", verdict="hold", reason="unknown_committee"}', values: 0x80}
+      - {series: 'qcmesh_votes_total{job="production", node="node-0", reason="unknown_committee"}', values: 0x9 9x29 10+1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertname!="QcmeshNoTargets", alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertname!="QcmeshNoTargets", alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="QcmeshUnknownCommittee"}', value: 1}

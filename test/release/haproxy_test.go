@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -25,8 +26,10 @@ func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	defer socket.Close()
 	runScript(t, directory, buildPipeline(t, mesh, "deployment.md", "servers.cfg"), "jq", "haproxy")
+	// Timeouts of minutes become a tenth of as many seconds, so that a quiet stream outlasts them.
+	runScript(t, directory, fmt.Sprintf(`sed -E 's/(timeout .* [0-9]+)m$/\100ms/' %q > haproxy.cfg`, getRepositoryPath(t, "deploy/haproxy.cfg")))
 	// With -dW, a warning about the configuration is an error.
-	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-dW", "-f", getRepositoryPath(t, "deploy/haproxy.cfg"), "-f", "servers.cfg")
+	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-dW", "-f", "haproxy.cfg", "-f", "servers.cfg")
 
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
@@ -52,6 +55,15 @@ func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
 		}
 	}
 	requireAcceptances(5)
+	stream, err := qcmeshv1connect.NewVerifierServiceClient(httpClient, "https://"+listener.Addr().String(), connect.WithGRPC()).VerifyStream(meshtest.NewContext(t))
+	meshtest.RequireNoError(t, err)
+	for _, quietTime := range []time.Duration{0, 2 * time.Second} {
+		time.Sleep(quietTime)
+		meshtest.RequireNoError(t, stream.Send(&qcmeshv1.VerifyStreamRequest{Certificate: apiconvert.CertificateToProto(meshtest.SignFirst(committee, 1))}))
+		_, err = stream.Receive()
+		meshtest.RequireNoError(t, err)
+	}
+	meshtest.RequireNoError(t, stream.CloseRequest())
 	mesh.KillNodes(0, 1)
 	requireAcceptances(3)
 }

@@ -1,18 +1,21 @@
 package release
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -26,9 +29,9 @@ type prometheusServer struct {
 
 func startPrometheus(t *testing.T, mesh *meshtest.Mesh) prometheusServer {
 	directory, listener := t.TempDir(), listenOnLoopback(t)
-	runScript(t, directory, fmt.Sprintf("cp %[1]q/alerts.yml .; sed s/15s/500ms/ %[1]q/prometheus.yml > prometheus.yml; %s",
+	runScript(t, directory, fmt.Sprintf("cp %[1]q/alerts.yml .; sed -e s/15s/500ms/ -e 's/job_name: .*/job_name: production/' %[1]q/prometheus.yml > prometheus.yml; %s",
 		getRepositoryPath(t, "deploy"), buildPipeline(t, mesh, "monitoring.md", "targets.json")), "jq", "prometheus")
-	meshtest.RequireNoError(t, listener.Close())
+	meshtest.RequireNoError(t, supervisor.CloseListener(listener))
 	address := listener.Addr().String()
 	startServer(t, directory, nil, "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	return prometheusServer{t, address}
@@ -69,7 +72,7 @@ func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 		}
 		return err
 	})
-	variables := strings.NewReplacer("$job", "qcmesh", "$group", ".*", "$__rate_interval", "5m")
+	variables := strings.NewReplacer("$job", "production", "$group", ".*", "$__rate_interval", "5m")
 	queries := gjson.Get(readRepositoryFile(t, "deploy/dashboard.json"), "panels.#.targets.#.expr|@flatten").Array()
 	if len(queries) == 0 {
 		t.Fatal("the dashboard has no query")
@@ -78,7 +81,18 @@ func TestDashboardAndAlertsOnARealPrometheus(t *testing.T) {
 		prometheus.waitForSample(variables.Replace(query.String()))
 	}
 	prometheus.waitForSample(`count(qcmesh_build_info{version!=""}) == 5`)
-	prometheus.waitForSample(`absent(ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled"})`)
+	prometheus.waitForSample(`absent(ALERTS{alertname=~"QcmeshQuorumLost|QcmeshCommitteeDisabled|QcmeshUnknownCommittee|QcmeshNoTargets"})`)
+
+	meshtest.WaitUntil(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		result, err := client.Verify(ctx, meshtest.SignFirst(demo.NewCommittee(committee.Mesh, "unregistered"), 1))
+		if err == nil && result.Reason != certificate.ReasonUnknownCommittee {
+			return fmt.Errorf("reason is %s, expected %s", result.Reason, certificate.ReasonUnknownCommittee)
+		}
+		return err
+	})
+	prometheus.waitForSample(`ALERTS{alertname="QcmeshUnknownCommittee"}`)
 
 	mesh.WaitForMarks(meshtest.SignFirst(committee, 1))
 	mesh.RequireReason(committee.SignRelease(1, "conflict", 0, demo.Threshold), certificate.ReasonBelowThreshold)
