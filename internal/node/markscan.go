@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -96,9 +97,16 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 		return nil, err
 	}
 	var positions []storage.Position
+	voidMarks := make(map[storage.Key][]record.Mark)
 	for _, summary := range summaries {
-		if m.selectsEpoch(summary.Key.Space) {
-			positions = append(positions, summary.Position)
+		if !m.selectsEpoch(summary.Key.Space) {
+			continue
+		}
+		positions = append(positions, summary.Position)
+		if voidMarks[summary.Key] == nil {
+			if voidMarks[summary.Key], err = m.readLaterVoidMarks(summary); err != nil {
+				return nil, err
+			}
 		}
 	}
 	page := new(qcmeshv1.ScanMarksResponse)
@@ -107,7 +115,9 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 		var stored record.Record
 		decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored))
 		for _, mark := range stored.Marks {
-			m.addMark(page, key, mark)
+			if !slices.ContainsFunc(voidMarks[key], func(void record.Mark) bool { return void.Digest == mark.Digest }) {
+				m.addMark(page, key, mark)
+			}
 		}
 	})
 	// A prune may have moved records beyond m.end before the reads above reached them.
@@ -115,4 +125,18 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 		page.NextPageToken = formatMarkPageToken(wire.Cursor{Boot: m.end.Boot, Position: next})
 	}
 	return page, errors.Join(err, decodeErr)
+}
+
+// readLaterVoidMarks returns the void marks in the latest version of a record, unless that is the scanned one.
+func (m *markScan) readLaterVoidMarks(scanned storage.Summary) ([]record.Mark, error) {
+	fingerprint, isFound, err := m.store.GetFingerprint(scanned.Key)
+	if err != nil || !isFound || fingerprint == scanned.Fingerprint {
+		return nil, err
+	}
+	var latest record.Record
+	value, err := m.store.GetCopy(scanned.Key)
+	if err == nil && value != nil {
+		err = codec.Decode(value, &latest)
+	}
+	return latest.VoidMarks, err
 }

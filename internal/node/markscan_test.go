@@ -87,3 +87,13 @@ func TestMalformedMarkPageTokenIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkScanOmitsAMarkThatBecameVoid(t *testing.T) {
+	store, scan := openMarkedStore(t, 1)
+	store.Put(storage.Key{Round: 3}, 2, codec.Append(nil, &record.Record{VoidMarks: []record.Mark{{Members: bitset.Only(0), IsVoid: true}}}))
+	rounds := map[uint64]bool{}
+	readMarkPage(t, scan, "", markStepLength, rounds)
+	if rounds[3] || len(rounds) != markedRoundCount-1 {
+		t.Errorf("the scan found the rounds %v, expected all but round 3", rounds)
+	}
+}

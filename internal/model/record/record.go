@@ -14,6 +14,7 @@
 //
 // The time of a re-check is one more element after the marks, with the last mark's digest
 // and no members.
+// Void marks follow the others, and have bit 32 of the bitmask set.
 package record
 
 import (
@@ -76,20 +77,33 @@ type Mark struct {
 	// UnixMilli and Client describe the earliest endorsement. No verdict depends on them.
 	UnixMilli uint64
 	Client    string
+	// IsVoid means that no certificate for Digest with only these signers was accepted, or ever will be.
+	IsVoid bool
 }
 
 // Code implements codec.Value.
 func (m *Mark) Code(c *codec.Coder) {
 	codec.Digest(&m.Digest, c)
-	codec.Uint(c, &m.Members)
+	members := uint64(m.Members)
+	if m.IsVoid {
+		members |= voidFlag
+	}
+	codec.Uint(c, &members)
+	if c.IsDecoding() {
+		m.Members, m.IsVoid = bitset.Set(members), members&voidFlag != 0
+		if members >= 2*voidFlag {
+			c.Fail("a mark has the member bitmask %#x, expected at most 33 bits", members)
+		}
+	}
 	codec.Uint(c, &m.UnixMilli)
 	c.String(&m.Client)
 }
 
-// Record is the state of one decision key. Both slices are ordered by digest.
+// Record is the state of one decision key. All slices are ordered by digest.
 type Record struct {
-	Sets  []StatementSet
-	Marks []Mark
+	Sets []StatementSet
+	// A digest has a mark in at most one of Marks and VoidMarks, according to IsVoid.
+	Marks, VoidMarks []Mark
 	// RecheckUnixMilli is the time of the latest recorded endorsement of an existing mark, or 0.
 	RecheckUnixMilli uint64
 }
@@ -105,10 +119,14 @@ func (r *Record) Code(c *codec.Coder) {
 			r.RecheckUnixMilli = r.Marks[last].UnixMilli
 			r.Marks = r.Marks[:last]
 		}
-	case r.RecheckUnixMilli == 0:
+		r.separateVoidMarks()
+	case r.RecheckUnixMilli == 0 && len(r.VoidMarks) == 0:
 		codec.Slice(c, &r.Marks, (*Mark).Code)
 	default:
-		elements := append(slices.Clip(r.Marks), Mark{Digest: r.Marks[len(r.Marks)-1].Digest, UnixMilli: r.RecheckUnixMilli})
+		elements := slices.Concat(r.Marks, r.VoidMarks)
+		if r.RecheckUnixMilli > 0 {
+			elements = append(elements, Mark{Digest: elements[len(elements)-1].Digest, UnixMilli: r.RecheckUnixMilli})
+		}
 		codec.Slice(c, &elements, (*Mark).Code)
 	}
 }
@@ -152,9 +170,27 @@ func (r *Record) JoinSet(set *StatementSet) bool {
 // They do not count as a change: each owner stamps its own time, so a copy between
 // owners would otherwise rewrite nearly every record.
 func (r *Record) JoinMark(mark *Mark) bool {
-	index, found := slices.BinarySearchFunc(r.Marks, mark.Digest, func(m Mark, digest certificate.Digest) int {
-		return bytes.Compare(m.Digest[:], digest[:])
-	})
+	if mark.IsVoid || len(r.VoidMarks) > 0 {
+		return r.joinVoidable(mark)
+	}
+	return r.joinMembers(mark)
+}
+
+func compareMark(mark Mark, digest certificate.Digest) int {
+	return bytes.Compare(mark.Digest[:], digest[:])
+}
+
+// FindMark returns the element of Marks for digest, or nil.
+func (r *Record) FindMark(digest certificate.Digest) *Mark {
+	if index, found := slices.BinarySearchFunc(r.Marks, digest, compareMark); found {
+		return &r.Marks[index]
+	}
+	return nil
+}
+
+// joinMembers is JoinMark without regard to void marks.
+func (r *Record) joinMembers(mark *Mark) bool {
+	index, found := slices.BinarySearchFunc(r.Marks, mark.Digest, compareMark)
 	if !found {
 		r.Marks = slices.Insert(r.Marks, index, *mark)
 		return true
@@ -196,6 +232,9 @@ func (r *Record) Join(other *Record) bool {
 	for index := range other.Marks {
 		changed = r.JoinMark(&other.Marks[index]) || changed
 	}
+	for index := range other.VoidMarks {
+		changed = r.JoinMark(&other.VoidMarks[index]) || changed
+	}
 	return r.JoinRecheck(other.RecheckUnixMilli) || changed
 }
 
@@ -236,10 +275,12 @@ type FingerprintKey = [16]byte
 func (r *Record) ComputeFingerprint(key *FingerprintKey) uint64 {
 	conflicting := r.GetConflicting()
 	input := binary.LittleEndian.AppendUint32(make([]byte, 0, 128), uint32(conflicting))
-	input = binary.LittleEndian.AppendUint32(input, uint32(len(r.Marks)))
-	for index := range r.Marks {
-		input = append(input, r.Marks[index].Digest[:]...)
-		input = binary.LittleEndian.AppendUint32(input, uint32(r.Marks[index].Members))
+	input = binary.LittleEndian.AppendUint32(input, uint32(len(r.Marks)|len(r.VoidMarks)<<16))
+	for _, marks := range [...][]Mark{r.Marks, r.VoidMarks} {
+		for index := range marks {
+			input = append(input, marks[index].Digest[:]...)
+			input = binary.LittleEndian.AppendUint32(input, uint32(marks[index].Members))
+		}
 	}
 	for index := range r.Sets {
 		if members := r.Sets[index].Members &^ conflicting; members != 0 {

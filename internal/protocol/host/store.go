@@ -13,7 +13,7 @@ import (
 
 // Store is a key-value log; storage.Store documents the methods. A crash keeps
 // a prefix of the writes, so whatever is durable implies all earlier writes.
-// Only Prefetch, GetCopy, HasStored, ScanSummaries, ReadRecords and
+// Only Prefetch, GetCopy, GetFingerprint, HasStored, ScanSummaries, ReadRecords and
 // GetRelocationEnd may run off the loop.
 type Store interface {
 	GetOrigin() storage.Origin
@@ -23,6 +23,7 @@ type Store interface {
 	Get(key storage.Key) ([]byte, error)
 	GetCached(key storage.Key) ([]byte, error)
 	GetCopy(key storage.Key) ([]byte, error)
+	GetFingerprint(key storage.Key) (fingerprint uint64, isFound bool, err error)
 	HasStored(key storage.Key, fingerprint uint64) (bool, error)
 	HasStoredRecently(key storage.Key, fingerprint uint64) bool
 	Put(key storage.Key, fingerprint uint64, value []byte) storage.Position

@@ -21,6 +21,11 @@ func fillValue(value reflect.Value, counter *uint64) {
 		for index := range value.NumField() {
 			fillValue(value.Field(index), counter)
 		}
+		if sample, isRecord := value.Addr().Interface().(*record.Record); isRecord {
+			for index := range sample.Marks {
+				sample.Marks[index].IsVoid, sample.VoidMarks[index].IsVoid = false, true
+			}
+		}
 		if set, ok := value.Addr().Interface().(*record.StatementSet); ok {
 			set.Signatures = bytes.Repeat([]byte{byte(*counter)}, 64*set.Members.Count())
 		}
@@ -88,7 +93,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/5 406ed97d1ede2353c4a1ee09b9b2b16c"
+	const expected = "qcmesh-peer/5 98798136225697d378af9c0a0700a992"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

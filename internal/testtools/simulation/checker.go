@@ -25,6 +25,7 @@ type checker struct {
 	histories      []*keyHistory
 	equivocators   signerSet
 	marks          markSet
+	voided         []submission
 }
 
 func newChecker(m *mesh) *checker {
@@ -104,6 +105,7 @@ func (k *checker) checkResult(c *call) {
 		k.checkAcceptance(c, history)
 		history.accepted = c
 		k.checkMarkDurability(history)
+		k.checkVoidMarks(history)
 		k.checkSealedRefusals(history)
 		k.mesh.markIf(acceptanceWithStaleDisk, k.mesh.countStale(k.locateKey(c.key)) > 0)
 	case certificate.VerdictRefuse:

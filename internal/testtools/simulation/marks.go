@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
@@ -31,6 +33,9 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 	if err := codec.Decode(value, &written); err != nil {
 		reportViolation("the disk format", "record of %s: %v", key, err)
 	}
+	for _, mark := range written.VoidMarks {
+		p.mesh.checker.observeVoidMark(epoch, key, mark)
+	}
 	for _, mark := range written.Marks {
 		if s.hasMark(key, mark.Digest) {
 			continue
@@ -40,6 +45,29 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 		if eligible.Count() < epoch.Threshold || epoch.IsSealed(key.Round) {
 			reportViolation("possiblyAcceptedDigests", "%s marked digest %x for %s with the eligible members %b, expected %d and no seal",
 				p, mark.Digest[:2], key, eligible, epoch.Threshold)
+		}
+	}
+}
+
+func (k *checker) observeVoidMark(epoch *registry.Epoch, key certificate.Key, mark record.Mark) {
+	void := submission{key: key, digest: mark.Digest}
+	for index := range mark.Members.All() {
+		void.valid |= findSignerByKey(epoch.Members[index].PublicKey)
+	}
+	if !slices.Contains(k.voided, void) {
+		k.voided = append(k.voided, void)
+		k.checkVoidMarks(k.getOrAddHistory(key))
+	}
+}
+
+// checkVoidMarks requires that no certificate is both accepted and void, whichever came first.
+func (k *checker) checkVoidMarks(history *keyHistory) {
+	for _, void := range k.voided {
+		for _, c := range history.calls {
+			isAccepted := c.result != nil && c.result.Verdict == certificate.VerdictAccept && k.mesh.liars == nil
+			if isAccepted && c.key == void.key && c.digest == void.digest && c.valid&^void.valid == 0 {
+				reportViolation("possiblyAcceptedDigests", "%s accepted %s, whose mark is void", c.decider, c.submission)
+			}
 		}
 	}
 }

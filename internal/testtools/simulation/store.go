@@ -110,6 +110,13 @@ func (s *store) GetCopy(key storage.Key) ([]byte, error) {
 	return nil, nil
 }
 
+func (s *store) GetFingerprint(key storage.Key) (uint64, bool, error) {
+	if found := s.findRecord(key); found != nil {
+		return found.Fingerprint, true, nil
+	}
+	return 0, false, nil
+}
+
 func (s *store) HasStored(key storage.Key, fingerprint uint64) (bool, error) {
 	if s.isReadFailing {
 		return false, errInjected
