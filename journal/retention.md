@@ -7,12 +7,10 @@
 | A timestamp in each signed update | Epochs of the first release have none. Equal updates would no longer have equal bytes, which repeated commands rely on. |
 | Files in `admin/` that record when a command saw each log size | A year-old mesh would prune nothing for one more retention period. |
 | The successor's first acceptance | An idle committee would never be pruned, and its groups could never be retired. |
-| The modification time of the journal file | Chosen. The first release wrote these files too. A copy or a repair makes the time later, which only delays a prune. |
+| The modification time of the journal file | Chosen at first. The first release wrote these files too. A copy or a repair makes the time later, which only delays a prune. |
 
-File times can also be too early, for example after an archive tool sets them to 1970. And an operator may register a year of epochs
-ahead, which makes the current one look superseded. So the command also asks the verifiers for marks within the retention period, and keeps
-such an epoch and its committee's later ones. With that, a wrong file time can neither seal an epoch in use nor delete a recent record. It
-costs one scan of the affected groups' logs per run, and a second one for an export.
+File times can also be too early, and epochs can be registered far ahead. We believed that a scan for marks within the retention period
+made both harmless. It did not, so ages now come from the successor's first acceptance: see [retention-wrong-ages.md](retention-wrong-ages.md).
 
 ## Export
 

@@ -34,11 +34,12 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 		Use:   "apply FILE",
 		Short: "Validate a registry file, sign its updates and wait until they are stored",
 		Long: "Validate a registry file, sign its updates and wait until they are stored. The command prints the committee\n" +
-			"epochs that lose weight and, if there is one and it runs from a terminal, asks before it signs anything.",
+			"epochs that lose weight or records and, if there is one and it runs from a terminal, asks before it signs anything.\n" +
+			"Without a terminal it needs --yes to take an unsealed epoch below its threshold, or to prune a committee's highest epoch.",
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and change nothing")
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight, or epochs are registered that a rollback may have erased")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight or records, or epochs are registered that a rollback may have erased")
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		path := arguments[0]
 		file, err := readRegistryFile(path)
@@ -56,12 +57,7 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 				if err := confirmUnusedEpochs(ctx, effects, *isConfirmed, path == textfile.StandardInput); err != nil {
 					return err
 				}
-				losses := effects.ListLosses()
-				printLosses(losses)
-				if len(losses) == 0 || *isConfirmed {
-					return nil
-				}
-				return confirmOnTerminal(ctx, "A parent can never be removed. Apply the file?", path == textfile.StandardInput)
+				return reviewEffects(ctx, effects, *isConfirmed, path == textfile.StandardInput)
 			})
 		}
 		if err != nil {
@@ -82,6 +78,22 @@ func readRegistryFile(path string) (*registryfile.File, error) {
 		printProgress("Validating %s.", path)
 	}
 	return registryfile.Parse(path, bytes.NewReader(content))
+}
+
+// reviewEffects prints the permanent losses among effects, and returns nil if the file may be applied.
+func reviewEffects(ctx context.Context, effects *registryfile.Effects, isConfirmed, isInputConsumed bool) error {
+	losses := effects.ListLosses()
+	printLosses(losses)
+	printRanges(os.Stderr, "The file seals", effects.Seals)
+	printRanges(os.Stderr, "The file prunes", effects.Prunes)
+	printOutages(os.Stderr, effects.Outages)
+	switch {
+	case isConfirmed || len(losses)+len(effects.Prunes) == 0:
+		return nil
+	case len(effects.Outages) > 0:
+		return requireConfirmation(ctx, fmt.Sprintf("the file permanently stops %d committee epochs", len(effects.Outages)), isInputConsumed)
+	}
+	return confirmOnTerminal(ctx, "A parent or a prune can never be undone. Apply the file?", isInputConsumed)
 }
 
 func printLosses(losses []registryfile.WeightChange) {
@@ -111,17 +123,24 @@ func (r applyResult) print(w io.Writer) {
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\n", change.Committee, change.Epoch, change.MemberCount, before, change.WeightAfter, change.Threshold, change.Cause)
 	}
-	printRanges(w, "seal", changes.Seals)
-	printRanges(w, "prune", changes.Prunes)
+	printRanges(w, "Would seal", changes.Seals)
+	printRanges(w, "Would prune", changes.Prunes)
+	printOutages(w, changes.Outages)
 	fmt.Fprintf(w, "Would add or extend %d lineage IDs; %d committee epochs would lose weight. Nothing was applied.\n", changes.NewLineageCount, len(changes.ListLosses()))
 }
 
-func printRanges(w io.Writer, verb string, ranges []registryfile.RoundRange) {
+func printRanges(w io.Writer, prefix string, ranges []registryfile.RoundRange) {
 	for _, rounds := range ranges {
 		extent := "entirely"
 		if rounds.ThroughRound != nil {
 			extent = fmt.Sprintf("through round %d", *rounds.ThroughRound)
 		}
-		fmt.Fprintf(w, "Would %s committee %q epoch %d %s.\n", verb, rounds.Committee, rounds.Epoch, extent)
+		fmt.Fprintf(w, "%s committee %q epoch %d %s.\n", prefix, rounds.Committee, rounds.Epoch, extent)
+	}
+}
+
+func printOutages(w io.Writer, outages []string) {
+	for _, outage := range outages {
+		fmt.Fprintf(w, "Outage: the file %s.\n", outage)
 	}
 }

@@ -23,12 +23,13 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 		Use:   "exposure {--signer SIGNERS | --all}",
 		Short: "List the possibly accepted releases that carry any of some signers",
 		Long: "List the possibly accepted releases that carry any of the selected signers, one row per release. The remaining\n" +
-			"weight omits those signers and every signer with evidence. The exit status is 3 if the list is incomplete.",
+			"weight omits those signers and every signer with evidence. The exit status is 3 if the list is incomplete,\n" +
+			"or 4 if it lacks only entirely pruned epochs.",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&query.Signers, "signer", nil, "lineage IDs or base64 public keys of the `signers`; may be repeated")
-	flags.BoolVar(&query.AllAccused, "all", false, "select every signer with evidence against it")
+	flags.BoolVar(&query.AllAccused, "all", false, "select every signer with evidence against it, and the members that a later parent made related")
 	flags.BoolVar(&query.QuorumLostOnly, "quorum-lost", false, "list only the releases whose remaining weight is below the threshold")
 	isCSV := flags.Bool("csv", false, "print the releases as CSV")
 	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
@@ -42,14 +43,18 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		incompleteStatus := exitHold
+		if exposure.IsCompleteForRetainedEpochs() {
+			incompleteStatus = exitReconcile
+		}
 		if !*isCSV {
-			return global.printAnswer(!exposure.Incomplete, exitHold, exposure, func(w io.Writer) { printExposure(w, exposure, query) })
+			return global.printAnswer(!exposure.Incomplete, incompleteStatus, exposure, func(w io.Writer) { printExposure(w, exposure, query) })
 		}
 		printExposureSummary(os.Stderr, exposure, query)
 		if err := writeExposureCSV(os.Stdout, exposure.Releases); err != nil || !exposure.Incomplete {
 			return err
 		}
-		return &statusError{status: exitHold}
+		return &statusError{status: incompleteStatus}
 	})
 }
 
@@ -71,11 +76,17 @@ func printExposureSummary(w io.Writer, exposure *admin.Exposure, query admin.Exp
 		subject += " and lost their quorum"
 	}
 	fmt.Fprintf(w, "%d possibly accepted releases carry %s.\n", len(exposure.Releases), subject)
+	if exposure.RolledBack {
+		fmt.Fprintln(w, "The list is incomplete: the mesh was rolled back.")
+	}
 	for _, group := range exposure.IncompleteGroups {
 		fmt.Fprintf(w, "The list is incomplete: no majority of group %d answered.\n", group)
 	}
 	for _, epoch := range exposure.IncompleteEpochs {
 		fmt.Fprintf(w, "The list is incomplete: committee %q epoch %d was pruned or restored.\n", epoch.Committee, epoch.Epoch)
+	}
+	if exposure.Incomplete && exposure.IsCompleteForRetainedEpochs() {
+		fmt.Fprintf(w, "It lacks only those %d entirely pruned epochs; look for their releases in the retention exports.\n", exposure.PrunedEpochCount)
 	}
 }
 

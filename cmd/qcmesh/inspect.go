@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -57,19 +58,19 @@ func printRecord(w io.Writer, record *qcmeshv1.GetRecordResponse) {
 func newCommitteeCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "committee [NAME]", Short: "Show attainable weights against thresholds; with NAME, also the members", Args: cobra.MaximumNArgs(1)}
 	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		state, err := mesh.FetchRegistry(ctx)
+		view, err := mesh.FetchRegistryView(ctx)
 		if err != nil {
 			return err
 		}
 		name := strings.Join(arguments, "")
-		list, err := admin.DescribeCommittees(state, name)
+		list, err := admin.DescribeCommittees(view, name)
 		if err != nil {
 			return err
 		}
 		return global.printResult(list, func(w io.Writer) {
 			printCommittees(w, list.Committees, name != "")
 			if list.OmittedEpochCount > 0 {
-				fmt.Fprintf(w, "\n%d older epochs are not shown.\n", list.OmittedEpochCount)
+				fmt.Fprintf(w, "\n%d older epochs are not shown. None of them is disabled.\n", list.OmittedEpochCount)
 			}
 		})
 	})
@@ -81,6 +82,11 @@ func printCommittees(w io.Writer, committees []admin.Committee, withMembers bool
 		state := string(committee.State)
 		if committee.State != admin.CommitteeSealed && committee.SealedThroughRound != nil {
 			state += fmt.Sprintf(", sealed through round %d", *committee.SealedThroughRound)
+		}
+		if round := committee.PendingSealThroughRound; round != nil && *round == registry.AllRounds {
+			state += ", seal pending"
+		} else if round != nil {
+			state += fmt.Sprintf(", seal through round %d pending", *round)
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%s\n", committee.Committee, committee.Epoch, len(committee.Members), committee.AttainableWeight, committee.Threshold, state)
 	}
@@ -104,12 +110,12 @@ func newLineageCommand(global *globalOptions) *cobra.Command {
 	}
 	asGraphviz := command.Flags().Bool("graphviz", false, "print a drawing in the DOT language")
 	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		state, err := mesh.FetchRegistry(ctx)
+		view, err := mesh.FetchRegistryView(ctx)
 		if err != nil {
 			return err
 		}
-		first, second := admin.ResolveLineageID(state, arguments[0]), admin.ResolveLineageID(state, arguments[1])
-		trace, err := state.Lineage().TraceSharedAncestor(first, second)
+		first, second := admin.ResolveLineageID(view.State, arguments[0]), admin.ResolveLineageID(view.State, arguments[1])
+		trace, err := view.Lineage().TraceSharedAncestor(first, second)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,8 +21,8 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "prune --older-than AGE",
 		Short: "Seal and prune the committee epochs that were superseded more than AGE ago",
-		Long: "Seal and prune the committee epochs whose successors were registered more than AGE ago.\n" +
-			"An epoch with an acceptance within AGE is kept, and so are its committee's later epochs.",
+		Long: "Seal and prune the committee epochs whose successors had their first acceptance more than AGE ago.\n" +
+			"An epoch with an acceptance or a re-check within AGE is kept, and so are its committee's later epochs.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().Func("older-than", "retention period: an `age` such as 90d or 36h", func(text string) (err error) {
@@ -36,8 +37,16 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 		return nil
 	})
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "list the epochs, and change nothing")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask on a terminal")
 	requireFlags(command, "older-than")
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
+		options.Review = func(epochs []admin.SupersededEpoch) error {
+			printRetentionScope(epochs)
+			if *isConfirmed {
+				return nil
+			}
+			return confirmOnTerminal(ctx, "A seal and a prune are permanent. Continue?", false)
+		}
 		result, err := mesh.PruneSupersededEpochs(ctx, options)
 		if err != nil {
 			return err
@@ -47,7 +56,8 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
-// parseAge accepts a Go duration, or a number of days such as 90d.
+// parseAge accepts a Go duration, or a number of days such as 90d. It rejects
+// minutes without another unit, because 6m may be meant as six months.
 func parseAge(text string) (time.Duration, error) {
 	const day = 24 * time.Hour
 	age, err := time.ParseDuration(text)
@@ -59,7 +69,21 @@ func parseAge(text string) (time.Duration, error) {
 	if err != nil || age < 0 {
 		return 0, errors.New("expected a non-negative age with a unit, such as 90d or 36h")
 	}
+	if strings.TrimLeft(text, "+.0123456789") == "m" {
+		return 0, errors.New(`the unit "m" may mean minutes or months, expected days, hours or seconds, such as 90d, 36h or 600s`)
+	}
 	return age, nil
+}
+
+// printRetentionScope summarizes epochs, which is not empty.
+func printRetentionScope(epochs []admin.SupersededEpoch) {
+	committees := map[string]bool{}
+	for _, epoch := range epochs {
+		committees[epoch.Committee] = true
+	}
+	newest := slices.MaxFunc(epochs, func(a, b admin.SupersededEpoch) int { return a.SupersededAt.Compare(b.SupersededAt) })
+	printProgress("Selected %d epochs of %d committees, which --dry-run lists. The newest is committee %q epoch %d, superseded at %s.",
+		len(epochs), len(committees), newest.Committee, newest.Epoch, newest.SupersededAt.Format(time.RFC3339))
 }
 
 func listRetentionWarnings(result *admin.RetentionResult) (warnings []string) {
@@ -86,5 +110,5 @@ func printRetention(w io.Writer, result *admin.RetentionResult, isDryRun bool) {
 	if result.Export != nil {
 		fmt.Fprintf(w, "Exported %d acceptances to %s.\n", result.Export.AcceptanceCount, result.Export.Path)
 	}
-	fmt.Fprintf(w, "%s %d epochs. Another %d were superseded more recently.\n", action, len(result.Epochs), result.YoungerEpochCount)
+	fmt.Fprintf(w, "%s %d epochs. Another %d were superseded more recently, or their successors are still unused.\n", action, len(result.Epochs), result.YoungerEpochCount)
 }

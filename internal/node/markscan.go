@@ -13,6 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -22,6 +23,7 @@ import (
 
 // markScan is what a search of the log needs; it runs off the event loop.
 type markScan struct {
+	node  topology.NodeID
 	store host.Store
 	end   wire.Cursor
 	markSelector
@@ -60,20 +62,21 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
 			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.Store, end, newSelector(v.Registry)}, nil)
+			done(&markScan{v.ID, v.Store, end, newSelector(v.Registry)}, nil)
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	page, job := new(qcmeshv1.ScanMarksResponse), s.loop.GetPacing().StartJob()
+	page, job := &qcmeshv1.ScanMarksResponse{NodeId: scan.node.String(), UnixTimeMs: time.Now().UnixMilli()}, s.loop.GetPacing().StartJob()
 	for deadline := time.Now().Add(markPageDuration); ; {
 		step, err := scan.readPage(start, markStepLength)
 		if err != nil {
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
 		page.Marks, page.EpochMarks = append(page.Marks, step.Marks...), append(page.EpochMarks, step.EpochMarks...)
-		page.NextPageToken = step.NextPageToken
+		page.EpochSummaries = append(page.EpochSummaries, step.EpochSummaries...)
+		page.NextPageToken, page.ResumeToken = step.NextPageToken, step.ResumeToken
 		job.PauseIfDue()
 		next, err := parseMarkPageToken(step.NextPageToken)
 		// A step that makes no progress has reached scan.end, which only the next page renews.
@@ -114,15 +117,15 @@ func (m *markScan) readPage(start wire.Cursor, limit int) (*qcmeshv1.ScanMarksRe
 	err = m.store.ReadRecords(positions, func(key storage.Key, value []byte) {
 		var stored record.Record
 		decodeErr = errors.Join(decodeErr, codec.Decode(value, &stored))
-		for _, mark := range stored.Marks {
-			if !slices.ContainsFunc(voidMarks[key], func(void record.Mark) bool { return void.Digest == mark.Digest }) {
-				m.addMark(page, key, mark)
-			}
-		}
+		stored.Marks = slices.DeleteFunc(stored.Marks, func(mark record.Mark) bool {
+			return slices.ContainsFunc(voidMarks[key], func(void record.Mark) bool { return void.Digest == mark.Digest })
+		})
+		m.addRecord(page, key, &stored)
 	})
+	page.ResumeToken = formatMarkPageToken(wire.Cursor{Boot: m.end.Boot, Position: next})
 	// A prune may have moved records beyond m.end before the reads above reached them.
 	if next < max(m.end.Position, m.store.GetRelocationEnd()) {
-		page.NextPageToken = formatMarkPageToken(wire.Cursor{Boot: m.end.Boot, Position: next})
+		page.NextPageToken = page.ResumeToken
 	}
 	return page, errors.Join(err, decodeErr)
 }

@@ -14,12 +14,17 @@ import (
 // markSelector chooses the marks of a scan. It is used off the event loop.
 type markSelector interface {
 	selectsEpoch(id uint32) bool
-	// addMark adds a mark of a selected epoch to page, if the scan asks for it.
-	addMark(page *qcmeshv1.ScanMarksResponse, key storage.Key, mark record.Mark)
+	// addRecord adds to page what the scan asks for from a record of a selected epoch.
+	addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record)
 }
 
 // parseMarkSelection returns a constructor that must run on the event loop.
 func parseMarkSelection(request *qcmeshv1.ScanMarksRequest) (func(*registry.State) markSelector, error) {
+	if request.Summarize {
+		return func(state *registry.State) markSelector {
+			return summarySelector{rangeSelector{request, state.EpochCount()}, map[uint32]*qcmeshv1.EpochSummary{}}
+		}, nil
+	}
 	if len(request.EpochRanges) > 0 {
 		return func(state *registry.State) markSelector { return rangeSelector{request, state.EpochCount()} }, nil
 	}
@@ -38,11 +43,13 @@ type signerSelector struct {
 
 func (s signerSelector) selectsEpoch(id uint32) bool { return s.epochs[id] != nil }
 
-func (s signerSelector) addMark(page *qcmeshv1.ScanMarksResponse, key storage.Key, mark record.Mark) {
-	if epoch := s.epochs[key.Space]; mark.Members.Has(epoch.FindMember(&s.signer)) {
-		page.Marks = append(page.Marks, &qcmeshv1.KeyMark{
-			Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round, Mark: convertMark(mark, epoch.Members),
-		})
+func (s signerSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
+	for _, mark := range stored.Marks {
+		if epoch := s.epochs[key.Space]; mark.Members.Has(epoch.FindMember(&s.signer)) {
+			page.Marks = append(page.Marks, &qcmeshv1.KeyMark{
+				Committee: epoch.Name, Epoch: epoch.Number, Round: key.Round, Mark: convertMark(mark, epoch.Members),
+			})
+		}
 	}
 }
 
@@ -59,10 +66,31 @@ func (s rangeSelector) selectsEpoch(id uint32) bool {
 	return id < s.epochCount && index < len(ranges) && ranges[index].FirstId <= id
 }
 
-func (s rangeSelector) addMark(page *qcmeshv1.ScanMarksResponse, key storage.Key, mark record.Mark) {
-	if unixMilli := int64(mark.UnixMilli); unixMilli >= s.request.MinUnixTimeMs {
-		page.EpochMarks = append(page.EpochMarks, &qcmeshv1.EpochMark{
-			EpochId: key.Space, Round: key.Round, HeadDigest: mark.Digest[:], MemberBits: uint32(mark.Members), UnixTimeMs: unixMilli, Client: mark.Client,
-		})
+func (s rangeSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
+	for _, mark := range stored.Marks {
+		if unixMilli := int64(mark.UnixMilli); unixMilli >= s.request.MinUnixTimeMs {
+			page.EpochMarks = append(page.EpochMarks, &qcmeshv1.EpochMark{
+				EpochId: key.Space, Round: key.Round, HeadDigest: mark.Digest[:], MemberBits: uint32(mark.Members), UnixTimeMs: unixMilli, Client: mark.Client,
+			})
+		}
+	}
+}
+
+// summarySelector reduces the records of each selected epoch to one summary per response.
+type summarySelector struct {
+	rangeSelector
+	summaries map[uint32]*qcmeshv1.EpochSummary // by epoch ID
+}
+
+func (s summarySelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
+	for _, mark := range stored.Marks {
+		summary := s.summaries[key.Space]
+		if summary == nil {
+			summary = &qcmeshv1.EpochSummary{EpochId: key.Space, EarliestUnixTimeMs: int64(mark.UnixMilli)}
+			s.summaries[key.Space] = summary
+			page.EpochSummaries = append(page.EpochSummaries, summary)
+		}
+		summary.EarliestUnixTimeMs = min(summary.EarliestUnixTimeMs, int64(mark.UnixMilli))
+		summary.LatestUnixTimeMs = max(summary.LatestUnixTimeMs, int64(stored.GetLatestUnixMilli()))
 	}
 }

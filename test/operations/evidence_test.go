@@ -96,7 +96,7 @@ func TestCommitteeAndLineageExplainClones(t *testing.T) {
 	mesh.RegisterCommittee("eur")
 	clones := demo.NewCommittee(meshdirectory.DefaultMesh, "usd")
 	clones.Parent = "snapshot"
-	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, clones.BuildUpdate()))).
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, clones.BuildUpdate()))).
 		RequireText("warning:", "snapshot")
 	mesh.RunCommand(exitSuccess, "committee").RequireText("eur 1 11 11 7 active", "usd 1 11 1 7 disabled")
 	mesh.RunCommand(exitSuccess, "committee", "usd").RequireText("shared_lineage (ancestor snapshot)")

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/csv"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -44,6 +45,9 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	mesh.RunCommand(exitError, "evidence", "exposure").RequireText("--signer SIGNERS or --all")
 	mesh.RunCommand(exitError, "evidence", "exposure", "--all", "--csv", "--json").RequireText("at most one")
 
+	disabled := `{"committee": {"name": "new", "epoch": 1, "threshold": 2, "members": ["-A1/B2/signer-03", "-A1/B2/signer-04"]}}`
+	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", disabled)).RequireText("cannot reach its threshold of 2", "evidence against 1")
+
 	auditorDirectory := t.TempDir()
 	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(auditorDirectory, "client"))
 	meshtest.RunCommand(t, exitSuccess, "evidence", "exposure", "--all", "--directory", auditorDirectory).RequireText("3 possibly accepted releases carry any of 3 signers")
@@ -56,4 +60,41 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "header", rows[0][:3], []string{"committee", "epoch", "round"})
 	meshtest.RequireEqual(t, "last row", rows[len(rows)-1][:3], []string{"'-A1/B2", "1", "'18446744073709551615"})
+}
+
+func TestExposureCoversMembersThatALaterParentMadeRelated(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	committee := mesh.RegisterCommittee("eur")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	mesh.RequireReason(committee.SignRelease(2, "all members", 0, demo.MemberCount), certificate.ReasonQuorumMet)
+	mesh.RequireReason(committee.SignRelease(3, "one of the clones", 1, demo.MemberCount), certificate.ReasonQuorumMet)
+	mesh.ApplyUpdate(&registry.Update{Lineage: []registry.Declaration{{ID: committee.GetMemberID(0), Parents: []string{committee.GetMemberID(1)}}}})
+	mesh.RequireReason(registerNextEpoch(mesh, committee).SignRelease(4, "related from the start", 0, demo.MemberCount), certificate.ReasonQuorumMet)
+
+	listRows := func(flags ...string) (rows []string) {
+		var exposure admin.Exposure
+		mesh.RunCommand(exitSuccess, append([]string{"evidence", "exposure", "--json", "--all"}, flags...)...).DecodeJSON(&exposure)
+		for _, release := range exposure.Releases {
+			rows = append(rows, fmt.Sprint(release.Round, release.RemainingWeight, release.Signers))
+		}
+		return rows
+	}
+	meshtest.RequireEqual(t, "rows", listRows(), []string{"1 6 [eur/signer-00 eur/signer-01]", "2 10 [eur/signer-00 eur/signer-01]"})
+	meshtest.RequireEqual(t, "rows with a suspect", listRows("--quorum-lost", "--signer=eur/signer-02"), []string{"1 5 [eur/signer-00 eur/signer-01 eur/signer-02]"})
+	mesh.RunCommand(exitSuccess, "evidence", "exposure", "--all", "--quorum-lost", "--csv").RequireText("eur/signer-00 eur/signer-01", "1 possibly accepted releases carry any of 2 signers")
+
+	pruned := []registry.Range{{Committee: committee.Name, Epoch: committee.Epoch, ThroughRound: registry.AllRounds}}
+	mesh.ApplyUpdate(&registry.Update{Seals: pruned, Prunes: pruned})
+	mesh.RunCommand(exitReconcile, "evidence", "exposure", "--all").RequireText(`incomplete: committee "eur" epoch 1`, "lacks only those 1 entirely pruned")
+}
+
+func TestExposureIsIncompleteAfterARollback(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.mesh.RunCommand(exitSuccess, "evidence", "exposure", "--all") // completes the journal
+	lost.rollBack(wholeMachine)
+	var exposure admin.Exposure
+	lost.mesh.RunCommand(exitHold, "evidence", "exposure", "--all", "--json").DecodeJSON(&exposure)
+	meshtest.RequireEqual(t, "incomplete and rolledBack", []bool{exposure.Incomplete, exposure.RolledBack}, []bool{true, true})
 }

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,12 +18,11 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-// backdateJournal makes every update so far look 100 days old.
-func backdateJournal(t *testing.T, mesh *meshtest.Mesh) {
+func resetJournalTimes(t *testing.T, mesh *meshtest.Mesh) {
 	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal", "*"))
 	meshtest.RequireNoError(t, err)
 	for _, path := range paths {
-		meshtest.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().AddDate(0, 0, -100)))
+		meshtest.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(0, 0)))
 	}
 }
 
@@ -49,36 +49,65 @@ func readAcceptances(t *testing.T, paths ...string) (acceptances []admin.Accepta
 	return acceptances
 }
 
-func TestPruneSelectsEpochsBySupersessionAndLastUse(t *testing.T) {
+func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
+	t.Parallel()
+	// A run that takes longer than its age may rightly prune more, so a slow machine needs a higher age.
+	for age := 2 * time.Second; ; age *= 2 {
+		mesh := meshtest.StartMesh(t, 5)
+		idle, rechecked, late := mesh.RegisterCommittee("idle"), mesh.RegisterCommittee("rechecked"), mesh.RegisterCommittee("late")
+		for _, committee := range []*demo.Committee{idle, rechecked, late} {
+			mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+			mesh.WaitForMarks(meshtest.SignFirst(committee, 1))
+			mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonQuorumMet)
+		}
+		administrator := mesh.OpenAdmin()
+		time.Sleep(age)
+		meshtest.WaitUntil(t, func() error {
+			result, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Age: age, DryRun: true})
+			if err == nil && len(result.Epochs) != 3 {
+				return fmt.Errorf("%d epochs have expired, expected 3", len(result.Epochs))
+			}
+			return err
+		})
+		start := time.Now()
+		mesh.RequireReason(meshtest.SignFirst(rechecked, 1), certificate.ReasonQuorumMet)
+		result, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Age: age, Review: func([]admin.SupersededEpoch) error {
+			mesh.RequireReason(meshtest.SignFirst(late, 2), certificate.ReasonQuorumMet)
+			return nil
+		}})
+		meshtest.RequireNoError(t, err)
+		if time.Since(start) >= age {
+			continue
+		}
+		meshtest.RequireEqual(t, "pruned epochs", listEpochNames(result.Epochs), []admin.EpochName{{Committee: "idle", Epoch: 1}})
+		meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []admin.EpochName{{Committee: "rechecked", Epoch: 1}, {Committee: "late", Epoch: 1}})
+		verifier, _ := mesh.OpenClient()
+		requirePrunedRefusal(t, verifier, meshtest.SignFirst(idle, 1))
+		mesh.RequireReason(meshtest.SignFirst(rechecked, 2), certificate.ReasonQuorumMet)
+		mesh.RequireReason(meshtest.SignFirst(late, 2), certificate.ReasonQuorumMet)
+		return
+	}
+}
+
+func TestPruneTrustsNoFileTimeAndNoAmbiguousAge(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	idle, ahead, mistaken := mesh.RegisterCommittee("idle"), mesh.RegisterCommittee("ahead"), mesh.RegisterCommittee("mistaken")
-	idleSecond := registerNextEpoch(mesh, idle)
+	ahead, mistaken := mesh.RegisterCommittee("ahead"), mesh.RegisterCommittee("mistaken")
 	registerNextEpoch(mesh, registerNextEpoch(mesh, ahead))
 	registerNextEpoch(mesh, mistaken)
 	mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{{Committee: "mistaken", Epoch: 2, ThroughRound: registry.AllRounds}}})
-	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "90d").RequireText("pruned 0 epochs. Another 3 were")
-	backdateJournal(t, mesh)
-	registerNextEpoch(mesh, idleSecond)
-	mesh.RequireReason(meshtest.SignFirst(ahead, 1), certificate.ReasonQuorumMet)
+	resetJournalTimes(t, mesh)
+	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "90d").RequireText("pruned 0 epochs. Another 2 were")
 
 	exportDirectory := filepath.Join(t.TempDir(), "exports")
-	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "90d", "--dry-run", "--export-directory", exportDirectory).
-		RequireText("idle", "Would seal and prune 1 epochs", `committee "ahead" epoch 1`)
+	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "0", "--dry-run", "--export-directory", exportDirectory).
+		RequireText("ahead epoch 2", "Would seal and prune 2 epochs")
 	_, err := os.Stat(exportDirectory)
 	meshtest.RequireEqual(t, "absence of the export directory after a dry run", os.IsNotExist(err), true)
-	meshtest.RequireEqual(t, "epoch count at 101 days", len(runPrune(mesh, "--older-than", "101d").Epochs), 0)
-
-	result := runPrune(mesh, "--older-than", "90d")
-	meshtest.RequireEqual(t, "pruned epochs", listEpochNames(result.Epochs), []admin.EpochName{{Committee: "idle", Epoch: 1}})
-	meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []admin.EpochName{{Committee: "ahead", Epoch: 1}, {Committee: "ahead", Epoch: 2}})
-	meshtest.RequireEqual(t, "younger epoch count", result.YoungerEpochCount, 1)
-	verifier, _ := mesh.OpenClient()
-	requirePrunedRefusal(t, verifier, meshtest.SignFirst(idle, 1))
-	for _, kept := range []*demo.Committee{idleSecond, ahead, mistaken} {
+	for _, kept := range []*demo.Committee{ahead, mistaken} {
 		mesh.RequireReason(meshtest.SignFirst(kept, 2), certificate.ReasonQuorumMet)
 	}
-	for _, age := range []string{"90", "-1h", "-1d", "1.5d", ""} {
+	for _, age := range []string{"90", "-1h", "-1d", "1.5d", "", "6m", "1.5m"} {
 		mesh.RunCommand(exitError, "registry", "prune", "--older-than="+age).RequireText("such as 90d")
 	}
 	mesh.RunCommand(exitError, "registry", "prune").RequireText("older-than")
@@ -102,7 +131,7 @@ func TestPruneExportsEveryAcceptanceOrPrunesNothing(t *testing.T) {
 	meshtest.RequireEqual(t, "content of the key file", readText(t, keyPath), key)
 	exportDirectory := t.TempDir()
 	mesh.KillNodes(5, 6, 7)
-	mesh.RunCommand(exitError, "registry", "prune", "--older-than=0", "--export-directory", exportDirectory, "--timeout=3s").RequireText("groups [1]")
+	mesh.RunCommand(exitError, "registry", "prune", "--older-than=0", "--export-directory", exportDirectory, "--timeout=3s").RequireText("owners of group 1")
 	mesh.StartNodes(5, 6, 7)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 

@@ -60,4 +60,12 @@ func TestApplyShowsLostWeightAndAsksOnATerminal(t *testing.T) {
 		requireWeight(step.expectedWeight)
 	}
 	mesh.RunCommand(0, "registry", "apply", writeLateParent(6)).RequireText(`Committee "eur" epoch 1 loses weight: it has attainable weight 8, and will have weight 7`, "Stored: 1 lineage")
+
+	mesh.RunCommand(exitError, "registry", "apply", writeLateParent(8)).RequireText(`leaves committee "eur" epoch 1 with weight 6`, "needs --yes")
+	prunePath := meshtest.WriteFile(t, "prune.jsonl", `{"seal": {"committee": "eur", "epoch": 1}}`+"\n"+`{"prune": {"committee": "eur", "epoch": 1}}`)
+	mesh.RunCommand(0, "registry", "apply", "--dry-run", prunePath).RequireText(`prunes all of committee "eur" epoch 1`)
+	mesh.RunCommand(exitError, "registry", "apply", prunePath).RequireText(`prunes all of committee "eur" epoch 1`, "needs --yes")
+	requireWeight(7)
+	mesh.RunCommand(0, "registry", "apply", "--yes", prunePath)
+	mesh.RunCommand(0, "committee").RequireText("eur 1 11 7 7 sealed")
 }

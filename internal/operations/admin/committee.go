@@ -42,10 +42,13 @@ type Committee struct {
 	State     CommitteeState `json:"state"`
 	Threshold int            `json:"threshold"`
 	// AttainableWeight is the weight of a certificate that all members sign.
-	AttainableWeight   int              `json:"attainableWeight"`
-	SealedThroughRound *uint64          `json:"sealedThroughRound,omitempty,string"`
-	Groups             topology.Stripes `json:"groups"`
-	Members            []Member         `json:"members"`
+	AttainableWeight int `json:"attainableWeight"`
+	// SealedThroughRound and State describe stored seals. The rounds above it, through
+	// PendingSealThroughRound, may still be accepted.
+	SealedThroughRound      *uint64          `json:"sealedThroughRound,omitempty,string"`
+	PendingSealThroughRound *uint64          `json:"pendingSealThroughRound,omitempty,string"`
+	Groups                  topology.Stripes `json:"groups"`
+	Members                 []Member         `json:"members"`
 }
 
 // Member describes a signer in a certificate that all members sign.
@@ -62,14 +65,14 @@ const maxListedEpochs = 5000
 // CommitteeList is ordered by name and epoch.
 type CommitteeList struct {
 	Committees []Committee `json:"committees"`
-	// OmittedEpochCount is the number of older epochs that Committees lacks.
+	// OmittedEpochCount is the number of older epochs that Committees lacks. None of them is disabled.
 	OmittedEpochCount int `json:"omittedEpochCount,omitempty"`
 }
 
 // DescribeCommittees lists the epochs of the named committee, or of all committees
 // if name is empty. If there are more than maxListedEpochs, each committee gets an
-// equal share of that number, but at least two, for its highest epochs.
-func DescribeCommittees(state *registry.State, name string) (*CommitteeList, error) {
+// equal share of that number, but at least two, for its highest epochs. Every disabled epoch is listed.
+func DescribeCommittees(state *RegistryView, name string) (*CommitteeList, error) {
 	names, epochCount := state.ListCommittees(), int(state.EpochCount())
 	if name != "" {
 		names, epochCount = []string{name}, len(state.ListEpochNumbers(name))
@@ -81,24 +84,45 @@ func DescribeCommittees(state *registry.State, name string) (*CommitteeList, err
 	if epochCount > maxListedEpochs {
 		limit = max(maxListedEpochs/len(names), 2)
 	}
+	isCompacted := newCompactedFilter(state.State)
 	committees := []Committee{}
 	for _, committee := range names {
 		numbers := state.ListEpochNumbers(committee)
-		for _, number := range numbers[max(len(numbers)-limit, 0):] {
-			committees = append(committees, describeCommittee(state, state.FindEpoch(committee, number)))
+		for index, number := range numbers {
+			isRecent := index >= len(numbers)-limit
+			if !isRecent && isCompacted(EpochName{Committee: committee, Epoch: number}) {
+				continue
+			}
+			if described := describeCommittee(state, state.FindEpoch(committee, number)); isRecent || described.State == CommitteeDisabled {
+				committees = append(committees, described)
+			}
 		}
 	}
 	return &CommitteeList{Committees: committees, OmittedEpochCount: epochCount - len(committees)}, nil
 }
 
-func describeCommittee(state *registry.State, epoch *registry.Epoch) Committee {
+// newCompactedFilter is much faster than State.FindEpoch for the many epochs of a long history.
+func newCompactedFilter(state *registry.State) func(EpochName) bool {
+	hasRecords := map[EpochName]bool{}
+	for _, placement := range state.GetPlacements(0) {
+		hasRecords[EpochName{Committee: placement.Committee, Epoch: placement.Epoch}] = true
+	}
+	return func(name EpochName) bool { return !hasRecords[name] }
+}
+
+func describeCommittee(state *RegistryView, epoch *registry.Epoch) Committee {
 	facts := verdict.Facts{Epoch: epoch, Relations: state.Resolve(epoch), Valid: bitset.Only(len(epoch.Members)) - 1}
+	facts.Unlogged = selectMembers(epoch, state.isAccused) &^ epoch.Accused
 	decision := verdict.Evaluate(&facts)
 	committee := Committee{EpochName: getEpochName(epoch), State: CommitteeActive, Threshold: epoch.Threshold, AttainableWeight: decision.Counted.Count(), Groups: epoch.Stripes}
-	if round, isSealed := epoch.GetLastSealedRound(); isSealed {
-		committee.SealedThroughRound = &round
+	storedRound, hasStoredSeal := state.GetLastStoredSealedRound(epoch)
+	if hasStoredSeal {
+		committee.SealedThroughRound = &storedRound
 	}
-	if epoch.IsSealed(registry.AllRounds) {
+	if round, isSealed := epoch.GetLastSealedRound(); isSealed && (!hasStoredSeal || round > storedRound) {
+		committee.PendingSealThroughRound = &round
+	}
+	if hasStoredSeal && storedRound == registry.AllRounds {
 		committee.State = CommitteeSealed
 	} else if committee.AttainableWeight < epoch.Threshold {
 		committee.State = CommitteeDisabled

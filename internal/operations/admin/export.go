@@ -69,14 +69,15 @@ type exporter struct {
 }
 
 // exportAcceptances returns once the file is complete and durable. The caller holds the
-// lock of directory. It calls seal, which must update state, only if it can create the file.
-func (a *Admin) exportAcceptances(ctx context.Context, state *registry.State, epochs []SupersededEpoch, directory string, seal func() error) (*Export, error) {
+// lock of directory. It calls seal, which must update state and return the epochs, only if it can create the file.
+func (a *Admin) exportAcceptances(ctx context.Context, state *registry.State, directory string, seal func() ([]SupersededEpoch, error)) (*Export, error) {
 	e := &exporter{admin: a, directory: directory, epochs: map[uint32]*registry.Epoch{}, lastProgress: time.Now()}
 	e.result.Path = filepath.Join(directory, exportPrefix+time.Now().UTC().Format("20060102T150405.000Z")+".jsonl")
 	if err := errors.Join(removeUnfinishedExports(directory), exportFormat.Check(e.result.Path)); err != nil {
 		return nil, err
 	}
-	if err := seal(); err != nil {
+	epochs, err := seal()
+	if err != nil {
 		return nil, err
 	}
 	// A prune that is in the log was begun by an interrupted run, after its export.
@@ -94,7 +95,7 @@ func (a *Admin) exportAcceptances(ctx context.Context, state *registry.State, ep
 	var groups []topology.GroupID
 	e.request, groups = buildEpochScan(state, epochs)
 	before := e.listLosses(state)
-	err := exportFormat.Write(e.result.Path, func(file io.Writer) error {
+	err = exportFormat.Write(e.result.Path, func(file io.Writer) error {
 		if err := e.exportGroups(ctx, groups, file); err != nil {
 			return err
 		}
@@ -151,7 +152,7 @@ func (e *exporter) exportGroups(ctx context.Context, groups []topology.GroupID, 
 		exports.Go(func() error {
 			marks := markSet{directory: e.directory}
 			defer marks.close()
-			if err := e.admin.scanCompletely(ctx, []topology.GroupID{group}, e.request, marks.add); err != nil {
+			if _, err := e.admin.scanGroupWithRetries(ctx, groupScan{group: group, request: e.request, visit: marks.addPage}); err != nil {
 				return err
 			}
 			return marks.visitJoined(e.writeAcceptance)

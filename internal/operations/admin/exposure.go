@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -20,7 +22,8 @@ import (
 type ExposureQuery struct {
 	// Signers are lineage IDs or base64 public keys.
 	Signers []string
-	// AllAccused adds every signer with evidence against it.
+	// AllAccused adds every signer with evidence against it, and the members that
+	// became related after their epoch was registered.
 	AllAccused bool
 	// QuorumLostOnly omits the releases whose remaining weight meets the threshold.
 	QuorumLostOnly bool
@@ -38,14 +41,22 @@ type Exposure struct {
 	Signer    string          `json:"signer,omitempty"`
 	PublicKey string          `json:"publicKey,omitempty"`
 	Signers   []ExposedSigner `json:"signers"`
-	// Incomplete reports that Releases may lack a release, for one of the next two
-	// reasons.
+	// Incomplete reports that Releases may lack a release, for one of the next three reasons.
 	Incomplete bool `json:"incomplete"`
+	// RolledBack reports that the journal shows a rollback, and that no restore has followed it.
+	RolledBack bool `json:"rolledBack,omitempty"`
 	// IncompleteGroups serve one of the signers, but no majority of their owners answered.
 	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
 	// IncompleteEpochs include one of the signers, and were pruned or restored.
 	IncompleteEpochs []EpochName `json:"incompleteEpochs,omitempty"`
-	Releases         []*Release  `json:"releases"`
+	// PrunedEpochCount is the number of IncompleteEpochs that are entirely pruned, as by retention.
+	PrunedEpochCount int        `json:"prunedEpochCount,omitempty"`
+	Releases         []*Release `json:"releases"`
+}
+
+// IsCompleteForRetainedEpochs reports whether Releases lacks at most those of entirely pruned epochs.
+func (e *Exposure) IsCompleteForRetainedEpochs() bool {
+	return !e.RolledBack && len(e.IncompleteGroups) == 0 && len(e.IncompleteEpochs) == e.PrunedEpochCount
 }
 
 // Release is a digest that may have been accepted for a decision key.
@@ -53,8 +64,8 @@ type Release struct {
 	EpochName
 	Round      uint64 `json:"round,string"`
 	HeadDigest string `json:"headDigest"`
-	// RemainingWeight is the weight of the recorded signers, without the selected
-	// ones and without any that has evidence against it.
+	// RemainingWeight is the weight of the recorded signers, without those in
+	// ExposureQuery.Signers and without any that has evidence against it.
 	RemainingWeight int `json:"remainingWeight"`
 	Threshold       int `json:"threshold"`
 	// Time and Client come from the earliest mark.
@@ -67,7 +78,14 @@ type Release struct {
 // exposedEpoch is an epoch with the members that the query selected.
 type exposedEpoch struct {
 	*registry.Epoch
-	selected bitset.Set
+	// selected members expose every release that they signed, and lateRelatives one that they signed together.
+	selected      bitset.Set
+	lateRelatives relatives
+}
+
+// selectExposing returns the members, among the signers of a release, for which it is listed.
+func (e exposedEpoch) selectExposing(signers bitset.Set) bitset.Set {
+	return signers&e.selected | e.lateRelatives.selectRelated(signers)
 }
 
 // exposureScan joins the marks of all owners.
@@ -77,112 +95,138 @@ type exposureScan struct {
 	epochs map[uint32]exposedEpoch
 	names  map[EpochName]uint32
 
+	mutex        sync.Mutex
 	marks        map[markID]*qcmeshv1.EpochMark
 	lastProgress time.Time
 }
 
-// FetchExposure takes the union of the marks of a majority of each group that serves
-// a selected signer. An acceptance has marks at a majority, so that union includes it.
+// FetchExposure joins the marks of the responding owners of each group that serves a selected
+// signer. An acceptance has marks at a majority, so the marks of any majority include it.
 func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposure, error) {
-	accused := new(qcmeshv1.ListEvidenceResponse)
+	view, err := a.fetchRegistryViewWith(ctx, a.fetchRegistryForGroups)
+	if err != nil {
+		return nil, err
+	}
+	state := view.State
+	isSelected, err := resolveSigners(state, query.Signers)
+	if err != nil {
+		return nil, err
+	}
+	var lateRelatives map[EpochName]relatives
 	if query.AllAccused {
-		var err error
-		accused, err = a.FetchEvidence(ctx)
+		maps.Copy(isSelected, view.isAccused)
+		lateRelatives, err = a.fetchLateRelatives(ctx, state)
 		if err != nil {
 			return nil, err
 		}
 	}
-	state, err := a.fetchRegistryForGroups(ctx)
-	if err != nil {
-		return nil, err
-	}
-	signers, err := resolveSigners(state, query.Signers, accused.Evidence)
-	if err != nil {
-		return nil, err
-	}
-	exposure := newExposure(signers)
+	exposure := newExposure(state, isSelected, lateRelatives)
 	scan := &exposureScan{reportProgress: a.ReportProgress, marks: map[markID]*qcmeshv1.EpochMark{}, lastProgress: time.Now()}
-	scan.selectEpochs(state, signers)
-	request, groups := buildRangeScan(state, func(id uint32) bool { return scan.epochs[id].Epoch != nil })
-	request.MinLogSize = 0 // An owner with a shorter log still has every mark that it wrote.
-	exposure.IncompleteGroups = a.scanGroups(ctx, groups, request, scan.addMarks)
+	scan.selectEpochs(state, isSelected, lateRelatives)
+	exposure.IncompleteGroups = a.scanExposedGroups(ctx, state, scan)
+	// The journal is read before the log, or else a concurrent update would look like a rollback.
+	journal, journalErr := a.readJournalIndex()
 	// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
+	exposure.RolledBack = !a.isReader && journalErr == nil && errors.Is(a.checkRollbackRestored(journal, state), ErrRolledBack)
 	for _, name := range slices.SortedFunc(maps.Keys(scan.names), EpochName.compare) {
-		if epoch := state.FindEpochByID(scan.names[name]); epoch.IsRestored() || epoch.IsPruned(0) {
+		epoch := state.FindEpochByID(scan.names[name])
+		if epoch.IsRestored() || epoch.IsPruned(0) {
 			exposure.IncompleteEpochs = append(exposure.IncompleteEpochs, name)
 		}
+		if epoch.IsPruned(registry.AllRounds) {
+			exposure.PrunedEpochCount++
+		}
 	}
-	exposure.Incomplete = len(exposure.IncompleteGroups)+len(exposure.IncompleteEpochs) > 0
-	exposure.Releases = scan.listReleases(state, query.QuorumLostOnly)
+	exposure.Incomplete = exposure.PrunedEpochCount > 0 || !exposure.IsCompleteForRetainedEpochs()
+	exposure.Releases = scan.listReleases(view, query.QuorumLostOnly)
 	return exposure, ctx.Err()
 }
 
-// resolveSigners returns lineage IDs by public key. It skips a proof against an
-// undeclared key, which is in no committee.
-func resolveSigners(state *registry.State, names []string, proofs []*qcmeshv1.Evidence) (map[certificate.PublicKey]string, error) {
-	signers := map[certificate.PublicKey]string{}
-	addSigner := func(name string) (isSigner bool) {
-		id := ResolveLineageID(state, name)
-		node, found := state.Lineage().FindNode(id)
-		if !found {
-			return false
-		}
-		publicKey, isSigner := state.Lineage().GetPublicKey(node)
-		if isSigner {
-			signers[publicKey] = id
-		}
-		return isSigner
+// scanExposedGroups returns the groups in which no majority answered.
+func (a *Admin) scanExposedGroups(ctx context.Context, state *registry.State, scan *exposureScan) []topology.GroupID {
+	request, groups := buildRangeScan(state, func(id uint32) bool { return scan.epochs[id].Epoch != nil })
+	request.MinLogSize = 0 // An owner with a shorter log still has every mark that it wrote.
+	isComplete := make([]bool, state.GroupCount())
+	var scans sync.WaitGroup
+	for _, group := range groups {
+		scans.Go(func() {
+			_, err := a.scanGroup(ctx, groupScan{group: group, request: request, visit: scan.addMarks})
+			if isComplete[group] = err == nil; err != nil && ctx.Err() == nil {
+				a.ReportProgress("warning: %v", err)
+			}
+		})
 	}
-	for _, name := range names {
-		if isSigner := addSigner(name); !isSigner {
-			return nil, fmt.Errorf("signer %q is neither the lineage ID nor the base64 public key of a registered signer", name)
-		}
-	}
-	for _, proof := range proofs {
-		addSigner(base64.StdEncoding.EncodeToString(proof.PublicKey))
-	}
-	return signers, nil
+	scans.Wait()
+	return slices.DeleteFunc(groups, func(group topology.GroupID) bool { return isComplete[group] })
 }
 
-func newExposure(signers map[certificate.PublicKey]string) *Exposure {
+// resolveSigners returns the set of the public keys of names.
+func resolveSigners(state *registry.State, names []string) (map[certificate.PublicKey]bool, error) {
+	isSelected := map[certificate.PublicKey]bool{}
+	for _, name := range names {
+		var publicKey certificate.PublicKey
+		node, found := state.Lineage().FindNode(ResolveLineageID(state, name))
+		if found {
+			publicKey, found = state.Lineage().GetPublicKey(node)
+		}
+		if !found {
+			return nil, fmt.Errorf("signer %q is neither the lineage ID nor the base64 public key of a registered signer", name)
+		}
+		isSelected[publicKey] = true
+	}
+	return isSelected, nil
+}
+
+// newExposure omits an undeclared key, which may have a proof against it but is in no committee.
+func newExposure(state *registry.State, isSelected map[certificate.PublicKey]bool, lateRelatives map[EpochName]relatives) *Exposure {
+	isListed := maps.Clone(isSelected)
+	for name, related := range lateRelatives {
+		for index := range related.selectRelated(bitset.Every).All() {
+			isListed[state.FindEpoch(name.Committee, name.Epoch).Members[index].PublicKey] = true
+		}
+	}
 	exposure := &Exposure{Signers: []ExposedSigner{}}
-	for publicKey, id := range signers {
-		exposure.Signers = append(exposure.Signers, ExposedSigner{id, publicKey.String()})
+	for publicKey := range isListed {
+		if id, found := state.FindSignerID(publicKey); found {
+			exposure.Signers = append(exposure.Signers, ExposedSigner{id, publicKey.String()})
+		}
 	}
 	slices.SortFunc(exposure.Signers, func(a, b ExposedSigner) int { return cmp.Compare(a.ID, b.ID) })
-	if len(signers) == 1 {
+	if len(exposure.Signers) == 1 {
 		exposure.Signer, exposure.PublicKey = exposure.Signers[0].ID, exposure.Signers[0].PublicKey
 	}
 	return exposure
 }
 
-func (s *exposureScan) selectEpochs(state *registry.State, signers map[certificate.PublicKey]string) {
+func (s *exposureScan) selectEpochs(state *registry.State, isSelected map[certificate.PublicKey]bool, lateRelatives map[EpochName]relatives) {
 	s.epochs, s.names = map[uint32]exposedEpoch{}, map[EpochName]uint32{}
-	for _, committee := range state.ListCommitteesOfSigners(slices.Collect(maps.Keys(signers))...) {
+	candidates := slices.Collect(maps.Keys(lateRelatives))
+	for _, committee := range state.ListCommitteesOfSigners(slices.Collect(maps.Keys(isSelected))...) {
 		for _, number := range state.ListEpochNumbers(committee) {
-			epoch := exposedEpoch{Epoch: state.FindEpoch(committee, number)}
-			for index, member := range epoch.Members {
-				if _, isSelected := signers[member.PublicKey]; isSelected {
-					epoch.selected |= bitset.Only(index)
-				}
-			}
-			if epoch.selected == 0 {
-				continue
-			}
-			s.names[getEpochName(epoch.Epoch)] = epoch.ID
-			if epoch.ID != registry.CompactedEpochID {
-				s.epochs[epoch.ID] = epoch
-			}
+			candidates = append(candidates, EpochName{Committee: committee, Epoch: number})
+		}
+	}
+	for _, name := range candidates {
+		epoch := state.FindEpoch(name.Committee, name.Epoch)
+		exposed := exposedEpoch{Epoch: epoch, selected: selectMembers(epoch, isSelected), lateRelatives: lateRelatives[name]}
+		if exposed.selectExposing(bitset.Every) == 0 {
+			continue
+		}
+		s.names[name] = epoch.ID
+		if epoch.ID != registry.CompactedEpochID {
+			s.epochs[epoch.ID] = exposed
 		}
 	}
 }
 
-func (s *exposureScan) addMarks(page *qcmeshv1.ScanMarksResponse) {
+func (s *exposureScan) addMarks(_ int, page *qcmeshv1.ScanMarksResponse) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, mark := range page.EpochMarks {
-		if s.epochs[mark.EpochId].selected&bitset.Set(mark.MemberBits) != 0 {
+		if s.epochs[mark.EpochId].selectExposing(bitset.Set(mark.MemberBits)) != 0 {
 			joinMark(s.marks, mark)
 		}
 	}
@@ -192,11 +236,12 @@ func (s *exposureScan) addMarks(page *qcmeshv1.ScanMarksResponse) {
 	}
 }
 
-func (s *exposureScan) listReleases(state *registry.State, isQuorumLostOnly bool) []*Release {
+func (s *exposureScan) listReleases(view *RegistryView, isQuorumLostOnly bool) []*Release {
 	releases := []*Release{}
 	for _, mark := range s.marks {
 		epoch, members := s.epochs[mark.EpochId], bitset.Set(mark.MemberBits)
-		weight := state.Resolve(epoch.Epoch).SelectIndependent(members &^ epoch.Accused &^ epoch.selected).Count()
+		accused := epoch.Accused | selectMembers(epoch.Epoch, view.isAccused)
+		weight := view.Resolve(epoch.Epoch).SelectIndependent(members &^ accused &^ epoch.selected).Count()
 		if isQuorumLostOnly && weight >= epoch.Threshold {
 			continue
 		}
@@ -204,7 +249,7 @@ func (s *exposureScan) listReleases(state *registry.State, isQuorumLostOnly bool
 			EpochName: getEpochName(epoch.Epoch), Round: mark.Round, HeadDigest: base64.StdEncoding.EncodeToString(mark.HeadDigest),
 			RemainingWeight: weight, Threshold: epoch.Threshold, Time: time.UnixMilli(mark.UnixTimeMs).UTC(), Client: mark.Client,
 		}
-		for index := range (members & epoch.selected).All() {
+		for index := range epoch.selectExposing(members).All() {
 			release.Signers = append(release.Signers, epoch.Members[index].ID)
 		}
 		releases = append(releases, release)

@@ -1,47 +1,84 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"slices"
+	"fmt"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// scanGroups sends request to all owners of groups, and calls visit with every page, one
-// call at a time. An acceptance has marks at a majority, so the pages of a majority include
-// it. The result lists the groups in which fewer than a majority of the scans ended.
-func (a *Admin) scanGroups(ctx context.Context, groups []topology.GroupID, request *qcmeshv1.ScanMarksRequest, visit func(*qcmeshv1.ScanMarksResponse)) []topology.GroupID {
+// maxScanRanges bounds the size of a ScanMarksRequest.
+const maxScanRanges = 2048
+
+// scanTokens has a page token for each slot of a group. An empty one starts at the first record.
+type scanTokens [topology.MaxReplicas]string
+
+// groupScan sends one request to all owners of a group.
+type groupScan struct {
+	group       topology.GroupID
+	request     *qcmeshv1.ScanMarksRequest
+	startTokens scanTokens
+	// endsAtMajority cancels the remaining scans at once, so the pages depend on which owners are faster.
+	endsAtMajority bool
+	// visit gets every page, one call at a time.
+	visit func(slot int, page *qcmeshv1.ScanMarksResponse)
+}
+
+// scanGroup returns the owners whose scans ended, and fails unless they are a majority. An acceptance has marks
+// at a majority, so their pages include it. Once a majority has ended, the others have surveyTimeout for each page.
+func (a *Admin) scanGroup(ctx context.Context, scan groupScan) (ended quorum.Slots, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(time.Hour, cancel)
+	timer.Stop()
+	defer timer.Stop()
 	var mutex sync.Mutex
-	visitExclusively := func(page *qcmeshv1.ScanMarksResponse) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		visit(page)
-	}
-	majority, scanCounts := a.layout.Majority(), map[topology.GroupID]int{}
 	var scans sync.WaitGroup
-	for _, group := range groups {
-		groupContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		for _, owner := range a.listOwners(group) {
-			scans.Go(func() {
-				if a.scanOwner(groupContext, owner, proto.CloneOf(request), visitExclusively) != nil {
-					return
-				}
+	failures := make([]error, a.layout.Replicas)
+	for slot, owner := range a.listOwners(scan.group) {
+		request := proto.CloneOf(scan.request)
+		request.PageToken = scan.startTokens[slot]
+		scans.Go(func() {
+			failures[slot] = a.scanOwner(ctx, owner, request, func(page *qcmeshv1.ScanMarksResponse) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				scanCounts[group]++
-				if scanCounts[group] == majority {
+				scan.visit(slot, page)
+				if page.NextPageToken == "" {
+					ended |= bitset.Only(slot)
+				}
+				switch {
+				case ended.Count() < a.layout.Majority():
+				case scan.endsAtMajority:
 					cancel()
+				default:
+					timer.Reset(surveyTimeout)
 				}
 			})
-		}
+		})
 	}
 	scans.Wait()
-	return slices.DeleteFunc(slices.Clone(groups), func(group topology.GroupID) bool { return scanCounts[group] >= majority })
+	if ended.Count() < a.layout.Majority() {
+		return ended, fmt.Errorf("fewer than %d owners of group %d returned all their marks; check `qcmesh status`: %w", a.layout.Majority(), scan.group, cmp.Or(failures...))
+	}
+	return ended, nil
+}
+
+// scanGroupWithRetries repeats scanGroup, because a node that is still catching up fails at first.
+func (a *Admin) scanGroupWithRetries(ctx context.Context, scan groupScan) (ended quorum.Slots, err error) {
+	err = a.waitUntil(ctx, func() (err error) {
+		ended, err = a.scanGroup(ctx, scan)
+		return err
+	})
+	return ended, err
 }
 
 // scanOwner does not retry, because the group's other owners can complete the majority.
@@ -51,7 +88,11 @@ func (a *Admin) scanOwner(ctx context.Context, owner topology.NodeID, request *q
 		page, err := target.ScanMarks(pageContext, request)
 		cancel()
 		if err != nil {
-			return err
+			return fmt.Errorf("%s: %w", owner, err)
+		}
+		// With an old address book, this may be a node of another group, which has none of the marks.
+		if page.NodeId != owner.String() {
+			return fmt.Errorf("%s answers at the address of %s", cmp.Or(page.NodeId, "an earlier release"), owner)
 		}
 		visit(page)
 		request.PageToken = page.NextPageToken
@@ -59,4 +100,38 @@ func (a *Admin) scanOwner(ctx context.Context, owner topology.NodeID, request *q
 			return nil
 		}
 	}
+}
+
+// buildEpochScan returns a request for the marks of at least epochs, and their groups.
+func buildEpochScan(state *registry.State, epochs []SupersededEpoch) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
+	isSelected := make(map[uint32]bool, len(epochs))
+	for _, epoch := range epochs {
+		isSelected[epoch.id] = true
+	}
+	return buildRangeScan(state, func(id uint32) bool { return isSelected[id] })
+}
+
+// buildRangeScan is buildEpochScan for the epochs whose IDs satisfy isSelected.
+func buildRangeScan(state *registry.State, isSelected func(id uint32) bool) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
+	request, hasStripe := &qcmeshv1.ScanMarksRequest{MinLogSize: state.Size()}, make([]bool, state.GroupCount())
+	for id, placement := range state.GetPlacements(0) {
+		if !isSelected(id) {
+			continue
+		}
+		for _, group := range placement.Stripes {
+			hasStripe[group] = true
+		}
+		if count := len(request.EpochRanges); count == maxScanRanges || count > 0 && request.EpochRanges[count-1].LastId == id-1 {
+			request.EpochRanges[count-1].LastId = id
+		} else {
+			request.EpochRanges = append(request.EpochRanges, &qcmeshv1.EpochRange{FirstId: id, LastId: id})
+		}
+	}
+	var groups []topology.GroupID
+	for group, isUsed := range hasStripe {
+		if isUsed {
+			groups = append(groups, topology.GroupID(group))
+		}
+	}
+	return request, groups
 }

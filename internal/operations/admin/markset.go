@@ -37,6 +37,12 @@ type markID struct {
 	digest  string
 }
 
+func (s *markSet) addPage(_ int, page *qcmeshv1.ScanMarksResponse) {
+	for _, mark := range page.EpochMarks {
+		s.add(mark)
+	}
+}
+
 func (s *markSet) add(mark *qcmeshv1.EpochMark) {
 	// Fibonacci hashing also spreads rounds that are multiples of the partition count.
 	index := (mark.Round + uint64(mark.EpochId)<<32) * 0x9e3779b97f4a7c15 >> 32 % markPartitionCount

@@ -8,21 +8,24 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// maxScanRanges bounds the size of a ScanMarksRequest.
-const maxScanRanges = 2048
+// A check for new acceptances that takes maxUseCheckDuration or longer runs up to maxUseCheckCount times.
+const (
+	maxUseCheckDuration = time.Second
+	maxUseCheckCount    = 5
+)
 
 // RetentionOptions select what PruneSupersededEpochs does.
 type RetentionOptions struct {
-	// Age is how long an epoch is kept after it was superseded, and after its last acceptance.
+	// Age is how long an epoch is kept after the first acceptance in a later epoch, and after its own last one.
 	Age time.Duration
 	// ExportDirectory, unless empty, gets a new file with the acceptances of the pruned epochs.
 	ExportDirectory string
 	// DryRun selects the epochs and changes nothing.
 	DryRun bool
+	// Review gets the selected epochs before the first change. An error from it cancels the run.
+	Review func([]SupersededEpoch) error
 }
 
 // RetentionResult describes one run of PruneSupersededEpochs.
@@ -31,7 +34,7 @@ type RetentionResult struct {
 	Epochs []SupersededEpoch `json:"epochs"`
 	// InUseEpochs are old enough, but they or earlier epochs have a recent acceptance.
 	InUseEpochs []SupersededEpoch `json:"inUseEpochs"`
-	// YoungerEpochCount counts the epochs that were superseded too recently.
+	// YoungerEpochCount counts the epochs whose successors have no acceptance that is old enough.
 	YoungerEpochCount int `json:"youngerEpochCount"`
 	// Export is nil if no file was written.
 	Export *Export `json:"export,omitempty"`
@@ -61,108 +64,89 @@ func (a *Admin) pruneSupersededEpochs(ctx context.Context, options RetentionOpti
 	if err != nil {
 		return nil, err
 	}
-	result, err := a.selectExpiredEpochs(ctx, state, options.Age)
-	if err != nil || options.DryRun || len(result.Epochs) == 0 {
-		return result, err
+	run := &retentionRun{ageReader: ageReader{admin: a}, state: state, age: options.Age}
+	sequences := listEpochSequences(state)
+	if err := run.readAges(ctx, state, slices.Concat(sequences...)); err != nil {
+		return nil, err
 	}
-	ranges := make([]registry.Range, len(result.Epochs))
-	for index, epoch := range result.Epochs {
-		ranges[index] = registry.Range{Committee: epoch.Committee, Epoch: epoch.Epoch, ThroughRound: registry.AllRounds}
+	result := classifyEpochs(sequences, run.ages, options.Age)
+	if options.DryRun || len(result.Epochs) == 0 {
+		return result, nil
 	}
-	if options.ExportDirectory != "" {
-		seal := func() error {
-			if _, err := a.Apply(ctx, &registry.Update{Seals: ranges}); err != nil {
-				return err
-			}
-			return a.syncRegistry(ctx, state)
-		}
-		result.Export, err = a.exportAcceptances(ctx, state, result.Epochs, options.ExportDirectory, seal)
-		if err != nil {
-			return nil, fmt.Errorf("export the acceptances (nothing was pruned; it is safe to run the command again): %w", err)
-		}
+	if err := options.Review(result.Epochs); err != nil {
+		return nil, err
 	}
+	seal := func() ([]SupersededEpoch, error) {
+		err := run.sealUnusedEpochs(ctx, result)
+		return result.Epochs, err
+	}
+	if options.ExportDirectory == "" {
+		_, err = seal()
+	} else {
+		result.Export, err = a.exportAcceptances(ctx, state, options.ExportDirectory, seal)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("nothing was pruned, and it is safe to run the command again: %w", err)
+	}
+	ranges := listWholeRanges(result.Epochs)
 	_, err = a.Apply(ctx, &registry.Update{Seals: ranges, Prunes: ranges})
 	return result, err
 }
 
-func (a *Admin) selectExpiredEpochs(ctx context.Context, state *registry.State, age time.Duration) (*RetentionResult, error) {
-	journal, err := a.readJournalIndex()
-	if err != nil {
-		return nil, err
-	}
-	clock := registrationClock{state: state, journal: journal, now: time.Now().UTC(), timesByEntry: map[uint64]time.Time{}}
-	cutoff, superseded := clock.now.Add(-age), listSupersededEpochs(state, clock.findTime)
-	expired := slices.DeleteFunc(slices.Clone(superseded), func(epoch SupersededEpoch) bool { return epoch.SupersededAt.After(cutoff) })
-	result := &RetentionResult{Epochs: []SupersededEpoch{}, InUseEpochs: []SupersededEpoch{}, YoungerEpochCount: len(superseded) - len(expired)}
+// retentionRun is the state of one run of PruneSupersededEpochs.
+type retentionRun struct {
+	ageReader
+	state *registry.State
+	age   time.Duration
+}
 
-	// The verifiers' own times protect a committee whose epochs were registered far ahead,
-	// and every recent record from a journal with wrong times.
-	request, groups := buildEpochScan(state, expired)
-	request.MinUnixTimeMs = max(cutoff.UnixMilli(), 0)
-	hasRecentMark := map[uint32]bool{}
-	if err := a.scanCompletely(ctx, groups, request, func(mark *qcmeshv1.EpochMark) { hasRecentMark[mark.EpochId] = true }); err != nil {
-		return nil, fmt.Errorf("look for recent acceptances: %w", err)
+// sealUnusedEpochs seals result.Epochs, and leaves only those there that may be pruned. The selection may be hours old,
+// so it checks for new acceptances before the seal. It checks again afterwards, because only then are the marks final.
+func (r *retentionRun) sealUnusedEpochs(ctx context.Context, result *RetentionResult) error {
+	if _, err := r.keepUsedEpochs(ctx, result); err != nil {
+		return err
 	}
-	isInUse := map[string]bool{}
-	for _, epoch := range expired {
-		// The epochs after one that is in use may be still to come.
-		if hasRecentMark[epoch.id] || isInUse[epoch.Committee] {
-			isInUse[epoch.Committee], result.InUseEpochs = true, append(result.InUseEpochs, epoch)
+	if _, err := r.admin.Apply(ctx, &registry.Update{Seals: listWholeRanges(result.Epochs)}); err != nil {
+		return err
+	}
+	if err := r.admin.syncRegistry(ctx, r.state); err != nil {
+		return err
+	}
+	kept, err := r.keepUsedEpochs(ctx, result)
+	for _, epoch := range kept {
+		r.admin.ReportProgress("warning: committee %q had an acceptance while its epoch %d was being sealed; that epoch is sealed, and its records are kept", epoch.Committee, epoch.Epoch)
+	}
+	return err
+}
+
+// keepUsedEpochs moves each epoch with a new acceptance, and its committee's later ones, to result.InUseEpochs, and returns them.
+func (r *retentionRun) keepUsedEpochs(ctx context.Context, result *RetentionResult) (kept []SupersededEpoch, err error) {
+	// One group's check ages while another group is slow to answer, so a slow read is repeated.
+	for range maxUseCheckCount {
+		start := time.Now()
+		if err := r.readAges(ctx, r.state, result.Epochs); err != nil {
+			return nil, err
+		}
+		if time.Since(start) < maxUseCheckDuration {
+			break
+		}
+	}
+	expired, isInUse := []SupersededEpoch{}, map[string]bool{}
+	for _, epoch := range result.Epochs {
+		if isInUse[epoch.Committee] || r.ages.isUsedWithin(epoch.id, r.age) {
+			isInUse[epoch.Committee], kept = true, append(kept, epoch)
 		} else {
-			result.Epochs = append(result.Epochs, epoch)
+			expired = append(expired, epoch)
 		}
 	}
-	return result, nil
+	result.Epochs, result.InUseEpochs = expired, append(result.InUseEpochs, kept...)
+	return kept, nil
 }
 
-// buildEpochScan returns a request for the marks of at least epochs, and their groups.
-func buildEpochScan(state *registry.State, epochs []SupersededEpoch) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
-	isSelected := make(map[uint32]bool, len(epochs))
-	for _, epoch := range epochs {
-		isSelected[epoch.id] = true
+func listWholeRanges(epochs []SupersededEpoch) []registry.Range {
+	ranges := make([]registry.Range, len(epochs))
+	for index, epoch := range epochs {
+		ranges[index] = registry.Range{Committee: epoch.Committee, Epoch: epoch.Epoch, ThroughRound: registry.AllRounds}
 	}
-	return buildRangeScan(state, func(id uint32) bool { return isSelected[id] })
-}
-
-// buildRangeScan is buildEpochScan for the epochs whose IDs satisfy isSelected.
-func buildRangeScan(state *registry.State, isSelected func(id uint32) bool) (*qcmeshv1.ScanMarksRequest, []topology.GroupID) {
-	request, hasStripe := &qcmeshv1.ScanMarksRequest{MinLogSize: state.Size()}, make([]bool, state.GroupCount())
-	for id, placement := range state.GetPlacements(0) {
-		if !isSelected(id) {
-			continue
-		}
-		for _, group := range placement.Stripes {
-			hasStripe[group] = true
-		}
-		if count := len(request.EpochRanges); count == maxScanRanges || count > 0 && request.EpochRanges[count-1].LastId == id-1 {
-			request.EpochRanges[count-1].LastId = id
-		} else {
-			request.EpochRanges = append(request.EpochRanges, &qcmeshv1.EpochRange{FirstId: id, LastId: id})
-		}
-	}
-	var groups []topology.GroupID
-	for group, isUsed := range hasStripe {
-		if isUsed {
-			groups = append(groups, topology.GroupID(group))
-		}
-	}
-	return request, groups
-}
-
-// scanCompletely visits every mark that request selects at least once, or fails.
-func (a *Admin) scanCompletely(ctx context.Context, groups []topology.GroupID, request *qcmeshv1.ScanMarksRequest, visit func(*qcmeshv1.EpochMark)) error {
-	// A node of a group that is still catching up fails at first.
-	for deadline := time.Now().Add(a.Timeout); ; time.Sleep(retryInterval) {
-		groups = a.scanGroups(ctx, groups, request, func(page *qcmeshv1.ScanMarksResponse) {
-			for _, mark := range page.EpochMarks {
-				visit(mark)
-			}
-		})
-		if len(groups) == 0 || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("fewer than %d owners of groups %v returned all their marks; check `qcmesh status`", a.layout.Majority(), groups)
-		}
-	}
+	return ranges
 }

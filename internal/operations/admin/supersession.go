@@ -1,9 +1,7 @@
 package admin
 
 import (
-	"cmp"
-	"os"
-	"path/filepath"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,60 +11,24 @@ import (
 // SupersededEpoch is an unpruned epoch whose committee has one with a higher number.
 type SupersededEpoch struct {
 	EpochName
-	// SupersededAt is when the first such epoch was registered, but not before this one was.
+	// SupersededAt is the time of the first acceptance in such an epoch, or the current time
+	// if there is none. It is for display, and no decision uses it.
 	SupersededAt time.Time `json:"supersededAt"`
 
-	id uint32
+	id       uint32
+	isSealed bool
 }
 
-// registrationClock dates epochs. The registry log has no times, so it uses the
-// modification time of the journal file that registered an epoch. Every release writes that
-// file just before it sends the update, and a copy or a repair can only make it later.
-type registrationClock struct {
-	state   *registry.State
-	journal *journalIndex
-	// now stands for the time of an update that the journal lacks.
-	now          time.Time
-	timesByEntry map[uint64]time.Time
-}
+// epochSequence is the unpruned epochs of one committee, by ascending number.
+type epochSequence []SupersededEpoch
 
-func (c *registrationClock) findTime(epochID uint32) time.Time {
-	logSize := c.state.FindRegistration(epochID) + 1
-	if known, found := c.timesByEntry[logSize]; found {
-		return known
-	}
-	updates := c.state.ListUpdates()
-	index, _ := slices.BinarySearchFunc(updates, logSize, func(update registry.LoggedUpdate, size uint64) int { return cmp.Compare(update.LogSize, size) })
-	var latest time.Time
-	for ; index < len(updates) && updates[index].LogSize == logSize; index++ {
-		latest = getLater(latest, c.readFileTime(updates[index].Hash))
-	}
-	c.timesByEntry[logSize] = latest
-	return latest
-}
-
-func (c *registrationClock) readFileTime(hash registry.UpdateHash) time.Time {
-	name, found := c.journal.updateNames[formatUpdateHash(hash)]
-	info, err := os.Stat(filepath.Join(c.journal.directory, name))
-	if !found || err != nil {
-		return c.now
-	}
-	return info.ModTime().UTC()
-}
-
-func getLater(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-// listSupersededEpochs returns them by committee and number. A committee's highest epoch
-// that is not entirely sealed is never among them, so a sealed mistake supersedes nothing.
-func listSupersededEpochs(state *registry.State, findRegistrationTime func(epochID uint32) time.Time) []SupersededEpoch {
-	var unpruned, superseded []SupersededEpoch
+// listEpochSequences returns those with at least two epochs, ordered by committee. A sequence ends at
+// its committee's highest epoch that is not entirely sealed, so a sealed mistake supersedes no open epoch.
+func listEpochSequences(state *registry.State) []epochSequence {
+	var unpruned []SupersededEpoch
 	for id, placement := range state.GetPlacements(0) {
-		unpruned = append(unpruned, SupersededEpoch{EpochName: EpochName{placement.Committee, placement.Epoch}, id: id})
+		isSealed := state.FindEpochByID(id).IsSealed(registry.AllRounds)
+		unpruned = append(unpruned, SupersededEpoch{EpochName: EpochName{placement.Committee, placement.Epoch}, id: id, isSealed: isSealed})
 	}
 	slices.SortFunc(unpruned, func(a, b SupersededEpoch) int { return a.compare(b.EpochName) })
 	highestOpen := map[string]uint64{}
@@ -74,18 +36,89 @@ func listSupersededEpochs(state *registry.State, findRegistrationTime func(epoch
 		highestOpen[placement.Committee] = max(highestOpen[placement.Committee], placement.Epoch)
 	}
 
-	var firstSuccessorID uint32 // IDs count in registration order
-	for index, epoch := range slices.Backward(unpruned) {
-		if index == len(unpruned)-1 || unpruned[index+1].Committee != epoch.Committee {
-			firstSuccessorID = epoch.id
-			continue
+	var sequences []epochSequence
+	startIndex := 0
+	for index, epoch := range unpruned {
+		number, hasOpen := highestOpen[epoch.Committee]
+		if hasOpen && number == epoch.Epoch || !state.HasSuccessor(epoch.Committee, epoch.Epoch) {
+			if index > startIndex {
+				sequences = append(sequences, unpruned[startIndex:index+1])
+			}
+			startIndex = index + 1
 		}
-		if number, hasOpen := highestOpen[epoch.Committee]; !hasOpen || number != epoch.Epoch {
-			epoch.SupersededAt = findRegistrationTime(max(firstSuccessorID, epoch.id))
-			superseded = append(superseded, epoch)
-		}
-		firstSuccessorID = min(firstSuccessorID, epoch.id)
 	}
-	slices.Reverse(superseded)
-	return superseded
+	return sequences
+}
+
+// classifyEpochs sorts the superseded epochs of sequences into expired, in use and younger than retentionAge.
+func classifyEpochs(sequences []epochSequence, ages epochAges, retentionAge time.Duration) *RetentionResult {
+	result := &RetentionResult{Epochs: []SupersededEpoch{}, InUseEpochs: []SupersededEpoch{}}
+	measureRegistration := newRegistrationBound(ages)
+	for _, sequence := range sequences {
+		lastUsedIndex, isInUse := sequence.findLastUsed(ages), false
+		for index, sinceReplaced := range sequence.measureSuccessors(ages) {
+			epoch := sequence[index]
+			sinceSuperseded := min(sinceReplaced, measureRegistration(epoch.id))
+			epoch.SupersededAt = time.Now().UTC().Add(-sinceSuperseded)
+			// An idle committee continues in the epoch that it used last, and the epochs after one in use may be still to come.
+			isInUse = isInUse || ages.isUsedWithin(epoch.id, retentionAge) || index == lastUsedIndex && retentionAge > 0
+			switch {
+			case sinceSuperseded < retentionAge:
+				result.YoungerEpochCount++
+			case isInUse:
+				result.InUseEpochs = append(result.InUseEpochs, epoch)
+			default:
+				result.Epochs = append(result.Epochs, epoch)
+			}
+		}
+	}
+	return result
+}
+
+// newRegistrationBound returns a function that gives a lower bound of the time since an epoch's registration.
+// The log has no times, but IDs count in its order, so the use of any epoch dates all lower IDs.
+func newRegistrationBound(ages epochAges) func(id uint32) time.Duration {
+	usedIDs := slices.Sorted(maps.Keys(ages))
+	bounds := make([]time.Duration, len(usedIDs)+1)
+	for index, id := range slices.Backward(usedIDs) {
+		bounds[index] = max(bounds[index+1], ages[id].sinceFirstUse)
+	}
+	return func(id uint32) time.Duration {
+		index, _ := slices.BinarySearch(usedIDs, id)
+		return bounds[index]
+	}
+}
+
+// measureSuccessors returns, for each epoch of s but the last, the time since the first use of a successor. A sealed
+// epoch may be a mistake, so it succeeds no open epoch, and none at all if a lower number was registered after it.
+func (s epochSequence) measureSuccessors(ages epochAges) []time.Duration {
+	highestLowerIDs := make([]uint32, len(s))
+	for index, epoch := range s[:len(s)-1] {
+		highestLowerIDs[index+1] = max(highestLowerIDs[index], epoch.id)
+	}
+	sinceReplaced := make([]time.Duration, len(s)-1)
+	var sinceOpen, sinceSealed time.Duration
+	for index, epoch := range slices.Backward(s[:len(s)-1]) {
+		if next := s[index+1]; !next.isSealed {
+			sinceOpen = max(sinceOpen, ages[next.id].sinceFirstUse)
+		} else if next.id > highestLowerIDs[index+1] {
+			sinceSealed = max(sinceSealed, ages[next.id].sinceFirstUse)
+		}
+		sinceReplaced[index] = sinceOpen
+		if epoch.isSealed {
+			sinceReplaced[index] = max(sinceOpen, sinceSealed)
+		}
+	}
+	return sinceReplaced
+}
+
+// findLastUsed returns the index of the epoch with the latest use, or -1.
+func (s epochSequence) findLastUsed(ages epochAges) int {
+	lastIndex := -1
+	for index, epoch := range s {
+		if age, hasMarks := ages[epoch.id]; hasMarks && (lastIndex < 0 || age.sinceLastUse <= ages[s[lastIndex].id].sinceLastUse) {
+			lastIndex = index
+		}
+	}
+	return lastIndex
 }

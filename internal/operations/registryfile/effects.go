@@ -1,6 +1,7 @@
 package registryfile
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -16,6 +17,9 @@ type Effects struct {
 	Committees []WeightChange `json:"committees"`
 	Seals      []RoundRange   `json:"seals"`
 	Prunes     []RoundRange   `json:"prunes"`
+	// Outages describes the changes that stop a committee: each unsealed epoch that new parents
+	// leave below its threshold, and each prune of all of a committee's highest epoch.
+	Outages []string `json:"outages,omitempty"`
 }
 
 // WeightChange compares the attainable weight of a committee epoch before and after an update.
@@ -34,6 +38,9 @@ type WeightChange struct {
 	MayHaveBeenUsed bool `json:"mayHaveBeenUsed,omitempty"`
 	// Cause names the shared ancestors, if there are any.
 	Cause string `json:"cause,omitempty"`
+
+	// accusedCount counts the members with evidence against them.
+	accusedCount int
 }
 
 // RoundRange is the rounds of a seal or a prune. Without ThroughRound it is the whole epoch.
@@ -62,7 +69,35 @@ func describeEffects(state *registry.State, preview *registry.Preview) *Effects 
 	for _, committee := range preview.Reweighted {
 		effects.Committees = append(effects.Committees, compareWeights(state, preview.Lineage, committee))
 	}
+	effects.Outages = slices.Concat(listDisablingLosses(effects.ListLosses(), added.Seals), listHighestEpochPrunes(state, added))
 	return effects
+}
+
+// listDisablingLosses omits the epochs that seals cover entirely.
+func listDisablingLosses(losses []WeightChange, seals []registry.Range) (outages []string) {
+	isSealed := make(map[registry.Range]bool, len(seals))
+	for _, seal := range seals {
+		isSealed[seal] = true
+	}
+	for _, loss := range losses {
+		if loss.WeightAfter < loss.Threshold && !isSealed[registry.Range{Committee: loss.Committee, Epoch: loss.Epoch, ThroughRound: registry.AllRounds}] {
+			outages = append(outages, fmt.Sprintf("leaves committee %q epoch %d with weight %d, below its threshold of %d", loss.Committee, loss.Epoch, loss.WeightAfter, loss.Threshold))
+		}
+	}
+	return outages
+}
+
+func listHighestEpochPrunes(state *registry.State, added *registry.Update) (outages []string) {
+	highestAdded := map[string]uint64{}
+	for _, committee := range added.Committees {
+		highestAdded[committee.Name] = max(highestAdded[committee.Name], committee.Epoch)
+	}
+	for _, prune := range added.Prunes {
+		if prune.ThroughRound == registry.AllRounds && prune.Epoch >= highestAdded[prune.Committee] && !state.HasSuccessor(prune.Committee, prune.Epoch) {
+			outages = append(outages, fmt.Sprintf("prunes all of committee %q epoch %d, the committee's highest", prune.Committee, prune.Epoch))
+		}
+	}
+	return outages
 }
 
 // compareWeights counts a member that state lacks as independent before the update.
@@ -87,7 +122,7 @@ func compareWeights(state *registry.State, updated *lineage.Graph, committee reg
 	return WeightChange{
 		Committee: committee.Name, Epoch: committee.Epoch, MemberCount: len(nodes), Threshold: committee.Threshold,
 		WeightBefore: &before, WeightAfter: counted.Count(), LosesWeight: counted.Count() < before,
-		Cause: describeSharedAncestors(relations, counted, eligible&^counted),
+		Cause: describeSharedAncestors(relations, counted, eligible&^counted), accusedCount: len(nodes) - eligible.Count(),
 	}
 }
 

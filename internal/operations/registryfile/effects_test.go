@@ -44,3 +44,42 @@ func TestEffectsFlagOnlyTheWeightThatAnUpdateRemoves(t *testing.T) {
 		}
 	}
 }
+
+func TestOutagesAreDisablingParentsAndPrunesOfHighestEpochs(t *testing.T) {
+	log := registrytest.NewLog(t, 1)
+	defineEpoch := func(epoch uint64) []registry.Committee {
+		return []registry.Committee{{Name: "eur", Epoch: epoch, Threshold: 2, Members: []string{"a", "b", "c"}}}
+	}
+	pruneEpoch := func(epoch, throughRound uint64, added ...registry.Committee) registry.Update {
+		ranges := []registry.Range{{Committee: "eur", Epoch: epoch, ThroughRound: throughRound}}
+		return registry.Update{Committees: added, Seals: ranges, Prunes: ranges}
+	}
+	log.Apply(&registry.Update{
+		Lineage:    []registry.Declaration{declareSigner("a"), declareSigner("b"), declareSigner("c")},
+		Committees: slices.Concat(defineEpoch(1), defineEpoch(2)),
+	})
+	parents := []registry.Declaration{{ID: "b", Parents: []string{"a"}}, {ID: "c", Parents: []string{"a"}}}
+	for name, test := range map[string]struct {
+		update        registry.Update
+		expectedCount int
+	}{
+		"weight at the threshold":    {registry.Update{Lineage: parents[:1]}, 0},
+		"weight below the threshold": {registry.Update{Lineage: parents}, 2},
+		"also a new epoch":           {registry.Update{Lineage: parents, Committees: defineEpoch(3)}, 3},
+		"one epoch sealed":           {registry.Update{Lineage: parents, Seals: pruneEpoch(1, registry.AllRounds).Seals}, 1},
+		"one epoch partly sealed":    {registry.Update{Lineage: parents, Seals: pruneEpoch(1, 9).Seals}, 2},
+		"prune of a lower epoch":     {pruneEpoch(1, registry.AllRounds), 0},
+		"prune of the highest epoch": {pruneEpoch(2, registry.AllRounds), 1},
+		"partial prune":              {pruneEpoch(2, 9), 0},
+		"prune with a new successor": {pruneEpoch(2, registry.AllRounds, defineEpoch(3)...), 0},
+	} {
+		var outages []string
+		_, _, err := Plan(log.State, &test.update, func(effects *Effects) error {
+			outages = effects.Outages
+			return nil
+		})
+		if err != nil || len(outages) != test.expectedCount {
+			t.Errorf("%s: outages are %q with error %v, expected %d", name, outages, err, test.expectedCount)
+		}
+	}
+}

@@ -77,7 +77,7 @@ func Parse(name string, r io.Reader) (*File, error) {
 		err = fmt.Errorf("line exceeds the limit of %d bytes", MaxLineBytes)
 	} else if err == nil && len(file.lineNumbers) == 0 {
 		// The empty output of a failed generator must not pass for an applied seal.
-		err = errors.New("file is empty, expected one JSON object per line")
+		lineNumber, err = 1, errors.New("file is empty, expected one JSON object per line")
 	}
 	if err != nil {
 		return nil, &LineError{File: name, Line: lineNumber, Err: err}

@@ -159,6 +159,8 @@ func TestWriteRejectsFactsThatFilesCannotExpress(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(exampleText))
+	f.Add([]byte(" "))
+	f.Add([]byte(`{"committee":{"name":"a","epoch":0,"threshold":1,"members":[]}}`))
 	f.Add([]byte(`{"lineage":{"id":"a","parents":["b"]}}` + "\r\n" + `{"lineage":{"id":"b","parents":["a","b"]}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		log := registrytest.NewLog(t, 2)

@@ -33,7 +33,7 @@ func Plan(state *registry.State, update *registry.Update, review func(*Effects) 
 			return nil, nil, err
 		}
 	}
-	warnings = listWarnings(preview.Lineage, slices.Concat(update.Committees, preview.Reweighted))
+	warnings = listWarnings(state, preview.Lineage, slices.Concat(update.Committees, preview.Reweighted))
 	return splitUpdate(&preview.Remainder, state.Lineage()), warnings, nil
 }
 

@@ -12,7 +12,7 @@ import (
 
 // listWarnings describes, once each, the committees that cannot reach their
 // thresholds. All members must be in graph.
-func listWarnings(graph *lineage.Graph, committees []registry.Committee) []string {
+func listWarnings(state *registry.State, graph *lineage.Graph, committees []registry.Committee) []string {
 	var warnings []string
 	isChecked := make(map[string]bool)
 	for _, committee := range committees {
@@ -21,19 +21,24 @@ func listWarnings(graph *lineage.Graph, committees []registry.Committee) []strin
 			continue
 		}
 		isChecked[title] = true
-		var everyone bitset.Set
-		nodes := make([]lineage.Node, len(committee.Members))
-		for index, id := range committee.Members {
-			nodes[index], _ = graph.FindNode(id)
-			everyone |= bitset.Only(index)
-		}
-		relations := graph.Relate(nodes)
-		if counted := relations.SelectIndependent(everyone); counted.Count() < committee.Threshold {
+		if change := compareWeights(state, graph, committee); change.WeightAfter < change.Threshold {
 			warnings = append(warnings, fmt.Sprintf("%s cannot reach its threshold of %d: its %d members have a weight of at most %d, because %s",
-				title, committee.Threshold, len(nodes), counted.Count(), describeSharedAncestors(relations, counted, everyone&^counted)))
+				title, change.Threshold, change.MemberCount, change.WeightAfter, change.describeCauses()))
 		}
 	}
 	return warnings
+}
+
+// describeCauses explains why WeightAfter is below MemberCount.
+func (c *WeightChange) describeCauses() string {
+	var causes []string
+	if c.accusedCount > 0 {
+		causes = append(causes, fmt.Sprintf("there is evidence against %d", c.accusedCount))
+	}
+	if c.Cause != "" {
+		causes = append(causes, c.Cause)
+	}
+	return strings.Join(causes, ", and ")
 }
 
 // describeSharedAncestors names, for each excluded member, an ancestor that it

@@ -58,7 +58,7 @@ func Write(w io.Writer, update *registry.Update) error {
 	for _, committee := range update.Committees {
 		writeLine(registry.KindCommittee, committeeFields{
 			Name: committee.Name, Epoch: committee.Epoch, Threshold: committee.Threshold,
-			Members: committee.Members, StripeCount: committee.StripeCount,
+			Members: append([]string{}, committee.Members...), StripeCount: committee.StripeCount,
 		})
 	}
 	for _, seal := range update.Seals {

@@ -876,7 +876,9 @@ type ScanMarksRequest struct {
 	MinUnixTimeMs int64 `protobuf:"varint,4,opt,name=min_unix_time_ms,json=minUnixTimeMs,proto3" json:"min_unix_time_ms,omitempty"`
 	// The node fails with unavailable if its registry log is shorter. So a scan
 	// has every mark that the node will ever write in the epochs that this prefix seals.
-	MinLogSize    uint64 `protobuf:"varint,5,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
+	MinLogSize uint64 `protobuf:"varint,5,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
+	// Selects epoch_summaries instead of epoch_marks.
+	Summarize     bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +946,13 @@ func (x *ScanMarksRequest) GetMinLogSize() uint64 {
 		return x.MinLogSize
 	}
 	return 0
+}
+
+func (x *ScanMarksRequest) GetSummarize() bool {
+	if x != nil {
+		return x.Summarize
+	}
+	return false
 }
 
 // An epoch's ID is its index in the order of registration.
@@ -1084,6 +1093,70 @@ func (x *EpochMark) GetClient() string {
 	return ""
 }
 
+// The times in some of an epoch's records, by the clocks of the owners that wrote
+// them. An epoch may have several summaries, and has none if it has no mark.
+type EpochSummary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	EpochId uint32                 `protobuf:"varint,1,opt,name=epoch_id,json=epochId,proto3" json:"epoch_id,omitempty"`
+	// The earliest mark.
+	EarliestUnixTimeMs int64 `protobuf:"varint,2,opt,name=earliest_unix_time_ms,json=earliestUnixTimeMs,proto3" json:"earliest_unix_time_ms,omitempty"`
+	// The latest mark or recorded re-check.
+	LatestUnixTimeMs int64 `protobuf:"varint,3,opt,name=latest_unix_time_ms,json=latestUnixTimeMs,proto3" json:"latest_unix_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *EpochSummary) Reset() {
+	*x = EpochSummary{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochSummary) ProtoMessage() {}
+
+func (x *EpochSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
+func (*EpochSummary) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *EpochSummary) GetEpochId() uint32 {
+	if x != nil {
+		return x.EpochId
+	}
+	return 0
+}
+
+func (x *EpochSummary) GetEarliestUnixTimeMs() int64 {
+	if x != nil {
+		return x.EarliestUnixTimeMs
+	}
+	return 0
+}
+
+func (x *EpochSummary) GetLatestUnixTimeMs() int64 {
+	if x != nil {
+		return x.LatestUnixTimeMs
+	}
+	return 0
+}
+
 type KeyMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Committee     string                 `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
@@ -1096,7 +1169,7 @@ type KeyMark struct {
 
 func (x *KeyMark) Reset() {
 	*x = KeyMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1181,7 @@ func (x *KeyMark) String() string {
 func (*KeyMark) ProtoMessage() {}
 
 func (x *KeyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1194,7 @@ func (x *KeyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMark.ProtoReflect.Descriptor instead.
 func (*KeyMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeyMark) GetCommittee() string {
@@ -1153,17 +1226,24 @@ func (x *KeyMark) GetMark() *Mark {
 }
 
 type ScanMarksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Marks         []*KeyMark             `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
-	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	EpochMarks    []*EpochMark           `protobuf:"bytes,3,rep,name=epoch_marks,json=epochMarks,proto3" json:"epoch_marks,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Marks          []*KeyMark             `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	NextPageToken  string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	EpochMarks     []*EpochMark           `protobuf:"bytes,3,rep,name=epoch_marks,json=epochMarks,proto3" json:"epoch_marks,omitempty"`
+	EpochSummaries []*EpochSummary        `protobuf:"bytes,4,rep,name=epoch_summaries,json=epochSummaries,proto3" json:"epoch_summaries,omitempty"`
+	// The node's clock, before it read the page.
+	UnixTimeMs int64  `protobuf:"varint,5,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	NodeId     string `protobuf:"bytes,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As a page_token, it continues after this page. The last page has one too,
+	// for the records that the node writes later.
+	ResumeToken   string `protobuf:"bytes,7,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanMarksResponse) Reset() {
 	*x = ScanMarksResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1255,7 @@ func (x *ScanMarksResponse) String() string {
 func (*ScanMarksResponse) ProtoMessage() {}
 
 func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1268,7 @@ func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksResponse.ProtoReflect.Descriptor instead.
 func (*ScanMarksResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanMarksResponse) GetMarks() []*KeyMark {
@@ -1210,6 +1290,34 @@ func (x *ScanMarksResponse) GetEpochMarks() []*EpochMark {
 		return x.EpochMarks
 	}
 	return nil
+}
+
+func (x *ScanMarksResponse) GetEpochSummaries() []*EpochSummary {
+	if x != nil {
+		return x.EpochSummaries
+	}
+	return nil
+}
+
+func (x *ScanMarksResponse) GetUnixTimeMs() int64 {
+	if x != nil {
+		return x.UnixTimeMs
+	}
+	return 0
+}
+
+func (x *ScanMarksResponse) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *ScanMarksResponse) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
 }
 
 var File_qcmesh_v1_admin_proto protoreflect.FileDescriptor
@@ -1273,7 +1381,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"8\n" +
 	"\x13BeginRestoreRequest\x12!\n" +
 	"\fsigned_order\x18\x01 \x01(\fR\vsignedOrder\"\x16\n" +
-	"\x14BeginRestoreResponse\"\xd5\x01\n" +
+	"\x14BeginRestoreResponse\"\xf3\x01\n" +
 	"\x10ScanMarksRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
@@ -1282,7 +1390,8 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\fepoch_ranges\x18\x03 \x03(\v2\x15.qcmesh.v1.EpochRangeR\vepochRanges\x12'\n" +
 	"\x10min_unix_time_ms\x18\x04 \x01(\x03R\rminUnixTimeMs\x12 \n" +
 	"\fmin_log_size\x18\x05 \x01(\x04R\n" +
-	"minLogSize\"@\n" +
+	"minLogSize\x12\x1c\n" +
+	"\tsummarize\x18\x06 \x01(\bR\tsummarize\"@\n" +
 	"\n" +
 	"EpochRange\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x17\n" +
@@ -1296,17 +1405,26 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"memberBits\x12 \n" +
 	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
 	"unixTimeMs\x12\x16\n" +
-	"\x06client\x18\x06 \x01(\tR\x06client\"x\n" +
+	"\x06client\x18\x06 \x01(\tR\x06client\"\x8b\x01\n" +
+	"\fEpochSummary\x12\x19\n" +
+	"\bepoch_id\x18\x01 \x01(\rR\aepochId\x121\n" +
+	"\x15earliest_unix_time_ms\x18\x02 \x01(\x03R\x12earliestUnixTimeMs\x12-\n" +
+	"\x13latest_unix_time_ms\x18\x03 \x01(\x03R\x10latestUnixTimeMs\"x\n" +
 	"\aKeyMark\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12#\n" +
-	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\x9c\x01\n" +
+	"\x04mark\x18\x04 \x01(\v2\x0f.qcmesh.v1.MarkR\x04mark\"\xbc\x02\n" +
 	"\x11ScanMarksResponse\x12(\n" +
 	"\x05marks\x18\x01 \x03(\v2\x12.qcmesh.v1.KeyMarkR\x05marks\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x125\n" +
 	"\vepoch_marks\x18\x03 \x03(\v2\x14.qcmesh.v1.EpochMarkR\n" +
-	"epochMarks2\xaf\x06\n" +
+	"epochMarks\x12@\n" +
+	"\x0fepoch_summaries\x18\x04 \x03(\v2\x17.qcmesh.v1.EpochSummaryR\x0eepochSummaries\x12 \n" +
+	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
+	"unixTimeMs\x12\x17\n" +
+	"\anode_id\x18\x06 \x01(\tR\x06nodeId\x12!\n" +
+	"\fresume_token\x18\a \x01(\tR\vresumeToken2\xaf\x06\n" +
 	"\fAdminService\x12L\n" +
 	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
 	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
@@ -1330,7 +1448,7 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ApplyUpdateRequest)(nil),           // 0: qcmesh.v1.ApplyUpdateRequest
 	(*ApplyUpdateResponse)(nil),          // 1: qcmesh.v1.ApplyUpdateResponse
@@ -1352,45 +1470,47 @@ var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ScanMarksRequest)(nil),             // 17: qcmesh.v1.ScanMarksRequest
 	(*EpochRange)(nil),                   // 18: qcmesh.v1.EpochRange
 	(*EpochMark)(nil),                    // 19: qcmesh.v1.EpochMark
-	(*KeyMark)(nil),                      // 20: qcmesh.v1.KeyMark
-	(*ScanMarksResponse)(nil),            // 21: qcmesh.v1.ScanMarksResponse
-	(*Checkpoint)(nil),                   // 22: qcmesh.v1.Checkpoint
-	(*Evidence)(nil),                     // 23: qcmesh.v1.Evidence
-	(*Mark)(nil),                         // 24: qcmesh.v1.Mark
+	(*EpochSummary)(nil),                 // 20: qcmesh.v1.EpochSummary
+	(*KeyMark)(nil),                      // 21: qcmesh.v1.KeyMark
+	(*ScanMarksResponse)(nil),            // 22: qcmesh.v1.ScanMarksResponse
+	(*Checkpoint)(nil),                   // 23: qcmesh.v1.Checkpoint
+	(*Evidence)(nil),                     // 24: qcmesh.v1.Evidence
+	(*Mark)(nil),                         // 25: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.ListReceivedUpdatesResponse.entries:type_name -> qcmesh.v1.ReceivedEntry
-	22, // 1: qcmesh.v1.ReceivedEntry.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	23, // 2: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	22, // 3: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	22, // 4: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	23, // 1: qcmesh.v1.ReceivedEntry.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	24, // 2: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	23, // 3: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	23, // 4: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
 	18, // 5: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
-	24, // 6: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
-	20, // 7: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
+	25, // 6: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	21, // 7: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
 	19, // 8: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
-	0,  // 9: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
-	2,  // 10: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
-	5,  // 11: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
-	7,  // 12: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
-	9,  // 13: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
-	11, // 14: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
-	13, // 15: qcmesh.v1.AdminService.GetAddressBook:input_type -> qcmesh.v1.GetAddressBookRequest
-	15, // 16: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	17, // 17: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	1,  // 18: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 19: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	6,  // 20: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	8,  // 21: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	10, // 22: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
-	12, // 23: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	14, // 24: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
-	16, // 25: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	21, // 26: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 9: qcmesh.v1.ScanMarksResponse.epoch_summaries:type_name -> qcmesh.v1.EpochSummary
+	0,  // 10: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
+	2,  // 11: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
+	5,  // 12: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
+	7,  // 13: qcmesh.v1.AdminService.ReadRegistryLog:input_type -> qcmesh.v1.ReadRegistryLogRequest
+	9,  // 14: qcmesh.v1.AdminService.ReadRegistrySnapshot:input_type -> qcmesh.v1.ReadRegistrySnapshotRequest
+	11, // 15: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
+	13, // 16: qcmesh.v1.AdminService.GetAddressBook:input_type -> qcmesh.v1.GetAddressBookRequest
+	15, // 17: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
+	17, // 18: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	1,  // 19: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 20: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	6,  // 21: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	8,  // 22: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	10, // 23: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	12, // 24: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	14, // 25: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
+	16, // 26: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	22, // 27: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_admin_proto_init() }
@@ -1405,7 +1525,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,115 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// maxSummarizingGroups bounds the owners' ages in memory. An unresponsive site costs one surveyTimeout per that many groups.
+const maxSummarizingGroups = 24
+
+// epochAge is the time since the first and the last endorsement in an epoch.
+type epochAge struct{ sinceFirstUse, sinceLastUse time.Duration }
+
+// epochAges has, by ID, the epochs with marks.
+type epochAges map[uint32]epochAge
+
+func (e epochAges) isUsedWithin(id uint32, period time.Duration) bool {
+	age, hasMarks := e[id]
+	return hasMarks && age.sinceLastUse < period
+}
+
+// addAge adds the age of another subset of an epoch's records.
+func (e epochAges) addAge(id uint32, age epochAge) {
+	if known, found := e[id]; found {
+		age = epochAge{max(age.sinceFirstUse, known.sinceFirstUse), min(age.sinceLastUse, known.sinceLastUse)}
+	}
+	e[id] = age
+}
+
+// addPage measures the times in an owner's page against that owner's own clock.
+func (e epochAges) addPage(page *qcmeshv1.ScanMarksResponse) {
+	measureAge := func(unixMilli int64) time.Duration {
+		return max(time.UnixMilli(page.UnixTimeMs).Sub(time.UnixMilli(unixMilli)), 0)
+	}
+	for _, summary := range page.EpochSummaries {
+		e.addAge(summary.EpochId, epochAge{measureAge(summary.EarliestUnixTimeMs), measureAge(summary.LatestUnixTimeMs)})
+	}
+}
+
+// addGroup adds the lowest ages that any of a group's owners reports, so one owner can
+// delay a prune but not cause it. An owner without marks reports a first use of age 0.
+func (e epochAges) addGroup(owners []epochAges) {
+	for _, owner := range owners {
+		for id, age := range owner {
+			for _, other := range owners {
+				age.sinceFirstUse = min(age.sinceFirstUse, other[id].sinceFirstUse)
+			}
+			e.addAge(id, age)
+		}
+	}
+}
+
+// ageReader measures epochs by the records and clocks of their owners. It uses no time of this machine.
+type ageReader struct {
+	admin *Admin
+	ages  epochAges
+	// resumeTokens has, by group, where each owner's last scan ended. It is nil before the first read.
+	resumeTokens []scanTokens
+}
+
+// readAges adds the ages of epochs to r.ages, and fails unless a majority of each of their groups answers.
+//
+// The first call waits for all owners that respond, because a majority may include only one of
+// those that endorsed a certificate, and so only one clock. A later call, whose epochs must be among
+// those of the previous one, looks for new uses: it reads only what was written since, and ends early.
+func (r *ageReader) readAges(ctx context.Context, state *registry.State, epochs []SupersededEpoch) error {
+	request, groups := buildEpochScan(state, epochs)
+	request.Summarize = true
+	scans, ctx := errgroup.WithContext(ctx)
+	isFirst := r.resumeTokens == nil
+	if isFirst {
+		r.ages, r.resumeTokens = epochAges{}, make([]scanTokens, state.GroupCount())
+		scans.SetLimit(maxSummarizingGroups)
+	}
+	var mutex sync.Mutex
+	for _, group := range groups {
+		scans.Go(func() error {
+			owners, err := r.fetchOwnerAges(ctx, groupScan{group: group, request: request, endsAtMajority: !isFirst})
+			mutex.Lock()
+			defer mutex.Unlock()
+			r.ages.addGroup(owners)
+			return err
+		})
+	}
+	if err := scans.Wait(); err != nil {
+		return fmt.Errorf("read the times of the epochs' acceptances: %w", err)
+	}
+	return nil
+}
+
+// fetchOwnerAges returns the ages of each owner whose scan ended.
+func (r *ageReader) fetchOwnerAges(ctx context.Context, scan groupScan) (owners []epochAges, err error) {
+	var endTokens scanTokens
+	agesBySlot := make([]epochAges, len(endTokens))
+	for slot := range agesBySlot {
+		agesBySlot[slot] = epochAges{}
+	}
+	scan.startTokens = r.resumeTokens[scan.group]
+	scan.visit = func(slot int, page *qcmeshv1.ScanMarksResponse) {
+		agesBySlot[slot].addPage(page)
+		endTokens[slot] = page.ResumeToken
+	}
+	ended, err := r.admin.scanGroupWithRetries(ctx, scan)
+	for slot := range ended.All() {
+		owners, r.resumeTokens[scan.group][slot] = append(owners, agesBySlot[slot]), endTokens[slot]
+	}
+	return owners, err
+}

@@ -1,0 +1,106 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
+)
+
+// pageFiller completes the page with which the owner at slot answers request.
+type pageFiller func(ctx context.Context, slot int, request *qcmeshv1.ScanMarksRequest, page *qcmeshv1.ScanMarksResponse)
+
+type fakeOwner struct {
+	qcmeshv1connect.UnimplementedAdminServiceHandler
+	slot int
+	fill pageFiller
+}
+
+func (o fakeOwner) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
+	page := &qcmeshv1.ScanMarksResponse{NodeId: topology.NodeID(o.slot).String()}
+	o.fill(ctx, o.slot, request, page)
+	return page, ctx.Err()
+}
+
+// startFakeOwners returns an administrator of one group of five.
+func startFakeOwners(t *testing.T, fill pageFiller) *Admin {
+	observer := Observer{Options: Options{Timeout: time.Hour, ReportProgress: t.Logf}, layout: topology.Layout{Replicas: 5}}
+	for slot := range observer.layout.Replicas {
+		_, handler := qcmeshv1connect.NewAdminServiceHandler(fakeOwner{slot: slot, fill: fill})
+		server := httptest.NewUnstartedServer(handler)
+		server.Config.ErrorLog = log.New(io.Discard, "", 0) // A scan cancels the handshakes that it does not need.
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		observer.addresses, observer.http = append(observer.addresses, topology.Address{API: server.Listener.Addr().String()}), server.Client()
+	}
+	return &Admin{Observer: observer}
+}
+
+func TestScanCountsNoNodeOfAnotherGroup(t *testing.T) {
+	admin := startFakeOwners(t, func(_ context.Context, slot int, _ *qcmeshv1.ScanMarksRequest, page *qcmeshv1.ScanMarksResponse) {
+		if slot < 3 {
+			page.NodeId = topology.NodeID(10 + slot).String()
+		}
+	})
+	_, err := admin.scanGroup(t.Context(), groupScan{request: new(qcmeshv1.ScanMarksRequest), visit: func(int, *qcmeshv1.ScanMarksResponse) {}})
+	if !strings.Contains(fmt.Sprint(err), "node-10 answers at the address of node-0") {
+		t.Errorf("error is %v, expected one about node-10", err)
+	}
+}
+
+func TestScanWaitsForASlowOwnerButNotForAPausedOne(t *testing.T) {
+	t.Parallel()
+	hasMajority := make(chan struct{})
+	admin := startFakeOwners(t, func(ctx context.Context, slot int, _ *qcmeshv1.ScanMarksRequest, _ *qcmeshv1.ScanMarksResponse) {
+		switch slot {
+		case 3:
+			<-hasMajority
+		case 4:
+			<-ctx.Done()
+		}
+	})
+	var slots []int
+	_, err := admin.scanGroup(t.Context(), groupScan{request: new(qcmeshv1.ScanMarksRequest), visit: func(slot int, _ *qcmeshv1.ScanMarksResponse) {
+		if slots = append(slots, slot); len(slots) == 3 {
+			close(hasMajority)
+		}
+	}})
+	require.NoError(t, err)
+	require.Equal(t, "visited slots", slices.Sorted(slices.Values(slots)), []int{0, 1, 2, 3})
+}
+
+func TestAcceptanceAfterTheSelectionKeepsItsEpochAndLaterOnes(t *testing.T) {
+	registryLog := registrytest.NewLog(t, 1)
+	update := &registry.Update{Lineage: []registry.Declaration{{ID: "a", PublicKey: registrytest.DerivePublicKey("a")}}}
+	for number := range uint64(4) { // each epoch's ID is its number
+		update.Committees = append(update.Committees, registry.Committee{Name: "eur", Epoch: number, Threshold: 1, Members: []string{"a"}})
+	}
+	registryLog.Apply(update)
+	now := (100 * day).Milliseconds()
+	admin := startFakeOwners(t, func(_ context.Context, _ int, request *qcmeshv1.ScanMarksRequest, page *qcmeshv1.ScanMarksResponse) {
+		page.UnixTimeMs, page.ResumeToken, page.EpochSummaries = now, "end", []*qcmeshv1.EpochSummary{{EpochId: 3}}
+		if request.PageToken == "end" {
+			page.EpochSummaries[0] = &qcmeshv1.EpochSummary{EpochId: 1, EarliestUnixTimeMs: now, LatestUnixTimeMs: now}
+		}
+	})
+	run, sequences := &retentionRun{ageReader{admin: admin}, registryLog.State, 90 * day}, listEpochSequences(registryLog.State)
+	require.NoError(t, run.readAges(t.Context(), run.state, sequences[0]))
+	result := classifyEpochs(sequences, run.ages, run.age)
+	require.Equal(t, "selected epochs", listEpochNumbers(result.Epochs), []uint64{0, 1, 2})
+	_, err := run.keepUsedEpochs(t.Context(), result)
+	require.NoError(t, err)
+	require.Equal(t, "expired epochs", listEpochNumbers(result.Epochs), []uint64{0})
+	require.Equal(t, "epochs in use", listEpochNumbers(result.InUseEpochs), []uint64{1, 2})
+}

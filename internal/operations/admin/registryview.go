@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+)
+
+// RegistryView is the registry together with the proofs that are not in its log yet.
+type RegistryView struct {
+	*registry.State
+	isAccused map[certificate.PublicKey]bool
+}
+
+// FetchRegistryView is FetchRegistry for a report. Like FetchEvidence, it fails during
+// a restore of the registry group, when the log may still lack stored facts.
+func (a *Admin) FetchRegistryView(ctx context.Context) (*RegistryView, error) {
+	return a.fetchRegistryViewWith(ctx, a.FetchRegistry)
+}
+
+func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(context.Context) (*registry.State, error)) (*RegistryView, error) {
+	proofs, err := a.FetchEvidence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, err := fetchState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view := &RegistryView{State: state, isAccused: map[certificate.PublicKey]bool{}}
+	for _, proof := range state.ListEvidence() {
+		view.isAccused[proof.PublicKey] = true
+	}
+	for _, proof := range proofs.Evidence {
+		var publicKey certificate.PublicKey
+		if err := apiconvert.CopyField(publicKey[:], proof.PublicKey, "publicKey"); err != nil {
+			return nil, err
+		}
+		view.isAccused[publicKey] = true
+	}
+	return view, nil
+}
+
+// selectMembers returns the members of epoch whose keys are in isSelected.
+func selectMembers(epoch *registry.Epoch, isSelected map[certificate.PublicKey]bool) (selected bitset.Set) {
+	for index, member := range epoch.Members {
+		if isSelected[member.PublicKey] {
+			selected |= bitset.Only(index)
+		}
+	}
+	return selected
+}
