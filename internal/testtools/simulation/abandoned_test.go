@@ -101,6 +101,9 @@ func TestProofsOutliveStoreThatIsSetAside(t *testing.T) {
 		s.nodes[2].restartFrom(abandoned[2])
 		s.waitForRecovery(s.nodes[2])
 		s.restartSequentially(s.nodes[2])
+		if count := len(s.nodes[2].getProcess().verifier.Log.ListUnloggedProofs()); count != 3 {
+			reportViolation("evidence", "the new store has %d proofs, expected 3", count)
+		}
 		s.stopFaults()
 		s.expectQuarantined(certificateX.valid & certificateY.valid)
 	})

@@ -37,6 +37,7 @@ func TestCompetingProposersProgressAtAnyLatency(t *testing.T) {
 func TestMajorityReadIgnoresValueThatOneAcceptorHas(t *testing.T) {
 	runScenario(t, 5, 2, func(s *scenario) {
 		owners := s.getOwners(0)
+		s.prepareBallot(owners[0])
 		s.dropPackets(hasType[*wire.Proposal], matchSender(owners[0]))
 		s.proposeValue(owners[0].getProcess(), "abandoned")
 		replies := s.holdPackets(hasType[*wire.SyncReply], matchSender(owners[1:]...))

@@ -29,5 +29,8 @@ func init() {
 		mutant{"abandoned: entries from any node during a restore", []edit{
 			{"protocol/registrylog/restore.go", "case !l.isRestorePending() ||", "case true ||"},
 		}},
+		mutant{"abandoned: a store that is set aside loses its proofs", []edit{
+			{"protocol/registrylog/log.go", "l.adoptProofs(inherited)", ""},
+		}},
 	)
 }
