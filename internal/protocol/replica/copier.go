@@ -67,9 +67,12 @@ type copyRequest struct {
 	keys map[keyHash]struct{}
 }
 
-func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
-	cursor := r.state.Cursors[slot]
+func hasReached(cursor, end wire.Cursor) bool {
 	return cursor.Boot == end.Boot && cursor.Position >= end.Position
+}
+
+func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
+	return hasReached(r.state.Cursors[slot], end)
 }
 
 // startCopy starts, at startTime, to join a peer's log up to target.
@@ -115,6 +118,7 @@ func (r *Replica) advanceFetch(slot int, s *source, request *copyRequest) {
 	*request = copyRequest{message: fetch, id: fetch.ID, sentAt: r.host.Now, keys: make(map[keyHash]struct{}, len(differing))}
 	for index, summary := range differing {
 		fetch.Positions[index], request.keys[hashKey(summary.Key)] = summary.Position, struct{}{}
+		r.refill.recordFetch(slot, fetch.Boot, summary.Position)
 	}
 	r.sendCopyRequest(slot, request)
 }

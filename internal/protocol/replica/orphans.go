@@ -52,6 +52,7 @@ func (r *Replica) rewindForOrphans() {
 	for slot, count := range r.skippedOrphans[:r.host.Layout.Replicas] {
 		if count != 0 && count <= r.host.Registry.EpochCount() {
 			r.sources[slot], r.state.Cursors[slot], r.skippedOrphans[slot] = source{}, wire.Cursor{}, 0
+			r.refill.startCursors[slot] = wire.Cursor{}
 			r.saveState()
 			r.host.PutUnreported(skippedOrphansKey, 0, &r.skippedOrphans)
 		}

@@ -176,6 +176,7 @@ func (r *Replica) sendRecoveryRequests() {
 func (r *Replica) activate() {
 	h, s := r.host, &r.state
 	r.recordColdStart()
+	r.finishRefill()
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
 	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0

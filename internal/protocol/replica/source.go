@@ -32,7 +32,7 @@ func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
 		return
 	}
 	start := min(r.resolveCursor(m.From), m.To.Position)
-	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}}
+	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Refill: r.describeRefill(start, m.To)}
 	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) (err error) {
 		reply.Summaries, reply.Next, err = scanInSteps(r.host.Store, job, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit))
 		r.sentSummaries[slot] = reply.Summaries

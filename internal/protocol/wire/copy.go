@@ -61,6 +61,20 @@ type ScanReply struct {
 	CopyHeader
 	Summaries []locator.Summary
 	Next      locator.Position
+	// Refill is set if the scan has not reached its end.
+	Refill Refill
+}
+
+// Refill says that a node's log has, before End, only records that it copied from its peers' logs.
+type Refill struct {
+	End Cursor
+	// Sources has, by slot, a position after the last record that was copied from a peer.
+	Sources []Cursor
+}
+
+func (r *Refill) Code(c *codec.Coder) {
+	r.End.Code(c)
+	codec.Slice(c, &r.Sources, (*Cursor).Code)
 }
 
 func (*ScanReply) Kind() Kind { return kindScanReply }
@@ -83,6 +97,7 @@ func (m *ScanReply) Code(c *codec.Coder) {
 		s.Fingerprint, s.Position = order.Uint64(data[12:]), locator.Position(order.Uint64(data[20:]))
 	})
 	codec.Uint(c, &m.Next)
+	m.Refill.Code(c)
 }
 
 // Fetch asks the start named by Boot for the records at some scanned positions.

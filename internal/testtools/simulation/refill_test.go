@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// manyKeyCount is more than one scan returns.
+const manyKeyCount = 1100
+
+func (s *scenario) acceptManyKeys() {
+	x := certificateX
+	for range manyKeyCount / 50 {
+		var last *call
+		for range 50 {
+			x.key.Round++
+			last = s.nodes[0].getProcess().submit(x)
+		}
+		s.expectVerdict(last, certificate.VerdictAccept)
+	}
+	s.runFor(3 * longWait)
+}
+
+func TestColdStartAfterARefillDoesNotCompareTheRefilledLog(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.acceptManyKeys()
+		s.dropPackets(hasType[*wire.Report])
+		refilled := s.nodes[0]
+		refilled.restartFrom(emptyImage)
+		s.waitForRecovery(refilled)
+		comparedCount := 0
+		s.network.onSend = func(p *packet) {
+			if reply, isReply := p.message.(*wire.ScanReply); isReply && p.from.node == refilled && p.to.Node == 1 {
+				comparedCount += len(reply.Summaries)
+			}
+		}
+		s.restartGroup(0)
+		if storedCount := len(refilled.current.records); storedCount < manyKeyCount || comparedCount >= manyKeyCount {
+			reportViolation("progress", "a peer compared %d of %d records, expected fewer than the %d refilled ones", comparedCount, storedCount, manyKeyCount)
+		}
+	})
+}
+
+// Only the refilled disk keeps X, and one of its peers has never had it.
+func TestPeerThatLacksARefillsSourceCopiesTheRefill(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		backup := s.nodes[1].current.image
+		partition := s.isolateNodes(s.nodes[2])
+		s.acceptManyKeys()
+		s.dropPackets(hasType[*wire.Report])
+		s.nodes[0].restartFrom(emptyImage)
+		s.network.removeFilter(partition)
+		s.waitForRecovery(s.nodes[0])
+		s.nodes[1].restartFrom(backup)
+		s.waitForRecovery(s.nodes[1])
+	})
+}
