@@ -17,5 +17,6 @@ known ones have recovered, and counts three rollbacks at different times as one.
 
 - **The time until the first contact.** Images from before `topology add` are, byte for byte, a one-group mesh after a power loss, and that mesh must start. Images from before `topology activate`
   equal a mesh whose added group was never started. To wait for that group would let one unused `topology add` block every later cold start, and `topology retire` needs a running mesh.
-- **Witnesses that were down throughout the lost period.** The rolled-back machines and all others then have a state that a plain power loss also gives. Only an acknowledgement from another group in each decision
+- **Both neighboring groups down throughout the lost period.** One copy of each report now goes to the previous group, at up to four more messages a second per node
+  (`TestPreviousGroupRemembersATimeWithoutWitnesses`). If that group is down too, the rolled-back machines and all others have a state that a plain power loss also gives. Only an acknowledgement from another group in each decision
   would differ, and then every group would stop whenever its witnesses do. An `anchorPath` outside the machine's snapshots closes both.

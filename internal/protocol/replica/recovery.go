@@ -181,7 +181,7 @@ func (r *Replica) activate() {
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
 	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0
 	r.saveState()
-	r.anchor.transitionEnd, r.reporter.answered = h.GetProgressEnd(), 0
+	r.anchor.transitionEnd, r.reporter.answered = h.GetProgressEnd(), make(map[topology.NodeID]bool)
 	// The node becomes active before this write is durable. That is safe because each of
 	// its replies waits for all earlier writes.
 	h.Active = h.Err() == nil

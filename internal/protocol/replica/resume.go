@@ -146,6 +146,9 @@ func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 		return
 	}
 	if observed.Incarnation == current.Incarnation || r.confirmLostSuccessor(observed.Incarnation, from, m) {
+		if observed.Incarnation != current.Incarnation {
+			r.markOwnStartStale()
+		}
 		r.stopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", observed, current))
 	}
 }

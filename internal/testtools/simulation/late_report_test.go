@@ -10,16 +10,18 @@ import (
 )
 
 // runUnnoticedRollback rolls back the machines of group 0, whose reports only one witness has. The
-// group starts, and restarts restartCount times, before that witness answers.
-func (s *scenario) runUnnoticedRollback(restartCount int, changeBackups func(backups, latest []image)) (accepted submission) {
+// group starts, and restarts restartCount times, before that witness answers. It has none of the unreported nodes.
+func (s *scenario) runUnnoticedRollback(restartCount int, changeBackups func(backups, latest []image), unreported ...*node) (accepted submission) {
 	owners, witnesses := s.getOwners(0), s.getOwners(1)
 	backups, earlierChecker := collectImages(owners), s.checker.clone()
 	reports := s.dropPackets(hasType[*wire.Report], matchSender(owners...), matchReceiver(slices.Concat(owners, witnesses[1:])...))
+	s.dropPackets(hasType[*wire.Report], matchSender(unreported...), matchReceiver(witnesses...))
 	accepted = s.moveToGroup(certificateX, 0)
 	s.decideAll(accepted)
 	s.runFor(5 * witnessDelay)
 	answers := s.dropPackets(hasType[*wire.WitnessReply], matchSender(witnesses[0]))
 	changeBackups(backups, collectImages(owners))
+	lost := *owners[0].getProcess().verifier.Vector
 	*s.checker = *earlierChecker // Until the answer, the group is active without the acceptance.
 	rollBackMachines(owners, backups)
 	s.network.removeFilter(reports)
@@ -29,6 +31,10 @@ func (s *scenario) runUnnoticedRollback(restartCount int, changeBackups func(bac
 		s.restartGroup(0)
 	}
 	s.runFor(5 * witnessDelay)
+	for _, p := range listProcesses(owners) {
+		// To a node, a forgotten incarnation above its own looks like a copy that has run.
+		p.hadDuplicate = p.verifier.Vector[p.verifier.Slot] < lost[p.verifier.Slot]
+	}
 	s.network.removeFilter(answers)
 	s.runFor(5 * witnessDelay)
 	return accepted
@@ -57,6 +63,35 @@ func TestLateReportCountsTogetherWithADiskThatWasKnownStale(t *testing.T) {
 		accepted := s.runUnnoticedRollback(0, func(backups, latest []image) { backups[0], backups[2] = emptyImage, latest[2] })
 		s.requireHold(s.getOwners(0), accepted)
 		s.restoreGroup(0)
+	})
+}
+
+func TestLateReportOfAHigherIncarnationCountsToo(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		owners := s.getOwners(0)
+		accepted := s.runUnnoticedRollback(0, func(backups, _ []image) {
+			owners[1].crash()
+			backups[1] = owners[1].current.image
+			s.restartSequentially(owners[1], owners[1], owners[1])
+			s.runFor(5 * witnessDelay)
+			backups[0] = emptyImage
+		}, owners[2])
+		s.requireHold(owners, accepted)
+		s.restoreGroup(0)
+	})
+}
+
+func TestPreviousGroupRemembersATimeWithoutWitnesses(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		owners, x := s.getOwners(1), s.moveToGroup(certificateX, 1)
+		backups := collectImages(owners)
+		partition := s.isolateNodes(s.getOwners(2)...)
+		s.expectVerdict(owners[0].getProcess().submit(x), certificate.VerdictAccept)
+		s.runFor(witnessDelay)
+		rollBackMachines(owners, backups)
+		s.network.removeFilter(partition)
+		s.requireHold(owners, x)
+		s.restoreGroup(1)
 	})
 }
 

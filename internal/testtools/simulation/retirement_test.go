@@ -23,6 +23,7 @@ func (s *scenario) publishRetirement(groups ...topology.GroupID) {
 // The new witnesses never get a report, so only the address book shows the rollback.
 func TestRollbackAfterRetirementOfWitnesses(t *testing.T) {
 	runScenario(t, 3, 4, func(s *scenario) {
+		s.dropPackets(hasType[*wire.Report], matchSender(s.getOwners(1)...), matchReceiver(s.getOwners(0)...))
 		owners := s.getOwners(1)
 		backups := collectImages(owners)
 		s.emptyGroups(2)
@@ -55,6 +56,7 @@ func TestGroupAfterRetiredOneBecomesWitness(t *testing.T) {
 // arrives before the last peer does, and the retired witnesses' answers must not count.
 func TestAnswersOfRetiredWitnessesDoNotCountForTheirSuccessors(t *testing.T) {
 	runScenario(t, 3, 4, func(s *scenario) {
+		s.dropPackets(hasType[*wire.Report], matchSender(s.getOwners(1)...), matchReceiver(s.getOwners(0)...))
 		s.emptyGroups(2)
 		s.runFor(witnessDelay)
 		owners, retired := s.getOwners(1), s.getOwners(2)

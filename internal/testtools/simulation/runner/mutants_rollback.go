@@ -30,6 +30,8 @@ func init() {
 		mutant{"restore: asked for during a plain restart", []edit{{"protocol/replica/status.go", "case !r.isStaleMajorityConfirmed():", "case false:"}}},
 		mutant{"recovery: only the first page of proofs", []edit{{"protocol/replica/proofpages.go", "end < len(list.proofs)", "false"}}},
 		mutant{"refill: skipped by a peer that lacks its sources", []edit{{"protocol/replica/compare.go", "r.hasJoinedSources(&m.Refill)", "true"}}},
+		mutant{"rollback: a late report of a higher incarnation is not counted", []edit{{resume, "r.markOwnStartStale()", ""}}},
+		mutant{"rollback: no reports to the previous group", []edit{{"protocol/replica/witness.go", "group != witnessGroup", "group != witnessGroup && false"}}},
 		mutant{"snapshot: no recovery after a pause", []edit{{resume, "\t\tr.recoverAfterDisruption()\n", ""}}},
 		mutant{"snapshot: a ballot from before the snapshot", []edit{{"protocol/registrylog/proposer.go", "p.incarnation != incarnation", "false"}}},
 		mutant{"snapshot: no check of the generation", []edit{{resume, "generation != r.resume.generation", "false"}}},
