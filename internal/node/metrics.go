@@ -118,6 +118,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"ready", "1 if the node has recovered and decides certificates.", gauge, flag[status.Ready]},
 		{"group", "The node's group.", gauge, float64(status.Group)},
 		{"disk_known_stale", "1 if the disk is known to lack acknowledged writes.", gauge, flag[status.KnownStale]},
+		{"snapshot_signals", "Hypervisor signals that reveal a memory snapshot to the node.", gauge, float64(len(status.SnapshotSignals))},
 		{"split_view", "1 if another node showed a different registry log.", gauge, flag[status.SplitView]},
 		{"evidence_pending", "Proofs of equivocation that are not stored yet.", gauge, float64(status.PendingEvidenceCount)},
 		{"evidence_stored", "Quarantined signers.", gauge, float64(status.StoredEvidenceCount)},

@@ -34,6 +34,7 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 	}
 	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
 	describeCredentials(status, s.config.Credentials.Check())
+	status.SnapshotSignals = s.loop.GetSnapshotSignals()
 	stats := s.loop.GetStats()
 	status.FreeDiskBytes, status.UsedDiskBytes = stats.FreeDiskBytes, stats.DiskBytes
 	status.Usage = &qcmeshv1.Usage{

@@ -52,8 +52,10 @@ type NodeStatus struct {
 	StoredEvidenceCount  uint32 `json:"storedEvidenceCount"`
 	FreeDiskBytes        uint64 `json:"freeDiskBytes"`
 	UsedDiskBytes        uint64 `json:"usedDiskBytes"`
-	Version              string `json:"version,omitempty"`
-	PeerProtocol         string `json:"peerProtocol,omitempty"`
+	// SnapshotSignals names the hypervisor's signals that reveal a memory snapshot to the node.
+	SnapshotSignals []string `json:"snapshotSignals,omitempty"`
+	Version         string   `json:"version,omitempty"`
+	PeerProtocol    string   `json:"peerProtocol,omitempty"`
 }
 
 // GroupStatus describes one group.
@@ -139,6 +141,7 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
 			CertificateFileError: response.GetCertificateFileError(),
 			FreeDiskBytes:        response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
+			SnapshotSignals: response.GetSnapshotSignals(),
 		}
 		if owner.err != nil {
 			node.Error = owner.err.Error()

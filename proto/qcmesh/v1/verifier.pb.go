@@ -2267,7 +2267,9 @@ type GetStatusResponse struct {
 	PendingEvidenceCount uint32 `protobuf:"varint,11,opt,name=pending_evidence_count,json=pendingEvidenceCount,proto3" json:"pending_evidence_count,omitempty"`
 	FreeDiskBytes        uint64 `protobuf:"varint,12,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
 	UsedDiskBytes        uint64 `protobuf:"varint,13,opt,name=used_disk_bytes,json=usedDiskBytes,proto3" json:"used_disk_bytes,omitempty"`
-	AddressBookVersion   uint64 `protobuf:"varint,14,opt,name=address_book_version,json=addressBookVersion,proto3" json:"address_book_version,omitempty"`
+	// The hypervisor's signals that reveal a memory snapshot to the node.
+	SnapshotSignals    []string `protobuf:"bytes,39,rep,name=snapshot_signals,json=snapshotSignals,proto3" json:"snapshot_signals,omitempty"`
+	AddressBookVersion uint64   `protobuf:"varint,14,opt,name=address_book_version,json=addressBookVersion,proto3" json:"address_book_version,omitempty"`
 	// The highest restore ID that this node has seen for its group.
 	RestoreId           uint64 `protobuf:"varint,15,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	Version             string `protobuf:"bytes,16,opt,name=version,proto3" json:"version,omitempty"`
@@ -2412,6 +2414,13 @@ func (x *GetStatusResponse) GetUsedDiskBytes() uint64 {
 		return x.UsedDiskBytes
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetSnapshotSignals() []string {
+	if x != nil {
+		return x.SnapshotSignals
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetAddressBookVersion() uint64 {
@@ -2912,7 +2921,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xe1\a\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x8c\b\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2932,7 +2941,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	" \x01(\bR\tsplitView\x124\n" +
 	"\x16pending_evidence_count\x18\v \x01(\rR\x14pendingEvidenceCount\x12&\n" +
 	"\x0ffree_disk_bytes\x18\f \x01(\x04R\rfreeDiskBytes\x12&\n" +
-	"\x0fused_disk_bytes\x18\r \x01(\x04R\rusedDiskBytes\x120\n" +
+	"\x0fused_disk_bytes\x18\r \x01(\x04R\rusedDiskBytes\x12)\n" +
+	"\x10snapshot_signals\x18' \x03(\tR\x0fsnapshotSignals\x120\n" +
 	"\x14address_book_version\x18\x0e \x01(\x04R\x12addressBookVersion\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x0f \x01(\x04R\trestoreId\x12\x18\n" +
