@@ -55,7 +55,5 @@ The first version failed 34 of 400 schedules, and the second 9 of 25,000. All we
 
 - After a rollback of the whole mesh with no restore, a later disk's record of its peers' reports shows them their rollback, and they
   stop although that node is only recovering. That is deliberate: they have lost acknowledged records.
-- An abandoned log that returns between a restore's order and its seals can be pulled by nodes that lack any later entry. They
-  then hold on a split view until they are restarted after the restore.
-- If damage erases the forked entries of an abandoned backup, nothing shows the fork, and its records keep the wrong epoch IDs. The
-  simulator does not combine these two faults.
+- Two more limits turned out to be bugs: an abandoned log that returns [during a restore](newer-disk-during-restore.md), and
+  [damage that hides a fork](orphaned-records.md). A stray copy could also [change the registry](stray-copy-changes-registry.md).

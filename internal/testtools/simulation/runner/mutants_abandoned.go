@@ -15,7 +15,8 @@ func init() {
 			{"protocol/registrylog/salvage.go", "h.Put(orphansKey, 0, s)", ""},
 		}},
 		mutant{"abandoned: orphans copied to peers", []edit{
-			{"protocol/replica/copier.go", " && !r.skipOrphan(slot, stored.Key)", ""},
+			{"protocol/replica/copier.go", "if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key)",
+				"if r.host.FindEpoch(stored.Key) == nil { r.host.Put(stored.Key, copied.ComputeFingerprint(&r.fingerprintKey), &copied) } else"},
 		}},
 		mutant{"abandoned: orphans copied to a peer with a longer log", []edit{
 			{"protocol/replica/copier.go", " || r.hasUncheckedRecords(m)", ""},
