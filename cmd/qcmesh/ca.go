@@ -18,6 +18,7 @@ func newCACommand(global *globalOptions) *cobra.Command {
 	certificatePath := add.Flags().String("certificate", "", "PEM `file` with an external CA and its issuers (default: create a CA)")
 	activate := &cobra.Command{Use: "activate", Short: "Sign with the CA that \"ca add\" created"}
 	retire := &cobra.Command{Use: "retire", Short: "Trust only the newest CA, and close the connections of the others"}
+	confirm := addConfirmationFlag(retire, "continue even if running services are disconnected")
 	var skipNodes bool
 	for _, command := range []*cobra.Command{activate, retire} {
 		command.Flags().BoolVar(&skipNodes, "force", false, "do not check the nodes, for example because they are stopped")
@@ -27,7 +28,7 @@ func newCACommand(global *globalOptions) *cobra.Command {
 		global.bindCAStep(activate, "Run `qcmesh identity renew` for every identity, then `qcmesh ca retire`.",
 			func(ctx context.Context, mesh *admin.Admin) error { return mesh.ActivateCA(ctx, skipNodes) }),
 		global.bindCAStep(retire, copyTrustAdvice+"\nCheck receipts against admin/receipt-ca.pem, which keeps the retired CAs.",
-			func(ctx context.Context, mesh *admin.Admin) error { return mesh.RetireCAs(ctx, skipNodes) }),
+			func(ctx context.Context, mesh *admin.Admin) error { return mesh.RetireCAs(ctx, skipNodes, confirm) }),
 	)
 }
 

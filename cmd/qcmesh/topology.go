@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
@@ -85,6 +84,7 @@ func newActivateCommand(global *globalOptions) *cobra.Command {
 func newReplaceCommand(global *globalOptions) *cobra.Command {
 	var host meshdirectory.Host
 	command := &cobra.Command{Use: "replace NODE", Short: "Prepare a stopped node to start on a new host with an empty disk", Args: cobra.ExactArgs(1)}
+	confirm := addConfirmationFlag(command, "continue even if the group may lose a majority of its disks")
 	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
 	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
@@ -92,7 +92,7 @@ func newReplaceCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		change, err := mesh.ReplaceNode(ctx, id, host)
+		change, err := mesh.ReplaceNode(ctx, id, host, confirm)
 		if err != nil {
 			return err
 		}
@@ -102,12 +102,13 @@ func newReplaceCommand(global *globalOptions) *cobra.Command {
 
 func newDrainCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "drain GROUP...", Short: "Permanently stop placing new committee epochs on groups", Args: cobra.MinimumNArgs(1)}
+	confirm := addConfirmationFlag(command, "continue even if most of the active groups are drained")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		groups, err := parseEach(arguments, parseGroupID)
 		if err != nil {
 			return err
 		}
-		if _, err := mesh.Apply(ctx, &registry.Update{Drains: groups}); err != nil {
+		if err := mesh.DrainGroups(ctx, groups, confirm); err != nil {
 			return err
 		}
 		return global.printResult(map[string]any{"drainedGroups": groups}, func(w io.Writer) {

@@ -25,6 +25,7 @@ func (m *monitor) enforceTrustChanges() {
 
 func (s *server) closeUntrustedConnections() {
 	trust := s.config.Credentials.GetTrust()
+	s.forwarder.CloseUntrusted(trust)
 	s.loop.CloseUntrustedLinks(trust)
 	s.connections.CloseByCertificate(func(leaf *x509.Certificate) bool { return trust.CheckMember(leaf, "") != nil })
 }

@@ -101,7 +101,7 @@ func TestLostCAKeyIsReplacedUnderLoad(t *testing.T) {
 	mesh.RunCommand(exitError, "identity", "renew", "--extra-host", balancerHost+":443").RequireText("without a port")
 	mesh.RunCommand(exitSuccess, "identity", "renew", "--extra-host", balancerHost)
 	running.waitForProgress()
-	mesh.RunCommand(exitSuccess, "ca", "retire")
+	mesh.RunCommand(exitSuccess, "ca", "retire", "--yes").RequireText(`["not-renewed"]`)
 
 	for _, conn := range oldConnections {
 		meshtest.RequireNoError(t, conn.SetReadDeadline(time.Now().Add(meshtest.Timeout)))

@@ -89,7 +89,7 @@ func TestRestoreRequiresConfirmationThatAReplacedMajorityIsOff(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 10)
 	mesh.KillNodes(7, 8, 9)
 	for _, name := range []string{"node-7", "node-8", "node-9"} {
-		mesh.RunCommand(exitSuccess, "topology", "replace", name)
+		mesh.RunCommand(exitSuccess, "topology", "replace", name, "--yes")
 	}
 	meshtest.RequireNoError(t, mesh.Start(7, 8, 9))
 	waitForAnswers(t, mesh)

@@ -22,6 +22,16 @@ type KeyState struct {
 // IsRevoked reports whether the node's key of that generation is revoked.
 func (s KeyState) IsRevoked(generation KeyGeneration) bool { return generation < s.MinGeneration }
 
+// ListMissingRevocations returns the nodes of which other revokes a key that b does not.
+func (b *AddressBook) ListMissingRevocations(other *AddressBook) (nodes []NodeID) {
+	for index, address := range other.Nodes {
+		if node := NodeID(index); b.GetKeys(node).MinGeneration < address.Keys.MinGeneration {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // Code implements codec.Value.
 func (s *KeyState) Code(c *codec.Coder) {
 	codec.Uint(c, &s.MinGeneration)

@@ -159,6 +159,19 @@ func (t *ConnectionTable) CloseByCertificate(isRejected func(*x509.Certificate) 
 	}
 }
 
+// ListCertificates returns the distinct certificates of the authenticated connections.
+func (t *ConnectionTable) ListCertificates() []*x509.Certificate {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bySignature := map[string]*x509.Certificate{}
+	for _, tracked := range t.byConn {
+		if tracked.Leaf != nil {
+			bySignature[string(tracked.Leaf.Signature)] = tracked.Leaf
+		}
+	}
+	return slices.Collect(maps.Values(bySignature))
+}
+
 type tableKey struct{}
 
 // TrackRequests makes Caller.Serve report the open requests of server, which comes from NewServer.

@@ -100,7 +100,7 @@ func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*
 	for _, endpoint := range config.Endpoints {
 		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
 	}
-	if err := observer.fetchPublicAddresses(ctx, observer.listNodes()); err != nil {
+	if err := observer.discoverMesh(ctx, config); err != nil {
 		return nil, err
 	}
 	return observer, nil

@@ -29,6 +29,9 @@ type RotationOptions struct {
 	NextRecoveryKeyPath string
 	// DiscardNewerAddressBook overrides a book that the old key signed and the admin directory lacks.
 	DiscardNewerAddressBook bool
+	// ReinstatedNodes keep the keys that only a discarded book revokes.
+	ReinstatedNodes []topology.NodeID
+	Confirm         ConfirmFunc
 }
 
 // OpenWithoutAuthorityKey is Open for RotateAuthority.
@@ -87,7 +90,8 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkAddressBookReplaceable(ctx, options.DiscardNewerAddressBook); err != nil {
+	plan, err := a.planRotation(ctx, options)
+	if err != nil {
 		return nil, err
 	}
 	nextRecoveryKey := recoveryKey
@@ -101,7 +105,7 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		chain[len(chain)-1].RecoveryKey == authority.GetPublicKey(nextRecoveryKey) {
 		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
-	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey); err != nil {
+	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, plan.book.Nodes); err != nil {
 		return nil, err
 	}
 	result := a.publishGeneration(ctx)
@@ -112,25 +116,14 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		return nil, fmt.Errorf("the admin directory has the key of generation %d, but the registry log does not confirm it; "+
 			"a restore, or this command with the current recovery key, completes the rotation: %w", result.Generation, err)
 	}
-	return result, nil
-}
-
-// checkAddressBookReplaceable fails if a node has a newer address book than the admin directory.
-func (a *Admin) checkAddressBookReplaceable(ctx context.Context, discardNewer bool) error {
-	own := a.mesh.AddressBook.Version
-	for _, status := range a.fetchStatuses(ctx, a.listNodes()) {
-		version := status.response.GetAddressBookVersion()
-		isLaterGeneration := version >= topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1)
-		if version <= own || discardNewer && !isLaterGeneration {
-			continue
+	if len(plan.unusedGroups) > 0 {
+		warning, err := a.retireUnusedGroups(ctx, plan.unusedGroups)
+		if err != nil {
+			return nil, err
 		}
-		advice := meshdirectory.StaleAdminAdvice
-		if !isLaterGeneration {
-			advice += "; if a stolen key signed that version, pass --discard-address-book"
-		}
-		return fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has %d; %s", own, status.node, version, advice)
+		result.Warnings = append(result.Warnings, warning)
 	}
-	return ctx.Err()
+	return result, nil
 }
 
 // logGeneration stores an empty update, from which the log learns signer's chain. It then
@@ -148,6 +141,7 @@ func (a *Admin) logGeneration(ctx context.Context, signer authority.Signer) erro
 
 func (a *Admin) publishGeneration(ctx context.Context) *Authority {
 	chain := a.mesh.Authority.Chain
+	a.addresses, a.book.version, a.book.chain = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, chain
 	result := &Authority{Generation: len(chain), AuthorityKey: chain[len(chain)-1].AuthorityKey, RecoveryKey: chain[len(chain)-1].RecoveryKey}
 	for _, installed := range a.installAddressBook(ctx) {
 		if installed.err != nil {

@@ -51,7 +51,8 @@ func (a *Admin) ActivateCA(ctx context.Context, skipNodes bool) error {
 
 // RetireCAs ends the trust in all but the newest CA, once the local directories and
 // the running nodes have certificates from it.
-func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
+func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool, confirm ConfirmFunc) error {
+	var localNames, callers []string
 	trust := a.mesh.CA.GetNewestTrust()
 	for _, directory := range a.mesh.ListIdentityDirectories() {
 		leaf, err := credentials.ReadLeaf(filepath.Join(directory, credentials.CertificateFile))
@@ -62,6 +63,7 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
 			return fmt.Errorf("%s still has a certificate from %q; replace it with `qcmesh ca activate` and `qcmesh identity renew`, or with `qcmesh identity install`",
 				directory, leaf.Issuer.CommonName)
 		}
+		localNames = append(localNames, leaf.Subject.CommonName)
 	}
 	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(a.mesh.Directory))
 	if err != nil {
@@ -74,6 +76,12 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool) error {
 		if err := a.waitForAnswers(ctx); err != nil {
 			return fmt.Errorf("every node must run with a certificate from the newest CA, unless you pass --force: %w", err)
 		}
+		if callers, err = a.fetchUntrustedCallers(ctx, trust); err != nil {
+			return err
+		}
+	}
+	if err := a.confirmCARetirement(ctx, trust, callers, localNames, confirm); err != nil {
+		return err
 	}
 	return a.mesh.ChangeCA(a.mesh.CA.Retire)
 }
@@ -116,7 +124,7 @@ func (a *Admin) InstallCertificate(path, directory string) (*IssuedIdentity, err
 	if err != nil {
 		return nil, err
 	}
-	return &IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}, nil
+	return &IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}, a.mesh.RecordCertificate(leaf)
 }
 
 // ListCAs returns the trusted CAs, newest first.

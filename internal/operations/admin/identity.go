@@ -44,7 +44,7 @@ func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*
 	if err != nil {
 		return nil, err
 	}
-	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: tlsCredentials.NotAfter()}, nil
+	return &IssuedIdentity{Name: name, Directory: directory, NotAfter: tlsCredentials.NotAfter()}, mesh.RecordCertificate(tlsCredentials.GetLeaf())
 }
 
 // RenewIdentities renews the certificates in directories or, if there are none,
@@ -59,6 +59,9 @@ func (a *Admin) RenewIdentities(directories []string, validity time.Duration) ([
 		if err != nil {
 			return nil, err
 		}
+		if err := a.mesh.RecordCertificate(leaf); err != nil {
+			return nil, err
+		}
 		renewed[index] = IssuedIdentity{Name: leaf.Subject.CommonName, Directory: directory, NotAfter: leaf.NotAfter}
 	}
 	return renewed, nil
@@ -67,7 +70,7 @@ func (a *Admin) RenewIdentities(directories []string, validity time.Duration) ([
 // RevokeIdentity permanently rejects every certificate with that name or, for a
 // node, its current keys. That costs the node's group an owner until the node is
 // replaced, so it requires allowNode.
-func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool) (warnings []string, err error) {
+func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool, confirm ConfirmFunc) (warnings []string, err error) {
 	switch role := credentials.FromName(name).Role; {
 	case name == a.identity.Name:
 		return nil, fmt.Errorf("identity %q is the one in use; issue administrator/NAME and copy its cert.pem and key.pem to the admin directory first", name)
@@ -78,7 +81,7 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool)
 		if err != nil {
 			return nil, err
 		}
-		return a.revokeNode(ctx, id)
+		return a.revokeNode(ctx, id, confirm)
 	}
 	if warnings, err = a.checkRevokedName(ctx, name); err != nil {
 		return nil, err

@@ -12,10 +12,13 @@ import (
 
 // revokeNode revokes the keys of a node through the address book, so it does not
 // need the registry group. Running it again only publishes the book again.
-func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID) (warnings []string, err error) {
-	if _, err := a.changeTopology(ctx, func([]statusReply) ([]topology.NodeID, error) {
+func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm ConfirmFunc) (warnings []string, err error) {
+	if _, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
 		if a.addresses[id].Keys.AwaitsReplacement {
 			return nil, nil
+		}
+		if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
+			return nil, err
 		}
 		return nil, a.mesh.RevokeNode(id)
 	}); err != nil {

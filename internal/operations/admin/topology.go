@@ -123,7 +123,11 @@ func (a *Admin) fetchRegistryForGroups(ctx context.Context) (*registry.State, er
 // AddNodes creates new groups and publishes their addresses. They get no
 // committee epoch until ActivateGroups.
 func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirectory.Host) (*TopologyChange, error) {
-	if _, err := a.fetchStatusesForChange(ctx); err != nil {
+	statuses, err := a.fetchStatusesForChange(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.finishActivatedAddition(ctx, statuses); err != nil {
 		return nil, err
 	}
 	var warnings []string
@@ -134,15 +138,32 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
 }
 
+// finishActivatedAddition forgets an interrupted addition if a restore, or another copy of
+// the admin directory, has activated its nodes.
+func (a *Admin) finishActivatedAddition(ctx context.Context, statuses []statusReply) error {
+	group, isPending, err := a.mesh.FindPendingGroup()
+	if err != nil || !isPending || len(listAnswering(statuses)) == 0 {
+		return err
+	}
+	state, err := a.FetchRegistry(ctx)
+	if err != nil || int(group) >= state.GroupCount() {
+		return err
+	}
+	return a.mesh.FinishPendingAddition()
+}
+
 // ReplaceNode prepares node id to start on host with an empty disk, and
 // publishes its address. It does not need the registry group.
-func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdirectory.Host) (*TopologyChange, error) {
+func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdirectory.Host, confirm ConfirmFunc) (*TopologyChange, error) {
 	return a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
 		if a.addresses[id].IsRetired() {
 			return nil, fmt.Errorf("%s: %w", id, errRetired)
 		}
 		if findStatus(statuses, id).err == nil {
 			return nil, fmt.Errorf("%s is running at %s; check `qcmesh status --safe-to-stop %[1]s` and stop it first", id, a.addresses[id].API)
+		}
+		if err := a.confirmReplacement(ctx, statuses, id, confirm); err != nil {
+			return nil, err
 		}
 		return []topology.NodeID{id}, a.mesh.ReplaceNode(id, host)
 	})

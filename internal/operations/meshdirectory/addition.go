@@ -51,12 +51,17 @@ func (m *Mesh) AddNodes(nodeCount int, hosts []Host, publish func()) (ids []topo
 // address book, so that the next AddNodes does not return nodes that are in use.
 func (m *Mesh) FinishPendingAddition() error {
 	return atomicfile.WithDirectoryLock(GetAdminDirectory(m.Directory), func() error {
-		pending, err := m.readPendingAddition()
-		if err != nil || pending.NodeCount == 0 || pending.FirstNode >= len(m.AddressBook.Nodes) {
+		if _, isPending, err := m.FindPendingGroup(); err != nil || !isPending {
 			return err
 		}
 		return m.removePendingAddition()
 	})
+}
+
+// FindPendingGroup returns the first group of an interrupted addition whose nodes are in the address book.
+func (m *Mesh) FindPendingGroup() (group topology.GroupID, isPending bool, err error) {
+	pending, err := m.readPendingAddition()
+	return topology.GroupID(pending.FirstNode / m.Genesis.Replicas), pending.NodeCount > 0 && pending.FirstNode < len(m.AddressBook.Nodes), err
 }
 
 func (m *Mesh) removePendingAddition() error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -104,8 +105,8 @@ func syncKeyFile(path string) error {
 var syncPath = atomicfile.SyncDirectory
 
 // RotateAuthority replaces the authority key with a new one that recoveryKey authorizes, and
-// writes an address book that names it. It does not need the old key.
-func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) error {
+// writes an address book of nodes that names it. It does not need the old key.
+func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, nodes []topology.Address) error {
 	directory := GetAdminDirectory(m.Directory)
 	nextPath := m.getNextKeyPath()
 	return atomicfile.WithDirectoryLock(directory, func() error {
@@ -131,7 +132,7 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey) 
 		if err != nil {
 			return err
 		}
-		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}); err != nil {
+		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}, nodes); err != nil {
 			return err
 		}
 		return m.adoptNextKey()
@@ -157,7 +158,7 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 			return err
 		}
 		if !wasInterrupted {
-			if err := m.beginGeneration(signer); err != nil {
+			if err := m.beginGeneration(signer, m.AddressBook.Nodes); err != nil {
 				return err
 			}
 			return m.adoptNextKey()
@@ -165,7 +166,7 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 	}
 	// The key of the interrupted command may have been copied or lost since.
 	m.Authority.Chain = logged
-	return m.RotateAuthority(recoveryKey, recoveryKey)
+	return m.RotateAuthority(recoveryKey, recoveryKey, m.AddressBook.Nodes)
 }
 
 func (m *Mesh) getNextKeyPath() string {
@@ -183,6 +184,9 @@ func (m *Mesh) isAuthorityKeyFile(path string) bool {
 }
 
 // beginGeneration writes the first address book of signer's generation, and makes signer the authority.
-func (m *Mesh) beginGeneration(signer authority.Signer) error {
-	return m.changeAddressBookAs(signer, func() error { return nil })
+func (m *Mesh) beginGeneration(signer authority.Signer, nodes []topology.Address) error {
+	return m.changeAddressBookAs(signer, func() error {
+		m.AddressBook.Nodes = nodes
+		return nil
+	})
 }

@@ -61,8 +61,15 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 	if bytes.Equal(signed, l.addressBook.message.Signed) {
 		return nil
 	}
-	if _, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), signed); err != nil {
+	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), signed)
+	if err != nil {
 		return err
+	}
+	// Only a rotation can undo a revocation, which a stolen key may have signed.
+	if current := l.addressBook.book; book.Version > current.Version && topology.IsSameGeneration(book.Version, current.Version) {
+		if nodes := book.ListMissingRevocations(current); len(nodes) > 0 {
+			return fmt.Errorf("address book version %d is from an old copy of the admin directory, and lacks the revocations of %v", book.Version, nodes)
+		}
 	}
 	isNewer, err := l.adoptAddressBook(signed)
 	if err == nil && !isNewer {

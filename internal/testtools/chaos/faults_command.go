@@ -35,7 +35,7 @@ func startReplacement(i *injector, fault *Fault) error {
 	fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
 		i.addressBookMutex.Lock()
 		defer i.addressBookMutex.Unlock()
-		if err := i.retryCommand(ctx, "", "topology", "replace", n.id.String(), commandTimeout); err != nil {
+		if err := i.retryCommand(ctx, "", "topology", "replace", n.id.String(), "--yes", commandTimeout); err != nil {
 			return err
 		}
 		return i.copyIssuedDirectory(n)

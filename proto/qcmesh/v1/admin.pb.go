@@ -1320,6 +1320,95 @@ func (x *ScanMarksResponse) GetResumeToken() string {
 	return ""
 }
 
+type ListUntrustedCallersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In DER.
+	CaCertificates [][]byte `protobuf:"bytes,1,rep,name=ca_certificates,json=caCertificates,proto3" json:"ca_certificates,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListUntrustedCallersRequest) Reset() {
+	*x = ListUntrustedCallersRequest{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUntrustedCallersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUntrustedCallersRequest) ProtoMessage() {}
+
+func (x *ListUntrustedCallersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUntrustedCallersRequest.ProtoReflect.Descriptor instead.
+func (*ListUntrustedCallersRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListUntrustedCallersRequest) GetCaCertificates() [][]byte {
+	if x != nil {
+		return x.CaCertificates
+	}
+	return nil
+}
+
+type ListUntrustedCallersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUntrustedCallersResponse) Reset() {
+	*x = ListUntrustedCallersResponse{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUntrustedCallersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUntrustedCallersResponse) ProtoMessage() {}
+
+func (x *ListUntrustedCallersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUntrustedCallersResponse.ProtoReflect.Descriptor instead.
+func (*ListUntrustedCallersResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListUntrustedCallersResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_qcmesh_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qcmesh_v1_admin_proto_rawDesc = "" +
@@ -1424,7 +1513,11 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
 	"unixTimeMs\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\tR\x06nodeId\x12!\n" +
-	"\fresume_token\x18\a \x01(\tR\vresumeToken2\xaf\x06\n" +
+	"\fresume_token\x18\a \x01(\tR\vresumeToken\"F\n" +
+	"\x1bListUntrustedCallersRequest\x12'\n" +
+	"\x0fca_certificates\x18\x01 \x03(\fR\x0ecaCertificates\"4\n" +
+	"\x1cListUntrustedCallersResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names2\x98\a\n" +
 	"\fAdminService\x12L\n" +
 	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
 	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
@@ -1434,7 +1527,8 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x12InstallAddressBook\x12$.qcmesh.v1.InstallAddressBookRequest\x1a%.qcmesh.v1.InstallAddressBookResponse\x12U\n" +
 	"\x0eGetAddressBook\x12 .qcmesh.v1.GetAddressBookRequest\x1a!.qcmesh.v1.GetAddressBookResponse\x12O\n" +
 	"\fBeginRestore\x12\x1e.qcmesh.v1.BeginRestoreRequest\x1a\x1f.qcmesh.v1.BeginRestoreResponse\x12F\n" +
-	"\tScanMarks\x12\x1b.qcmesh.v1.ScanMarksRequest\x1a\x1c.qcmesh.v1.ScanMarksResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
+	"\tScanMarks\x12\x1b.qcmesh.v1.ScanMarksRequest\x1a\x1c.qcmesh.v1.ScanMarksResponse\x12g\n" +
+	"\x14ListUntrustedCallers\x12&.qcmesh.v1.ListUntrustedCallersRequest\x1a'.qcmesh.v1.ListUntrustedCallersResponseB5Z3github.com/wilhaven/qcmesh/proto/qcmesh/v1;qcmeshv1b\x06proto3"
 
 var (
 	file_qcmesh_v1_admin_proto_rawDescOnce sync.Once
@@ -1448,7 +1542,7 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ApplyUpdateRequest)(nil),           // 0: qcmesh.v1.ApplyUpdateRequest
 	(*ApplyUpdateResponse)(nil),          // 1: qcmesh.v1.ApplyUpdateResponse
@@ -1473,18 +1567,20 @@ var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*EpochSummary)(nil),                 // 20: qcmesh.v1.EpochSummary
 	(*KeyMark)(nil),                      // 21: qcmesh.v1.KeyMark
 	(*ScanMarksResponse)(nil),            // 22: qcmesh.v1.ScanMarksResponse
-	(*Checkpoint)(nil),                   // 23: qcmesh.v1.Checkpoint
-	(*Evidence)(nil),                     // 24: qcmesh.v1.Evidence
-	(*Mark)(nil),                         // 25: qcmesh.v1.Mark
+	(*ListUntrustedCallersRequest)(nil),  // 23: qcmesh.v1.ListUntrustedCallersRequest
+	(*ListUntrustedCallersResponse)(nil), // 24: qcmesh.v1.ListUntrustedCallersResponse
+	(*Checkpoint)(nil),                   // 25: qcmesh.v1.Checkpoint
+	(*Evidence)(nil),                     // 26: qcmesh.v1.Evidence
+	(*Mark)(nil),                         // 27: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.ListReceivedUpdatesResponse.entries:type_name -> qcmesh.v1.ReceivedEntry
-	23, // 1: qcmesh.v1.ReceivedEntry.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	24, // 2: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	23, // 3: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	23, // 4: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	25, // 1: qcmesh.v1.ReceivedEntry.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	26, // 2: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	25, // 3: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	25, // 4: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
 	18, // 5: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
-	25, // 6: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	27, // 6: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
 	21, // 7: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
 	19, // 8: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
 	20, // 9: qcmesh.v1.ScanMarksResponse.epoch_summaries:type_name -> qcmesh.v1.EpochSummary
@@ -1497,17 +1593,19 @@ var file_qcmesh_v1_admin_proto_depIdxs = []int32{
 	13, // 16: qcmesh.v1.AdminService.GetAddressBook:input_type -> qcmesh.v1.GetAddressBookRequest
 	15, // 17: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
 	17, // 18: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	1,  // 19: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 20: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	6,  // 21: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	8,  // 22: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	10, // 23: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
-	12, // 24: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	14, // 25: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
-	16, // 26: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	22, // 27: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
+	23, // 19: qcmesh.v1.AdminService.ListUntrustedCallers:input_type -> qcmesh.v1.ListUntrustedCallersRequest
+	1,  // 20: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 21: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	6,  // 22: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	8,  // 23: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	10, // 24: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	12, // 25: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	14, // 26: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
+	16, // 27: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	22, // 28: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	24, // 29: qcmesh.v1.AdminService.ListUntrustedCallers:output_type -> qcmesh.v1.ListUntrustedCallersResponse
+	20, // [20:30] is the sub-list for method output_type
+	10, // [10:20] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1525,7 +1623,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

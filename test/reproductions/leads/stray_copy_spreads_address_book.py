@@ -14,7 +14,7 @@ start_mesh() { "$0" up --directory . >/dev/null 2>&1 & trap "kill $!; wait" EXIT
 """
 PROCEDURES = {
     "control": "start_mesh",
-    "replace": "for node in 0 1 2; do run_qcmesh topology replace node-$node; done",
+    "replace": "for node in 0 1 2; do run_qcmesh topology replace node-$node --yes; done",
     "add": "run_qcmesh topology add --nodes 5; run_qcmesh topology add --nodes 5",
     "rotate": "start_mesh; run_qcmesh authority rotate --recovery-key ../recovery.pem --next-recovery-key ../rehearsal.pem",
     "retire": """start_mesh; run_qcmesh topology drain 1

@@ -59,6 +59,9 @@ const (
 	AdminServiceBeginRestoreProcedure = "/qcmesh.v1.AdminService/BeginRestore"
 	// AdminServiceScanMarksProcedure is the fully-qualified name of the AdminService's ScanMarks RPC.
 	AdminServiceScanMarksProcedure = "/qcmesh.v1.AdminService/ScanMarks"
+	// AdminServiceListUntrustedCallersProcedure is the fully-qualified name of the AdminService's
+	// ListUntrustedCallers RPC.
+	AdminServiceListUntrustedCallersProcedure = "/qcmesh.v1.AdminService/ListUntrustedCallers"
 )
 
 // AdminServiceClient is a client for the qcmesh.v1.AdminService service.
@@ -87,6 +90,9 @@ type AdminServiceClient interface {
 	// signer, or that are in some epochs. Only an active node serves it. A key may
 	// appear more than once.
 	ScanMarks(context.Context, *v1.ScanMarksRequest) (*v1.ScanMarksResponse, error)
+	// ListUntrustedCallers returns the identities whose connections this node would
+	// close if it trusted only some CAs. It omits nodes and revoked identities.
+	ListUntrustedCallers(context.Context, *v1.ListUntrustedCallersRequest) (*v1.ListUntrustedCallersResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the qcmesh.v1.AdminService service. By default, it
@@ -154,6 +160,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ScanMarks")),
 			connect.WithClientOptions(opts...),
 		),
+		listUntrustedCallers: connect.NewClient[v1.ListUntrustedCallersRequest, v1.ListUntrustedCallersResponse](
+			httpClient,
+			baseURL+AdminServiceListUntrustedCallersProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListUntrustedCallers")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -168,6 +180,7 @@ type adminServiceClient struct {
 	getAddressBook       *connect.Client[v1.GetAddressBookRequest, v1.GetAddressBookResponse]
 	beginRestore         *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
 	scanMarks            *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
+	listUntrustedCallers *connect.Client[v1.ListUntrustedCallersRequest, v1.ListUntrustedCallersResponse]
 }
 
 // ApplyUpdate calls qcmesh.v1.AdminService.ApplyUpdate.
@@ -251,6 +264,15 @@ func (c *adminServiceClient) ScanMarks(ctx context.Context, req *v1.ScanMarksReq
 	return nil, err
 }
 
+// ListUntrustedCallers calls qcmesh.v1.AdminService.ListUntrustedCallers.
+func (c *adminServiceClient) ListUntrustedCallers(ctx context.Context, req *v1.ListUntrustedCallersRequest) (*v1.ListUntrustedCallersResponse, error) {
+	response, err := c.listUntrustedCallers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the qcmesh.v1.AdminService service.
 type AdminServiceHandler interface {
 	// ApplyUpdate returns once the update is in the registry log and stored,
@@ -277,6 +299,9 @@ type AdminServiceHandler interface {
 	// signer, or that are in some epochs. Only an active node serves it. A key may
 	// appear more than once.
 	ScanMarks(context.Context, *v1.ScanMarksRequest) (*v1.ScanMarksResponse, error)
+	// ListUntrustedCallers returns the identities whose connections this node would
+	// close if it trusted only some CAs. It omits nodes and revoked identities.
+	ListUntrustedCallers(context.Context, *v1.ListUntrustedCallersRequest) (*v1.ListUntrustedCallersResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -340,6 +365,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ScanMarks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListUntrustedCallersHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListUntrustedCallersProcedure,
+		svc.ListUntrustedCallers,
+		connect.WithSchema(adminServiceMethods.ByName("ListUntrustedCallers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/qcmesh.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceApplyUpdateProcedure:
@@ -360,6 +391,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceBeginRestoreHandler.ServeHTTP(w, r)
 		case AdminServiceScanMarksProcedure:
 			adminServiceScanMarksHandler.ServeHTTP(w, r)
+		case AdminServiceListUntrustedCallersProcedure:
+			adminServiceListUntrustedCallersHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -403,4 +436,8 @@ func (UnimplementedAdminServiceHandler) BeginRestore(context.Context, *v1.BeginR
 
 func (UnimplementedAdminServiceHandler) ScanMarks(context.Context, *v1.ScanMarksRequest) (*v1.ScanMarksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.ScanMarks is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListUntrustedCallers(context.Context, *v1.ListUntrustedCallersRequest) (*v1.ListUntrustedCallersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.ListUntrustedCallers is not implemented"))
 }

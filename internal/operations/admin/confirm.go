@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// ConfirmFunc asks the operator about a drastic, permanent step. The clause damage says
+// what the step breaks. If it returns an error, nothing changes.
+type ConfirmFunc func(ctx context.Context, damage string) error
+
+// confirmReplacement assumes that a revoked or replaced owner has an empty disk unless it is ready.
+func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {
+	group := a.layout.Group(id)
+	stale := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
+		status := findStatus(statuses, owner).response
+		return owner == id || status.GetReady() || !status.GetKnownStale() && a.addresses[owner].Keys.MinGeneration == 0
+	})
+	if len(stale) == 0 || len(stale)+1 < a.layout.Majority() {
+		return nil
+	}
+	return confirm(ctx, fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id)))
+}
+
+func (a *Admin) confirmNodeRevocation(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {
+	group := a.layout.Group(id)
+	ready := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return !findStatus(statuses, owner).response.GetReady() })
+	if len(ready) != a.layout.Majority() || !slices.Contains(ready, id) {
+		return nil
+	}
+	return confirm(ctx, fmt.Sprintf("group %d loses its majority, and holds all its keys", group))
+}
+
+// DrainGroups permanently stops the placement of new committee epochs on groups.
+func (a *Admin) DrainGroups(ctx context.Context, groups []topology.GroupID, confirm ConfirmFunc) error {
+	state, err := a.fetchState(ctx)
+	if err != nil {
+		return err
+	}
+	var activeCount, drainedCount int
+	for group := range topology.GroupID(state.GroupCount()) {
+		if !state.IsDrained(group) {
+			activeCount++
+			if slices.Contains(groups, group) {
+				drainedCount++
+			}
+		}
+	}
+	update := &registry.Update{Drains: groups}
+	// Apply reports an invalid update.
+	if _, err := state.CheckUpdate(update); err == nil && 2*drainedCount > activeCount {
+		if err := confirm(ctx, fmt.Sprintf("the drain removes %d of the %d active groups", drainedCount, activeCount)); err != nil {
+			return err
+		}
+	}
+	_, err = a.Apply(ctx, update)
+	return err
+}

@@ -1,0 +1,152 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// rotationPlan says what a rotation keeps of the address books that it discards. Such a book may be
+// a thief's, or have the operator's own changes that are missing from a backup of the admin directory.
+type rotationPlan struct {
+	book topology.AddressBook
+	// unusedGroups are in the registry and a discarded book, and have no records.
+	unusedGroups []topology.GroupID
+}
+
+// fetchDiscardedBooks returns the nodes' address books that the admin directory lacks.
+func (a *Admin) fetchDiscardedBooks(ctx context.Context, statuses []statusReply, canDiscard bool) ([]*topology.AddressBook, error) {
+	own := &a.mesh.AddressBook
+	nodes := listAnswering(slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return status.response.GetAddressBookVersion() < own.Version }))
+	var books []*topology.AddressBook
+	for _, result := range callEach(ctx, &a.Observer, nodes, nodeClient.GetAddressBook, new(qcmeshv1.GetAddressBookRequest)) {
+		version := findStatus(statuses, result.node).response.AddressBookVersion
+		var book *topology.AddressBook
+		err := result.err
+		if err == nil {
+			book, err = topology.OpenAddressBook(a.mesh.Genesis.Anchor, nil, result.response.SignedAddressBook)
+		}
+		if version == own.Version && (err != nil || slices.Equal(book.Nodes, own.Nodes)) {
+			continue
+		}
+		outdated := fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has another with version %d; %s",
+			own.Version, result.node, version, meshdirectory.StaleAdminAdvice)
+		switch {
+		case !topology.IsSameGeneration(version, own.Version):
+			return nil, outdated
+		case !canDiscard:
+			return nil, fmt.Errorf("%w; if a stolen key signed that version, pass --discard-address-book", outdated)
+		case err != nil:
+			return nil, fmt.Errorf("read the address book of %s: %w", result.node, err)
+		}
+		books = append(books, book)
+	}
+	return books, ctx.Err()
+}
+
+func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rotationPlan, error) {
+	statuses := a.fetchStatuses(ctx, a.listNodes())
+	if err := checkAdmitted(statuses); err != nil {
+		return nil, err
+	}
+	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
+	books, err := a.fetchDiscardedBooks(ctx, statuses, options.DiscardNewerAddressBook)
+	if err != nil || len(books) == 0 {
+		return plan, err
+	}
+	discarded := joinAddressBooks(books)
+	// Without the registry, any group may have records.
+	groupCount, isUnused := len(discarded.Nodes)/a.layout.Replicas, func(topology.GroupID) bool { return false }
+	state, err := a.fetchState(ctx)
+	if err == nil {
+		groupCount = min(groupCount, state.GroupCount())
+		isUnused = func(group topology.GroupID) bool {
+			return group != topology.RegistryGroup && state.GetGroupUsage(group).UnprunedEpochCount == 0
+		}
+	}
+	var used, retired []topology.GroupID
+	for group := range topology.GroupID(groupCount) {
+		isAdded := int(group) >= a.getGroupCount()
+		if isAdded {
+			for _, address := range discarded.Nodes[a.layout.Owner(group, 0):][:a.layout.Replicas] {
+				address.Keys, address.MinProgress = topology.KeyState{}, topology.Progress{}
+				plan.book.Nodes = append(plan.book.Nodes, address)
+			}
+		}
+		switch {
+		case plan.book.IsRetired(a.layout, group):
+		case discarded.IsRetired(a.layout, group) && isUnused(group) && state.IsDrained(group):
+			retired = append(retired, group)
+		case isAdded && isUnused(group):
+			plan.unusedGroups = append(plan.unusedGroups, group)
+		case isAdded:
+			used = append(used, group)
+		}
+	}
+	if len(retired) > 0 {
+		plan.book.Retire(a.layout, retired, joinObservations(statuses))
+	}
+	if len(used) > 0 {
+		if err := options.Confirm(ctx, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+
+			"unless those machines are yours, replace their nodes and restore them before you restart the mesh", used)); err != nil {
+			return nil, err
+		}
+	}
+	if revoked := plan.keepRevocations(discarded, options.ReinstatedNodes); len(revoked) > 0 {
+		return plan, options.Confirm(ctx, fmt.Sprintf("the keys that the discarded address book revokes for %v stay revoked; "+
+			"--reinstate names the nodes that only a thief revoked", revoked))
+	}
+	return plan, ctx.Err()
+}
+
+// joinAddressBooks returns the newest address of each node in books, with its highest revocation.
+func joinAddressBooks(books []*topology.AddressBook) *topology.AddressBook {
+	joined := new(topology.AddressBook)
+	for _, book := range books {
+		joined.Version = max(joined.Version, book.Version)
+		joined.Nodes = append(joined.Nodes, book.Nodes[min(len(joined.Nodes), len(book.Nodes)):]...)
+		for index, address := range book.Nodes {
+			keys := joined.Nodes[index].Keys
+			if address.Keys.MinGeneration > keys.MinGeneration {
+				keys = address.Keys
+			}
+			if book.Version == joined.Version {
+				joined.Nodes[index] = address
+			}
+			joined.Nodes[index].Keys = keys
+		}
+	}
+	return joined
+}
+
+// keepRevocations copies the revocations of discarded, except those of reinstated, and returns their nodes.
+func (p *rotationPlan) keepRevocations(discarded *topology.AddressBook, reinstated []topology.NodeID) []topology.NodeID {
+	nodes := slices.DeleteFunc(p.book.ListMissingRevocations(discarded), func(id topology.NodeID) bool {
+		return int(id) >= len(p.book.Nodes) || slices.Contains(reinstated, id)
+	})
+	for _, id := range nodes {
+		keys := discarded.GetKeys(id)
+		// A higher generation, as in a retirement of a group that is in use, would also revoke later replacements.
+		keys.MinGeneration, keys.MayStillRun = min(keys.MinGeneration, topology.KeyGeneration(discarded.Version)), true
+		p.book.Nodes[id].Keys = keys
+	}
+	return nodes
+}
+
+// retireUnusedGroups removes groups that only a discarded book had. Their predecessors would
+// otherwise wait for them, as witnesses, at the next start. It returns a warning.
+func (a *Admin) retireUnusedGroups(ctx context.Context, groups []topology.GroupID) (string, error) {
+	_, err := a.Apply(ctx, &registry.Update{Drains: groups})
+	if err == nil {
+		_, err = a.RetireGroups(ctx, groups)
+	}
+	if err != nil {
+		return "", fmt.Errorf("the rotation is complete, but groups %v of the discarded address book need `qcmesh topology drain` and `retire`: %w", groups, err)
+	}
+	return fmt.Sprintf("groups %v of the discarded address book had no records, and are retired", groups), nil
+}
