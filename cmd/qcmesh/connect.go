@@ -75,12 +75,16 @@ func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.
 			return err
 		}
 		defer mesh.Close()
-		var background sync.WaitGroup
-		defer background.Wait()
-		background.Go(func() { completeJournal(command.Context(), g.directory, *options) })
+		defer g.startJournalCompletion(command.Context(), *options).Wait()
 		return run(command.Context(), mesh, arguments)
 	}
 	return command
+}
+
+func (g *globalOptions) startJournalCompletion(ctx context.Context, options admin.Options) *sync.WaitGroup {
+	background := new(sync.WaitGroup)
+	background.Go(func() { completeJournal(ctx, g.directory, options) })
+	return background
 }
 
 // completeJournal only warns: a read must work without an admin directory,

@@ -64,12 +64,14 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	resumePath := command.Flags().String("resume-file", "", "`file` that records what was printed, so that the next run continues from there")
-	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+	options := addTimeoutFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		resumeToken, err := readResumeToken(*resumePath)
 		if err != nil {
 			return err
 		}
-		err = mesh.WatchEvidence(ctx, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
+		defer global.startJournalCompletion(command.Context(), *options).Wait()
+		err = admin.WatchEvidence(command.Context(), global.directory, *options, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
 			if page.GetRestarted() {
 				printProgress("warning: a restore has changed the earlier proofs, so all proofs follow again")
 			}
@@ -82,7 +84,8 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 			return nil
 		}
 		return err
-	})
+	}
+	return command
 }
 
 func (g *globalOptions) printEvidenceLines(w io.Writer, proofs []*qcmeshv1.Evidence) error {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
@@ -16,6 +18,8 @@ import (
 const (
 	importBatchSize      = 128
 	evidencePollInterval = 500 * time.Millisecond
+	// evidencePollTimeout bounds the time that a watch spends on outdated addresses or dead connections.
+	evidencePollTimeout = 15 * time.Second
 )
 
 // FetchRecord is a majority read of the statements and marks of key.
@@ -41,12 +45,33 @@ func (o *Observer) FetchEvidence(ctx context.Context) (*qcmeshv1.ListEvidenceRes
 	}
 }
 
-// WatchEvidence calls visit with the logged proofs after resumeToken, and then with each
-// new one. It polls, so that each read can use another verifier. It outlasts any outage, and
-// returns only when ctx ends, visit fails or a verifier rejects the request.
-func (o *Observer) WatchEvidence(ctx context.Context, resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) error {
+// WatchEvidence calls visit with the logged proofs after resumeToken, and then with each new one. It polls,
+// so that each read can use another verifier. It outlasts any outage, and follows the mesh's addresses and
+// the files of meshDirectory. It returns only when ctx ends, visit fails or a verifier rejects the request.
+func WatchEvidence(ctx context.Context, meshDirectory string, options Options, resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) error {
+	options.Timeout = min(options.Timeout, evidencePollTimeout)
+	mesh := &follower{options: options, meshDirectory: meshDirectory}
+	if err := mesh.loadFiles(); err != nil {
+		return err
+	}
+	observers := make(chan *Observer)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return mesh.sendObservers(ctx, observers) })
+	tasks.Go(func() error { return pollEvidence(ctx, observers, resumeToken, visit) })
+	return tasks.Wait()
+}
+
+// pollEvidence uses the latest of observers for each read.
+func pollEvidence(ctx context.Context, observers <-chan *Observer, resumeToken string, visit func(*qcmeshv1.ListEvidenceResponse) error) error {
+	var observer *Observer
+	select {
+	case observer = <-observers:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { observer.http.CloseIdleConnections() }()
 	for polls := time.Tick(evidencePollInterval); ; {
-		page, err := callAny(ctx, o, o.listOwners(topology.RegistryGroup), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: resumeToken, LoggedOnly: true})
+		page, err := callAny(ctx, observer, observer.listNodes(), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: resumeToken, LoggedOnly: true})
 		if isPermanent(err) {
 			return fmt.Errorf("list evidence: %w", err)
 		}
@@ -61,6 +86,9 @@ func (o *Observer) WatchEvidence(ctx context.Context, resumeToken string, visit 
 		}
 		select {
 		case <-polls:
+		case next := <-observers:
+			observer.http.CloseIdleConnections()
+			observer = next
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -1,0 +1,153 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+const (
+	reconnectInterval = 3 * time.Second
+	// preferredEndpointCount is how many of a directory's endpoints a follower asks, unless none answers.
+	preferredEndpointCount = 10
+)
+
+// follower keeps a long-running command connected to the registry group while
+// certificates, addresses and revocations change.
+type follower struct {
+	options       Options
+	meshDirectory string
+	revocations   credentials.NodeRevocations
+	tlsConfig     *tls.Config
+	// directoryEndpoints come from the files, and learnedEndpoints from earlier responses.
+	directoryEndpoints, learnedEndpoints []string
+}
+
+// loadFiles reads the admin directory or, without one, the client directory.
+func (f *follower) loadFiles() error {
+	if !meshdirectory.HasAdminDirectory(f.meshDirectory) {
+		config, err := client.LoadConfig(meshdirectory.GetClientDirectory(f.meshDirectory))
+		if err == nil && len(config.Endpoints) == 0 {
+			err = errors.New("config.json has no endpoints")
+		}
+		if err != nil {
+			return fmt.Errorf("load the mesh in directory %s: %w", f.meshDirectory, err)
+		}
+		f.tlsConfig, f.directoryEndpoints = config.TLS, config.Endpoints
+		return nil
+	}
+	mesh, err := meshdirectory.LoadMesh(f.meshDirectory)
+	if err != nil {
+		return err
+	}
+	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(f.meshDirectory))
+	if err != nil {
+		return err
+	}
+	f.tlsConfig, f.directoryEndpoints = tlsCredentials.ClientConfig(), nil
+	for index, address := range mesh.AddressBook.Nodes {
+		f.revocations.RevokeBelow(topology.NodeID(index).String(), address.Keys.MinGeneration)
+		if !address.IsRetired() {
+			f.directoryEndpoints = append(f.directoryEndpoints, address.API)
+		}
+	}
+	return nil
+}
+
+// newObserver returns an observer, without connections, whose nodes are at endpoints.
+func (f *follower) newObserver(endpoints []string) *Observer {
+	observer := &Observer{Options: f.options, http: newHTTPClient(f.revocations.RestrictConfig(f.tlsConfig))}
+	for _, endpoint := range endpoints {
+		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
+	}
+	return observer
+}
+
+// fetchNewestTopology asks endpoints and the learned ones, and records all their revocations.
+func (f *follower) fetchNewestTopology(ctx context.Context, endpoints []string) (newest *qcmeshv1.GetTopologyResponse, hasNewRevocation bool, err error) {
+	endpoints = slices.Compact(slices.Sorted(slices.Values(slices.Concat(endpoints, f.learnedEndpoints))))
+	observer := f.newObserver(endpoints)
+	defer observer.Close()
+	for _, result := range callEach(ctx, observer, observer.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32}) {
+		if result.err != nil {
+			if !isPermanent(err) {
+				err = fmt.Errorf("%s: %w", endpoints[result.node], result.err)
+			}
+			continue
+		}
+		for _, node := range result.response.Nodes {
+			hasNewRevocation = f.revocations.RevokeBelow(node.Id, topology.KeyGeneration(node.MinKeyGeneration)) || hasNewRevocation
+		}
+		if result.response.AddressBookVersion >= newest.GetAddressBookVersion() {
+			newest = result.response
+		}
+	}
+	if newest == nil {
+		return nil, false, fmt.Errorf("read the topology: %w", err)
+	}
+	return newest, hasNewRevocation, nil
+}
+
+// connectRegistryGroup returns an observer whose nodes are the registry group's owners.
+func (f *follower) connectRegistryGroup(ctx context.Context) (*Observer, error) {
+	endpoints := f.directoryEndpoints[:min(len(f.directoryEndpoints), preferredEndpointCount)]
+	newest, hasNewRevocation, err := f.fetchNewestTopology(ctx, endpoints)
+	if err != nil && len(endpoints) < len(f.directoryEndpoints) {
+		endpoints = f.directoryEndpoints
+		newest, hasNewRevocation, err = f.fetchNewestTopology(ctx, endpoints)
+	}
+	if hasNewRevocation { // The response may be that of the revoked node.
+		newest, _, err = f.fetchNewestTopology(ctx, endpoints)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var owners []string
+	for _, node := range newest.Nodes {
+		if topology.GroupID(node.Group) != topology.RegistryGroup {
+			continue
+		}
+		owners = append(owners, node.Endpoint)
+		if !slices.Contains(f.learnedEndpoints, node.Endpoint) {
+			f.learnedEndpoints = append(f.learnedEndpoints, node.Endpoint)
+		}
+	}
+	return f.newObserver(owners), nil
+}
+
+// sendObservers sends an observer with the current files and addresses after each reconnectInterval.
+// It returns when ctx ends or the mesh rejects the identity. The caller has called loadFiles.
+func (f *follower) sendObservers(ctx context.Context, observers chan<- *Observer) error {
+	for {
+		observer, err := f.connectRegistryGroup(ctx)
+		switch {
+		case isPermanent(err):
+			return err
+		case err == nil:
+			select {
+			case observers <- observer:
+			case <-ctx.Done():
+			}
+		case ctx.Err() == nil:
+			f.options.ReportProgress("Retrying: %v", err)
+		}
+		select {
+		case <-time.After(reconnectInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := f.loadFiles(); err != nil {
+			f.options.ReportProgress("warning: the earlier files stay in use: %v", err)
+		}
+	}
+}
