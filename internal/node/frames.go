@@ -43,7 +43,7 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 		return
 	}
 	framed := &framedConnection{
-		server: s, caller: caller, account: s.policy.GetAccount(caller.Name), notAfter: state.PeerCertificates[0].NotAfter,
+		server: s, caller: caller, account: s.policy.GetAccount(caller.Name), notAfter: transport.GetChainExpiry(&state),
 		tls: conn, conn: s.loop.NewConn(framedProtocols[state.NegotiatedProtocol]),
 	}
 	framed.conn.SetLimits(framed)

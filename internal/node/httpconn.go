@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -34,6 +35,8 @@ type httpConnection struct {
 type credential struct {
 	credentials.Identity
 	leaf *x509.Certificate
+	// notAfter is the expiry of leaf or, if that is earlier, of its CA.
+	notAfter time.Time
 	// replaceAt is when responses start to ask the client for a new connection.
 	replaceAt time.Time
 	// err is set if the certificate names no valid identity.
@@ -50,13 +53,17 @@ func (s *server) checkCredential(c *credential) error {
 	if c.err != nil {
 		return c.err
 	}
+	if c.notAfter.Before(c.leaf.NotAfter) && time.Now().After(c.notAfter) {
+		return fmt.Errorf("the CA of %q expired at %s", c.Name, c.notAfter.Format(time.RFC3339))
+	}
 	return errors.Join(s.loop.CheckCaller(c.Identity), credentials.CheckExpiry(c.leaf, time.Now()))
 }
 
 // admitHTTPConnection returns conn for net/http, or closes it and returns nil if it
 // exceeds its identity's shares. conn must have completed its handshake.
 func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
-	leaf := conn.ConnectionState().PeerCertificates[0]
+	state := conn.ConnectionState()
+	leaf, notAfter := state.PeerCertificates[0], transport.GetChainExpiry(&state)
 	caller, err := credentials.FromCertificate(leaf)
 	account, costPerByte := s.policy.GetAccount(caller.Name), admission.CostParsedByte
 	if caller.Role == credentials.RoleAdministrator {
@@ -64,7 +71,7 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 	}
 	admitted := &httpConnection{
 		MeteredConn: api.NewMeteredConn(api.CoalesceWrites(transport.LimitControlMessages(conn)), account, costPerByte),
-		credential:  credential{Identity: caller, leaf: leaf, replaceAt: transport.ChooseReplacementTime(time.Now(), leaf.NotAfter), err: err},
+		credential:  credential{Identity: caller, leaf: leaf, notAfter: notAfter, replaceAt: transport.ChooseReplacementTime(time.Now(), notAfter), err: err},
 	}
 	abort := func() {
 		conn.NetConn().Close() // first, because writing the TLS alert may block
@@ -75,7 +82,7 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 	}) {
 		return nil
 	}
-	admitted.expiry = time.AfterFunc(time.Until(leaf.NotAfter), func() { admitted.Close() })
+	admitted.expiry = time.AfterFunc(time.Until(notAfter), func() { admitted.Close() })
 	s.clientConnectionCount.Add(1)
 	return admitted
 }

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -53,9 +55,9 @@ func pauseMesh(mesh *meshtest.Mesh, duration time.Duration) {
 // The pauses make the burst last longer than a call's 1.7 s on a machine of any speed.
 func TestBurstGetsVerdictsAndCausesNoHoldForAnotherCaller(t *testing.T) {
 	const (
-		streamCount, requestsPerStream = 24, 1024
-		acceptancesPerPause            = 2048
-		pauseDuration                  = 200 * time.Millisecond
+		streamCount, requestsPerStream  = 24, 1024
+		pauseCount, acceptancesPerPause = 24, 512
+		pauseDuration                   = 100 * time.Millisecond
 	)
 	mesh := meshtest.StartMesh(t, 5)
 	committee, gateway := mesh.RegisterCommittee("eur"), startGateway(t, mesh)
@@ -66,15 +68,8 @@ func TestBurstGetsVerdictsAndCausesNoHoldForAnotherCaller(t *testing.T) {
 	}
 	waitForReason(t, other, otherSigned, qcmeshv1.Reason_REASON_QUORUM_MET)
 
-	var mutex sync.Mutex
-	acceptanceCount := 0
-	onAcceptance := func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if acceptanceCount++; acceptanceCount%acceptancesPerPause == 0 {
-			pauseMesh(mesh, pauseDuration)
-		}
-	}
+	var acceptanceCount atomic.Int64
+	onAcceptance := func() { acceptanceCount.Add(1) }
 	var streams errgroup.Group
 	for index := range streamCount {
 		// Each stream starts at another key, because the open requests per key are limited.
@@ -85,6 +80,18 @@ func TestBurstGetsVerdictsAndCausesNoHoldForAnotherCaller(t *testing.T) {
 	}
 	done := make(chan error, 1)
 	go func() { done <- streams.Wait() }()
+	var pauses sync.WaitGroup
+	defer pauses.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	pauses.Go(func() {
+		for index := 0; index < pauseCount && ctx.Err() == nil; index++ {
+			pauseMesh(mesh, pauseDuration)
+			for next := acceptanceCount.Load() + acceptancesPerPause; acceptanceCount.Load() < next && ctx.Err() == nil; {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	})
 	for len(done) == 0 {
 		response, err := callVerify(t, other, otherSigned)
 		meshtest.RequireNoError(t, err)

@@ -31,6 +31,8 @@ func (v *Voter) admitRead(session Session, id clientwire.RequestID) *admission.A
 	client, _ := session.Authorize("") // the caller has checked the error
 	account := v.coordinator.Policy.GetAccount(client)
 	if account.ChargeAlways(v.host.Now, admission.CostReply) > maxDebt {
+		// On a slow CPU a hold takes longer than CostReply, which alone would never pause the identity.
+		account.ChargeAlways(v.host.Now, admission.CostShed)
 		session.Send(&clientwire.Abstention{ID: id, Reason: certificate.ReasonOverloaded})
 		return nil
 	}

@@ -89,12 +89,6 @@ func (p *Poller) WatchDescriptor(descriptor int, handle func()) error {
 	return p.control(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN|unix.EPOLLET)
 }
 
-// UnwatchDescriptor must precede the closing of a watched descriptor.
-func (p *Poller) UnwatchDescriptor(descriptor int) {
-	delete(p.watched, int32(descriptor))
-	_ = p.control(unix.EPOLL_CTL_DEL, descriptor, 0) // It fails only if WatchDescriptor did.
-}
-
 func (p *Poller) control(operation, descriptor int, events uint32) error {
 	return controlEpoll(p.set, operation, descriptor, events)
 }
