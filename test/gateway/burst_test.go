@@ -55,9 +55,9 @@ func pauseMesh(mesh *meshtest.Mesh, duration time.Duration) {
 // The pauses make the burst last longer than a call's 1.7 s on a machine of any speed.
 func TestBurstGetsVerdictsAndCausesNoHoldForAnotherCaller(t *testing.T) {
 	const (
-		streamCount, requestsPerStream  = 24, 1024
-		pauseCount, acceptancesPerPause = 24, 512
-		pauseDuration                   = 100 * time.Millisecond
+		streamCount, requestsPerStream  = 32, 1024
+		pauseCount, acceptancesPerPause = 12, 512
+		pauseDuration                   = 200 * time.Millisecond
 	)
 	mesh := meshtest.StartMesh(t, 5)
 	committee, gateway := mesh.RegisterCommittee("eur"), startGateway(t, mesh)

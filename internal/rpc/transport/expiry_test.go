@@ -2,7 +2,7 @@ package transport_test
 
 import (
 	"crypto/tls"
-	"strings"
+	"crypto/x509"
 	"testing"
 	"time"
 
@@ -26,19 +26,25 @@ func TestReplacementTimeIsShortlyBeforeTheExpiry(t *testing.T) {
 }
 
 func TestIdleConnectionClosesWhenTheServerCertificateExpires(t *testing.T) {
+	requireCloseAtExpiry(t, func(state tls.ConnectionState) **x509.Certificate { return &state.PeerCertificates[0] })
+}
+
+func TestIdleConnectionClosesWhenTheServersCAExpires(t *testing.T) {
+	requireCloseAtExpiry(t, func(state tls.ConnectionState) **x509.Certificate { return &state.VerifiedChains[0][1] })
+}
+
+func requireCloseAtExpiry(t *testing.T, selectCertificate func(tls.ConnectionState) **x509.Certificate) {
 	network := transporttest.NewNetwork(t, protocol)
 	address := network.StartServer(func(*transport.Conn, []byte) error { return nil })
 	config := network.ClientTLS.Clone()
 	// Expiring the certificate after its verification keeps the handshake independent of timing.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		shortLived := *state.PeerCertificates[0] // crypto/tls shares the original between connections
+		shortLived := **selectCertificate(state) // crypto/tls shares the original between connections
 		shortLived.NotAfter = time.Now().Add(50 * time.Millisecond)
-		state.PeerCertificates[0] = &shortLived
+		*selectCertificate(state) = &shortLived
 		return nil
 	}
 	closed := make(chan error, 1)
 	go transport.NewConn(protocol).Dial(t.Context(), address, config, transporttest.Handler{OnClose: func(err error) { closed <- err }})
-	if err := <-closed; !strings.Contains(err.Error(), "about to expire") {
-		t.Fatalf("closed with %v, expected an expiring certificate", err)
-	}
+	requireCloseCause(t, closed, "about to expire")
 }

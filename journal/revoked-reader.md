@@ -1,0 +1,13 @@
+# A revoked identity read from a refilling node
+
+**Found** by a tester, a model. It got records, evidence and the registry log from a node that started with an empty disk.
+
+**Cause.** The caller was checked once, against the log that the node had. The node then caught up in order to answer.
+
+**Fix.** A node that is not serving reads the log from a majority before any read. A serving one got its peers' log with their fence replies. The caller is checked again before and after each call, when a certificate is submitted, and after the lookup of an epoch.
+
+**Open.** A restore has no majority to ask, so `AdminService` skips that read for administrators. A revoked administrator can use it at a node whose log lacks the revocation. `GetStatus` and a framed lookup also answer from the local log.
+
+**Cost.** A node that is not ready needs a majority of the registry group for a read.
+
+**Test.** `TestRevokedIdentityGetsNoVerdictOrDataFromAnOldDisk`, and `topology/revoked_identity_at_refilling_node.py`.
