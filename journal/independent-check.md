@@ -353,6 +353,6 @@ Reading `a000efe` (declined requests) and `978b53b` (resumed peers) found no wro
 | `1af13f9`, `bd42386`, `3e36c87`, `fbd3849` | As strict. |
 | Starvation in the flood test (`6938272`) | **Weaker, partly repaired.** On two busy CPUs, all 16 intervals counted as starved. A mutant that sheds every identity above 32 queued requests passed 2 of 2 runs, with 425 holds. It now fails 3 of 3, and the unchanged server passed 5 of 5. |
 
-**Open.** Rejecting every early hold failed 5 of 11 runs of the unchanged server on one or two busy CPUs, always with `OVERLOADED` on a call that
+**Defect.** Rejecting every early hold failed 5 of 11 runs of the unchanged server on one or two busy CPUs, always with `OVERLOADED` on a call that
 the flooded node coordinated. In the one instrumented case, that node's limit had fallen to 64, and it counted 13 requests of a bystander with at most
-8 open calls. So votes that other owners have already decided use up the share at a lagging node. The hold is safe, and the test still excuses it under starvation.
+8 open calls. So votes that other owners have already decided use up the share at a lagging node. The hold is safe, and the test excused it under starvation. [strict-flood-test.md](strict-flood-test.md) has the fix.

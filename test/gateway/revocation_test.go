@@ -81,3 +81,19 @@ func TestGatewayTakesNoReadFromARevokedNode(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsFollowTheReplacementOfAllNodes(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	signed := meshtest.SignFirst(mesh.RegisterCommittee("usd"), 1)
+	conn := dialGateway(t, startGateway(t, mesh))
+	waitForRead(t, conn, qcmeshv1connect.VerifierServiceGetTopologyProcedure, new(qcmeshv1.GetTopologyRequest), new(qcmeshv1.GetTopologyResponse))
+	for _, node := range meshtest.ListOwners(0) {
+		mesh.KillNodes(node)
+		mesh.RunCommand(0, "topology", "replace", node.String(), "--host", "127.0.0.2")
+		mesh.StartNodes(node)
+		waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_QUORUM_MET)
+	}
+	// The gateway has a verdict from the new addresses, so its next read must use them too.
+	meshtest.RequireNoError(t, conn.Invoke(t.Context(), qcmeshv1connect.VerifierServiceGetTopologyProcedure, new(qcmeshv1.GetTopologyRequest), new(qcmeshv1.GetTopologyResponse)))
+}

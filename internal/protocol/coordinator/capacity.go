@@ -3,18 +3,16 @@ package coordinator
 import (
 	"math"
 	"time"
-
-	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
 
 // capacity estimates how many open requests a node decides in time.
 // The latency includes every queue between the owners, so the estimate holds
 // whether CPU, disk or network is the bottleneck.
 //
-// Above the soft limit, responses tell clients to send less. Above the hard
-// limit, requests are held, which wastes the work of receiving them.
+// Above the soft limit, responses tell clients to send less. No request is held for
+// exceeding it: any identity can raise the latency, and would thereby shrink the others' shares.
 type capacity struct {
-	softLimit, hardLimit int
+	softLimit int
 
 	// The measurements since the last adjustment.
 	adjustedAt    time.Time
@@ -35,7 +33,6 @@ func (c *capacity) adjustLimits(now time.Time, openCount int) {
 	if now.Sub(c.adjustedAt) >= adjustmentInterval && (c.sampleCount > 0 || openCount == 0) {
 		*c = capacity{
 			softLimit:  min(c.scaleLimit(c.softLimit, softTargetLatency), maxSoftLimit),
-			hardLimit:  min(c.scaleLimit(c.hardLimit, hardTargetLatency), admission.MaxCertificates),
 			adjustedAt: now,
 		}
 	}

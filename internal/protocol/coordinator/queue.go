@@ -58,7 +58,7 @@ type queue struct{ head, tail *operation }
 
 func newRequestQueue(policy *admission.Policy) requestQueue {
 	return requestQueue{
-		policy: policy, capacity: capacity{softLimit: maxSoftLimit, hardLimit: admission.MaxCertificates},
+		policy: policy, capacity: capacity{softLimit: maxSoftLimit},
 		clients: make(map[string]*client), keys: make(map[storage.Key]int), repeats: make(map[keyAndClient]int),
 	}
 }
@@ -80,7 +80,7 @@ func (r *requestQueue) acquire(key storage.Key, sender *client, rank priority) (
 	// The hard limit for this request lies between half of the node's and all of it, by
 	// priority. Owners near their limits thus hold the same requests. One client alone
 	// never reaches that range, because its fair share is half.
-	hardLimit := r.capacity.hardLimit
+	hardLimit := admission.MaxCertificates
 	if lowered := interpolate(hardLimit/2, hardLimit, rank); r.openCount > lowered {
 		hardLimit = lowered
 	}

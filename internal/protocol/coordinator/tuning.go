@@ -57,17 +57,16 @@ const (
 	maxOpenReads = 1024
 )
 
-// The adaptive limits on open requests (capacity.go).
+// The adaptive limit on open requests (capacity.go).
 const (
-	// softTargetLatency and hardTargetLatency are the mean times to a majority that the two
-	// limits maintain. They are long enough for full batches, and far below RequestTimeout.
+	// softTargetLatency is the mean time to a majority that the soft limit maintains.
+	// It is long enough for full batches, and far below RequestTimeout.
 	softTargetLatency = 200 * time.Millisecond
-	hardTargetLatency = 600 * time.Millisecond
 	// adjustmentInterval lets requests finish under one limit before the next is chosen.
 	adjustmentInterval = 200 * time.Millisecond
 	// minLimit leaves room for one full batch, however slow the node is.
 	minLimit = 64
-	// maxSoftLimit is below the highest hard limit, so clients are slowed before they are held.
+	// maxSoftLimit is below the hard limit, so clients are slowed before they are held.
 	maxSoftLimit = admission.MaxCertificates * 15 / 16
 	// minAdjustment and maxAdjustment bound the factor of one adjustment, so that a single
 	// stall cannot take the limits to minLimit.
