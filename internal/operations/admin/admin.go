@@ -107,7 +107,10 @@ func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*
 }
 
 func newHTTPClient(config *tls.Config) *http.Client {
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true, TLSHandshakeTimeout: DefaultTimeout}}
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: config, ForceAttemptHTTP2: true, TLSHandshakeTimeout: DefaultTimeout,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
+	}}
 }
 
 // Close closes the connections.
