@@ -159,6 +159,9 @@ func (k *checker) checkSettled() error {
 		if p := n.findVoter(); p == nil || !p.verifier.Replica.IsServing() {
 			return fmt.Errorf("%s waits for %s", n.id, n.findProcess(0).verifier.Replica.GetStatus().WaitingFor)
 		}
+		if p := n.findVoter(); p.isPaused && p.isPauseLong {
+			return fmt.Errorf("%s has yet to recover from a pause", n.id)
+		}
 		if n.findVoter().failingOffloadCount > 0 {
 			return fmt.Errorf("%s has yet to learn the outcome of a read from a failing disk", n.id)
 		}

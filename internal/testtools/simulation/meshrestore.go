@@ -81,7 +81,7 @@ func (m *mesh) restartSequentially(nodes ...*node) {
 // checkCopiesRecovered is the part of checkSettled that holds before a restore's seals.
 func (m *mesh) checkCopiesRecovered() error {
 	for _, n := range m.nodes {
-		if voter := n.findVoter(); len(n.disks) > 1 || voter == nil || voter.failingOffloadCount > 0 {
+		if voter := n.findVoter(); len(n.disks) > 1 || voter == nil || voter.failingOffloadCount > 0 || voter.isPaused && voter.isPauseLong {
 			return fmt.Errorf("%s has not recovered", n.id)
 		}
 	}

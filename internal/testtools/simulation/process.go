@@ -42,6 +42,8 @@ type process struct {
 	stepCount int
 	isPaused  bool
 	backlog   []func()
+	// isPauseLong means that a recovery follows the last pause.
+	isPauseLong bool
 	// failingOffloadCount counts the unfinished offloads that ran while reads failed.
 	failingOffloadCount int
 	offloadCount        int
@@ -154,11 +156,11 @@ func (p *process) pause(duration time.Duration) {
 	if p.isPaused {
 		return
 	}
-	p.isPaused = true
+	p.isPaused, p.isPauseLong = true, duration > host.MaxPauseDuration
 	p.schedule(duration, func() {
 		backlog := p.backlog
 		p.isPaused, p.backlog = false, nil
-		if duration > host.MaxPauseDuration {
+		if p.isPauseLong {
 			p.disk.machine.disruptionMarker++
 		}
 		if len(backlog) == 0 {
