@@ -46,6 +46,8 @@ type attempt struct {
 	tally        quorum.Tally
 	reservations [topology.MaxReplicas]*wire.ReserveReply
 	witnesses    witnessAnswers
+	// overtaken has the peers that renewReservations has asked.
+	overtaken quorum.Slots
 
 	// requiredCount is how many of the peers must be copied.
 	requiredCount int
@@ -116,6 +118,7 @@ func (r *Replica) driveRecovery() {
 		r.startAttempt()
 	}
 	if !a.isFencing {
+		r.renewReservations()
 		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
 		if a.isFencing {
 			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)

@@ -4,14 +4,16 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // processSnapshot is a running process with its disk and anchor, as a VM snapshot has them.
 type processSnapshot struct {
-	process     *process
-	memory      *memoryImage
-	disk        image
-	anchorCount int
+	process       *process
+	memory        *memoryImage
+	disk          image
+	anchorCount   int
+	relocationEnd storage.Position
 }
 
 // resumeEvidence is what tells a resumed process about the snapshot, besides other nodes.
@@ -35,7 +37,9 @@ func (p *process) isIdle() bool {
 
 func (p *process) takeSnapshot() *processSnapshot {
 	p.mesh.logf("%s is saved in a snapshot", p)
-	return &processSnapshot{process: p, memory: captureMemory(p.verifier), disk: p.disk.image, anchorCount: len(p.disk.machine.anchors)}
+	return &processSnapshot{
+		process: p, memory: captureMemory(p.verifier), disk: p.disk.image, anchorCount: len(p.disk.machine.anchors), relocationEnd: p.store.relocationEnd,
+	}
 }
 
 // resumeProcess replaces the node's only process with the snapshot, which must be from the
@@ -50,7 +54,7 @@ func (s *processSnapshot) resumeProcess(evidence resumeEvidence) {
 	}
 	p.stopConnections()
 	s.memory.restoreMemory()
-	p.disk.image, p.store.image = s.disk, s.disk
+	p.disk.image, p.store.image, p.store.relocationEnd = s.disk, s.disk, s.relocationEnd
 	p.store.records, p.store.isSyncing = slices.Clip(s.disk.records), false
 	p.resumeCount++
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
