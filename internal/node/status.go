@@ -33,6 +33,7 @@ func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*
 		status.Version = build.Main.Version
 	}
 	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
+	status.HasAnchorPath = s.config.AnchorPath != ""
 	describeCredentials(status, s.config.Credentials.Check())
 	status.SnapshotSignals = s.loop.GetSnapshotSignals()
 	stats := s.loop.GetStats()

@@ -15,6 +15,15 @@ type ConfirmFunc func(ctx context.Context, damage string) error
 
 // confirmReplacement assumes that a revoked or replaced owner has an empty disk unless it is ready.
 func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {
+	anchorPath, err := a.mesh.ReadAnchorPath(id)
+	if err != nil {
+		return err
+	}
+	if warning := describeMissingAnchorPath(statuses); warning != "" && anchorPath == "" {
+		if err := confirm(ctx, warning); err != nil {
+			return err
+		}
+	}
 	group := a.layout.Group(id)
 	stale := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
 		status := findStatus(statuses, owner).response
@@ -24,6 +33,17 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 		return nil
 	}
 	return confirm(ctx, fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id)))
+}
+
+// describeMissingAnchorPath returns "" unless a node has an anchorPath. Operators may
+// set it on the hosts, where no command can read that of a dead machine.
+func describeMissingAnchorPath(statuses []statusReply) string {
+	for _, status := range statuses {
+		if status.response.GetHasAnchorPath() {
+			return fmt.Sprintf("a new config.json lacks the anchorPath setting that %s uses, and its node cannot notice a rollback of its machine until you add one", status.node)
+		}
+	}
+	return ""
 }
 
 func (a *Admin) confirmNodeRevocation(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {

@@ -135,6 +135,9 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	if err != nil {
 		return nil, err
 	}
+	if warning := describeMissingAnchorPath(statuses); warning != "" {
+		warnings = append(warnings, warning)
+	}
 	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
 }
 

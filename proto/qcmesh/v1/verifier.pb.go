@@ -2288,6 +2288,8 @@ type GetStatusResponse struct {
 	// The latest reports that this node knows of its peers, and of the nodes that
 	// it witnesses.
 	Observations []*Observation `protobuf:"bytes,40,rep,name=observations,proto3" json:"observations,omitempty"`
+	// The node's config.json sets anchorPath.
+	HasAnchorPath bool `protobuf:"varint,70,opt,name=has_anchor_path,json=hasAnchorPath,proto3" json:"has_anchor_path,omitempty"`
 	// The owners of this node's group from which it has had no message for about
 	// two seconds per owner.
 	UnresponsivePeers []string `protobuf:"bytes,61,rep,name=unresponsive_peers,json=unresponsivePeers,proto3" json:"unresponsive_peers,omitempty"`
@@ -2498,6 +2500,13 @@ func (x *GetStatusResponse) GetObservations() []*Observation {
 		return x.Observations
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetHasAnchorPath() bool {
+	if x != nil {
+		return x.HasAnchorPath
+	}
+	return false
 }
 
 func (x *GetStatusResponse) GetUnresponsivePeers() []string {
@@ -2921,7 +2930,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x8c\b\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xb4\b\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2954,7 +2963,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
 	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12#\n" +
 	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12:\n" +
-	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12-\n" +
+	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12&\n" +
+	"\x0fhas_anchor_path\x18F \x01(\bR\rhasAnchorPath\x12-\n" +
 	"\x12unresponsive_peers\x18= \x03(\tR\x11unresponsivePeers\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
