@@ -54,7 +54,7 @@ func WatchEvidence(ctx context.Context, meshDirectory string, options Options, r
 	if err := mesh.loadFiles(); err != nil {
 		return err
 	}
-	observers := make(chan *Observer)
+	observers := make(chan *Observer, 1)
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return mesh.sendObservers(ctx, observers) })
 	tasks.Go(func() error { return pollEvidence(ctx, observers, resumeToken, visit) })
@@ -71,6 +71,12 @@ func pollEvidence(ctx context.Context, observers <-chan *Observer, resumeToken s
 	}
 	defer func() { observer.http.CloseIdleConnections() }()
 	for polls := time.Tick(evidencePollInterval); ; {
+		select {
+		case next := <-observers:
+			observer.http.CloseIdleConnections()
+			observer = next
+		default:
+		}
 		page, err := callAny(ctx, observer, observer.listNodes(), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: resumeToken, LoggedOnly: true})
 		if isPermanent(err) {
 			return fmt.Errorf("list evidence: %w", err)
@@ -86,9 +92,6 @@ func pollEvidence(ctx context.Context, observers <-chan *Observer, resumeToken s
 		}
 		select {
 		case <-polls:
-		case next := <-observers:
-			observer.http.CloseIdleConnections()
-			observer = next
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -125,19 +125,25 @@ func (f *follower) connectRegistryGroup(ctx context.Context) (*Observer, error) 
 	return f.newObserver(owners), nil
 }
 
+// replaceObserver makes observer the only element of observers, which has capacity 1 and one sender.
+func replaceObserver(observers chan *Observer, observer *Observer) {
+	select {
+	case <-observers: // An unused observer has no connections.
+	default:
+	}
+	observers <- observer
+}
+
 // sendObservers sends an observer with the current files and addresses after each reconnectInterval.
 // It returns when ctx ends or the mesh rejects the identity. The caller has called loadFiles.
-func (f *follower) sendObservers(ctx context.Context, observers chan<- *Observer) error {
+func (f *follower) sendObservers(ctx context.Context, observers chan *Observer) error {
 	for {
 		observer, err := f.connectRegistryGroup(ctx)
 		switch {
 		case isPermanent(err):
 			return err
 		case err == nil:
-			select {
-			case observers <- observer:
-			case <-ctx.Done():
-			}
+			replaceObserver(observers, observer)
 		case ctx.Err() == nil:
 			f.options.ReportProgress("Retrying: %v", err)
 		}
