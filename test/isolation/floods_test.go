@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"strings"
@@ -31,79 +32,76 @@ import (
 // floods run until their context ends. They ignore errors, which are what many of them cause.
 var floods = []struct {
 	name string
-	run  func(context.Context, *target)
+	run  func(context.Context, *flooder)
 }{
 	{"GoClient", floodWithGoClient},
-	{"Streams", func(ctx context.Context, m *target) { floodStreams(ctx, m, 0, true) }},
-	{"ForwardedStreams", func(ctx context.Context, m *target) { floodStreams(ctx, m, 5, true) }},
-	{"UnreadStreams", func(ctx context.Context, m *target) { floodStreams(ctx, m, 0, false) }},
-	{"JSON", func(ctx context.Context, m *target) {
-		floodCalls(ctx, m, "identity", func(index int) []byte {
-			body, _ := protojson.Marshal(&qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(m.getCertificate(index))})
+	{"Streams", func(ctx context.Context, f *flooder) { floodStreams(ctx, f, 0, true) }},
+	{"ForwardedStreams", func(ctx context.Context, f *flooder) { floodStreams(ctx, f, 5, true) }},
+	{"UnreadStreams", func(ctx context.Context, f *flooder) { floodStreams(ctx, f, 0, false) }},
+	{"JSON", func(ctx context.Context, f *flooder) {
+		floodCalls(ctx, f, "identity", func(index int) []byte {
+			body, _ := protojson.Marshal(&qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(f.getCertificate(index))})
 			return body
 		})
 	}},
-	{"Gzip", func(ctx context.Context, m *target) {
+	{"Gzip", func(ctx context.Context, f *flooder) {
 		var body bytes.Buffer
 		writer := gzip.NewWriter(&body)
 		_, _ = io.WriteString(writer, `{"certificate":{"signatures":[`+strings.Repeat("{},", 20000)+"{}]}}")
 		_ = writer.Close()
-		floodCalls(ctx, m, "gzip", func(int) []byte { return body.Bytes() })
+		floodCalls(ctx, f, "gzip", func(int) []byte { return body.Bytes() })
 	}},
-	{"StalledBodies", func(ctx context.Context, m *target) {
-		floodHTTP2(ctx, m, func(framer *http2.Framer, id uint32) error {
+	{"StalledBodies", func(ctx context.Context, f *flooder) {
+		floodHTTP2(ctx, f, func(framer *http2.Framer, id uint32) error {
 			_ = writeRequestHeaders(framer, id, qcmeshv1connect.VerifierServiceVerifyProcedure, false)
 			return framer.WriteData(id, false, make([]byte, 100))
 		})
 	}},
-	{"ResponsesWithoutWindow", func(ctx context.Context, m *target) {
-		floodHTTP2(ctx, m, func(framer *http2.Framer, id uint32) error {
+	{"ResponsesWithoutWindow", func(ctx context.Context, f *flooder) {
+		floodHTTP2(ctx, f, func(framer *http2.Framer, id uint32) error {
 			return writeRequestHeaders(framer, id, qcmeshv1connect.VerifierServiceGetStatusProcedure, true)
 		})
 	}},
-	{"InvalidHeaders", func(ctx context.Context, m *target) {
-		floodHTTP2(ctx, m, func(framer *http2.Framer, id uint32) error {
+	{"InvalidHeaders", func(ctx context.Context, f *flooder) {
+		floodHTTP2(ctx, f, func(framer *http2.Framer, id uint32) error {
 			return writeRequestHeaders(framer, id, "/", true, [2]string{"connection", "close"})
 		})
 	}},
-	{"Pings", func(ctx context.Context, m *target) {
-		floodHTTP2(ctx, m, func(framer *http2.Framer, _ uint32) error { return framer.WritePing(false, [8]byte{}) })
+	{"Pings", func(ctx context.Context, f *flooder) {
+		floodHTTP2(ctx, f, func(framer *http2.Framer, _ uint32) error { return framer.WritePing(false, [8]byte{}) })
 	}},
-	{"UnreadVotes", func(ctx context.Context, m *target) {
-		floodFrames(ctx, m, func(index int) clientwire.Message {
-			return &clientwire.VoteRequest{Certificate: *m.getCertificate(index)}
+	{"UnreadVotes", func(ctx context.Context, f *flooder) {
+		floodFrames(ctx, f, func(index int) clientwire.Message {
+			return &clientwire.VoteRequest{Certificate: *f.getCertificate(index)}
 		})
 	}},
-	{"UnreadRejections", func(ctx context.Context, m *target) {
-		floodFrames(ctx, m, func(int) clientwire.Message { return new(clientwire.VoteRequest) })
+	{"UnreadRejections", func(ctx context.Context, f *flooder) {
+		floodFrames(ctx, f, func(int) clientwire.Message { return new(clientwire.VoteRequest) })
 	}},
-	{"Lookups", func(ctx context.Context, m *target) {
-		floodFrames(ctx, m, func(index int) clientwire.Message {
-			return &clientwire.Lookup{Key: certificate.Key{Committee: []string{"", "unknown", m.committee.Name}[index%3], Epoch: m.committee.Epoch}}
+	{"Lookups", func(ctx context.Context, f *flooder) {
+		floodFrames(ctx, f, func(index int) clientwire.Message {
+			key := f.getCertificate(index).Key
+			return &clientwire.Lookup{Key: certificate.Key{Committee: []string{"", "unknown", key.Committee}[index%3], Epoch: key.Epoch}}
 		})
 	}},
-	{"Audits", func(ctx context.Context, m *target) {
-		floodFrames(ctx, m, func(index int) clientwire.Message {
-			return &clientwire.AuditRequest{Acceptances: []clientwire.Acceptance{{Key: m.getCertificate(index).Key}}}
+	{"Audits", func(ctx context.Context, f *flooder) {
+		floodFrames(ctx, f, func(index int) clientwire.Message {
+			return &clientwire.AuditRequest{Acceptances: []clientwire.Acceptance{{Key: f.getCertificate(index).Key}}}
 		})
 	}},
-	{"Handshakes", func(ctx context.Context, m *target) {
+	{"Handshakes", func(ctx context.Context, f *flooder) {
 		repeatInParallel(ctx, 16, func(index int) {
-			withConnection(ctx, m, []string{m.listen[0].API, m.listen[0].Peer}[index%2], "h2", func(net.Conn) {})
+			withConnection(ctx, f, []string{f.Addresses[0].API, f.Addresses[0].Peer}[index%2], "h2", func(net.Conn) {})
 		})
 	}},
-	{"Scrapes", func(ctx context.Context, m *target) {
+	{"Scrapes", func(ctx context.Context, f *flooder) {
 		repeatInParallel(ctx, 32, func(int) {
-			withConnection(ctx, m, m.listen[0].Metrics, "", func(conn net.Conn) {
+			withConnection(ctx, f, f.Addresses[0].Metrics, "", func(conn net.Conn) {
 				go func() { _, _ = io.Copy(io.Discard, conn) }()
 				writeRepeatedly(conn, []byte("GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n"))
 			})
 		})
 	}},
-}
-
-func (m *target) getCertificate(index int) *certificate.Certificate {
-	return m.certificates[index%len(m.certificates)]
 }
 
 // repeatInParallel calls work with ever new indexes on workerCount goroutines until ctx ends.
@@ -120,7 +118,7 @@ func repeatInParallel(ctx context.Context, workerCount int, work func(index int)
 }
 
 // withConnection runs use on a connection that ends with ctx. An empty protocol omits TLS.
-func withConnection(ctx context.Context, m *target, address, protocol string, use func(net.Conn)) {
+func withConnection(ctx context.Context, f *flooder, address, protocol string, use func(net.Conn)) {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return
@@ -130,7 +128,7 @@ func withConnection(ctx context.Context, m *target, address, protocol string, us
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	if protocol != "" {
-		config := m.getFloodTLS(protocol)
+		config := f.getTLSConfig(protocol)
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		conn = tls.Client(raw, config)
 		err = conn.(*tls.Conn).Handshake()
@@ -146,23 +144,22 @@ func writeRepeatedly(conn net.Conn, data []byte) {
 	}
 }
 
-func floodWithGoClient(ctx context.Context, m *target) {
-	bulk, err := client.New(m.floodConfig)
+func floodWithGoClient(ctx context.Context, f *flooder) {
+	bulk, err := client.New(f.config)
 	if err != nil {
-		m.t.Error(err)
-		return
+		log.Fatal(err)
 	}
 	defer bulk.Close()
 	repeatInParallel(ctx, 4096, func(index int) {
-		if result, err := bulk.Verify(ctx, m.getCertificate(index)); err == nil && result.Verdict == certificate.VerdictAccept {
-			m.answerCount.Add(1)
+		if result, err := bulk.Verify(ctx, f.getCertificate(index)); err == nil && result.Verdict == certificate.VerdictAccept {
+			f.acceptCount.Add(1)
 		}
 	})
 }
 
-func floodStreams(ctx context.Context, m *target, node int, readsResponses bool) {
+func floodStreams(ctx context.Context, f *flooder, node int, readsResponses bool) {
 	repeatInParallel(ctx, 24, func(first int) {
-		conn, err := grpc.NewClient(m.listen[node].API, grpc.WithTransportCredentials(credentials.NewTLS(m.floodConfig.TLS)))
+		conn, err := grpc.NewClient(f.Addresses[node].API, grpc.WithTransportCredentials(credentials.NewTLS(f.config.TLS)))
 		if err != nil {
 			return
 		}
@@ -173,39 +170,39 @@ func floodStreams(ctx context.Context, m *target, node int, readsResponses bool)
 			go func() {
 				for response := new(qcmeshv1.VerifyStreamResponse); stream.RecvMsg(response) == nil; {
 					if response.GetResponse().GetVerdict() == qcmeshv1.Verdict_VERDICT_ACCEPT {
-						m.answerCount.Add(1)
+						f.acceptCount.Add(1)
 					}
 				}
 			}()
 		}
 		for index := first; err == nil; index += 24 {
-			err = stream.SendMsg(&qcmeshv1.VerifyStreamRequest{Certificate: apiconvert.CertificateToProto(m.getCertificate(index))})
+			err = stream.SendMsg(&qcmeshv1.VerifyStreamRequest{Certificate: apiconvert.CertificateToProto(f.getCertificate(index))})
 		}
 	})
 }
 
-func floodCalls(ctx context.Context, m *target, encoding string, getBody func(index int) []byte) {
-	transport := &http.Transport{TLSClientConfig: m.getFloodTLS("h2"), ForceAttemptHTTP2: true, MaxConnsPerHost: 8}
+func floodCalls(ctx context.Context, f *flooder, encoding string, getBody func(index int) []byte) {
+	transport := &http.Transport{TLSClientConfig: f.getTLSConfig("h2"), ForceAttemptHTTP2: true, MaxConnsPerHost: 8}
 	defer transport.CloseIdleConnections()
 	repeatInParallel(ctx, 1000, func(index int) {
-		url := "https://" + m.listen[0].API + qcmeshv1connect.VerifierServiceVerifyProcedure
+		url := "https://" + f.Addresses[0].API + qcmeshv1connect.VerifierServiceVerifyProcedure
 		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(getBody(index)))
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {encoding}}
 		if response, err := transport.RoundTrip(request); err == nil {
 			body, _ := io.ReadAll(response.Body)
 			response.Body.Close()
 			if bytes.Contains(body, []byte("VERDICT_ACCEPT")) {
-				m.answerCount.Add(1)
+				f.acceptCount.Add(1)
 			}
 		}
 	})
 }
 
 // floodHTTP2 calls write for ever new stream IDs, on connections that grant no flow-control window.
-func floodHTTP2(ctx context.Context, m *target, write func(framer *http2.Framer, id uint32) error) {
+func floodHTTP2(ctx context.Context, f *flooder, write func(framer *http2.Framer, id uint32) error) {
 	const maxStreamID = 2 * 8192
 	repeatInParallel(ctx, 32, func(int) {
-		withConnection(ctx, m, m.listen[0].API, "h2", func(conn net.Conn) {
+		withConnection(ctx, f, f.Addresses[0].API, "h2", func(conn net.Conn) {
 			go func() { _, _ = io.Copy(io.Discard, conn) }()
 			_, _ = io.WriteString(conn, http2.ClientPreface)
 			framer := http2.NewFramer(conn, nil)
@@ -231,13 +228,13 @@ func writeRequestHeaders(framer *http2.Framer, id uint32, path string, endsStrea
 }
 
 // floodFrames sends requests of the vote protocol to all owners, and reads no reply.
-func floodFrames(ctx context.Context, m *target, getMessage func(index int) clientwire.Message) {
+func floodFrames(ctx context.Context, f *flooder, getMessage func(index int) clientwire.Message) {
 	var frames []byte
-	for index := range len(m.certificates) {
+	for index := range len(f.Certificates) {
 		frame := clientwire.Append(new(codec.Coder), nil, getMessage(index))
 		frames = append(binary.LittleEndian.AppendUint32(frames, uint32(len(frame))), frame...)
 	}
 	repeatInParallel(ctx, 5*32, func(index int) {
-		withConnection(ctx, m, m.listen[index%5].API, clientwire.VoteProtocol, func(conn net.Conn) { writeRepeatedly(conn, frames) })
+		withConnection(ctx, f, f.Addresses[index%5].API, clientwire.VoteProtocol, func(conn net.Conn) { writeRepeatedly(conn, frames) })
 	})
 }
