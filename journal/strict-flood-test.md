@@ -10,4 +10,5 @@ of them is paused also on a slow CPU.
 
 **Cost.** A node with a slow disk admits up to 4,096 certificates from clients that ignore the signal. That was not measured.
 
-**Test.** `TestLatencyThatAFloodCausedHoldsNoRequestOfAnotherClient`.
+**Test.** `TestLatencyThatAFloodCausedHoldsNoRequestOfAnotherClient`. The flood test now excuses nothing, and also checks memory in a race build. Its flood is a child
+process, because in one process the flood delayed the bystander whatever the verifiers did. It passed 12 of 12 runs, and 2 of 2 race builds, at a load average of about 150 on 32 CPUs.
