@@ -84,6 +84,8 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 		r = r.WithContext(ctx)
 		if r.ProtoMajor == 2 { // Connect rejects a bidirectional stream over HTTP/1.1
 			w, r = prepareStream(w, r)
+		} else {
+			w = deadlineExtendingWriter{w}
 		}
 		next.ServeHTTP(w, r)
 		return

@@ -73,6 +73,16 @@ func prepareStream(w http.ResponseWriter, r *http.Request) (http.ResponseWriter,
 	return writer, r
 }
 
+// deadlineExtendingWriter applies writeTimeout to each write of a stream over HTTP/1.1, instead of to the whole response.
+type deadlineExtendingWriter struct{ http.ResponseWriter }
+
+func (w deadlineExtendingWriter) Write(data []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only if Write will
+	return w.ResponseWriter.Write(data)
+}
+
+func (w deadlineExtendingWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
+
 // VerifyStream implements the method of qcmesh.v1.VerifierService.
 func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error {
 	// unanswered has one element per request, so results can never fill. Each is the
