@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// expectKnownIssue marks an expected failure: the scenario fails once its bug no longer shows.
+func expectKnownIssue(isShown bool) {
+	if !isShown {
+		reportViolation("the known issues", "the bug no longer shows; remove this known issue from README.md, and invert its test")
+	}
+}
+
+func TestKnownIssueSavedMachinesForceARestore(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		for _, snapshot := range s.takeIdleSnapshots(s.nodes[:3]...) {
+			snapshot.resumeProcess(changedGeneration)
+		}
+		s.runFor(10 * longWait)
+		expectKnownIssue(s.nodes[0].findProcess(0).verifier.Replica.GetStatus().NeedsRestore)
+		s.restoreGroup(0)
+	})
+}
+
+func TestKnownIssueColdStartAfterASalvageComparesTheWholeLog(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.acceptManyKeys()
+		s.dropPackets(hasType[*wire.Report])
+		n := s.nodes[0]
+		salvaged := n.current.removeRecords(func(key storage.Key) bool { return key.Round == certificateX.key.Round+manyKeyCount })
+		salvaged.origin = storage.OriginSalvaged
+		n.restartFrom(salvaged)
+		s.waitForRecovery(n)
+		comparedCount := 0
+		s.network.onSend = func(p *packet) {
+			if reply, isReply := p.message.(*wire.ScanReply); isReply && p.from.node == n && p.to.Node == 1 {
+				comparedCount += len(reply.Summaries)
+			}
+		}
+		s.restartGroup(0)
+		expectKnownIssue(comparedCount >= manyKeyCount)
+	})
+}
+
+// The late request repeats the early one's ID, as a dishonest client can.
+func TestKnownIssueVotesFromBothSidesOfAQuarantineFormAReceipt(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		early, late := s.addServiceWithoutLookups(5), s.addServiceWithoutLookups(5)
+		early.asksForReceipts, late.asksForReceipts = true, true
+		s.isolateNodes(s.nodes[4])
+		early.addCut(cut{nodes: s.nodes[2:]})
+		late.addCut(cut{nodes: s.nodes[:4]})
+		s.expectVerdict(early.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+		s.expectVerdict(late.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
+		expectKnownIssue(len(early.signedVotes) == 2 && len(late.signedVotes) == 1)
+		for _, vote := range early.signedVotes {
+			expectKnownIssue(canShareReceipt(&vote.Attestation, &late.signedVotes[0].Attestation))
+		}
+	})
+}
+
+func TestKnownIssueAnotherClientsRecheckHidesARollback(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client := s.addConnectedService(serviceConfig{})
+		backup := s.backUpMesh()
+		s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
+		s.rollBackMesh(backup, s.nodes...)
+		s.waitUntilSettled()
+		s.requireReason(s.addService(serviceConfig{}).submit(certificateX), certificate.ReasonQuorumMet)
+		expectKnownIssue(s.waitForResult(client.submit(certificateX)).Verdict == certificate.VerdictAccept)
+	})
+}

@@ -1,0 +1,22 @@
+#!/usr/bin/env python3
+# Whole machines and admin/ return to a backup from before epoch 2. After `restore --all`, the operator confirms epoch 2 with --yes.
+# Expected: no second digest is accepted in epoch 2. CONTROL=1 keeps the current admin/.
+from scenario_support import *
+
+
+def run_test(work_directory):
+    mesh, signers = start_mesh(work_directory)
+    save_stopped_machines(mesh, NODES, "image")
+    replace_tree(f"{mesh.directory}/admin", f"{work_directory}/admin")
+    mesh.register_committee("eur", 2, signers)
+    accept_first_digest(mesh, signers, epoch=2)
+    if not IS_CONTROL:
+        replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
+    restart_from_machines(mesh, NODES, "image")
+    mesh.wait_until_ready(NODES)
+    mesh.run_command("restore", "--all")
+    mesh.register_committee("eur", 2, signers, must_succeed=False)
+    return check_second_digest(mesh, signers, epoch=2)
+
+
+run_scenario(run_test)

@@ -1,0 +1,70 @@
+"""The set-up and the checks that the scripts of open bugs share."""
+import contextlib
+from leads.rollback_support import *
+
+NODES = range(5)
+
+
+def start_mesh(work_directory, node_count=5, use_proxy=False):
+    """Returns a ready mesh, and the signers of its committee "eur", epoch 1."""
+    mesh, signers = Mesh(f"{work_directory}/mesh", node_count, use_proxy=use_proxy), create_signers("eur")
+    mesh.start_until_ready(range(node_count))
+    mesh.register_committee("eur", 1, signers)
+    wait_for_registry(mesh, range(node_count))
+    return mesh, signers
+
+
+def require_condition(condition, description):
+    if not wait_until(condition, 30):
+        raise RuntimeError(f"setup: timed out waiting for {description}")
+
+
+def wait_for_registry(mesh, nodes):
+    require_condition(lambda: len({str(mesh.get_status(node).get("checkpoint")) for node in nodes}) == 1, "equal registry checkpoints")
+
+
+def declare_clones(mesh, signers):
+    mesh.apply_registry([{"lineage": {"id": "snapshot"}}] + [{"lineage": {"id": signer.id, "parents": ["snapshot"]}} for signer in signers])
+
+
+def accept_first_digest(mesh, signers, round_number=1, epoch=1, node=0):
+    mesh.require_verdict(node, sign_certificate("eur", epoch, round_number, "first", signers[:7]), ACCEPT)
+
+
+def sign_second_digest(signers, round_number=1, epoch=1):
+    """The certificate has three signers in common with that of accept_first_digest."""
+    return sign_certificate("eur", epoch, round_number, "second", signers[4:])
+
+
+def check_second_digest(mesh, signers, round_number=1, epoch=1, node=0):
+    if mesh.decide_certificate(node, sign_second_digest(signers, round_number, epoch), 15).get("verdict") == ACCEPT:
+        return f"two digests were accepted for eur/{epoch}/{round_number}"
+
+
+def save_stopped_machines(mesh, nodes, name):
+    mesh.stop_nodes(nodes, signal.SIGTERM)
+    save_machines(mesh, nodes, name)
+    mesh.start_until_ready(nodes)
+
+
+def restart_from_machines(mesh, nodes, name):
+    mesh.stop_nodes(nodes)
+    roll_back_machines(mesh, nodes, name)
+    mesh.start_nodes(nodes)
+
+
+@contextlib.contextmanager
+def mount_small_volume(mesh, node):
+    """Moves the data directory of a stopped node to a tmpfs, and yields its path."""
+    volume = mesh.get_data_directory(node)
+    mesh.create_snapshot([node], "volume")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "tmpfs", volume], check=True)
+    try:
+        shutil.copytree(f"{mesh.directory}/volume-{node}", volume, dirs_exist_ok=True)
+        yield volume
+    finally:
+        subprocess.run(["umount", "--lazy", volume])
+
+
+def fill_volume(volume):
+    subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler", "bs=4096", "count=8192"], capture_output=True)

@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+# `sign` is PID 1 of its namespace, as in a container. SIGTERM arrives together with the end of the pipe, after half of the payload. Needs root.
+# Expected: no certificate. The race is repeated 50 times. CONTROL=1 omits the PID namespace.
+from scenario_support import *
+
+
+def run_test(work_directory):
+    subprocess.run([QCMESH, "keygen", "--output", "a.pem"], cwd=work_directory, check=True, capture_output=True)
+    for _ in range(50):
+        with subprocess.Popen(["unshare", "--fork", *([] if IS_CONTROL else ["--pid"]), QCMESH, "sign", "--committee", "eur", "--epoch", "1", "--round", "1",
+                               "--payload", "-", "a.pem"], cwd=work_directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as command:
+            command.stdin.write(bytes(1 << 20))  # It exceeds the pipe's buffer, so `sign` is reading when this returns.
+            command.stdin.flush()
+            with open(f"/proc/{command.pid}/task/{command.pid}/children") as file:
+                os.kill(int(file.read()), signal.SIGTERM)
+            command.stdin.close()
+            if b"signatures" in command.stdout.read():
+                return "after SIGTERM, `sign` printed a certificate for a truncated payload"
+
+
+run_scenario(run_test)
