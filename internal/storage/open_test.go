@@ -136,7 +136,32 @@ func TestPutsBeforeClearOriginSurviveTheJournal(t *testing.T) {
 	store.ClearOrigin()
 	waitUntil(t, "the origin is cleared", func() bool { return store.manifest.Load().origin == OriginFormatted })
 	crashed := fileSystem.simulateCrash(1)
-	name := crashed.findNames(journalSuffix)[0]
-	crashed.setFile(name, make([]byte, len(crashed.getFile(name))))
+	crashed.eraseJournal()
 	verifyCrashImage(t, crashImage{"nothing", crashed, load.copyHistory()}, OriginFormatted)
+}
+
+// A copy of a running store can have a newer manifest than journal.
+func TestRelocatedRecordsSurviveTheJournal(t *testing.T) {
+	fileSystem, load, _ := buildClosedStore(t, 40)
+	store := openMemoryStore(t, fileSystem)
+	var images []*memoryFS
+	fileSystem.setHook(func(operation, name string) error {
+		if operation == "remove" && strings.HasSuffix(name, ".log") {
+			images = append(images, fileSystem.crashLocked(0))
+		}
+		return nil
+	})
+	load.pruneThrough(store, Key{Round: 1000}, Key{Space: 1, Round: 1000}, Key{Space: 2, Round: 1000})
+	store.waitForPrune(load.pruned)
+	store.closeStore()
+	require.Equal(t, "several segments were removed", len(images) > 2, true)
+	for _, image := range images {
+		image.eraseJournal()
+		verifyCrashImage(t, crashImage{"a removal", image, load.copyHistory()}, OriginFormatted)
+	}
+}
+
+func (m *memoryFS) eraseJournal() {
+	name := m.findNames(journalSuffix)[0]
+	m.setFile(name, make([]byte, len(m.getFile(name))))
 }

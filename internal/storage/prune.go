@@ -43,9 +43,14 @@ func (s *Store) waitUntil(condition func() bool) error {
 	}
 }
 
-func (s *Store) commitThrough(end Position) error {
+// writeThrough returns once the records up to end are in segments. The next manifest then covers
+// them, so that Open notices their loss, which it cannot for the journal's last frames.
+func (s *Store) writeThrough(end Position) error {
+	s.mutex.Lock()
+	s.batchTarget = max(s.batchTarget, end)
+	s.mutex.Unlock()
 	s.Commit()
-	return s.waitUntil(func() bool { return s.getDurable() >= end })
+	return s.waitUntil(func() bool { return s.getWrittenEnd() >= end })
 }
 
 // rotateAndFlush returns once every earlier Put is in a segment that is no longer the
@@ -149,12 +154,12 @@ func (s *Store) removeSegment(target segment) error {
 			return err
 		}
 		batchStart = next.getEnd()
-		return s.commitThrough(replacementEnd)
+		return s.writeThrough(replacementEnd)
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.commitThrough(replacementEnd); err != nil {
+	if err := s.writeThrough(replacementEnd); err != nil {
 		return err
 	}
 	s.relocationEnd.Store(uint64(replacementEnd))
