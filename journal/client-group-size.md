@@ -9,8 +9,8 @@
 **Fix.** The size comes from the URI in node certificates, on which receipts already rely. The typed value is only compared, also in the
 files of a node and of the administrator. Without the URI, a typed size below five needs the same confirmation as a reported one.
 
-Taking the larger of the typed and the reported size would hide the mistake, and released clients reject a new vote field. Verifiers could protect a released client with a
-wrong size by having node-0 and node-1 coordinate each of their votes. That would slow every correct released client, so the upgrade steps have the field corrected instead.
+Taking the larger of the typed and the reported size would hide the mistake, and released clients reject a new vote field. Verifiers protect
+[released clients](released-client-group-size.md) in another way.
 
 **Cost.** A wrong `replicas` fails every call.
 

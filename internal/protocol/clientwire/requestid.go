@@ -15,3 +15,6 @@ func DrawFirstRequestID(random *rand.Rand) RequestID {
 
 // AcceptsAuditVector reports whether the sender of a request can decode AuditReply.Vector.
 func (id RequestID) AcceptsAuditVector() bool { return id >= minRandomRequestID }
+
+// HasCheckedGroupSize reports whether the sender of a request took the group size from the mesh.
+func (id RequestID) HasCheckedGroupSize() bool { return id >= minRandomRequestID }

@@ -30,7 +30,7 @@ const (
 	stageRegistryLog voteStage = iota // the entries that the collector saw at another owner
 	stageRecord                       // a disk read of the key's record
 	stageEvidence                     // new evidence against a signer to be stored
-	stageSeal                         // a majority of the owners to confirm the key's seal (seal.go)
+	stageSeal                         // a majority of the owners to confirm the key's seal (seal.go) or the vote (confirm.go)
 	stageSync                         // the commit of the record, and the signature for a receipt
 )
 
@@ -104,7 +104,7 @@ func (c *Coordinator) loadAndVote(o *operation) {
 // once, and castVote runs again when they are stored.
 func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	switch {
-	case !c.replica.IsServing():
+	case !c.replica.IsServing(), o.NeedsMajority && c.log.GetSplitView() != nil:
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 		return
 	case c.host.IsBacklogged(), !c.applyQuota(o, stored):
@@ -131,7 +131,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 		c.clearInFlight(o)
 		return
 	}
-	if o.needsSealConfirmation(decision) {
+	if o.needsSealConfirmation(decision) || c.needsMajorityConfirmation(o, &facts, decision) {
 		o.stage = stageSeal
 		c.clearInFlight(o)
 		c.startAttempt(o)

@@ -142,7 +142,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 	case *clientwire.AuditRequest:
 		s.observeAudit(request.ID)
 	}
-	sent := clientwire.Append(&c.coder, nil, message)
+	sent, replies := c.encodeRequest(message)
 	c.pushRequest(func(p *process) {
 		if s.mesh.liars.answer(c, message) {
 			return
@@ -152,7 +152,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 			return
 		}
 		p.runEvent(func() {
-			requireDecoded(sent, p.verifier.Voter.HandleFrame(session{c}, sent))
+			requireDecoded(sent, p.verifier.Voter.HandleFrame(replies, sent))
 			clear(sent) // exposes a handler that retains the bytes
 		})
 	})

@@ -46,6 +46,8 @@ type service struct {
 	// certifiedReplicas is the group size in the node certificates, or 0.
 	certifiedReplicas int
 	isMisconfigured   bool
+	// hasUncheckedGroupSize makes owners treat the service as one that trusts its configuration.
+	hasUncheckedGroupSize bool
 	exchangeLog
 }
 
