@@ -35,7 +35,7 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 		Short: "Validate a registry file, sign its updates and wait until they are stored",
 		Long: "Validate a registry file, sign its updates and wait until they are stored. The command prints the committee\n" +
 			"epochs that lose weight or records and, if there is one and it runs from a terminal, asks before it signs anything.\n" +
-			"Without a terminal it needs --yes to take an unsealed epoch below its threshold, or to prune a committee's highest epoch.",
+			"Without a terminal it needs --yes to take an unsealed epoch below its threshold, or to prune all of such an epoch or of a committee's highest.",
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and change nothing")

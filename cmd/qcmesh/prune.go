@@ -52,7 +52,13 @@ func newPruneCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		printWarnings(listRetentionWarnings(result))
-		return global.printResult(result, func(w io.Writer) { printRetention(w, result, options.DryRun) })
+		if err := global.printResult(result, func(w io.Writer) { printRetention(w, result, options.DryRun) }); err != nil {
+			return err
+		}
+		if skipped := result.SkippedCommittees; len(skipped) > 0 {
+			return fmt.Errorf("skipped %d committees, such as %q: %w", len(skipped), skipped[0], result.SkipCause)
+		}
+		return nil
 	})
 }
 

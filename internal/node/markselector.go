@@ -91,6 +91,7 @@ func (s summarySelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage
 			page.EpochSummaries = append(page.EpochSummaries, summary)
 		}
 		summary.EarliestUnixTimeMs = min(summary.EarliestUnixTimeMs, int64(mark.UnixMilli))
+		summary.LatestMarkUnixTimeMs = max(summary.LatestMarkUnixTimeMs, int64(mark.UnixMilli))
 		summary.LatestUnixTimeMs = max(summary.LatestUnixTimeMs, int64(stored.GetLatestUnixMilli()))
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -55,17 +56,25 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 	for age := 2 * time.Second; ; age *= 2 {
 		mesh := meshtest.StartMesh(t, 5)
 		idle, rechecked, late := mesh.RegisterCommittee("idle"), mesh.RegisterCommittee("rechecked"), mesh.RegisterCommittee("late")
-		for _, committee := range []*demo.Committee{idle, rechecked, late} {
+		mistaken := mesh.RegisterCommittee("mistaken")
+		for _, committee := range []*demo.Committee{idle, rechecked, late, mistaken} {
 			mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 			mesh.WaitForMarks(meshtest.SignFirst(committee, 1))
-			mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonQuorumMet)
+		}
+		// The owners' times differ, so only a pause puts these acceptances clearly before the next ones.
+		time.Sleep(age)
+		for _, successor := range []*demo.Committee{
+			registerNextEpoch(mesh, idle), registerNextEpoch(mesh, mistaken),
+			registerNextEpoch(mesh, registerNextEpoch(mesh, rechecked)), registerNextEpoch(mesh, registerNextEpoch(mesh, late)),
+		} {
+			mesh.RequireReason(meshtest.SignFirst(successor, 1), certificate.ReasonQuorumMet)
 		}
 		administrator := mesh.OpenAdmin()
 		time.Sleep(age)
 		meshtest.WaitUntil(t, func() error {
 			result, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Age: age, DryRun: true})
-			if err == nil && len(result.Epochs) != 3 {
-				return fmt.Errorf("%d epochs have expired, expected 3", len(result.Epochs))
+			if err == nil && len(result.Epochs) != 6 {
+				return fmt.Errorf("%d epochs have expired, expected 6", len(result.Epochs))
 			}
 			return err
 		})
@@ -73,6 +82,7 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 		mesh.RequireReason(meshtest.SignFirst(rechecked, 1), certificate.ReasonQuorumMet)
 		result, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Age: age, Review: func([]admin.SupersededEpoch) error {
 			mesh.RequireReason(meshtest.SignFirst(late, 2), certificate.ReasonQuorumMet)
+			mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{{Committee: "mistaken", Epoch: 2, ThroughRound: registry.AllRounds}}})
 			return nil
 		}})
 		meshtest.RequireNoError(t, err)
@@ -80,7 +90,11 @@ func TestPruneKeepsEpochsThatWereUsedWithinTheAge(t *testing.T) {
 			continue
 		}
 		meshtest.RequireEqual(t, "pruned epochs", listEpochNames(result.Epochs), []admin.EpochName{{Committee: "idle", Epoch: 1}})
-		meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []admin.EpochName{{Committee: "rechecked", Epoch: 1}, {Committee: "late", Epoch: 1}})
+		meshtest.RequireEqual(t, "epochs in use", listEpochNames(result.InUseEpochs), []admin.EpochName{
+			{Committee: "rechecked", Epoch: 1}, {Committee: "rechecked", Epoch: 2}, {Committee: "late", Epoch: 1}, {Committee: "late", Epoch: 2},
+		})
+		meshtest.RequireEqual(t, "younger epoch count", result.YoungerEpochCount, 1)
+		mesh.RequireReason(meshtest.SignFirst(mistaken, 2), certificate.ReasonQuorumMet)
 		verifier, _ := mesh.OpenClient()
 		requirePrunedRefusal(t, verifier, meshtest.SignFirst(idle, 1))
 		mesh.RequireReason(meshtest.SignFirst(rechecked, 2), certificate.ReasonQuorumMet)
@@ -93,8 +107,10 @@ func TestPruneTrustsNoFileTimeAndNoAmbiguousAge(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	ahead, mistaken := mesh.RegisterCommittee("ahead"), mesh.RegisterCommittee("mistaken")
-	registerNextEpoch(mesh, registerNextEpoch(mesh, ahead))
-	registerNextEpoch(mesh, mistaken)
+	for _, used := range []*demo.Committee{ahead, mistaken, registerNextEpoch(mesh, registerNextEpoch(mesh, ahead)), registerNextEpoch(mesh, mistaken)} {
+		mesh.RequireReason(meshtest.SignFirst(used, 1), certificate.ReasonQuorumMet)
+		mesh.WaitForMarks(meshtest.SignFirst(used, 1))
+	}
 	mesh.ApplyUpdate(&registry.Update{Seals: []registry.Range{{Committee: "mistaken", Epoch: 2, ThroughRound: registry.AllRounds}}})
 	resetJournalTimes(t, mesh)
 	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "90d").RequireText("pruned 0 epochs. Another 2 were")
@@ -155,4 +171,31 @@ func TestPruneExportsEveryAcceptanceOrPrunesNothing(t *testing.T) {
 	files, err := os.ReadDir(exportDirectory)
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "file count", len(files), 1)
+}
+
+func TestPruneSkipsOnlyTheCommitteesOfAFailedGroup(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	definition := mesh.RegisterCommittee("signers").BuildUpdate().Committees[0]
+	definition.StripeCount = 1
+	// registerOnGroup registers epochs of name until epochCount are on group, and seals and prunes the others.
+	registerOnGroup := func(name string, group topology.GroupID, epochCount int) {
+		var unused []registry.Range
+		for definition.Name = name; epochCount > 0; definition.Epoch++ {
+			mesh.ApplyUpdate(&registry.Update{Committees: []registry.Committee{definition}})
+			state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+			meshtest.RequireNoError(t, err)
+			if state.FindEpoch(name, definition.Epoch).Stripes[0] == group {
+				epochCount--
+			} else {
+				unused = append(unused, registry.Range{Committee: name, Epoch: definition.Epoch, ThroughRound: registry.AllRounds})
+			}
+		}
+		mesh.ApplyUpdate(&registry.Update{Seals: unused, Prunes: unused})
+	}
+	registerOnGroup("eur", 0, 2)
+	registerOnGroup("usd", 1, 2)
+	mesh.KillNodes(5, 6, 7)
+	mesh.RunCommand(exitError, "registry", "prune", "--older-than=0", "--timeout=10s").
+		RequireText("pruned 1 epochs", `skipped 1 committees, such as "usd"`, "owners of group 1")
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wilhaven/qcmesh/client"
@@ -49,6 +50,8 @@ type Admin struct {
 	isReader bool
 	// logSource, if set, is the node whose log is read as it is, because the registry group may have no majority.
 	logSource *topology.NodeID
+	// lastLogSlot is the slot of the owner that returned the last page of the log. It is asked first for the next one.
+	lastLogSlot atomic.Int64
 }
 
 // Open loads the admin directory of meshDirectory. It contacts no node.

@@ -39,18 +39,24 @@ type reply[Response any] struct {
 // callAny sends an idempotent request to nodes in order until one answers. It
 // tries the next node when one fails or is slow, and a failed node again later.
 func callAny[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) (*Response, error) {
+	result := fetchFirstReply(ctx, o, nodes, call, request)
+	return result.response, result.err
+}
+
+// fetchFirstReply is callAny for a caller that needs the node that answered.
+func fetchFirstReply[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) reply[Response] {
 	ctx, cancel := o.startTimeout(ctx)
 	defer cancel()
 	policy := hedge.Policy{Delay: hedgeDelay, RetryInterval: retryInterval, IsPermanent: isPermanent, ReportProgress: func(failure error) {
 		o.ReportProgress("Retrying: %v", failure)
 	}}
-	response, _, err := hedge.CallAny(ctx, policy, nodes, func(ctx context.Context, node topology.NodeID) (*Response, error) {
+	response, node, err := hedge.CallAny(ctx, policy, nodes, func(ctx context.Context, node topology.NodeID) (*Response, error) {
 		return call(o.getNodeClient(node), ctx, request)
 	})
 	if err != nil && !isPermanent(err) && ctx.Err() != nil {
 		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
 	}
-	return response, err
+	return reply[Response]{node, response, err}
 }
 
 // isPermanent reports whether a node has rejected the request itself.

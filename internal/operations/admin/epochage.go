@@ -15,8 +15,16 @@ import (
 // maxSummarizingGroups bounds the owners' ages in memory. An unresponsive site costs one surveyTimeout per that many groups.
 const maxSummarizingGroups = 24
 
-// epochAge is the time since the first and the last endorsement in an epoch.
-type epochAge struct{ sinceFirstUse, sinceLastUse time.Duration }
+// maxOwnerSpread is how far the ages at owners with correct clocks may differ.
+const maxOwnerSpread = time.Minute
+
+// epochAge dates the endorsements in an epoch.
+type epochAge struct {
+	// These are lower bounds. A re-check counts as a use.
+	sinceFirstUse, sinceLastUse time.Duration
+	// sinceLastMark is an upper bound within maxOwnerSpread, and ignores re-checks, because a low value lets earlier epochs expire.
+	sinceLastMark time.Duration
+}
 
 // epochAges has, by ID, the epochs with marks.
 type epochAges map[uint32]epochAge
@@ -29,7 +37,7 @@ func (e epochAges) isUsedWithin(id uint32, period time.Duration) bool {
 // addAge adds the age of another subset of an epoch's records.
 func (e epochAges) addAge(id uint32, age epochAge) {
 	if known, found := e[id]; found {
-		age = epochAge{max(age.sinceFirstUse, known.sinceFirstUse), min(age.sinceLastUse, known.sinceLastUse)}
+		age = epochAge{max(age.sinceFirstUse, known.sinceFirstUse), min(age.sinceLastUse, known.sinceLastUse), min(age.sinceLastMark, known.sinceLastMark)}
 	}
 	e[id] = age
 }
@@ -40,17 +48,20 @@ func (e epochAges) addPage(page *qcmeshv1.ScanMarksResponse) {
 		return max(time.UnixMilli(page.UnixTimeMs).Sub(time.UnixMilli(unixMilli)), 0)
 	}
 	for _, summary := range page.EpochSummaries {
-		e.addAge(summary.EpochId, epochAge{measureAge(summary.EarliestUnixTimeMs), measureAge(summary.LatestUnixTimeMs)})
+		e.addAge(summary.EpochId, epochAge{measureAge(summary.EarliestUnixTimeMs), measureAge(summary.LatestUnixTimeMs), measureAge(summary.LatestMarkUnixTimeMs)})
 	}
 }
 
-// addGroup adds the lowest ages that any of a group's owners reports, so one owner can
+// addGroup adds the widest bounds that a group's owners report, so one owner can
 // delay a prune but not cause it. An owner without marks reports a first use of age 0.
 func (e epochAges) addGroup(owners []epochAges) {
 	for _, owner := range owners {
 		for id, age := range owner {
 			for _, other := range owners {
 				age.sinceFirstUse = min(age.sinceFirstUse, other[id].sinceFirstUse)
+				if other[id].sinceLastMark-age.sinceLastMark > maxOwnerSpread {
+					age.sinceLastMark = other[id].sinceLastMark
+				}
 			}
 			e.addAge(id, age)
 		}
@@ -63,9 +74,11 @@ type ageReader struct {
 	ages  epochAges
 	// resumeTokens has, by group, where each owner's last scan ended. It is nil before the first read.
 	resumeTokens []scanTokens
+	// failures has, by group, the error of the first read.
+	failures []error
 }
 
-// readAges adds the ages of epochs to r.ages, and fails unless a majority of each of their groups answers.
+// readAges adds the ages of epochs to r.ages. A group without a majority is an element of r.failures in the first call, and an error later.
 //
 // The first call waits for all owners that respond, because a majority may include only one of
 // those that endorsed a certificate, and so only one clock. A later call, whose epochs must be among
@@ -77,12 +90,17 @@ func (r *ageReader) readAges(ctx context.Context, state *registry.State, epochs 
 	isFirst := r.resumeTokens == nil
 	if isFirst {
 		r.ages, r.resumeTokens = epochAges{}, make([]scanTokens, state.GroupCount())
+		r.failures = make([]error, state.GroupCount())
 		scans.SetLimit(maxSummarizingGroups)
 	}
 	var mutex sync.Mutex
 	for _, group := range groups {
 		scans.Go(func() error {
 			owners, err := r.fetchOwnerAges(ctx, groupScan{group: group, request: request, endsAtMajority: !isFirst})
+			if err != nil && isFirst && ctx.Err() == nil {
+				r.failures[group] = err
+				return nil
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			r.ages.addGroup(owners)
@@ -91,6 +109,18 @@ func (r *ageReader) readAges(ctx context.Context, state *registry.State, epochs 
 	}
 	if err := scans.Wait(); err != nil {
 		return fmt.Errorf("read the times of the epochs' acceptances: %w", err)
+	}
+	return nil
+}
+
+// findFailure returns the error of a group of sequence whose first read failed, or nil.
+func (r *ageReader) findFailure(state *registry.State, sequence epochSequence) error {
+	for _, epoch := range sequence {
+		for _, group := range state.FindEpochByID(epoch.id).Stripes {
+			if err := r.failures[group]; err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -8,8 +8,11 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
@@ -26,6 +29,12 @@ type fakeOwner struct {
 	qcmeshv1connect.UnimplementedAdminServiceHandler
 	slot int
 	fill pageFiller
+	// readLog answers a request for the registry log.
+	readLog func(slot int) (*qcmeshv1.ReadRegistryLogResponse, error)
+}
+
+func (o fakeOwner) ReadRegistryLog(context.Context, *qcmeshv1.ReadRegistryLogRequest) (*qcmeshv1.ReadRegistryLogResponse, error) {
+	return o.readLog(o.slot)
 }
 
 func (o fakeOwner) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksRequest) (*qcmeshv1.ScanMarksResponse, error) {
@@ -36,9 +45,14 @@ func (o fakeOwner) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReq
 
 // startFakeOwners returns an administrator of one group of five.
 func startFakeOwners(t *testing.T, fill pageFiller) *Admin {
+	return startFakeGroup(t, fakeOwner{fill: fill})
+}
+
+func startFakeGroup(t *testing.T, owner fakeOwner) *Admin {
 	observer := Observer{Options: Options{Timeout: time.Hour, ReportProgress: t.Logf}, layout: topology.Layout{Replicas: 5}}
 	for slot := range observer.layout.Replicas {
-		_, handler := qcmeshv1connect.NewAdminServiceHandler(fakeOwner{slot: slot, fill: fill})
+		owner.slot = slot
+		_, handler := qcmeshv1connect.NewAdminServiceHandler(owner)
 		server := httptest.NewUnstartedServer(handler)
 		server.Config.ErrorLog = log.New(io.Discard, "", 0) // A scan cancels the handshakes that it does not need.
 		server.StartTLS()
@@ -89,13 +103,17 @@ func TestAcceptanceAfterTheSelectionKeepsItsEpochAndLaterOnes(t *testing.T) {
 	}
 	registryLog.Apply(update)
 	now := (100 * day).Milliseconds()
-	admin := startFakeOwners(t, func(_ context.Context, _ int, request *qcmeshv1.ScanMarksRequest, page *qcmeshv1.ScanMarksResponse) {
+	fill := func(_ context.Context, _ int, request *qcmeshv1.ScanMarksRequest, page *qcmeshv1.ScanMarksResponse) {
 		page.UnixTimeMs, page.ResumeToken, page.EpochSummaries = now, "end", []*qcmeshv1.EpochSummary{{EpochId: 3}}
 		if request.PageToken == "end" {
 			page.EpochSummaries[0] = &qcmeshv1.EpochSummary{EpochId: 1, EarliestUnixTimeMs: now, LatestUnixTimeMs: now}
 		}
-	})
-	run, sequences := &retentionRun{ageReader{admin: admin}, registryLog.State, 90 * day}, listEpochSequences(registryLog.State)
+	}
+	admin := startFakeGroup(t, fakeOwner{fill: fill, readLog: func(int) (*qcmeshv1.ReadRegistryLogResponse, error) {
+		end := registryLog.Checkpoint()
+		return &qcmeshv1.ReadRegistryLogResponse{Checkpoint: &qcmeshv1.Checkpoint{Size: end.Size, HeadHash: end.Head[:]}}, nil
+	}})
+	run, sequences := &retentionRun{ageReader{admin: admin}, registryLog.State, 90 * day, registryLog.EpochCount()}, listEpochSequences(registryLog.State)
 	require.NoError(t, run.readAges(t.Context(), run.state, sequences[0]))
 	result := classifyEpochs(sequences, run.ages, run.age)
 	require.Equal(t, "selected epochs", listEpochNumbers(result.Epochs), []uint64{0, 1, 2})
@@ -103,4 +121,21 @@ func TestAcceptanceAfterTheSelectionKeepsItsEpochAndLaterOnes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "expired epochs", listEpochNumbers(result.Epochs), []uint64{0})
 	require.Equal(t, "epochs in use", listEpochNumbers(result.InUseEpochs), []uint64{1, 2})
+}
+
+func TestLogPagesStartAtTheLastResponsiveOwner(t *testing.T) {
+	const pageCount = 20
+	var failureCount atomic.Int64
+	admin := startFakeGroup(t, fakeOwner{readLog: func(slot int) (*qcmeshv1.ReadRegistryLogResponse, error) {
+		if slot == 0 {
+			failureCount.Add(1)
+			return nil, connect.NewError(connect.CodeUnavailable, io.EOF)
+		}
+		return new(qcmeshv1.ReadRegistryLogResponse), nil
+	}})
+	for index := range uint64(pageCount) {
+		_, err := admin.readLogPage(t.Context(), index)
+		require.NoError(t, err)
+	}
+	require.Equal(t, "fewer requests to node-0 than pages", failureCount.Load() < pageCount, true)
 }

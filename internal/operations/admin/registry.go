@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -96,14 +97,17 @@ func (a *Admin) syncRegistry(ctx context.Context, state *registry.State) error {
 // readLogPage returns entries from startIndex on, after a majority read of the log unless a.logSource is set.
 func (a *Admin) readLogPage(ctx context.Context, startIndex uint64) (*qcmeshv1.ReadRegistryLogResponse, error) {
 	request, nodes := &qcmeshv1.ReadRegistryLogRequest{StartIndex: startIndex}, a.listOwners(topology.RegistryGroup)
+	firstSlot := a.lastLogSlot.Load()
+	nodes = slices.Concat(nodes[firstSlot:], nodes[:firstSlot])
 	if a.logSource != nil {
 		request.Local, nodes = true, []topology.NodeID{*a.logSource}
 	}
-	page, err := callAny(ctx, &a.Observer, nodes, nodeClient.ReadRegistryLog, request)
-	if err != nil {
-		return nil, fmt.Errorf("read the registry log: %w", err)
+	page := fetchFirstReply(ctx, &a.Observer, nodes, nodeClient.ReadRegistryLog, request)
+	if page.err != nil {
+		return nil, fmt.Errorf("read the registry log: %w", page.err)
 	}
-	return page, nil
+	a.lastLogSlot.Store(int64(a.layout.Slot(page.node)))
+	return page.response, nil
 }
 
 func appendEntries(state *registry.State, entries [][]byte) error {

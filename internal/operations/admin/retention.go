@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,9 @@ type RetentionResult struct {
 	InUseEpochs []SupersededEpoch `json:"inUseEpochs"`
 	// YoungerEpochCount counts the epochs whose successors have no acceptance that is old enough.
 	YoungerEpochCount int `json:"youngerEpochCount"`
+	// SkippedCommittees have an epoch on a group that did not answer. SkipCause is the error of one such group.
+	SkippedCommittees []string `json:"skippedCommittees,omitempty"`
+	SkipCause         error    `json:"-"`
 	// Export is nil if no file was written.
 	Export *Export `json:"export,omitempty"`
 }
@@ -64,12 +68,12 @@ func (a *Admin) pruneSupersededEpochs(ctx context.Context, options RetentionOpti
 	if err != nil {
 		return nil, err
 	}
-	run := &retentionRun{ageReader: ageReader{admin: a}, state: state, age: options.Age}
+	run := &retentionRun{ageReader: ageReader{admin: a}, state: state, age: options.Age, firstNewID: state.EpochCount()}
 	sequences := listEpochSequences(state)
 	if err := run.readAges(ctx, state, slices.Concat(sequences...)); err != nil {
 		return nil, err
 	}
-	result := classifyEpochs(sequences, run.ages, options.Age)
+	result := run.selectEpochs(sequences)
 	if options.DryRun || len(result.Epochs) == 0 {
 		return result, nil
 	}
@@ -98,10 +102,29 @@ type retentionRun struct {
 	ageReader
 	state *registry.State
 	age   time.Duration
+	// firstNewID is the lowest ID of the epochs that are registered during the run.
+	firstNewID uint32
+}
+
+// selectEpochs classifies those of sequences whose groups have all answered.
+func (r *retentionRun) selectEpochs(sequences []epochSequence) *RetentionResult {
+	var measured []epochSequence
+	var skipped []string
+	var cause error
+	for _, sequence := range sequences {
+		if err := r.findFailure(r.state, sequence); err != nil {
+			skipped, cause = append(skipped, sequence[0].Committee), err
+		} else {
+			measured = append(measured, sequence)
+		}
+	}
+	result := classifyEpochs(measured, r.ages, r.age)
+	result.SkippedCommittees, result.SkipCause = skipped, cause
+	return result
 }
 
 // sealUnusedEpochs seals result.Epochs, and leaves only those there that may be pruned. The selection may be hours old,
-// so it checks for new acceptances before the seal. It checks again afterwards, because only then are the marks final.
+// so it classifies the epochs again before the seal. It repeats that afterwards, because only then are the marks final.
 func (r *retentionRun) sealUnusedEpochs(ctx context.Context, result *RetentionResult) error {
 	if _, err := r.keepUsedEpochs(ctx, result); err != nil {
 		return err
@@ -114,33 +137,84 @@ func (r *retentionRun) sealUnusedEpochs(ctx context.Context, result *RetentionRe
 	}
 	kept, err := r.keepUsedEpochs(ctx, result)
 	for _, epoch := range kept {
-		r.admin.ReportProgress("warning: committee %q had an acceptance while its epoch %d was being sealed; that epoch is sealed, and its records are kept", epoch.Committee, epoch.Epoch)
+		r.admin.ReportProgress("warning: committee %q had an acceptance or a registry change while its epoch %d was being sealed; that epoch is sealed, and its records are kept", epoch.Committee, epoch.Epoch)
 	}
 	return err
 }
 
-// keepUsedEpochs moves each epoch with a new acceptance, and its committee's later ones, to result.InUseEpochs, and returns them.
+// keepUsedEpochs removes from result.Epochs, and returns, those that have not expired by the current marks and registry.
 func (r *retentionRun) keepUsedEpochs(ctx context.Context, result *RetentionResult) (kept []SupersededEpoch, err error) {
 	// One group's check ages while another group is slow to answer, so a slow read is repeated.
 	for range maxUseCheckCount {
 		start := time.Now()
-		if err := r.readAges(ctx, r.state, result.Epochs); err != nil {
+		if err := r.readAges(ctx, r.state, r.listEpochsUpTo(result.Epochs)); err != nil {
+			return nil, err
+		}
+		if err := r.admin.syncRegistry(ctx, r.state); err != nil {
 			return nil, err
 		}
 		if time.Since(start) < maxUseCheckDuration {
 			break
 		}
 	}
-	expired, isInUse := []SupersededEpoch{}, map[string]bool{}
-	for _, epoch := range result.Epochs {
-		if isInUse[epoch.Committee] || r.ages.isUsedWithin(epoch.id, r.age) {
-			isInUse[epoch.Committee], kept = true, append(kept, epoch)
-		} else {
-			expired = append(expired, epoch)
+	return r.narrowSelection(result), nil
+}
+
+// listEpochsUpTo returns selected and their committees' earlier epochs, whose use would keep them too.
+func (r *retentionRun) listEpochsUpTo(selected []SupersededEpoch) (epochs []SupersededEpoch) {
+	highest := map[string]uint64{}
+	for _, epoch := range selected {
+		highest[epoch.Committee] = max(highest[epoch.Committee], epoch.Epoch)
+	}
+	for id, placement := range r.state.GetPlacements(0) {
+		if number, found := highest[placement.Committee]; found && placement.Epoch <= number && id < r.firstNewID {
+			epochs = append(epochs, SupersededEpoch{id: id})
 		}
 	}
-	result.Epochs, result.InUseEpochs = expired, append(result.InUseEpochs, kept...)
-	return kept, nil
+	return epochs
+}
+
+// narrowSelection is the part of keepUsedEpochs that follows its reads.
+func (r *retentionRun) narrowSelection(result *RetentionResult) (kept []SupersededEpoch) {
+	for id := range r.state.GetPlacements(r.firstNewID) {
+		r.ages[id] = epochAge{sinceLastMark: math.MaxInt64} // It was not scanned, so it counts as in use, and supersedes nothing.
+	}
+	selected := indexEpochs(result.Epochs)
+	sequences := listEpochSequences(r.state)
+	for _, sequence := range sequences {
+		for index, epoch := range sequence {
+			if before, found := selected[epoch.id]; found {
+				sequence[index].isSealed = before.isSealed // This run's own seal must not make an epoch expire.
+			}
+		}
+	}
+	current := classifyEpochs(sequences, r.ages, r.age)
+	expired, inUse := indexEpochs(current.Epochs), indexEpochs(current.InUseEpochs)
+	remaining := []SupersededEpoch{}
+	for _, epoch := range result.Epochs {
+		_, isExpired := expired[epoch.id]
+		_, isInUse := inUse[epoch.id]
+		switch {
+		case isExpired || r.state.FindEpochByID(epoch.id).IsPruned(registry.AllRounds):
+			remaining = append(remaining, epoch)
+			continue
+		case isInUse:
+			result.InUseEpochs = append(result.InUseEpochs, epoch)
+		default:
+			result.YoungerEpochCount++
+		}
+		kept = append(kept, epoch)
+	}
+	result.Epochs = remaining
+	return kept
+}
+
+func indexEpochs(epochs []SupersededEpoch) map[uint32]SupersededEpoch {
+	byID := make(map[uint32]SupersededEpoch, len(epochs))
+	for _, epoch := range epochs {
+		byID[epoch.id] = epoch
+	}
+	return byID
 }
 
 func listWholeRanges(epochs []SupersededEpoch) []registry.Range {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -112,12 +113,15 @@ func (s epochSequence) measureSuccessors(ages epochAges) []time.Duration {
 	return sinceReplaced
 }
 
-// findLastUsed returns the index of the epoch with the latest use, or -1.
+// findLastUsed returns the index of the first epoch whose last use no mark in a later epoch follows, or -1.
 func (s epochSequence) findLastUsed(ages epochAges) int {
-	lastIndex := -1
-	for index, epoch := range s {
-		if age, hasMarks := ages[epoch.id]; hasMarks && (lastIndex < 0 || age.sinceLastUse <= ages[s[lastIndex].id].sinceLastUse) {
-			lastIndex = index
+	lastIndex, sinceLaterMark := -1, time.Duration(math.MaxInt64)
+	for index, epoch := range slices.Backward(s) {
+		if age, hasMarks := ages[epoch.id]; hasMarks {
+			if age.sinceLastUse < sinceLaterMark {
+				lastIndex = index
+			}
+			sinceLaterMark = min(sinceLaterMark, age.sinceLastMark)
 		}
 	}
 	return lastIndex

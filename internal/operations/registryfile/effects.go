@@ -18,7 +18,7 @@ type Effects struct {
 	Seals      []RoundRange   `json:"seals"`
 	Prunes     []RoundRange   `json:"prunes"`
 	// Outages describes the changes that stop a committee: each unsealed epoch that new parents
-	// leave below its threshold, and each prune of all of a committee's highest epoch.
+	// leave below its threshold, and each prune of all of an unsealed epoch or of a committee's highest one.
 	Outages []string `json:"outages,omitempty"`
 }
 
@@ -93,8 +93,12 @@ func listHighestEpochPrunes(state *registry.State, added *registry.Update) (outa
 		highestAdded[committee.Name] = max(highestAdded[committee.Name], committee.Epoch)
 	}
 	for _, prune := range added.Prunes {
-		if prune.ThroughRound == registry.AllRounds && prune.Epoch >= highestAdded[prune.Committee] && !state.HasSuccessor(prune.Committee, prune.Epoch) {
+		switch epoch := state.FindEpoch(prune.Committee, prune.Epoch); {
+		case prune.ThroughRound != registry.AllRounds:
+		case prune.Epoch >= highestAdded[prune.Committee] && !state.HasSuccessor(prune.Committee, prune.Epoch):
 			outages = append(outages, fmt.Sprintf("prunes all of committee %q epoch %d, the committee's highest", prune.Committee, prune.Epoch))
+		case epoch != nil && !epoch.IsSealed(registry.AllRounds): // A higher epoch may be a mistake, or registered ahead.
+			outages = append(outages, fmt.Sprintf("prunes all of committee %q epoch %d, which is not sealed yet and may be in use", prune.Committee, prune.Epoch))
 		}
 	}
 	return outages

@@ -56,8 +56,9 @@ func TestOutagesAreDisablingParentsAndPrunesOfHighestEpochs(t *testing.T) {
 	}
 	log.Apply(&registry.Update{
 		Lineage:    []registry.Declaration{declareSigner("a"), declareSigner("b"), declareSigner("c")},
-		Committees: slices.Concat(defineEpoch(1), defineEpoch(2)),
+		Committees: slices.Concat(defineEpoch(0), defineEpoch(1), defineEpoch(2)),
 	})
+	log.Apply(&registry.Update{Seals: pruneEpoch(0, registry.AllRounds).Seals})
 	parents := []registry.Declaration{{ID: "b", Parents: []string{"a"}}, {ID: "c", Parents: []string{"a"}}}
 	for name, test := range map[string]struct {
 		update        registry.Update
@@ -68,10 +69,11 @@ func TestOutagesAreDisablingParentsAndPrunesOfHighestEpochs(t *testing.T) {
 		"also a new epoch":           {registry.Update{Lineage: parents, Committees: defineEpoch(3)}, 3},
 		"one epoch sealed":           {registry.Update{Lineage: parents, Seals: pruneEpoch(1, registry.AllRounds).Seals}, 1},
 		"one epoch partly sealed":    {registry.Update{Lineage: parents, Seals: pruneEpoch(1, 9).Seals}, 2},
-		"prune of a lower epoch":     {pruneEpoch(1, registry.AllRounds), 0},
+		"prune of a lower epoch":     {pruneEpoch(1, registry.AllRounds), 1},
+		"prune of a sealed epoch":    {pruneEpoch(0, registry.AllRounds), 0},
 		"prune of the highest epoch": {pruneEpoch(2, registry.AllRounds), 1},
 		"partial prune":              {pruneEpoch(2, 9), 0},
-		"prune with a new successor": {pruneEpoch(2, registry.AllRounds, defineEpoch(3)...), 0},
+		"prune with a new successor": {pruneEpoch(2, registry.AllRounds, defineEpoch(3)...), 1},
 	} {
 		var outages []string
 		_, _, err := Plan(log.State, &test.update, func(effects *Effects) error {

@@ -75,7 +75,7 @@ func (l *Log) flood(message wire.Message, isOrigin bool) {
 }
 
 func (l *Log) buildGossip() *wire.Gossip {
-	return &wire.Gossip{Checkpoint: l.host.Registry.Checkpoint(), AddressBookVersion: l.addressBook.book.Version}
+	return &wire.Gossip{Checkpoint: l.host.Registry.Checkpoint(), AddressBookVersion: l.addressBook.book.Version, UnixMilli: uint64(l.host.Now.UnixMilli())}
 }
 
 // AnnounceToGroup makes the other owners send what this node lacks, ahead of

@@ -7,15 +7,32 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 )
 
-// recheckResolution is the precision with which records show an epoch's last use.
-const recheckResolution = time.Second
+const (
+	// recheckResolution is the precision with which records show an epoch's last use.
+	recheckResolution = time.Second
+	// Beyond maxPreciseRecheckCount epochs in one such interval, times are rounded up to coarseRecheckResolution.
+	maxPreciseRecheckCount  = 64
+	coarseRecheckResolution = time.Hour
+)
 
 // recheckRecorder selects the re-checks that retention must know about. Retention needs only
-// each epoch's last use, so at most one re-check per epoch and recheckResolution causes a write.
+// each epoch's last use, so at most one re-check per epoch and interval causes a write.
 type recheckRecorder struct {
-	intervalEnd time.Time
-	// isRecorded has the IDs of the epochs with a recorded re-check in that interval.
+	clocks          peerClocks
+	precise, coarse recheckInterval
+}
+
+type recheckInterval struct {
+	end time.Time
+	// isRecorded has the IDs of the epochs with a recorded re-check in the interval.
 	isRecorded map[uint32]bool
+}
+
+// advanceTo rounds now up. That gives most owners the same value, which anti-entropy then need not copy.
+func (i *recheckInterval) advanceTo(now time.Time, resolution time.Duration) {
+	if end := now.Truncate(resolution).Add(resolution); !end.Equal(i.end) {
+		*i = recheckInterval{end: end, isRecorded: map[uint32]bool{}}
+	}
 }
 
 // recordRecheck reports whether it changed stored, whose mark an owner has endorsed at now.
@@ -24,13 +41,17 @@ func (c *recheckRecorder) recordRecheck(state *registry.State, epoch *registry.E
 	if uint64(now.UnixMilli()) < stored.GetLatestUnixMilli()+uint64(recheckResolution.Milliseconds()) || !state.HasSuccessor(epoch.Name, epoch.Number) {
 		return false
 	}
-	// Rounding gives most owners the same value, which anti-entropy then need not copy.
-	if end := now.Truncate(recheckResolution).Add(recheckResolution); !end.Equal(c.intervalEnd) {
-		*c = recheckRecorder{intervalEnd: end, isRecorded: map[uint32]bool{}}
+	// All owners keep the highest time, so one from a clock that is ahead could never be corrected.
+	now = c.clocks.limitTime(now)
+	interval := &c.precise
+	interval.advanceTo(now, recheckResolution)
+	if len(interval.isRecorded) == maxPreciseRecheckCount && !interval.isRecorded[epoch.ID] {
+		interval = &c.coarse
+		interval.advanceTo(now, coarseRecheckResolution)
 	}
-	if c.isRecorded[epoch.ID] {
+	if interval.isRecorded[epoch.ID] {
 		return false
 	}
-	c.isRecorded[epoch.ID] = true
-	return stored.JoinRecheck(uint64(c.intervalEnd.UnixMilli()))
+	interval.isRecorded[epoch.ID] = true
+	return stored.JoinRecheck(uint64(interval.end.UnixMilli()))
 }

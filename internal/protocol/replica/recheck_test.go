@@ -7,14 +7,20 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-func TestRechecksCauseOneWritePerSupersededEpochAndSecond(t *testing.T) {
+func buildLogWithTwoEpochs(t *testing.T) *registrytest.Log {
 	log := registrytest.NewLog(t, 1)
 	log.Apply(&registry.Update{
 		Lineage:    []registry.Declaration{{ID: "a", PublicKey: registrytest.DerivePublicKey("a")}},
 		Committees: []registry.Committee{{Name: "eur", Epoch: 1, Threshold: 1, Members: []string{"a"}}, {Name: "eur", Epoch: 2, Threshold: 1, Members: []string{"a"}}},
 	})
+	return log
+}
+
+func TestRechecksCauseOneWritePerSupersededEpochAndSecond(t *testing.T) {
+	log := buildLogWithTwoEpochs(t)
 	var recorder recheckRecorder
 	for _, step := range []struct {
 		epoch                 uint64
@@ -25,5 +31,46 @@ func TestRechecksCauseOneWritePerSupersededEpochAndSecond(t *testing.T) {
 		if int64(stored.RecheckUnixMilli) != step.expectedMs || isChanged != (step.expectedMs != 0) {
 			t.Errorf("%+v: RecheckUnixMilli is %d and isChanged is %t", step, stored.RecheckUnixMilli, isChanged)
 		}
+	}
+}
+
+func TestRecheckWritesAreLimitedPerNode(t *testing.T) {
+	const epochCount, secondCount = 1000, 10
+	log, writeCount := buildLogWithTwoEpochs(t), 0
+	var recorder recheckRecorder
+	records := make([]record.Record, epochCount)
+	for second := range int64(secondCount) {
+		now := time.Unix(100+10*second, 0)
+		for id := range records {
+			epoch := *log.FindEpoch("eur", 1)
+			epoch.ID = uint32(id)
+			if recorder.recordRecheck(log.State, &epoch, &records[id], now) {
+				writeCount++
+			}
+			require.Equal(t, "a recorded time after the re-check", records[id].RecheckUnixMilli > uint64(now.UnixMilli()), true)
+		}
+	}
+	require.Equal(t, "write count", writeCount, epochCount+(secondCount-1)*maxPreciseRecheckCount)
+}
+
+func TestOneWrongClockChangesNoRecheckTime(t *testing.T) {
+	const offset = 20 * 24 * time.Hour
+	log, start := buildLogWithTwoEpochs(t), time.Unix(1e9, 0)
+	for name, test := range map[string]struct {
+		localOffset time.Duration
+		peerOffsets []time.Duration
+	}{
+		"local clock ahead":      {offset, []time.Duration{0, 0}},
+		"one peer behind":        {0, []time.Duration{0, -offset}},
+		"one peer ahead":         {0, []time.Duration{0, offset}},
+		"only known peer behind": {0, []time.Duration{-offset}},
+	} {
+		var recorder recheckRecorder
+		var stored record.Record
+		for slot, peerOffset := range test.peerOffsets {
+			recorder.clocks[slot] = clockSample{start.Add(peerOffset), start.Add(test.localOffset)}
+		}
+		recorder.recordRecheck(log.State, log.FindEpoch("eur", 1), &stored, start.Add(test.localOffset+time.Hour))
+		require.Equal(t, name, int64(stored.RecheckUnixMilli), start.Add(time.Hour+recheckResolution).UnixMilli())
 	}
 }

@@ -11,6 +11,8 @@ import (
 type Gossip struct {
 	Checkpoint         registry.Checkpoint
 	AddressBookVersion uint64
+	// UnixMilli is the sender's clock.
+	UnixMilli uint64
 }
 
 func (*Gossip) Kind() Kind { return kindGossip }
@@ -18,6 +20,7 @@ func (*Gossip) Kind() Kind { return kindGossip }
 func (m *Gossip) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	codec.Uint(c, &m.AddressBookVersion)
+	codec.Uint(c, &m.UnixMilli)
 }
 
 // LogPull asks for the registry log from StartIndex on.

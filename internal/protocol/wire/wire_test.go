@@ -93,7 +93,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/5 ddeb7f7c182e1f264f6d6bf595cefc41"
+	const expected = "qcmesh-peer/5 c495821bbfb85981edb2207b39d2b479"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -1102,8 +1102,10 @@ type EpochSummary struct {
 	EarliestUnixTimeMs int64 `protobuf:"varint,2,opt,name=earliest_unix_time_ms,json=earliestUnixTimeMs,proto3" json:"earliest_unix_time_ms,omitempty"`
 	// The latest mark or recorded re-check.
 	LatestUnixTimeMs int64 `protobuf:"varint,3,opt,name=latest_unix_time_ms,json=latestUnixTimeMs,proto3" json:"latest_unix_time_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest mark.
+	LatestMarkUnixTimeMs int64 `protobuf:"varint,4,opt,name=latest_mark_unix_time_ms,json=latestMarkUnixTimeMs,proto3" json:"latest_mark_unix_time_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *EpochSummary) Reset() {
@@ -1153,6 +1155,13 @@ func (x *EpochSummary) GetEarliestUnixTimeMs() int64 {
 func (x *EpochSummary) GetLatestUnixTimeMs() int64 {
 	if x != nil {
 		return x.LatestUnixTimeMs
+	}
+	return 0
+}
+
+func (x *EpochSummary) GetLatestMarkUnixTimeMs() int64 {
+	if x != nil {
+		return x.LatestMarkUnixTimeMs
 	}
 	return 0
 }
@@ -1494,11 +1503,12 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"memberBits\x12 \n" +
 	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
 	"unixTimeMs\x12\x16\n" +
-	"\x06client\x18\x06 \x01(\tR\x06client\"\x8b\x01\n" +
+	"\x06client\x18\x06 \x01(\tR\x06client\"\xc3\x01\n" +
 	"\fEpochSummary\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\rR\aepochId\x121\n" +
 	"\x15earliest_unix_time_ms\x18\x02 \x01(\x03R\x12earliestUnixTimeMs\x12-\n" +
-	"\x13latest_unix_time_ms\x18\x03 \x01(\x03R\x10latestUnixTimeMs\"x\n" +
+	"\x13latest_unix_time_ms\x18\x03 \x01(\x03R\x10latestUnixTimeMs\x126\n" +
+	"\x18latest_mark_unix_time_ms\x18\x04 \x01(\x03R\x14latestMarkUnixTimeMs\"x\n" +
 	"\aKeyMark\x12\x1c\n" +
 	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
