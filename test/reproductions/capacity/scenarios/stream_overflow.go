@@ -38,8 +38,8 @@ func (t timeoutTransport) RoundTrip(request *http.Request) (*http.Response, erro
 
 func init() {
 	scenarios["stream_overflow"] = func() {
-		// These are the documented figures for an identity's buffers, a stream, and a request with 7 signatures.
-		const shareBytes, streamBytes, requestBytes = 128 << 20, 96<<10 + 400, 1024 + 7*256
+		// These are the documented figures for the buffers of an identity's streams, a stream, and a request with 7 signatures.
+		const shareBytes, streamBytes, requestBytes = 96 << 20, 96<<10 + 2200, 1024 + 7*256
 		m := openMesh(5, 5)
 		m.StartAllPinned()
 		p := createPopulation("c", 220, 20, 11, 7).RegisterEpoch(m, 1)
