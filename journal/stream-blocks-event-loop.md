@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestEndedStreamSubmitsNothingAndNeverBlocksTheBackend`. `capacity/stream_deadline_blocks_event_loop.sh` passed with this fix alone. It sizes its streams for the whole share of memory, of which streams now get three quarters, so it no longer reaches the state.
+**Test.** `TestEndedStreamSubmitsNothingAndNeverBlocksTheBackend`. `capacity/stream_deadline_blocks_event_loop.sh` now sizes its streams for 96 MiB, their part of the share, and still fails without the fix.
