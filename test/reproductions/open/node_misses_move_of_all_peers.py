@@ -10,7 +10,7 @@ def run_test(work_directory):
     save_machines(mesh, [4], "host")  # Commands update the address book of every local node directory.
     for node in range(3 if IS_CONTROL else 4):
         mesh.stop_nodes([node], signal.SIGTERM)
-        mesh.run_command("topology", "replace", f"node-{node}", "--host", f"127.0.0.1{node}", "--yes")
+        mesh.run_command("topology", "replace", f"node-{node}", "--host", f"127.0.0.1{node}")
         mesh.load_endpoints()
         mesh.start_until_ready([node])
     restart_from_machines(mesh, [4], "host")
