@@ -41,6 +41,18 @@ def check_second_digest(mesh, signers, round_number=1, epoch=1, node=0):
         return f"two digests were accepted for eur/{epoch}/{round_number}"
 
 
+def quarantine_signers(mesh, signers):
+    accept_first_digest(mesh, signers)
+    mesh.require_verdict(0, sign_second_digest(signers), REFUSE)
+    require_condition(lambda: int(mesh.get_status(0).get("storedEvidenceCount", 0)) == 3, "stored evidence")
+
+
+def check_quarantine(mesh, signers):
+    mesh.apply_registry([build_epoch_line("eur", 100, signers)])
+    if mesh.decide_certificate(0, sign_certificate("eur", 100, 1, "next", signers[:7]), 15).get("verdict") == ACCEPT:
+        return "three quarantined signers count again after the restore"
+
+
 def save_stopped_machines(mesh, nodes, name):
     mesh.stop_nodes(nodes, signal.SIGTERM)
     save_machines(mesh, nodes, name)
