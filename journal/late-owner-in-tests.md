@@ -9,6 +9,6 @@ and then marks it. `TestEvidenceExposure`, `TestDashboardAndAlertsOnARealPrometh
 Tests that restart the other owners before the conflict are safe, because a start copies the records of a majority.
 
 **Fix.** `meshtest.WaitForMarks` reads each running owner's marks, and the three tests send the conflict only once all have the first one.
-Their assertions are unchanged. The demo accepts both reasons with which a conflict can be refused.
+Their assertions are unchanged. The demo first repeats the accepted release at every owner.
 
 **Cost.** One scan per owner in each of those tests.

@@ -43,7 +43,11 @@ func TestReleasedStoreOfAnotherNodeIsRefusedAndStaysUsable(t *testing.T) {
 		otherMeshDirectory := t.TempDir()
 		meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: otherMeshDirectory, NodeCount: len(allNodes), BasePort: ports.BasePort}))
 		for _, id := range allNodes {
-			mesh.requireStoreIsRefused(otherMeshDirectory, id, id, "another mesh")
+			expectedText := "belongs to " + id.String() + " of another mesh"
+			if mesh.release == firstRelease {
+				expectedText = "belongs to another mesh"
+			}
+			mesh.requireStoreIsRefused(otherMeshDirectory, id, id, expectedText)
 		}
 
 		mesh.StartNodes(allNodes...)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -103,16 +102,15 @@ func (r *runner) showClones(ctx context.Context, committee *Committee) error {
 	return r.verifyAt(ctx, 1, "release B", committee.SignRelease(1, "B", 0, Threshold), certificate.ReasonBelowThreshold)
 }
 
-// conflictReasons are those of a certificate that conflicts with an accepted one. An acceptance
-// needs only a majority, so another owner may receive the conflict first and mark it.
-var conflictReasons = []certificate.Reason{certificate.ReasonBelowThreshold, certificate.ReasonQuorumLost}
-
 func (r *runner) showEquivocation(ctx context.Context, committee *Committee) error {
 	first, second := committee.SignRelease(1, "C", 0, Threshold), committee.SignRelease(1, "D", MemberCount-Threshold, MemberCount)
 	if err := r.verifyAt(ctx, 2, "release C, signed by members 0 to 6", first, certificate.ReasonQuorumMet); err != nil {
 		return err
 	}
-	if err := r.verifyAt(ctx, 8, "release D, signed by members 4 to 10", second, conflictReasons...); err != nil {
+	if err := r.repeatAtOwners(ctx, first); err != nil {
+		return err
+	}
+	if err := r.verifyAt(ctx, 8, "release D, signed by members 4 to 10", second, certificate.ReasonBelowThreshold); err != nil {
 		return err
 	}
 	list, err := r.authority.FetchEvidence(ctx)
@@ -152,11 +150,14 @@ func (r *runner) showOldDisk(ctx context.Context, committee *Committee) error {
 	if err := r.verifyAt(ctx, owner, "release E", first, certificate.ReasonQuorumMet); err != nil {
 		return err
 	}
+	if err := r.repeatAtOwners(ctx, first); err != nil {
+		return err
+	}
 	fmt.Fprintf(r.output, "   Killing %s and restarting it from the backup, which lacks release E.\n", owner)
 	if err := r.copyWhileStopped(ctx, owner, dataDirectory, backupDirectory); err != nil {
 		return err
 	}
-	return r.verifyAt(ctx, owner, "release F, for the same round", second, conflictReasons...)
+	return r.verifyAt(ctx, owner, "release F, for the same round", second, certificate.ReasonBelowThreshold)
 }
 
 // copyWhileStopped kills node, replaces target with a copy of source, and waits
@@ -172,13 +173,38 @@ func (r *runner) copyWhileStopped(ctx context.Context, node topology.NodeID, tar
 	return r.mesh.WaitUntilReady(ctx, node)
 }
 
-// verifyAt asks node until it decides, and prints the result.
-func (r *runner) verifyAt(ctx context.Context, node topology.NodeID, description string, signed *certificate.Certificate, expected ...certificate.Reason) error {
+// repeatAtOwners gives every owner the accepted certificate signed. An acceptance needs only a
+// majority, so another owner could otherwise receive a conflict first, and mark it.
+func (r *runner) repeatAtOwners(ctx context.Context, signed *certificate.Certificate) error {
+	record, err := r.authority.FetchRecord(ctx, signed.Key)
+	if err != nil {
+		return err
+	}
+	for _, name := range record.Owners {
+		owner, err := topology.ParseNodeID(name)
+		if err != nil {
+			return err
+		}
+		if _, err := r.fetchVerdict(ctx, owner, signed); err != nil {
+			return fmt.Errorf("repeat %s at %s: %w", signed.Key, owner, err)
+		}
+	}
+	return nil
+}
+
+// fetchVerdict asks node until it decides.
+func (r *runner) fetchVerdict(ctx context.Context, node topology.NodeID, signed *certificate.Certificate) (*certificate.Result, error) {
 	result, err := r.client.VerifyAt(ctx, r.endpoints[node], signed)
 	for err == nil && ctx.Err() == nil && result.Verdict == certificate.VerdictHold {
 		time.Sleep(max(result.RetryAfter, minRetryDelay))
 		result, err = r.client.VerifyAt(ctx, r.endpoints[node], signed)
 	}
+	return result, err
+}
+
+// verifyAt prints the verdict of node, and fails unless it has the reason expected.
+func (r *runner) verifyAt(ctx context.Context, node topology.NodeID, description string, signed *certificate.Certificate, expected certificate.Reason) error {
+	result, err := r.fetchVerdict(ctx, node, signed)
 	if err != nil {
 		return fmt.Errorf("verify %s at %s: %w", description, node, err)
 	}
@@ -191,8 +217,8 @@ func (r *runner) verifyAt(ctx context.Context, node topology.NodeID, description
 			fmt.Fprintf(r.output, "             %s: %s\n", signer.ID, signer.Status)
 		}
 	}
-	if !slices.Contains(expected, result.Reason) {
-		return fmt.Errorf("%s got reason %s, expected one of %s", description, result.Reason, expected)
+	if result.Reason != expected {
+		return fmt.Errorf("%s got reason %s, expected %s", description, result.Reason, expected)
 	}
 	return nil
 }
