@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -12,6 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // Authority describes the mesh's keys after a change.
@@ -42,16 +44,15 @@ func OpenWithoutAuthorityKey(meshDirectory string) (*Admin, error) {
 // EnrollRecoveryKey makes the key at path, which it creates if needed, the only one that
 // can replace the authority key, which changes too. The log comes first, because it admits only one enrollment.
 func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority, error) {
-	state, err := a.FetchRegistry(ctx)
+	statuses, err := a.fetchStatusesForChange(ctx)
 	if err != nil {
-		return nil, err
-	}
-	if _, err := a.fetchStatusesForChange(ctx); err != nil {
 		return nil, err
 	}
 	enrolled := a.mesh.Authority.Chain
 	if len(enrolled) == 0 {
-		enrolled = state.GetAuthorityChain()
+		if enrolled, err = a.fetchLoggedChain(ctx, statuses); err != nil {
+			return nil, err
+		}
 	}
 	if len(enrolled) > 0 {
 		expected := enrolled[len(enrolled)-1].RecoveryKey
@@ -61,7 +62,7 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 	}
 	logChain := func(signer authority.Signer) error {
 		if err := a.logGeneration(ctx, signer); err != nil {
-			return fmt.Errorf("the enrollment is not confirmed; run the command again: %w", err)
+			return fmt.Errorf("the enrollment is not confirmed; run the command again, after a restore if group 0 needs one: %w", err)
 		}
 		return nil
 	}
@@ -78,6 +79,22 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 		}
 	}
 	return a.publishGeneration(ctx), logChain(a.mesh.Authority)
+}
+
+// fetchLoggedChain needs a majority only to show that the log has no chain. One node can show that it has
+// one, which lets an interrupted enrollment finish before the restore that needs its key.
+func (a *Admin) fetchLoggedChain(ctx context.Context, statuses []statusReply) (authority.Chain, error) {
+	isServing := slices.Contains(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), topology.RegistryGroup)
+	if longest := findLongestLog(statuses); !isServing && longest.err == nil {
+		if state, err := a.withLogSource(longest.node).fetchState(ctx); err == nil && len(state.GetAuthorityChain()) > 0 {
+			return state.GetAuthorityChain(), nil
+		}
+	}
+	state, err := a.FetchRegistry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return state.GetAuthorityChain(), nil
 }
 
 // RotateAuthority replaces the authority key. The address book comes first, because it

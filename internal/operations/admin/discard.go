@@ -7,8 +7,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // rotationPlan says what a rotation keeps of the address books that it discards. Such a book may be
@@ -21,32 +19,18 @@ type rotationPlan struct {
 
 // fetchDiscardedBooks returns the nodes' address books that the admin directory lacks.
 func (a *Admin) fetchDiscardedBooks(ctx context.Context, statuses []statusReply, canDiscard bool) ([]*topology.AddressBook, error) {
-	own := &a.mesh.AddressBook
-	nodes := listAnswering(slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return status.response.GetAddressBookVersion() < own.Version }))
+	unknown, _, err := a.fetchUnknownBooks(ctx, statuses)
 	var books []*topology.AddressBook
-	for _, result := range callEach(ctx, &a.Observer, nodes, nodeClient.GetAddressBook, new(qcmeshv1.GetAddressBookRequest)) {
-		version := findStatus(statuses, result.node).response.AddressBookVersion
-		var book *topology.AddressBook
-		err := result.err
-		if err == nil {
-			book, err = topology.OpenAddressBook(a.mesh.Genesis.Anchor, nil, result.response.SignedAddressBook)
-		}
-		if version == own.Version && (err != nil || slices.Equal(book.Nodes, own.Nodes)) {
-			continue
-		}
-		outdated := fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has another with version %d; %s",
-			own.Version, result.node, version, meshdirectory.StaleAdminAdvice)
-		switch {
-		case !topology.IsSameGeneration(version, own.Version):
+	for _, book := range unknown {
+		switch outdated := a.newOutdatedError(book.node, book.Version); {
+		case book.Version >= topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1):
 			return nil, outdated
 		case !canDiscard:
-			return nil, fmt.Errorf("%w; if a stolen key signed that version, pass --discard-address-book", outdated)
-		case err != nil:
-			return nil, fmt.Errorf("read the address book of %s: %w", result.node, err)
+			return nil, fmt.Errorf("%w; if a stolen key signed that version, or this copy has begun a rotation, pass --discard-address-book", outdated)
 		}
-		books = append(books, book)
+		books = append(books, book.AddressBook)
 	}
-	return books, ctx.Err()
+	return books, err
 }
 
 func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rotationPlan, error) {
@@ -55,6 +39,9 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 		return nil, err
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
+	if len(listAnswering(statuses)) == 0 {
+		return plan, options.Confirm(ctx, "no node answers, so the rotation undoes any revocation of a node that this admin directory lacks")
+	}
 	books, err := a.fetchDiscardedBooks(ctx, statuses, options.DiscardNewerAddressBook)
 	if err != nil || len(books) == 0 {
 		return plan, err

@@ -7,7 +7,13 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
+
+// withLogSource returns a copy of a that reads the log of node without a majority.
+func (a *Admin) withLogSource(node topology.NodeID) *Admin {
+	return &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity, isReader: a.isReader, logSource: &node}
+}
 
 // logReader fetches single updates of the log that state summarizes. It keeps the
 // last page, so reading in log order transfers each entry at most once.

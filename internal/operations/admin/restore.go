@@ -134,7 +134,10 @@ func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcm
 func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID, isDryRun bool) (statuses []statusReply, err error) {
 	checkLogs := checkSingleView
 	if !isDryRun {
-		a.publishAddressBook(ctx) // The backup may predate a topology change, without which the log cannot spread.
+		// The backup may predate a topology change, without which the log cannot spread.
+		if _, err := a.publishAddressBook(ctx); err != nil {
+			return nil, err
+		}
 		if err := a.waitForAddressBook(ctx, nodes); err != nil {
 			return nil, err
 		}

@@ -38,7 +38,7 @@ func newRestoreRun(replayer *replayer, index *journalIndex, groups []topology.Gr
 
 // planRestore simulates a restore of groups on the longest log in statuses. It changes only the journal.
 func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses []statusReply, groups []topology.GroupID, proofs []*certificate.Evidence) (*orderRecord, error) {
-	local := &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity, isReader: a.isReader, logSource: new(findLongestLog(statuses).node)}
+	local := a.withLogSource(findLongestLog(statuses).node)
 	state, err := local.fetchState(ctx)
 	if err != nil {
 		return nil, err

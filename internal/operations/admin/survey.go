@@ -90,7 +90,7 @@ func (o *Observer) fetchSignedAddresses(ctx context.Context, nodes []topology.No
 	}
 	for index, known := range o.addresses {
 		if id := topology.NodeID(index); index >= len(book.Nodes) || book.GetKeys(id).MinGeneration < known.Keys.MinGeneration {
-			return fmt.Errorf("version %d is from another copy of the admin directory, and lacks %s or the revocation of its key", book.Version, id)
+			return fmt.Errorf("version %d %w, and lacks %s or the revocation of its key", book.Version, errDivergentBook, id)
 		}
 	}
 	o.addresses, o.book.version, o.book.signed = book.Nodes, book.Version, response.SignedAddressBook

@@ -3,8 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+
+	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -131,8 +134,9 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 		return nil, err
 	}
 	var warnings []string
-	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() { warnings = a.publishChange(ctx) })
-	if err != nil {
+	var rejection error
+	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() { warnings, rejection = a.publishChange(ctx) })
+	if err := cmp.Or(err, rejection); err != nil {
 		return nil, err
 	}
 	if warning := describeMissingAnchorPath(statuses); warning != "" {
@@ -181,7 +185,10 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
-	warnings := a.publishChange(ctx)
+	warnings, err := a.publishChange(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
 }
 
@@ -194,13 +201,22 @@ func (a *Admin) listSigningWarnings(ids []topology.NodeID) []string {
 }
 
 // fetchStatusesForChange first adopts the mesh's newest address book. It fails if the nodes
-// do not admit this command, or if the mesh has another book with the same version.
+// do not admit this command, or have a book that can be neither adopted nor merged.
 func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, error) {
-	statuses, err := a.adoptAddressBook(ctx)
-	if err != nil {
+	statuses, adoptionErr := a.adoptAddressBook(ctx)
+	if errors.Is(adoptionErr, errDivergentBook) {
+		statuses = a.fetchStatuses(ctx, a.listNodes())
+	} else if adoptionErr != nil {
+		return nil, adoptionErr
+	}
+	if err := cmp.Or(checkAdmitted(statuses), a.checkAddressBookAccepted(ctx, statuses)); err != nil {
 		return nil, err
 	}
-	return statuses, cmp.Or(checkAdmitted(statuses), a.checkAddressBookAccepted(ctx, statuses), ctx.Err())
+	isMerged, err := a.mergeAddressBooks(ctx, statuses)
+	if isMerged {
+		return a.fetchStatusesForChange(ctx)
+	}
+	return statuses, cmp.Or(err, adoptionErr, ctx.Err())
 }
 
 // checkAddressBookAccepted fails if all nodes that have the version of the admin
@@ -225,23 +241,26 @@ func (a *Admin) checkAddressBookAccepted(ctx context.Context, statuses []statusR
 }
 
 // publishChange adopts and publishes the address book that a.mesh has just written.
-func (a *Admin) publishChange(ctx context.Context) (warnings []string) {
+func (a *Admin) publishChange(ctx context.Context) (warnings []string, err error) {
 	a.addresses, a.book.version, warnings = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, a.mesh.ListPlacementWarnings()
-	if a.publishAddressBook(ctx) == 0 {
+	nodeCount, err := a.publishAddressBook(ctx)
+	if nodeCount == 0 {
 		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the mesh runs")
 	}
-	return warnings
+	return warnings, err
 }
 
 // publishAddressBook returns the number of nodes that have stored the address
-// book. They gossip it to the others.
-func (a *Admin) publishAddressBook(ctx context.Context) (nodeCount int) {
+// book. They gossip it to the others. It fails if a node rejects the book.
+func (a *Admin) publishAddressBook(ctx context.Context) (nodeCount int, rejection error) {
 	for _, result := range a.installAddressBook(ctx) {
 		if result.err == nil {
 			nodeCount++
+		} else if connect.CodeOf(result.err) == connect.CodeInvalidArgument && !a.addresses[result.node].Keys.AwaitsReplacement {
+			rejection = fmt.Errorf("the admin directory has address book version %d, but %s rejects it: %w; run `qcmesh topology activate`", a.book.version, result.node, result.err)
 		}
 	}
-	return nodeCount
+	return nodeCount, rejection
 }
 
 func (a *Admin) installAddressBook(ctx context.Context) []reply[qcmeshv1.InstallAddressBookResponse] {
@@ -255,7 +274,9 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 	if _, err := a.fetchStatusesForChange(ctx); err != nil {
 		return nil, err
 	}
-	a.publishAddressBook(ctx)
+	if _, err := a.publishAddressBook(ctx); err != nil {
+		return nil, err
+	}
 	state, err := a.fetchRegistryForGroups(ctx)
 	if err != nil {
 		return nil, err

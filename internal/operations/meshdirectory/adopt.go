@@ -62,3 +62,8 @@ func (m *Mesh) AdoptAddressBook(signed authority.Signed) error {
 	}
 	return nil
 }
+
+// SaveMergedAddressBook writes the nodes of merged with a version above merged.Version.
+func (m *Mesh) SaveMergedAddressBook(merged *topology.AddressBook) error {
+	return m.AdoptAddressBook(m.Authority.Sign(&topology.AddressBook{Version: merged.Version + 1, Nodes: merged.Nodes}))
+}

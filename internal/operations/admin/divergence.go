@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// errDivergentBook marks a newer address book that lacks a change of the admin directory's.
+var errDivergentBook = errors.New("is from another copy of the admin directory")
+
+// unknownBook is a node's address book with a change that the admin directory lacks.
+type unknownBook struct {
+	*topology.AddressBook
+	node topology.NodeID
+}
+
+func (a *Admin) newOutdatedError(node topology.NodeID, version uint64) error {
+	return fmt.Errorf("the admin directory is out of date: it has address book version %d, and %s has another with version %d; %s",
+		a.mesh.AddressBook.Version, node, version, meshdirectory.StaleAdminAdvice)
+}
+
+// fetchUnknownBooks compares contents. Each copy of the admin directory counts its own versions, so a
+// higher one may lack the changes of a lower one. isInUse reports whether a node has all of this copy's changes.
+func (a *Admin) fetchUnknownBooks(ctx context.Context, statuses []statusReply) (books []unknownBook, isInUse bool, err error) {
+	own, nodes := &a.mesh.AddressBook, listAnswering(statuses)
+	// Once most nodes have a rotation, a book of the superseded key, which may be stolen, no longer counts.
+	if current := slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool {
+		return findStatus(statuses, node).response.AddressBookVersion < topology.GetFirstVersion(len(a.mesh.Authority.Chain))
+	}); 2*len(current) > len(nodes) {
+		nodes = current
+	}
+	for _, result := range callEach(ctx, &a.Observer, nodes, nodeClient.GetAddressBook, new(qcmeshv1.GetAddressBookRequest)) {
+		status := findStatus(statuses, result.node).response
+		var book *topology.AddressBook
+		err := result.err
+		if err == nil {
+			book, err = topology.OpenAddressBook(a.mesh.Genesis.Anchor, nil, result.response.SignedAddressBook)
+		}
+		if err != nil {
+			if status.AddressBookVersion > own.Version || hasUnknownRevocation(own, status) {
+				return nil, false, fmt.Errorf("%w; that node's book is unreadable: %w", a.newOutdatedError(result.node, status.AddressBookVersion), err)
+			}
+			continue
+		}
+		isInUse = isInUse || book.Includes(own)
+		if book.Version > own.Version || !own.Includes(book) || book.Version == own.Version && !slices.Equal(book.Nodes, own.Nodes) {
+			books = append(books, unknownBook{book, result.node})
+		}
+	}
+	return books, isInUse, ctx.Err()
+}
+
+func hasUnknownRevocation(book *topology.AddressBook, status *qcmeshv1.GetStatusResponse) bool {
+	return slices.ContainsFunc(status.KeyRevocations, func(revocation *qcmeshv1.KeyRevocation) bool {
+		node, err := topology.ParseNodeID(revocation.NodeId)
+		// Generation 1 is a revocation in the registry log, which no address book has.
+		return err == nil && topology.KeyGeneration(revocation.MinKeyGeneration) > max(book.GetKeys(node).MinGeneration, 1)
+	})
+}
+
+// mergeAddressBooks adds the nodes' unknown revocations and groups to the admin directory's book, if
+// the mesh uses both. If no node has this copy's changes, the copy is outdated or a rehearsal's.
+func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (isMerged bool, err error) {
+	books, isInUse, err := a.fetchUnknownBooks(ctx, statuses)
+	if err != nil {
+		return false, err
+	}
+	merged := &a.mesh.AddressBook
+	for _, book := range books {
+		outdated := a.newOutdatedError(book.node, book.Version)
+		switch {
+		case book.Version <= merged.Version && merged.Includes(book.AddressBook):
+			continue
+		case !topology.IsSameGeneration(book.Version, merged.Version) && book.Version < merged.Version:
+			return false, fmt.Errorf("%w; to complete this copy's rotation instead, run `qcmesh authority rotate --discard-address-book`", outdated)
+		case !topology.IsSameGeneration(book.Version, merged.Version) || !isInUse:
+			return false, outdated
+		}
+		if merged, err = merged.Merge(a.layout, book.AddressBook); err != nil {
+			return false, fmt.Errorf("%s has an address book from another copy of the admin directory: %w; stop the nodes of the wrong copy, and replace them", book.node, err)
+		}
+		isMerged = true
+	}
+	if !isMerged {
+		return false, nil
+	}
+	if err := a.mesh.SaveMergedAddressBook(merged); err != nil {
+		return false, err
+	}
+	a.addresses, a.book.version = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version
+	a.ReportProgress("warning: the nodes have address books from two copies of the admin directory; version %d has the changes of both", a.book.version)
+	return true, nil
+}
