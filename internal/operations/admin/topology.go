@@ -245,7 +245,7 @@ func (a *Admin) publishChange(ctx context.Context) (warnings []string, err error
 	a.addresses, a.book.version, warnings = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, a.mesh.ListPlacementWarnings()
 	nodeCount, err := a.publishAddressBook(ctx)
 	if nodeCount == 0 {
-		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the mesh runs")
+		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the nodes have started, since they may not become ready without it")
 	}
 	return warnings, err
 }

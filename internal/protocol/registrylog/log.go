@@ -35,13 +35,15 @@ type Log struct {
 	salvage           salvageState
 
 	addressBook addressBook
-	gossip      gossipState
-	unlisted    unlistedNodes
-	fork        forkState
-	restore     restoreState
-	proofs      proofPool
-	sync        syncState
-	waiters     []*waiter
+	// unverifiedBookVersion is the highest address book version that an unverified link has announced.
+	unverifiedBookVersion uint64
+	gossip                gossipState
+	unlisted              unlistedNodes
+	fork                  forkState
+	restore               restoreState
+	proofs                proofPool
+	sync                  syncState
+	waiters               []*waiter
 
 	// Used in the registry group only.
 	acceptor   wire.AcceptorState

@@ -28,8 +28,11 @@ func (c *addressCheck) postponeProbe(now time.Time) {
 // address book, whichever copy of the node asked.
 func getAddressedPeer(from host.Peer) host.Peer { return host.Peer{Node: from.Node} }
 
-// describeAddress returns a suffix for the status of a node that no peer reaches.
+// describeAddress returns a suffix for the status of a node that lacks answers from its peers.
 func (r *Replica) describeAddress() string {
+	if r.log.MayLackAddressBook() {
+		return "; a peer at an unknown address has a newer address book, so run `qcmesh topology activate`"
+	}
 	nodes := r.log.GetAddressBook().Nodes
 	if !r.addressCheck.isProbing || int(r.host.ID) >= len(nodes) {
 		return ""

@@ -200,7 +200,7 @@ func (m *mesh) republishAddressBook(version uint64) {
 	hasBook := func(p *process) bool { return p != nil && p.verifier.Log.GetAddressBook().Version >= version }
 	informedGroups := make(map[topology.GroupID]bool)
 	for _, n := range m.listUnretiredNodes() {
-		p := n.findProcessAt(n.address, len(n.disks)-1)
+		p := n.findProcessAt(n.address, int(n.routes&1)) // Of two copies, the command reaches the one that peers reach.
 		if p == nil || hasBook(p) {
 			continue
 		}
