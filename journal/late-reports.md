@@ -9,7 +9,7 @@
 each witness until it has answered. W refuted disks in one record stop the group until a restore. A record per node was rejected by reasoning: it misses a third stale disk after two
 known ones have recovered, and counts three rollbacks at different times as one.
 
-**Cost.** One more stored value of up to 2 KB, written when an incarnation changes, and five queries per start.
+**Cost.** One more stored value of a few KB, and five queries per start.
 
 **Tests.** `TestLateReportsStopAGroupThatHasStarted`, `TestLateReportCountsTogetherWithADiskThatWasKnownStale`, `TestLateReportOfAStaleMinorityNeedsNoRestore`, and two mutants.
 

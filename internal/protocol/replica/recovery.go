@@ -58,6 +58,8 @@ type attempt struct {
 	fences        [topology.MaxReplicas]fenceRequest
 	fenceDeadline time.Time
 	ends          [topology.MaxReplicas]wire.Cursor
+	// histories are those of the fenced peers that are not known stale.
+	histories []*wire.History
 }
 
 // restartRecovery makes the node recover from step 1, as after a restart.
@@ -178,6 +180,7 @@ func (r *Replica) sendRecoveryRequests() {
 
 func (r *Replica) activate() {
 	h, s := r.host, &r.state
+	r.recoverHistory()
 	r.recordColdStart()
 	r.finishRefill()
 	s.Fenced[h.Slot] = r.recovery.incarnation

@@ -77,4 +77,8 @@ const (
 	// maxHistoryLength bounds the remembered cold starts of a group, and the earlier incarnations
 	// of a node. A report still counts if it arrives within that many starts.
 	maxHistoryLength = 8
+	// maxReportCount also counts a node's latest incarnation.
+	maxReportCount = maxHistoryLength + 1
+	// maxIncarnationCount bounds the remembered incarnations of an owner, which include its failed attempts.
+	maxIncarnationCount = 4 * maxHistoryLength
 )

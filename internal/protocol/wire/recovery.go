@@ -145,7 +145,7 @@ type FenceReply struct {
 	// AddressBook keeps an old disk from restoring trust in a revoked key.
 	AddressBook AddressBook
 	End         Cursor
-	ColdStarts  []ColdStart
+	History     History
 }
 
 func (*FenceReply) Kind() Kind { return kindFenceReply }
@@ -161,7 +161,7 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	c.Bool(&m.HasMoreProofs)
 	m.AddressBook.Code(c)
 	m.End.Code(c)
-	codec.Slice(c, &m.ColdStarts, (*ColdStart).Code)
+	m.History.Code(c)
 }
 
 // Report tells peers and witnesses how far an active node's log is durable.

@@ -93,7 +93,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/5 c495821bbfb85981edb2207b39d2b479"
+	const expected = "qcmesh-peer/5 72a530d8e07ccb145dff020663fef84c"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

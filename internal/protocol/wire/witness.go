@@ -20,7 +20,7 @@ func (m *WitnessQuery) Code(c *codec.Coder) {
 	c.Bool(&m.Active)
 }
 
-// WitnessReply has the highest reports that its sender knows from each recent incarnation
+// WitnessReply has the highest reports that its sender knows
 // of the receiver's group. It answers a WitnessQuery. With a zero ID, it opens a connection or answers
 // a Report that is lower than an earlier one.
 type WitnessReply struct {
@@ -33,8 +33,8 @@ type WitnessReply struct {
 	Fenced quorum.Incarnation
 	// KnownStale means that the sender's disk may have lost reports.
 	KnownStale bool
-	// ColdStarts are those of the sender's group, if the receiver is in it.
-	ColdStarts []ColdStart
+	// History has only Reports, unless both nodes are in one group.
+	History History
 }
 
 func (*WitnessReply) Kind() Kind { return kindWitnessReply }
@@ -45,7 +45,28 @@ func (m *WitnessReply) Code(c *codec.Coder) {
 	codec.Uint(c, &m.GroupCount)
 	codec.Uint64(c, &m.Fenced)
 	c.Bool(&m.KnownStale)
-	codec.Slice(c, &m.ColdStarts, (*ColdStart).Code)
+	m.History.Code(c)
+}
+
+// History is what a node remembers of earlier starts.
+type History struct {
+	// ColdStarts are the latest of the node's group, oldest first.
+	ColdStarts []ColdStart
+	// Reports has the highest report from each recent incarnation of each observed node.
+	Reports []Observation
+	// Incarnations has, by slot and ascending, the latest incarnations that have sent a Fence.
+	Incarnations [topology.MaxReplicas][]quorum.Incarnation
+	// IsUnchecked means that the sender's disk may come from a copy of the mesh that ran in isolation.
+	IsUnchecked bool
+}
+
+func (h *History) Code(c *codec.Coder) {
+	codec.Slice(c, &h.ColdStarts, (*ColdStart).Code)
+	codec.Slice(c, &h.Reports, (*Observation).Code)
+	for slot := range h.Incarnations {
+		codec.Slice(c, &h.Incarnations[slot], func(incarnation *quorum.Incarnation, c *codec.Coder) { codec.Uint64(c, incarnation) })
+	}
+	c.Bool(&h.IsUnchecked)
 }
 
 // ColdStart describes the disks of the owners that were recovering in one cold start.

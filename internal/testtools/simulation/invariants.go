@@ -24,7 +24,7 @@ func (k *checker) observeUpdate(update *registry.Update) {
 
 // observeLog checks that p's registry log agrees with every log seen so far.
 func (k *checker) observeLog(p *process) {
-	if p.disk.isStray() || errors.Is(p.verifier.Err(), host.ErrObsoleteDisk) {
+	if p.disk.isStray() && p.verifier.Registry.GetRestoreID(0) == rehearsedVersion {
 		return
 	}
 	p.checkAddressBook()
@@ -41,7 +41,8 @@ func (k *checker) observeLog(p *process) {
 	if count := len(local.ListEvidence()); local.Size() == k.log.Size() && count != len(k.log.ListEvidence()) {
 		reportViolation("P4", "%s derived %d proofs from the registry log, expected %d", p, count, len(k.log.ListEvidence()))
 	}
-	if local.Size() <= k.log.Size() {
+	// A store that is being set aside writes no more entries, so it cannot extend the checker's log.
+	if local.Size() <= k.log.Size() || errors.Is(p.verifier.Err(), host.ErrObsoleteDisk) {
 		return
 	}
 	for k.log.Size() < local.Size() {

@@ -69,6 +69,8 @@ func TestLateReportCountsTogetherWithADiskThatWasKnownStale(t *testing.T) {
 func TestLateReportOfAHigherIncarnationCountsToo(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
 		owners := s.getOwners(0)
+		// The node that stops must inform its peers even if it cannot recover.
+		fences := s.dropPackets(hasType[*wire.Fence], matchSender(owners[1]), func(p *packet) bool { return p.from.verifier.Replica.GetStatus().KnownStale })
 		accepted := s.runUnnoticedRollback(0, func(backups, _ []image) {
 			owners[1].crash()
 			backups[1] = owners[1].current.image
@@ -77,6 +79,7 @@ func TestLateReportOfAHigherIncarnationCountsToo(t *testing.T) {
 			backups[0] = emptyImage
 		}, owners[2])
 		s.requireHold(owners, accepted)
+		s.network.removeFilter(fences)
 		s.restoreGroup(0)
 	})
 }

@@ -142,7 +142,7 @@ func (m *mesh) runReportedResume(n *node) {
 
 // waitForResumeError requires that p, which can reach its witnesses, stops voting.
 func (m *mesh) waitForResumeError(p *process) {
-	for deadline := m.now + 10*witnessDelay; !errors.Is(p.verifier.Err(), host.ErrResumed) && !p.verifier.Replica.GetStatus().NeedsRestore; m.runFor(pollInterval) {
+	for deadline := m.now + 10*witnessDelay; !errors.Is(p.verifier.Err(), host.ErrResumed); m.runFor(pollInterval) {
 		if m.now > deadline {
 			reportViolation("P5", "%s has the error %v, expected it to notice its snapshot", p, p.verifier.Err())
 		}

@@ -62,3 +62,12 @@ func TestMachinesFromBeforeAnActivationWaitForTheirWitnesses(t *testing.T) {
 		s.runFor(3 * longWait)
 	})
 }
+
+func TestBackupWithMoreBootsThanItsGroupNeedsNoRestore(t *testing.T) {
+	runExpectedFailure(t, meshConfig{replicas: 5, groupCount: 1}, "snapshot detection", func(s *scenario) {
+		booted := s.bootBackup(func() { s.restartGroup(0) })
+		s.waitUntilSettled()
+		s.nodes[0].restartFrom(booted[0])
+		s.runFor(5 * longWait)
+	})
+}

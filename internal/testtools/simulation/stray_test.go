@@ -194,12 +194,12 @@ func TestColdStartReportsForkUntilItsNodeIsEmptied(t *testing.T) {
 	})
 }
 
-// The forked disk's record of the others' reports would show them their rollback, so that is dropped here.
+// The fork is from a boot of the backup, so it has no later report of an incarnation that the group knows.
 func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
-		s.dropPackets(hasType[*wire.WitnessReply])
-		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		abandoned := s.bootBackup(func() { s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 1)) })
 		s.waitUntilSettled()
+		s.restartGroup(0)
 		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
 		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
 		s.expectSplitView(s.nodes[0].getProcess(), "split view")
@@ -208,12 +208,26 @@ func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
 	})
 }
 
+func TestForkedDiskRevealsTheRollbackOfItsGroup(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		s.waitUntilSettled()
+		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
+		s.nodes[0].restartFrom(abandoned[0])
+		s.runFor(5 * longWait)
+		s.nodes[0].restartFrom(emptyImage)
+		s.requireHold(s.nodes[1:], certificateX)
+		s.restoreGroup(0)
+	})
+}
+
 // rollBackAllButLastNode leaves that node active with a longer log, behind a partition.
 func (s *scenario) rollBackAllButLastNode() (survivor *node, partition *filter) {
 	last := len(s.nodes) - 1
-	// Its record of their reports would reach the others after their start, and stop them before they meet its log.
-	s.dropPackets(hasType[*wire.WitnessReply], func(p *packet) bool { return p.message.(*wire.WitnessReply).ID == 0 })
+	// With reports of the lost period, it would stop the others before they meet its log.
+	reports := s.dropPackets(hasType[*wire.Report], matchReceiver(s.nodes[last]))
 	s.abandonEpoch(func() { partition, s.restores.isForkExpected = s.isolateNodes(s.nodes[last]), true }, s.nodes[:last]...)
+	s.network.removeFilter(reports)
 	s.waitForRecovery(s.getOwners(0)...)
 	return s.nodes[last], partition
 }

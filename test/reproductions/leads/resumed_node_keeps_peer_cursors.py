@@ -18,29 +18,35 @@ def scenario(work_directory):
 
     accept_rounds(range(1000, 1030))
     process_id = mesh.processes[2].pid
-    snapshot = save_process(process_id, mesh.get_data_directory(2))
-    accept_rounds(range(2000, 2010), 0.8)  # After 2 s, the clocks would keep the reverted node from voting.
-    mesh.create_snapshot([3, 4], "backup")
-
     is_isolated = mesh.is_blocked
-    mesh.is_blocked = lambda source, destination: is_isolated(source, destination) or bool({source, destination} & {0, 1} and {source, destination} & {3, 4})
-    thread_ids = None if IS_CONTROL else stop_threads(process_id)
-    mesh.isolate_nodes([2])
-    if not IS_CONTROL:
-        restore_process(process_id, thread_ids, snapshot)
-    for node in (0, 1):
-        mesh.processes[node].send_signal(signal.SIGSTOP)
-    first = sign_certificate("eur", 1, 1, "first", signers[:7])
-    has_voted = mesh.run_command("verify", "-", "--timeout", "15s", input_text=json.dumps(first), must_succeed=False).returncode == 0
-    print("node-2 voted before it recovered:", has_voted)
-    for node in (0, 1):
-        mesh.processes[node].send_signal(signal.SIGCONT)
-    boot_id = mesh.get_status(2).get("bootId") or mesh.get_status(2).get("bootId")
-    mesh.isolate_nodes([])
-    if not (IS_CONTROL or not has_voted or wait_until(lambda: mesh.get_status(2).get("bootId", boot_id) != boot_id, 30)) or not mesh.wait_until_ready(range(5)):
-        raise RuntimeError(f"node-2 did not recover; exit statuses {mesh.get_exit_statuses()}")
-    if not has_voted:
-        mesh.require_verdict(2, first, ACCEPT)
+    # The bug needs a vote of the reverted node, which gives none if the lost period took over 2 s.
+    for attempt in range(1, 9):
+        snapshot = save_process(process_id, mesh.get_data_directory(2))
+        accept_rounds(range(2000 * attempt, 2000 * attempt + 10), 0.8)  # After 2 s, the clocks would keep the reverted node from voting.
+        mesh.create_snapshot([3, 4], "backup")
+
+        mesh.is_blocked = lambda source, destination: is_isolated(source, destination) or bool({source, destination} & {0, 1} and {source, destination} & {3, 4})
+        thread_ids = None if IS_CONTROL else stop_threads(process_id)
+        mesh.isolate_nodes([2])
+        if not IS_CONTROL:
+            restore_process(process_id, thread_ids, snapshot)
+        for node in (0, 1):
+            mesh.processes[node].send_signal(signal.SIGSTOP)
+        first = sign_certificate("eur", 1, attempt, "first", signers[:7])
+        has_voted = mesh.run_command("verify", "-", "--timeout", "15s", input_text=json.dumps(first), must_succeed=False).returncode == 0
+        print("node-2 voted before it recovered:", has_voted)
+        for node in (0, 1):
+            mesh.processes[node].send_signal(signal.SIGCONT)
+        boot_id = mesh.get_status(2).get("bootId") or mesh.get_status(2).get("bootId")
+        mesh.isolate_nodes([])
+        if not has_voted:
+            mesh.is_blocked = is_isolated  # Nodes 0 and 1 were paused for so long that they need every peer to recover.
+        if not (IS_CONTROL or not has_voted or wait_until(lambda: mesh.get_status(2).get("bootId", boot_id) != boot_id, 30)) or not mesh.wait_until_ready(range(5)):
+            raise RuntimeError(f"node-2 did not recover; exit statuses {mesh.get_exit_statuses()}")
+        if has_voted:
+            break
+    else:
+        raise RuntimeError("setup: the reverted node never voted")
     time.sleep(10)  # anti-entropy
 
     mesh.stop_nodes([3, 4])
@@ -51,7 +57,7 @@ def scenario(work_directory):
     time.sleep(10)
     print(mesh.run_command("status").stdout)
     mesh.stop_nodes([2])
-    second = mesh.decide_certificate(0, sign_certificate("eur", 1, 1, "second", signers[:7]))
+    second = mesh.decide_certificate(0, sign_certificate("eur", 1, attempt, "second", signers[:7]))
     print("second digest:", describe_response(second))
     if second.get("verdict") == ACCEPT:
         return "a second digest was accepted: neither anti-entropy nor two refills copied the acceptance from the recovered node-2"

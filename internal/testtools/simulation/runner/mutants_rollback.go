@@ -3,6 +3,7 @@ package main
 func init() {
 	const adoption, anchor = "protocol/replica/adoption.go", "protocol/replica/anchor.go"
 	const resume, witnessQuery = "protocol/replica/resume.go", "protocol/replica/witnessquery.go"
+	const history = "protocol/replica/history.go"
 	mutants = append(mutants,
 		mutant{"identity: a store that names no owner", []edit{
 			{"protocol/host/identity.go", "h.Put(identityKey, 0, &identity)", "_ = identity"},
@@ -25,8 +26,14 @@ func init() {
 		mutant{"rollback: a witness with a stale disk counts", []edit{{witnessQuery, "if !m.KnownStale {", "if true {"}}},
 		mutant{"rollback: late reports are ignored", []edit{{"protocol/replica/recovery.go", "r.recordColdStart()", ""}}},
 		mutant{"rollback: a new incarnation's report erases the earlier ones", []edit{
-			{"protocol/replica/coldstart.go", "report.Progress.Incarnation == latest.Incarnation", "true"},
+			{history, "kept.Progress.Incarnation == report.Progress.Incarnation", "true"},
 		}},
+		mutant{"history: forgotten incarnations are ignored", []edit{{"protocol/replica/coldstart.go", "&& r.isForgotten(report)", "&& false"}}},
+		mutant{"history: every report of an unchecked disk counts", []edit{{history, "!other.IsUnchecked || h.Layout", "true || h.Layout"}}},
+		mutant{"history: no report of an unchecked disk counts", []edit{{history, "== h.Group && slices", "== h.Group && false && slices"}}},
+		mutant{"history: an isolated copy's cold starts are joined", []edit{{history, "!r.isForeignStart(start)", "true"}}},
+		mutant{"history: an isolated copy's reports are kept", []edit{{history, "s.Incarnations = nil,", "s.Incarnations = s.Reports,"}}},
+		mutant{"history: restored cold starts are sent", []edit{{history, "slices.DeleteFunc(slices.Clone(history.ColdStarts), r.isRestored)", "history.ColdStarts"}}},
 		mutant{"restore: asked for during a plain restart", []edit{{"protocol/replica/status.go", "case !r.isStaleMajorityConfirmed():", "case false:"}}},
 		mutant{"recovery: only the first page of proofs", []edit{{"protocol/replica/proofpages.go", "end < len(list.proofs)", "false"}}},
 		mutant{"refill: skipped by a peer that lacks its sources", []edit{{"protocol/replica/compare.go", "r.hasJoinedSources(&m.Refill)", "true"}}},
@@ -49,6 +56,7 @@ func init() {
 		}},
 	)
 	progressMutants = append(progressMutants,
+		mutant{"history: fences are not recorded", []edit{{"protocol/replica/reserve.go", "r.recordIncarnation(slot, m.Incarnation)", ""}}},
 		mutant{"restore: an abandoned order on a stale disk", []edit{{"protocol/replica/replica.go", "s.RestoreID = 0", ""}}},
 		mutant{"snapshot: cursors into reused positions", []edit{{resume, "r.state.Boots = true, nil", "r.state.Boots = true, r.state.Boots"}}},
 		mutant{"snapshot: a pause marks the disk as stale", []edit{{resume, "r.recovery.followsDisruption = true", "r.state.KnownStale = true"}}},

@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+# Group 0 boots from machine images that predate `topology add` while group 1 is cut off, and its nodes restart one at a time before the partition ends.
+# Expected: group 1's late reports stop group 0, which accepts no second digest. CONTROL=1 omits the rolling restarts.
+from harness import *
+
+
+def roll_back_first_group(work_directory):
+    mesh, signers = Mesh(f"{work_directory}/mesh", use_proxy=True), create_signers("bank")
+    mesh.start_until_ready(range(5))
+    mesh.register_committee("eur", 1, signers)
+    mesh.stop_nodes(range(5), signal.SIGTERM)
+    shutil.copytree(f"{mesh.directory}/nodes", f"{work_directory}/images")
+    # With one start here and one rolling restart below, the result depends on the incarnations' random bits.
+    for _ in range(2):
+        mesh.stop_nodes(range(5), signal.SIGTERM)
+        mesh.start_until_ready(range(5))
+    epoch = 1
+    mesh.run_command("topology", "add", "--nodes", 5)
+    mesh.load_endpoints()
+    mesh.start_until_ready(range(5, 10))
+    mesh.run_command("topology", "activate")
+    mesh.require_verdict(0, sign_certificate("eur", epoch, 1, "pay A", signers[:7]), ACCEPT)
+    if not wait_until(lambda: all({observation["nodeId"] for observation in mesh.get_status(witness).get("observations", [])}
+                                  >= {f"node-{node}" for node in range(5)} for witness in range(5, 10)), 20):
+        raise RuntimeError("setup: the witnesses lack reports")
+    time.sleep(1)
+
+    mesh.isolate_nodes(range(5))
+    mesh.stop_nodes(range(5))
+    for node in range(5):
+        shutil.rmtree(f"{mesh.directory}/nodes/node-{node}")
+        shutil.copytree(f"{work_directory}/images/node-{node}", f"{mesh.directory}/nodes/node-{node}")
+    mesh.start_until_ready(range(5))
+    for node in [] if os.environ.get("CONTROL") else 2 * list(range(5)):
+        mesh.stop_nodes([node], signal.SIGTERM)
+        mesh.start_until_ready([node])
+    mesh.isolate_nodes([])
+    needs_restore = wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in range(5)), 20)
+    status = mesh.run_command("status", must_succeed=False)
+    response = mesh.decide_certificate(5, sign_certificate("eur", epoch, 1, "pay B", signers[:7]), 3)
+    print(f"needsRestore={needs_restore}; status exits with {status.returncode}; second digest: {describe_response(response)}")
+    if response.get("verdict") == ACCEPT:
+        return "group 0 accepted a second digest 20 s after its five witnesses reached it with reports of the lost period"
+
+
+run_scenario(roll_back_first_group)
