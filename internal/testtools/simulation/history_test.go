@@ -44,6 +44,7 @@ func TestBootedBackupOfOneNodeNeedsNoRestore(t *testing.T) {
 					s.expectUndisturbed(listProcesses(s.nodes[1:]), func() {
 						s.nodes[0].replaceData(booted[0])
 						s.nodes[0].start()
+						s.nodes[0].getProcess().reconnectToGroup()
 					})
 					s.restartSequentially(slices.Concat(s.nodes[1:], s.nodes[:1])...)
 					s.restartGroup(0)
