@@ -79,9 +79,14 @@ func (l *Log) buildGossip() *wire.Gossip {
 }
 
 // AnnounceToGroup makes the other owners send what this node lacks, ahead of
-// their answers to its next messages.
+// their answers to its next messages. An added node with an empty log also tells the
+// registry group, which would otherwise take its query for one from a forgotten witness.
 func (l *Log) AnnounceToGroup() {
-	l.host.Broadcast(l.host.Group, bitset.Only(l.host.Slot), l.buildGossip())
+	h := l.host
+	h.Broadcast(h.Group, bitset.Only(h.Slot), l.buildGossip())
+	if h.Registry.Size() == 0 && int(h.Group) >= h.Genesis.GroupCount {
+		h.Broadcast(topology.RegistryGroup, 0, l.buildGossip())
+	}
 }
 
 // announceOnce compares logs with every neighbor after a start.

@@ -56,7 +56,7 @@ type Log struct {
 // New loads the log from the store. initialBook is the address book in the
 // node's configuration. An error stops the host.
 func New(h *host.Host, initialBook authority.Signed) *Log {
-	l := &Log{host: h, unlisted: unlistedNodes{nodes: make(map[topology.NodeID]unlistedNode)}}
+	l := &Log{host: h, unlisted: newUnlistedNodes()}
 	l.loadSnapshot()
 	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)

@@ -23,6 +23,8 @@ type restoreHistory struct {
 	sharedSize   uint64
 	// abandonedDisks has each node's disk before that rollback, once the restore has ended.
 	abandonedDisks []image
+	// ordered has the process that the latest restore order named, for each disk.
+	ordered map[*disk]*process
 	// isForkExpected turns the comparison of the nodes' logs off.
 	isForkExpected bool
 	// isRolledBack lasts from a rollback of the whole mesh to its restore.
@@ -31,6 +33,7 @@ type restoreHistory struct {
 
 func (h *restoreHistory) chooseID() uint64 {
 	h.lastID += registry.MinRestoreIDStep
+	h.ordered = make(map[*disk]*process)
 	return h.lastID
 }
 
@@ -170,7 +173,7 @@ func (k *checker) clone() *checker {
 }
 
 // hasAbandonedLog reports whether p has an entry that the restore abandoned. Such
-// a process may be active only while it waits for the restore's seals.
+// a process may be active only if it has joined a pending restore.
 func (m *mesh) hasAbandonedLog(p *process) bool {
 	log, size, local := m.restores.abandonedLog, m.restores.sharedSize+1, p.verifier.Registry
 	if log == nil || min(log.Size(), local.Size()) < size || local.CheckpointAt(size) != log.CheckpointAt(size) {
@@ -189,7 +192,7 @@ func (m *mesh) hasAbandonedEntries(content *image) bool {
 
 // checkObsoleteDisk requires a reason for which p sets its disk aside.
 func (m *mesh) checkObsoleteDisk(p *process) {
-	hasOnlyRecords := p.disk.isAbandoned && strings.Contains(p.verifier.Err().Error(), "salvaged records")
+	hasOnlyRecords := p.disk.hasOrphans(p.verifier.Registry) && strings.Contains(p.verifier.Err().Error(), "salvaged records")
 	m.markIf(obsoleteRecords, hasOnlyRecords)
 	if !hasOnlyRecords && (m.restores.lastID == 0 || !m.hasAbandonedLog(p) || p.activationEnd != 0 && !p.isAwaitingSeals()) {
 		reportViolation("restore", "%s set a good disk aside: %v", p, p.verifier.Err())
@@ -205,9 +208,31 @@ func (g *faultGenerator) startAbandonedBackup(p *process) {
 	g.replaceDisk(p.node, content, abandonedBackup)
 }
 
+// isAwaitingSeals reports whether p waits for the seals of a restore whose order does not cover its log.
+// An owner of the registry group takes unconfirmed entries in any recovery after the ordered one.
 func (p *process) isAwaitingSeals() bool {
-	v := p.verifier
-	return *v.RestoreID > v.Registry.GetRestoreID(v.Group)
+	v, ordered := p.verifier, p.mesh.restores.ordered[p.disk]
+	isCovered := ordered != nil && (v.Group != topology.RegistryGroup || ordered == p)
+	return !isCovered && *v.RestoreID > v.Registry.GetRestoreID(v.Group)
+}
+
+// hasOrphans reports whether an abandoned image has a record without the entry of log that assigns its epoch ID.
+func (i image) hasOrphans(log *registry.State) bool {
+	if !i.isAbandoned {
+		return false
+	}
+	for _, stored := range i.records {
+		switch id := stored.Key.Space; {
+		case id >= host.FirstMetadataSpace:
+		case id >= log.EpochCount():
+			return true
+		default:
+			if index := log.FindRegistration(id); !hasEntryAt(log, index, i.findEntry(index)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // setStoreAside does what the event loop does after an ObsoleteLogError.

@@ -55,6 +55,27 @@ func TestNodeHoldsWhileMajorityOfUnlistedGroupRuns(t *testing.T) {
 	})
 }
 
+func TestUnlistedGroupWithEmptyLogsHoldsNoNode(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		p := s.nodes[0].getProcess()
+		s.restores.isForkExpected = true
+		for slot := range 3 {
+			s.sendAsUnlistedNode(p, slot, new(wire.Gossip))
+			if s.sendAsUnlistedNode(p, slot, new(wire.WitnessQuery)); !p.verifier.Replica.IsServing() {
+				t.Errorf("the node holds with %d unlisted nodes whose logs are empty", slot+1)
+			}
+		}
+		s.sendAsUnlistedNode(p, 0, &wire.Gossip{Checkpoint: p.verifier.Registry.Checkpoint()})
+		// Slot 3 is in another unlisted group.
+		for _, slot := range []int{1, 3} {
+			if s.sendAsUnlistedNode(p, slot, new(wire.Gossip)); p.verifier.Replica.IsServing() {
+				t.Errorf("the empty log of slot %d ended the hold, although slot 0 has entries", slot)
+			}
+		}
+		s.waitUntilSettled()
+	})
+}
+
 func TestOnlyActiveUnlistedNodeBringsAddressBook(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		p := s.nodes[0].getProcess()

@@ -78,6 +78,7 @@ func (m *mesh) orderRestore(restore registry.Restore) {
 	signed := meshAuthority.Sign(order)
 	for _, owner := range owners {
 		p := owner.findProcess(0)
+		m.restores.ordered[p.disk] = p
 		p.runEvent(func() {
 			if err := p.verifier.Replica.BeginRestore(signed); err != nil {
 				reportViolation("restore", "%s rejected the order: %v", p, err)
@@ -114,7 +115,7 @@ func (m *mesh) acceptInNewEpoch(group topology.GroupID) submission {
 	epoch := m.restores.lastEpoch
 	definition := registry.Committee{Name: "restore", Epoch: epoch, Threshold: restoreSigners.Count()}
 	update := buildCommitteeUpdate(definition, restoreSigners)
-	if m.countOwners(group, func(owner *node) bool { return owner.disks[0].isAbandoned }) > 0 {
+	if m.countOwners(group, func(owner *node) bool { return owner.disks[0].hasOrphans(m.checker.log) }) > 0 {
 		// That owner sets its store aside on this entry, and fails its open requests.
 		m.drawProcess(topology.RegistryGroup).proposeUpdate(update)
 		m.runFor(witnessDelay)
