@@ -31,7 +31,7 @@ def run_test(work_directory):
     mesh.restore_snapshot(DAMAGED_NODES, "newer")
     mesh.start_nodes(NODES)
     wait_until(lambda: all("nodeId" in mesh.get_status(node) for node in NODES), 30)
-    mesh.run_command("restore", "--all")
+    print(mesh.run_command("restore", "--all").stdout, mesh.run_command("committee").stdout)
     mesh.register_committee("eur", 2, signers)
     certificate = sign_certificate("eur", 2, 1, "first", signers[:7])
     mesh.require_verdict(4, certificate, ACCEPT)
