@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 # Two machines and admin/ return to a backup. The other three disks are newer, and each has a flipped bit in the entry of a later epoch. `restore --all` follows.
 # Expected: a release that is accepted after the restore stays accepted when another epoch is registered. CONTROL=1 keeps admin/, whose journal has the lost epochs.
-import sys, os
+import contextlib, os, sys
 sys.path.insert(0, f"{os.environ['HARNESS_DIRECTORY']}/leads")
 from rollback_support import *
 
-NODES, DAMAGED_NODES = range(5), range(int(os.environ.get("DAMAGED_COUNT", 3)))
+NODES, DAMAGED_NODES = range(5), range(5 - int(os.environ.get("DAMAGED_COUNT", 3)), 5)
 
 
 def run_test(work_directory):
@@ -24,23 +24,25 @@ def run_test(work_directory):
     mesh.stop_nodes(NODES, signal.SIGTERM)
     mesh.create_snapshot(DAMAGED_NODES, "newer")
     for node in DAMAGED_NODES:
-        flip_bit(f"{mesh.directory}/newer-{node}", usd_signers[0].id.encode())
+        with contextlib.suppress(RuntimeError):  # raised once neither the entry nor a Paxos value has the ID
+            while True:
+                flip_bit(f"{mesh.directory}/newer-{node}", usd_signers[0].id.encode())
     roll_back_machines(mesh, NODES, "backup")
     if not IS_CONTROL:
         replace_tree(f"{work_directory}/admin-backup", f"{mesh.directory}/admin")
     mesh.restore_snapshot(DAMAGED_NODES, "newer")
     mesh.start_nodes(NODES)
     wait_until(lambda: all("nodeId" in mesh.get_status(node) for node in NODES), 30)
-    print(mesh.run_command("restore", "--all").stdout, mesh.run_command("committee").stdout)
+    mesh.run_command("restore", "--all")
     mesh.register_committee("eur", 2, signers)
     certificate = sign_certificate("eur", 2, 1, "first", signers[:7])
-    mesh.require_verdict(4, certificate, ACCEPT)
+    mesh.require_verdict(0, certificate, ACCEPT)
     try:
         mesh.register_committee("chf", 1, create_signers("chf"))
     except Exception as error:
         print("the registration failed:", error)
     time.sleep(3)
-    response = mesh.decide_certificate(4, certificate, 4)
+    response = mesh.decide_certificate(0, certificate, 4)
     set_aside_nodes = list_set_aside_nodes(mesh, NODES)
     print(set_aside_nodes, mesh.run_command("status", must_succeed=False).stdout)
     if response.get("verdict") != ACCEPT:
