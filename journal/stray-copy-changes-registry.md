@@ -28,8 +28,8 @@ and the mutant "messages from a copy at any address".
 
 **Nodes beyond the address book.** The first version ignored them. A group 0 on machine images from before `topology add` then never heard from its
 witnesses. `registrylog/unverified.go` now adopts the address book of such a node once it has sent a report, which only an active node does. If a majority of
-such a group runs without being active, the node holds. So a rehearsal's whole added group, started beside the real mesh, makes it hold until 20 s after
-that group stops, and changes nothing. Tests: `TestOnlyActiveUnlistedNodeBringsAddressBook`, `TestNodeHoldsWhileMajorityOfUnlistedGroupRuns`.
+such a group runs without being active, the node holds, [unless their logs are empty](rehearsed-group-holds-mesh.md).
+Tests: `TestOnlyActiveUnlistedNodeBringsAddressBook`, `TestNodeHoldsWhileMajorityOfUnlistedGroupRuns`.
 
 **Limits.** A rehearsal's disk that starts at the real node's address is that node. A node that a rehearsal added, and that is still active when
 its network joins the real one, looks exactly like a forgotten witness.
