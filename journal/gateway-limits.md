@@ -6,6 +6,6 @@
 
 **Fix.** Both use `api.ConnectionTable`. Callers have no identities, so each connection has its own account for requests. With up to 15,000 leaked connections of each kind, the gateway peaked at 273 MiB and 1,051 descriptors, and failed no other caller (one run).
 
-**Cost.** A gateway keeps 1,024 idle connections.
+**Cost.** A gateway keeps 2,048 connections; see [gateway-http1-burst.md](gateway-http1-burst.md).
 
 **Test.** `TestLeakedConnectionsAreClosedOldestFirst`, and the stress scenario `gateway_input`.

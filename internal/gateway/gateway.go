@@ -59,7 +59,7 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 		}
 	})
 
-	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, logger}}, reads})
+	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, internals.Directory, logger}}, reads})
 	activity := new(activity)
 	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), listener, activity)
 	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")

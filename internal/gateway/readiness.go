@@ -64,7 +64,7 @@ func (r *reader) findReadyMajority(ctx context.Context, owners []string, lastAns
 	replies := make(chan reply, len(owners))
 	for _, endpoint := range owners {
 		go func() {
-			status, err := r.getService(endpoint).GetStatus(ctx, new(qcmeshv1.GetStatusRequest))
+			status, err := r.probeStatus(ctx, endpoint)
 			replies <- reply{status, err}
 		}()
 	}
@@ -84,4 +84,21 @@ func (r *reader) findReadyMajority(ctx context.Context, owners []string, lastAns
 		}
 	}
 	return nil, fmt.Errorf("%d of %d owners are ready, expected %d: %w", readyCount, len(owners), majority, failure)
+}
+
+// probeStatus joins the running GetStatus call to endpoint, or starts one. That call outlives ctx:
+// a dial continues after its call is canceled, so each new call to a stalled owner would add a
+// connection. The caller must not modify the result.
+func (r *reader) probeStatus(ctx context.Context, endpoint string) (*verifierStatus, error) {
+	results := r.statusProbes.DoChan(endpoint, func() (any, error) {
+		probeCtx, cancel := context.WithTimeout(context.Background(), readTimeout)
+		defer cancel()
+		return r.getService(endpoint).GetStatus(probeCtx, new(qcmeshv1.GetStatusRequest))
+	})
+	select {
+	case result := <-results:
+		return result.Val.(*verifierStatus), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

@@ -33,6 +33,7 @@ type reader struct {
 	seeds []string
 
 	refreshes    singleflight.Group
+	statusProbes singleflight.Group
 	hasRefreshed atomic.Bool
 	// topology has the newest address book that a refresh got.
 	topology atomic.Pointer[qcmeshv1.GetTopologyResponse]

@@ -21,8 +21,9 @@ const verifyTimeout = coordinator.RequestTimeout + 200*time.Millisecond
 
 // backend decides certificates through the Go client.
 type backend struct {
-	router *router.Router
-	logger *slog.Logger
+	router    *router.Router
+	directory *collector.Directory
+	logger    *slog.Logger
 }
 
 // CheckCaller passes, because the verifiers check the identity on each request.
@@ -31,22 +32,10 @@ func (*backend) CheckCaller(context.Context) error { return nil }
 // Submit retries holds until verifyTimeout, and then responds with the last one.
 func (b *backend) Submit(ctx context.Context, request *api.Request) {
 	request.Permit.Release() // calls for a failed group must not delay the others
-	queue := getConnection(ctx).queue
-	timeoutStart, err := queue.acquireHead(ctx, time.Now().Add(-request.Permit.WaitTime))
-	if err != nil {
-		request.Respond(new(certificate.NewHold(certificate.ReasonOverloaded)))
-		return
-	}
-	call := &collector.Call{
-		Certificate: request.Certificate, IncludeReceipt: request.IncludeReceipt, Retries: true,
-		Deadline: timeoutStart.Add(verifyTimeout), Dequeued: queue.releaseHead,
-	}
+	call := &collector.Call{Certificate: request.Certificate, IncludeReceipt: request.IncludeReceipt, Retries: true}
 	call.Done = func(result *certificate.Result, err error) {
 		switch {
 		case err == nil:
-			if result.Verdict != certificate.VerdictHold {
-				queue.recordVerdict()
-			}
 			request.Respond(result)
 		case errors.Is(err, client.ErrRejected): // the certificate is well-formed, so the cause is the identity
 			request.Fail(connect.CodePermissionDenied, err)
@@ -56,5 +45,9 @@ func (b *backend) Submit(ctx context.Context, request *api.Request) {
 			request.Respond(new(certificate.NewHold(certificate.ReasonNoMajority)))
 		}
 	}
-	b.router.Start(call)
+	var target destination
+	if stripes := b.directory.FindStripes(call.Certificate.Key); stripes != nil {
+		target = destination{group: stripes.Locate(call.Certificate.Key), isKnown: true}
+	}
+	getConnection(ctx).queue.addSubmission(ctx, target, &submission{call: call, arrival: time.Now().Add(-request.Permit.WaitTime), start: b.router.Start})
 }

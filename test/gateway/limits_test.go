@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
@@ -37,9 +36,9 @@ func TestLeakedConnectionsAreClosedOldestFirst(t *testing.T) {
 		"incomplete body": verifyHeader + "Content-Length: 2\r\n\r\n{",
 	} {
 		t.Run(name, func(t *testing.T) {
-			const excessCount = 50
+			const connectionLimit, excessCount = 2048, 50
 			gateway := meshtest.StartGateway(t, clientDirectory, "unix:"+meshtest.NewSocketPath(t))
-			closed := make(chan error, api.MaxIdleConnections+excessCount)
+			closed := make(chan error, connectionLimit+excessCount)
 			for range cap(closed) {
 				conn := sendRawInput(t, gateway, input)
 				go func() {

@@ -16,11 +16,10 @@ import (
 )
 
 // quarantineSharedMembers gets meshtest.SignFirst accepted for round, then waits until
-// the evidence against members 4 to 6 is stored. No owner marks the conflicting digest.
+// the evidence against members 4 to 6 is stored.
 func quarantineSharedMembers(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, round uint64) {
 	t.Helper()
 	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
-	mesh.WaitForMarks(meshtest.SignFirst(committee, round))
 	mesh.RequireConflictRefused(committee, round)
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
@@ -29,6 +28,14 @@ func quarantineSharedMembers(t *testing.T, mesh *meshtest.Mesh, committee *demo.
 		}
 		return nil
 	})
+}
+
+// quarantineWithoutConflictMark is quarantineSharedMembers after which no owner has marked the conflicting digest.
+func quarantineWithoutConflictMark(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee, round uint64) {
+	t.Helper()
+	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
+	mesh.WaitForMarks(meshtest.SignFirst(committee, round))
+	quarantineSharedMembers(t, mesh, committee, round)
 }
 
 func TestEvidenceAndRecordWithOnlyAClientDirectory(t *testing.T) {
@@ -70,7 +77,7 @@ func TestEvidenceExposure(t *testing.T) {
 	mesh.RequireReason(committee.SignRelease(rounds[0], "all members", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 	mesh.RequireReason(committee.SignRelease(1000, "without member 0", 1, demo.MemberCount), certificate.ReasonQuorumMet)
 	mesh.RequireReason(committee.SignRelease(1001, "refused", 0, 3), certificate.ReasonBelowThreshold)
-	quarantineSharedMembers(t, mesh, committee, rounds[1])
+	quarantineWithoutConflictMark(t, mesh, committee, rounds[1])
 
 	arguments := []string{"evidence", "exposure", "--signer", committee.GetMemberID(0)}
 	mesh.KillNodes(5, 6)

@@ -23,7 +23,7 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	mesh.RequireReason(committee.SignRelease(1, "all members", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 	mesh.RequireReason(committee.SignRelease(2, "members 4 to 10", 4, demo.MemberCount), certificate.ReasonQuorumMet)
 	mesh.RequireReason(meshtest.SignFirst(other, 3), certificate.ReasonQuorumMet)
-	quarantineSharedMembers(t, mesh, committee, lastRound)
+	quarantineWithoutConflictMark(t, mesh, committee, lastRound)
 
 	requireWeights := func(expected map[uint64]int, flags ...string) admin.Exposure {
 		t.Helper()

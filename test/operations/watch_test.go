@@ -103,6 +103,32 @@ func TestEvidenceTokensSkipNothingAfterARestore(t *testing.T) {
 	}
 }
 
+func TestEvidenceTokensSkipNothingAfterARestoreThatKeepsProofs(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	eur := mesh.RegisterCommittee("eur")
+	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0)...)
+	client, endpoints := mesh.OpenClient()
+	earlierIDs := equivocate(mesh, eur)
+	resumeToken, _ := receiveProofs(t, openEvidenceStream(t, client.Service(endpoints[0]), ""), earlierIDs)
+	rollBack()
+	waitForRecoveryState(t, mesh, "qcmesh restore", meshtest.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+
+	expectedIDs := equivocate(mesh, mesh.RegisterCommittee("usd"))
+	client, _ = mesh.OpenClient()
+	service := client.Service(endpoints[1])
+	receiveProofs(t, openEvidenceStream(t, service, ""), slices.Concat(earlierIDs, expectedIDs))
+	page, err := service.ListEvidence(t.Context(), &qcmeshv1.ListEvidenceRequest{PageToken: resumeToken})
+	meshtest.RequireNoError(t, err)
+	if page.GetRestarted() { // The restore may store the earlier proofs in another order.
+		expectedIDs = slices.Concat(earlierIDs, expectedIDs)
+	}
+	meshtest.RequireEqual(t, "proof count", len(page.Evidence), len(expectedIDs))
+	_, isRestarted := receiveProofs(t, openEvidenceStream(t, service, resumeToken), expectedIDs)
+	meshtest.RequireEqual(t, "restarted", isRestarted, page.GetRestarted())
+}
+
 func TestEvidenceWatchSurvivesAFailureAndResumes(t *testing.T) {
 	t.Parallel()
 	mesh, resumePath := meshtest.StartMesh(t, 5), filepath.Join(t.TempDir(), "resume.json")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
@@ -26,10 +27,11 @@ func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	defer socket.Close()
 	runScript(t, directory, buildPipeline(t, mesh, "deployment.md", "servers.cfg"), "jq", "haproxy")
-	// Timeouts of minutes become a tenth of as many seconds, so that a quiet stream outlasts them.
-	runScript(t, directory, fmt.Sprintf(`sed -E 's/(timeout .* [0-9]+)m$/\100ms/' %q > haproxy.cfg`, getRepositoryPath(t, "deploy/haproxy.cfg")))
+	// No test can outlast these timeouts, which end quiet streams. 24 days is HAProxy's maximum.
+	meshtest.RequireEqual(t, "inactivity timeouts", regexp.MustCompile(`timeout (client|server) +\S+`).FindAllString(readRepositoryFile(t, "deploy/haproxy.cfg"), -1),
+		[]string{"timeout client 24d", "timeout server 24d"})
 	// With -dW, a warning about the configuration is an error.
-	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-dW", "-f", "haproxy.cfg", "-f", "servers.cfg")
+	startServer(t, directory, []*os.File{socket}, "env", "QCMESH_BIND=fd@3", "haproxy", "-db", "-dW", "-f", getRepositoryPath(t, "deploy/haproxy.cfg"), "-f", "servers.cfg")
 
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)

@@ -16,6 +16,7 @@ import (
 const (
 	lockTimeout       = 30 * time.Second
 	lockRetryInterval = 5 * time.Millisecond
+	lockFileMode      = 0o666
 )
 
 // WithDirectoryLock runs action while it excludes other processes that call
@@ -35,12 +36,18 @@ func WithDirectoryLock(directory string, action func() error) error {
 func WithFileLock(path string, action func() error) error {
 	lockPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".qclock")
 	for deadline := time.Now().Add(lockTimeout); ; {
-		lock, err := acquireLock(lockPath, os.O_RDWR|os.O_CREATE, deadline)
-		if errors.Is(err, fs.ErrPermission) && isWritableDirectory(filepath.Dir(path)) {
-			// Another user has created the lock file.
-			if lock, err = acquireLock(lockPath, os.O_RDONLY, deadline); errors.Is(err, fs.ErrNotExist) {
-				continue
-			}
+		if err := createLockFile(lockPath); err != nil && !errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("write %s: %w", path, err)
+		}
+		lock, err := acquireLock(lockPath, os.O_RDWR, deadline)
+		if errors.Is(err, fs.ErrPermission) {
+			lock, err = acquireLock(lockPath, os.O_RDONLY, deadline)
+		}
+		// The holder has removed the file, or its creator has not set its mode yet.
+		isTransient := errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) && isWritableDirectory(filepath.Dir(path))
+		if isTransient && time.Now().Before(deadline) {
+			time.Sleep(lockRetryInterval)
+			continue
 		}
 		if err != nil {
 			return fmt.Errorf("write %s: %w", path, err)
@@ -54,6 +61,17 @@ func WithFileLock(path string, action func() error) error {
 			return err
 		}
 	}
+}
+
+// createLockFile creates an empty file that every user can open, whatever the umask, because
+// a process that is killed leaves it behind.
+func createLockFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, lockFileMode)
+	if err != nil {
+		return err
+	}
+	_ = file.Chmod(lockFileMode) // fails on a file system without modes
+	return file.Close()
 }
 
 func isWritableDirectory(directory string) bool {
@@ -71,7 +89,7 @@ func isLinked(lock *flock.Flock) bool {
 func acquireLock(path string, openFlags int, deadline time.Time) (*flock.Flock, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	lock := flock.New(path, flock.SetFlag(openFlags), flock.SetPermissions(0o666))
+	lock := flock.New(path, flock.SetFlag(openFlags))
 	_, err := lock.TryLockContext(ctx, lockRetryInterval)
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("another process has held the lock of %s for %s; repeat the command once that process has ended", path, lockTimeout)

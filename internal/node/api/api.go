@@ -25,9 +25,9 @@ const (
 	writeTimeout   = 30 * time.Second
 	idleTimeout    = 5 * time.Minute
 	maxHeaderBytes = 16 << 10
-	// maxConnectionStreams is the number of usual calls that fit an identity's share of memory. A
-	// larger burst waits in its HTTP/2 client, and gets no error.
-	maxConnectionStreams = 3072
+	// maxConnectionStreams calls with bodies of 3,500 bytes and a Content-Length fit an identity's
+	// share of memory. A larger burst waits in its HTTP/2 client, and gets no error.
+	maxConnectionStreams = 2048
 
 	// These bound what net/http buffers for a connection and for a stream that is not read.
 	maxFrameBytes        = 16 << 10

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -60,18 +61,29 @@ type TrackedConnection struct {
 	MemoryBytes int
 	// MaxIdle bounds the idle connections of Account.
 	MaxIdle int
+	// IsExpectingRequest, if set, keeps an idle connection from being replaced by one of Account while it returns true.
+	IsExpectingRequest func(idleTime time.Duration) bool
 	// Leaf is nil for a connection without an identity.
 	Leaf *x509.Certificate
 	// Close must not wait for the other end.
 	Close func()
 
 	requestCount int
+	idleSince    time.Time
 	// The elements are nil while requestCount is positive.
 	idleElement, idleHTTPElement *list.Element
 }
 
 // AddConnection registers an idle connection, or closes it and returns false.
 func (t *ConnectionTable) AddConnection(added *TrackedConnection) (isAdded bool) {
+	if isAdded = t.TryAddConnection(added); !isAdded {
+		added.Close()
+	}
+	return isAdded
+}
+
+// TryAddConnection is AddConnection that leaves added open if it does not fit.
+func (t *ConnectionTable) TryAddConnection(added *TrackedConnection) (isAdded bool) {
 	t.mutex.Lock()
 	if t.byConn == nil {
 		t.idle, t.byConn = make(map[*admission.Account]*list.List), make(map[net.Conn]*TrackedConnection)
@@ -80,8 +92,6 @@ func (t *ConnectionTable) AddConnection(added *TrackedConnection) (isAdded bool)
 	if isAdded {
 		t.byConn[added.Conn] = added
 		closed = append(closed, t.markIdle(added)...)
-	} else {
-		closed = append(closed, added)
 	}
 	t.mutex.Unlock()
 	closeConnections(closed)
@@ -126,7 +136,9 @@ func (t *ConnectionTable) chooseReplaced(added *TrackedConnection) *TrackedConne
 		}
 	}
 	if oldest := t.getIdleList(added.Account).Front(); oldest != nil {
-		return oldest.Value.(*TrackedConnection)
+		if tracked := oldest.Value.(*TrackedConnection); tracked.IsExpectingRequest == nil || !tracked.IsExpectingRequest(time.Since(tracked.idleSince)) {
+			return tracked
+		}
 	}
 	return nil
 }
@@ -207,6 +219,7 @@ func (t *ConnectionTable) addRequests(conn net.Conn, count int) {
 
 // markIdle returns the connection that the caller must close, if there is one.
 func (t *ConnectionTable) markIdle(tracked *TrackedConnection) []*TrackedConnection {
+	tracked.idleSince = time.Now()
 	if tracked.MemoryBytes > 0 {
 		tracked.idleHTTPElement = t.idleHTTP.PushBack(tracked)
 	}

@@ -91,3 +91,19 @@ func TestLatencyThatAFloodCausedHoldsNoRequestOfAnotherClient(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsThatIgnoreCongestionAreHeldAtTheHardLimit(t *testing.T) {
+	a := newTestQueue()
+	a.policy.SetCongestionLimit(minLimit)
+	for round := range admission.MaxCertificates {
+		if isAdmitted := admitRequest(&a, round, "greedy") != nil; isAdmitted != (round < admission.MaxCertificates/2) {
+			t.Fatalf("request %d has isAdmitted %t, expected room for exactly %d", round, isAdmitted, admission.MaxCertificates/2)
+		}
+	}
+	for index := range admission.MaxCertificates {
+		admitRequest(&a, admission.MaxCertificates+index, fmt.Sprint("client-", index))
+	}
+	if a.openCount != admission.MaxCertificates {
+		t.Errorf("%d requests are open, expected %d", a.openCount, admission.MaxCertificates)
+	}
+}
