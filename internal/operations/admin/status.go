@@ -234,7 +234,12 @@ func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) Stop
 	if mismatch := describeProtocolMismatch(owners); mismatch != "" {
 		return StopCheck{Node: id.String(), Reason: mismatch}
 	}
-	peers := slices.DeleteFunc(owners, func(owner statusReply) bool { return owner.node == id })
+	return o.checkPeersSuffice(id, owners)
+}
+
+func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []statusReply) StopCheck {
+	group := o.layout.Group(id)
+	peers := slices.DeleteFunc(slices.Clone(owners), func(owner statusReply) bool { return owner.node == id })
 	connected := listAnswering(findConnectedSet(listReady(peers)))
 	var unready []string
 	for _, peer := range peers {

@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+func TestOwnersThatAreCutOffDoNotCount(t *testing.T) {
+	observer := &Observer{layout: topology.Layout{Replicas: 5}, addresses: make([]topology.Address, 5)}
+	var owners []statusReply
+	for node := range topology.NodeID(5) {
+		owners = append(owners, statusReply{node: node, response: &qcmeshv1.GetStatusResponse{Ready: true}})
+	}
+	owners[4].response.UnresponsivePeers = []string{"node-0", "node-1", "node-2", "node-3"}
+	require.Equal(t, "answer with one isolated peer", observer.checkPeersSuffice(0, owners).SafeToStop, true)
+	owners[3].response.UnresponsivePeers = []string{"node-0", "node-1", "node-2"}
+	require.Equal(t, "answer with two isolated peers", observer.checkPeersSuffice(0, owners).SafeToStop, false)
+	require.Equal(t, "answer for an isolated node", observer.checkPeersSuffice(4, owners).SafeToStop, true)
+	require.Equal(t, "ready count", observer.summarizeGroup(owners).ReadyCount, 3)
+}
+
+func TestNodeThatRejectsTheCommandIsNotDown(t *testing.T) {
+	down := statusReply{err: &net.OpError{Op: "dial", Err: errors.New("connection refused")}}
+	rejecting := statusReply{err: &net.OpError{Op: "remote error", Err: errors.New("tls: expired certificate")}}
+	require.NoError(t, checkAdmitted([]statusReply{down, down}))
+	require.NoError(t, checkAdmitted([]statusReply{{}, {}, rejecting}))
+	require.ErrorContains(t, checkAdmitted([]statusReply{down, rejecting}), "expired certificate")
+}

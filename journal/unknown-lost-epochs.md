@@ -1,0 +1,15 @@
+# An erased epoch number was registered again
+
+**Found by** the testers "documented", "restore", which are models (RESTORE-9).
+
+**Symptom.** After machines and `admin/` returned from one backup, the next epoch accepted a second digest. The later repair omitted `historyIncomplete`.
+
+**Cause.** Nothing recorded that the restore might not know every epoch, and the repair was a plain seal.
+
+**Fix.** Unless anchors and received files, or an intact group, show that it knows every epoch, a restore logs a marker. Each committee's next epoch then needs a confirmation. The repair marks the epoch as restored.
+
+**Limit.** When every copy is rolled back, the state equals that of a mesh which never had the epoch, so no rule can check the number that the operator confirms. An old machine with an even older or empty `data/` looks like a rollback of `data/` alone, and gives no marker.
+
+**Cost.** Scripts need `--yes` once per committee after such a restore. Registry snapshots have format 5, so the first start replays the log.
+
+**Tests.** `TestEpochThatMayHaveBeenLostNeedsAConfirmation`.
