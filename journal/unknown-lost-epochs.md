@@ -6,9 +6,11 @@
 
 **Cause.** Nothing recorded that the restore might not know every epoch, and the repair was a plain seal.
 
-**Fix.** Unless anchors and received files, or an intact group, show that it knows every epoch, a restore logs a marker. Each committee's next epoch then needs a confirmation. The repair marks the epoch as restored.
+**Fix.** Every restore of group 0 logs a marker. Each committee's next epoch then needs a confirmation. The repair marks the epoch as restored.
 
-**Limit.** When every copy is rolled back, the state equals that of a mesh which never had the epoch, so no rule can check the number that the operator confirms. An old machine with an even older or empty `data/` looks like a rollback of `data/` alone, and gives no marker.
+**Limit.** When every copy is rolled back, the state equals that of a mesh which never had the epoch, so no rule can check the number that the operator confirms.
+
+**A failed attempt.** The first fix omitted the marker if most anchors were ahead of their stores, or if another group was ready. A tester, a model, got a second digest from both: an anchor on another volume, or an old machine with an empty `data/`, is ahead too, and a rolled-back group is ready.
 
 **Cost.** Scripts need `--yes` once per committee after such a restore. Registry snapshots have format 5, so the first start replays the log.
 

@@ -34,23 +34,10 @@ type receivedState struct {
 	bookVersion uint64
 	// saved is the log prefix whose entries have files. It is nil until the directory has been read.
 	saved *registry.Checkpoint
-	// wasComplete reports that receivedCompleteFile existed at the start. It is immutable.
-	wasComplete bool
-	// isAnchorAhead belongs to the event loop.
-	isAnchorAhead bool
-}
-
-// checkSurvival reports whether the files have outlasted a rollback of the data directory,
-// which an anchor ahead of the store shows. It must run on the event loop.
-func (r *receivedState) checkSurvival(v *protocol.Verifier) bool {
-	r.isAnchorAhead = (r.isAnchorAhead || v.Replica.IsAnchorAhead()) && !v.Replica.IsServing()
-	return r.isAnchorAhead && r.wasComplete
 }
 
 // startSavingReceived must precede the start of the event loop.
 func (s *server) startSavingReceived(ctx context.Context) {
-	paths, _ := s.findReceivedFiles() // saveLoggedEntries reports the error.
-	s.received.wasComplete = paths[receivedCompleteFile] != ""
 	changes := s.loop.SubscribeToRegistry()
 	go func() {
 		for hasFailed := false; ; {
@@ -160,7 +147,6 @@ func (s *server) readUnsavedEntries(ctx context.Context) (*logPage, error) {
 		}
 	}
 	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*logPage, error)) {
-		s.received.checkSurvival(v)
 		state, size := v.Registry, uint64(0)
 		if saved != nil && saved.Size <= state.Size() && state.CheckpointAt(saved.Size) == *saved {
 			size = saved.Size

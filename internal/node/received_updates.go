@@ -13,7 +13,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/protocol"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -73,13 +72,8 @@ func parseEntryName(name string) *qcmeshv1.ReceivedEntry {
 }
 
 // ListReceivedUpdates pages by file name. It reports a file that it cannot read, because another node may have a copy.
-func (s *server) ListReceivedUpdates(ctx context.Context, request *qcmeshv1.ListReceivedUpdatesRequest) (*qcmeshv1.ListReceivedUpdatesResponse, error) {
-	page, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ListReceivedUpdatesResponse, error)) {
-		done(&qcmeshv1.ListReceivedUpdatesResponse{SurvivedRollback: s.received.checkSurvival(v)}, nil)
-	})
-	if err != nil {
-		return nil, err
-	}
+func (s *server) ListReceivedUpdates(_ context.Context, request *qcmeshv1.ListReceivedUpdatesRequest) (*qcmeshv1.ListReceivedUpdatesResponse, error) {
+	page := new(qcmeshv1.ListReceivedUpdatesResponse)
 	paths, err := s.findReceivedFiles()
 	if err != nil {
 		page.ReadErrors = append(page.ReadErrors, err.Error())

@@ -41,7 +41,7 @@ func TestRerunOfARestoreListsEveryCommitteeThatItSealed(t *testing.T) {
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
 	mesh.RunCommand(exitSuccess, "restore").RequireText("Restored groups [1]", "1 committees need a new epoch", "eur epoch 1 is sealed")
 	mesh.RunCommand(exitError, "restore").RequireText("no running group waits")
-	mesh.ApplyUpdate(unsent.BuildUpdate())
+	mesh.RunCommand(exitSuccess, "registry", "apply", writeRegistryFile(t, unsent.BuildUpdate()))
 	mesh.RequireReason(meshtest.SignFirst(unsent, 1), certificate.ReasonQuorumMet)
 }
 

@@ -73,9 +73,6 @@ func TestRestoreCollectsEpochsAndProofsFromEveryRegistryOwner(t *testing.T) {
 	committee.Epoch++
 	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", writeRegistryFile(t, committee.BuildUpdate()))
 	meshtest.RequireEqual(t, "weight", mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonBelowThreshold).Weight, 4)
-	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
-	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "doubt about other epochs", state.MayHaveLostEpoch("usd", 1), false)
 }
 
 func TestCommandsOfAnOldAdminDirectoryIncludeAddedGroups(t *testing.T) {
@@ -199,4 +196,31 @@ func TestChangesWaitForTheAdminDirectoryLock(t *testing.T) {
 	meshtest.RunCommand(t, exitError, "--directory", directory, "topology", "replace", "node-1", "--timeout=100ms").RequireText("another command holds")
 	unlock()
 	meshtest.RunCommand(t, exitSuccess, "--directory", directory, "topology", "replace", "node-1")
+}
+
+func TestRestoreOfAnotherGroupNoticesALostProof(t *testing.T) {
+	t.Parallel()
+	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0, 1)
+	committee, rollBack := mesh.RegisterCommittee("eur"), mesh.BackUpDisks(nodes...)
+	quarantineSharedMembers(t, mesh, committee, 1)
+	waitForReceivedItems(t, mesh, 4)
+	removeAnchors(t, mesh, nodes...)
+	rollBack()
+	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
+	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("lacks the proof", "restore --all")
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers")
+	mesh.RunCommand(exitSuccess, "restore", "--group", "1")
+}
+
+func TestAddedGroupDoesNotReviveTheRollbackAlarm(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	mesh, oldCopy := lost.mesh, copyAdminDirectory(t, lost.mesh)
+	waitForReceivedItems(t, mesh, 1)
+	lost.rollBack("data")
+	lost.restoreAndRegisterAgain()
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.StartNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0")
 }

@@ -24,7 +24,11 @@ func requireSealedUntilNextEpoch(t *testing.T, mesh *meshtest.Mesh, committee *d
 	result := mesh.RequireReason(meshtest.SignConflict(committee, round), certificate.ReasonSealed)
 	meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
 	committee.Epoch++
-	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate())))
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	// Only a restore of the registry group makes the new number need a confirmation.
+	confirmation := fmt.Sprint("--yes=", state.GetRestoreID(topology.RegistryGroup) != 0)
+	mesh.RunCommand(exitSuccess, "registry", "apply", confirmation, meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate())))
 	mesh.RequireReason(committee.SignRelease(mesh.FindRound(committee, group), "next", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 }
 

@@ -20,22 +20,24 @@ type receivedFiles struct {
 	admin  *Admin
 	index  *journalIndex
 	proofs []*certificate.Evidence
-	// hasProof has the signers of proofs.
-	hasProof map[certificate.PublicKey]bool
+	// restoreIDs has, for each signer of proofs, the highest restore ID in a log that held a proof against it.
+	restoreIDs map[certificate.PublicKey]uint64
 	// supersededAt lists the owners whose logs have held an update of an earlier authority generation.
 	supersededAt map[updateHash][]topology.NodeID
-	// completeCount counts the owners whose files have all outlasted a rollback.
-	completeCount int
 }
 
-// collectReceivedFiles sorts the updates that no log is known to have held after logSize.
-func (a *Admin) collectReceivedFiles(ctx context.Context, logSize uint64) (*receivedFiles, error) {
+// collectReceivedFiles asks the registry owners that answered in statuses.
+func (a *Admin) collectReceivedFiles(ctx context.Context, statuses []statusReply) (*receivedFiles, error) {
+	logSize := findLongestLog(statuses).response.GetCheckpoint().GetSize()
 	index, err := a.readJournalIndex()
 	if err != nil {
 		return nil, err
 	}
-	r := &receivedFiles{admin: a, index: index, hasProof: map[certificate.PublicKey]bool{}, supersededAt: map[updateHash][]topology.NodeID{}}
+	r := &receivedFiles{admin: a, index: index, restoreIDs: map[certificate.PublicKey]uint64{}, supersededAt: map[updateHash][]topology.NodeID{}}
 	for _, owner := range a.listOwners(topology.RegistryGroup) {
+		if findStatus(statuses, owner).err != nil {
+			continue
+		}
 		if err := r.collectFrom(ctx, owner, logSize); err != nil {
 			return nil, fmt.Errorf("collect the received updates: %w", err)
 		}
@@ -49,10 +51,21 @@ func (a *Admin) collectReceivedFiles(ctx context.Context, logSize uint64) (*rece
 	return r, nil
 }
 
+// checkProofsLogged fails if the log in state has lost a proof since the registry group's last restore.
+func (r *receivedFiles) checkProofsLogged(state *registry.State) error {
+	for _, proof := range listNewProofs(state, r.proofs) {
+		if r.restoreIDs[proof.PublicKey] >= state.GetRestoreID(topology.RegistryGroup) {
+			return fmt.Errorf("%w: its registry log lacks the proof against %s, which it has held according to received-updates/; "+
+				"block clients and run `qcmesh restore --all`", ErrRolledBack, proof.PublicKey)
+		}
+	}
+	return nil
+}
+
+// collectFrom sorts the updates that no log is known to have held after logSize.
 func (r *receivedFiles) collectFrom(ctx context.Context, owner topology.NodeID, logSize uint64) error {
-	a, isComplete := r.admin, true
+	a := r.admin
 	reportDamage := func(cause any) {
-		isComplete = false
 		a.ReportProgress("warning: skipping a file in received-updates/ of %s: %v", owner, cause)
 	}
 	for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
@@ -80,9 +93,6 @@ func (r *receivedFiles) collectFrom(ctx context.Context, owner topology.NodeID, 
 			}
 		}
 		if page.NextPageToken == "" {
-			if isComplete && page.SurvivedRollback {
-				r.completeCount++
-			}
 			return nil
 		}
 		request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
@@ -110,8 +120,10 @@ func (r *receivedFiles) openEntry(received *qcmeshv1.ReceivedEntry) (*registry.E
 			return nil, err
 		}
 	}
-	entry.Evidence = slices.DeleteFunc(entry.Evidence, func(proof certificate.Evidence) bool { return r.hasProof[proof.PublicKey] })
 	for index := range entry.Evidence {
+		if _, isKnown := r.restoreIDs[entry.Evidence[index].PublicKey]; isKnown {
+			continue
+		}
 		if err := CheckEvidence(&entry.Evidence[index], r.admin.Mesh()); err != nil {
 			return nil, err
 		}
@@ -122,7 +134,11 @@ func (r *receivedFiles) openEntry(received *qcmeshv1.ReceivedEntry) (*registry.E
 func (r *receivedFiles) addEntry(owner topology.NodeID, received *qcmeshv1.ReceivedEntry, entry *registry.Entry) error {
 	for index := range entry.Evidence {
 		proof := &entry.Evidence[index]
-		r.proofs, r.hasProof[proof.PublicKey] = append(r.proofs, proof), true
+		restoreID, isKnown := r.restoreIDs[proof.PublicKey]
+		if !isKnown {
+			r.proofs = append(r.proofs, proof)
+		}
+		r.restoreIDs[proof.PublicKey] = max(restoreID, received.RestoreId)
 	}
 	checkpoint := registry.Checkpoint{Size: received.Checkpoint.Size, Head: [32]byte(received.Checkpoint.HeadHash)}
 	for indexInEntry, signed := range entry.Updates {

@@ -95,31 +95,30 @@ func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State
 	return nil
 }
 
-// findMeshRestore returns the log's last restore of the registry group, and the lowest
-// restore ID among the groups that existed then. That is 0 if one was never restored.
-func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (restore confirmation, lowestID uint64, err error) {
-	last := registry.Restore{ID: state.GetRestoreID(topology.RegistryGroup), Group: topology.RegistryGroup}
-	for _, logged := range slices.Backward(state.ListUpdates()) {
+// findMeshRestore returns the highest ID since which the registry group and every group that
+// existed at its restore have been restored, or 0, together with that restore.
+func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (restore confirmation, id uint64, err error) {
+	for _, logged := range state.ListUpdates() {
 		name := index.updateNames[formatUpdateHash(logged.Hash)]
 		path := filepath.Join(index.directory, name)
-		if last.ID == 0 || name == "" || isRoutineUpdateFile(path) {
+		if !logged.IsValid || name == "" || isRoutineUpdateFile(path) {
 			continue
 		}
-		_, update, err := a.readJournalEntry(path)
+		entry, update, err := a.readJournalEntry(path)
 		if err != nil {
 			return confirmation{}, 0, err
 		}
-		if slices.Contains(update.Restores, last) {
-			lowestID = last.ID
-			for group := range topology.GroupID(update.GroupCount) {
-				if !a.mesh.AddressBook.IsRetired(a.layout, group) {
-					lowestID = min(lowestID, state.GetRestoreID(group))
-				}
+		lowestID := entry.restoreID
+		for group := range topology.GroupID(update.GroupCount) {
+			if !a.mesh.AddressBook.IsRetired(a.layout, group) {
+				lowestID = min(lowestID, state.GetRestoreID(group))
 			}
-			return buildConfirmation(state, logged), lowestID, nil
+		}
+		if lowestID > id && slices.Contains(update.Restores, registry.Restore{ID: entry.restoreID, Group: topology.RegistryGroup}) {
+			restore, id = buildConfirmation(state, logged), lowestID
 		}
 	}
-	return confirmation{}, 0, nil
+	return restore, id, nil
 }
 
 // CopyRecentUpdates completes the journal for a command that does not read the registry. It reads the

@@ -46,7 +46,8 @@ type RestoreResult struct {
 	// SealedEpochs has the highest of those for each committee, or its latest epoch if an earlier restore sealed that.
 	SealedEpochs    []EpochName        `json:"sealedEpochs"`
 	ActivatedGroups []topology.GroupID `json:"activatedGroups,omitempty"`
-	// MayLackEpochs means that the rollback may have erased epochs of which nothing is left.
+	// MayLackEpochs means that the rollback may have erased epochs of which nothing is left. No state
+	// of the nodes rules that out, so it holds for every restore of the registry group.
 	MayLackEpochs bool `json:"mayLackEpochs"`
 	// LostUpdates describes the updates for which the restore ends with ErrUpdateLost.
 	LostUpdates []string `json:"lostUpdates,omitempty"`
@@ -79,15 +80,11 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if err := cmp.Or(a.checkRestoreParticipants(statuses, groups, options.Replaced), a.checkReplacedMachines(groups, options.ConfirmedStopped)); err != nil {
 		return nil, err
 	}
-	mayLackEpochs := false
-	if slices.Contains(groups, topology.RegistryGroup) {
-		received, err := a.collectReceivedFiles(ctx, findLongestLog(statuses).response.GetCheckpoint().GetSize())
-		if err != nil {
-			return nil, err
-		}
-		options.Evidence = slices.Concat(received.proofs, options.Evidence)
-		mayLackEpochs = received.completeCount < a.layout.Majority() && !a.hasIntactGroup(statuses, groups)
+	received, err := a.collectReceivedFiles(ctx, statuses)
+	if err != nil {
+		return nil, err
 	}
+	options.Evidence = slices.Concat(received.proofs, options.Evidence)
 	index, err := a.readJournalIndex()
 	if err != nil {
 		return nil, err
@@ -97,11 +94,10 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if err != nil {
 		return nil, err
 	}
-	order, err := a.planRestore(ctx, index, statuses, groups, options.Evidence)
+	order, err := a.planRestore(ctx, index, statuses, groups, options.Evidence, received)
 	if err != nil {
 		return nil, err
 	}
-	order.Plan.MayLackEpochs = order.Plan.MayLackEpochs || mayLackEpochs
 	if options.DryRun {
 		return &order.Plan, nil
 	}
@@ -111,13 +107,6 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 		}
 	}
 	return a.executeRestore(ctx, order, nodes, options)
-}
-
-// hasIntactGroup reports whether a group that is not restored serves, and so still has the registry log.
-func (a *Admin) hasIntactGroup(statuses []statusReply, restored []topology.GroupID) bool {
-	return slices.ContainsFunc(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), func(group topology.GroupID) bool {
-		return !slices.Contains(restored, group)
-	})
 }
 
 func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
@@ -172,7 +161,7 @@ func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []
 		return nil, err
 	}
 	run, proofs := newRestoreRun(a.newMeshReplayer(ctx, state), index, order.Plan.Groups), listNewProofs(state, options.Evidence)
-	run.result.MayLackEpochs, run.result.ImportedProofCount = order.Plan.MayLackEpochs, len(proofs)
+	run.result.ImportedProofCount = len(proofs)
 	skipped, err := run.replayJournal(index.markLost)
 	if err != nil {
 		return nil, err

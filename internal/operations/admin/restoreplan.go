@@ -28,6 +28,7 @@ type restoreRun struct {
 func newRestoreRun(replayer *replayer, index *journalIndex, groups []topology.GroupID) *restoreRun {
 	state := replayer.state
 	r := &restoreRun{replayer: replayer, index: index, result: RestoreResult{Groups: groups}, open: map[EpochName]bool{}, epochCount: state.EpochCount()}
+	r.result.MayLackEpochs = slices.Contains(groups, topology.RegistryGroup)
 	for _, placement := range state.GetPlacements(0) {
 		if !state.FindEpoch(placement.Committee, placement.Epoch).IsSealed(registry.AllRounds) {
 			r.open[EpochName{placement.Committee, placement.Epoch}] = true
@@ -37,7 +38,7 @@ func newRestoreRun(replayer *replayer, index *journalIndex, groups []topology.Gr
 }
 
 // planRestore simulates a restore of groups on the longest log in statuses. It changes only the journal.
-func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses []statusReply, groups []topology.GroupID, proofs []*certificate.Evidence) (*orderRecord, error) {
+func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses []statusReply, groups []topology.GroupID, proofs []*certificate.Evidence, received *receivedFiles) (*orderRecord, error) {
 	local := a.withLogSource(findLongestLog(statuses).node)
 	state, err := local.fetchState(ctx)
 	if err != nil {
@@ -49,16 +50,17 @@ func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses [
 	if err := local.copyMissingUpdates(ctx, index, state); err != nil {
 		return nil, fmt.Errorf("complete the authority's journal: %w", err)
 	}
+	if !slices.Contains(groups, topology.RegistryGroup) {
+		if err := received.checkProofsLogged(state); err != nil {
+			return nil, err
+		}
+	}
 	order, err := a.chooseOrder(ctx, statuses, a.listOwnersOfGroups(groups), state.GetHighestRestoreID())
 	if err != nil {
 		return nil, err
 	}
 	run := newRestoreRun(a.newLocalReplayer(state), index, groups)
 	run.result.ImportedProofCount = len(listNewProofs(state, proofs))
-	run.result.MayLackEpochs, err = run.hasLostUnknownEpochsMarker()
-	if err != nil {
-		return nil, err
-	}
 	skipped, err := run.replayJournal(func([]confirmation) error { return nil })
 	if err != nil {
 		return nil, err
@@ -70,24 +72,6 @@ func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses [
 	run.addSkipped(skipped)
 	order.Plan = run.result
 	return order, a.checkActivatedGroupsReady(statuses, &order.Plan)
-}
-
-// hasLostUnknownEpochsMarker reports whether the log has lost a restore with registry.UnknownEpochsMarker.
-func (r *restoreRun) hasLostUnknownEpochsMarker() (bool, error) {
-	for _, name := range r.index.updateNames {
-		path := filepath.Join(r.index.directory, name)
-		if isRoutineUpdateFile(path) {
-			continue
-		}
-		entry, update, err := r.admin.readJournalEntry(path)
-		if err != nil {
-			return false, err
-		}
-		if entry.restoreID > r.state.GetRestoreID(topology.RegistryGroup) && slices.Contains(update.Restores, registry.UnknownEpochsMarker) {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // replayJournal applies the updates that the log lacks, and returns the invalid ones that may have been stored.

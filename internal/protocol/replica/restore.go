@@ -51,8 +51,3 @@ func (r *Replica) getIncarnationFloor() quorum.Incarnation {
 func (r *Replica) isRestoreUnsealed() bool {
 	return r.state.RestoreID != 0 && r.host.Registry.GetRestoreID(r.host.Group) < r.state.RestoreID
 }
-
-// IsAnchorAhead reports whether the node recovers from a store that is older than its anchor.
-func (r *Replica) IsAnchorAhead() bool {
-	return r.state.Recovering && r.state.Progress.IsBefore(r.anchor.highest)
-}

@@ -163,8 +163,6 @@ type ListReceivedUpdatesResponse struct {
 	// What the logs of an owner of the registry group have held.
 	Entries    []*ReceivedEntry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	ReadErrors []string         `protobuf:"bytes,4,rep,name=read_errors,json=readErrors,proto3" json:"read_errors,omitempty"`
-	// The node's data directory was rolled back, and these files were not.
-	SurvivedRollback bool `protobuf:"varint,5,opt,name=survived_rollback,json=survivedRollback,proto3" json:"survived_rollback,omitempty"`
 	// With omit_files, the highest values in the restore orders that the node has obeyed.
 	RestoreId      uint64 `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	MinIncarnation uint64 `protobuf:"varint,7,opt,name=min_incarnation,json=minIncarnation,proto3" json:"min_incarnation,omitempty"`
@@ -228,13 +226,6 @@ func (x *ListReceivedUpdatesResponse) GetReadErrors() []string {
 		return x.ReadErrors
 	}
 	return nil
-}
-
-func (x *ListReceivedUpdatesResponse) GetSurvivedRollback() bool {
-	if x != nil {
-		return x.SurvivedRollback
-	}
-	return false
 }
 
 func (x *ListReceivedUpdatesResponse) GetRestoreId() uint64 {
@@ -1430,14 +1421,13 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x1d\n" +
 	"\n" +
-	"omit_files\x18\x02 \x01(\bR\tomitFiles\"\xb6\x02\n" +
+	"omit_files\x18\x02 \x01(\bR\tomitFiles\"\x89\x02\n" +
 	"\x1bListReceivedUpdatesResponse\x12%\n" +
 	"\x0esigned_updates\x18\x01 \x03(\fR\rsignedUpdates\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x122\n" +
 	"\aentries\x18\x03 \x03(\v2\x18.qcmesh.v1.ReceivedEntryR\aentries\x12\x1f\n" +
 	"\vread_errors\x18\x04 \x03(\tR\n" +
-	"readErrors\x12+\n" +
-	"\x11survived_rollback\x18\x05 \x01(\bR\x10survivedRollback\x12\x1d\n" +
+	"readErrors\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x06 \x01(\x04R\trestoreId\x12'\n" +
 	"\x0fmin_incarnation\x18\a \x01(\x04R\x0eminIncarnation\"{\n" +
