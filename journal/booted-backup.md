@@ -13,4 +13,4 @@ In a mesh of one group whose machines were all rolled back, one returning disk f
 **Tests.** `TestBootedBackupOfOneNodeNeedsNoRestore`, `TestForkedDiskWithoutRestoreHoldsAlone`, `TestForkedDiskRevealsTheRollbackOfItsGroup`.
 
 **Open.** A backup with higher incarnations than the running ones has the evidence by which a group that was resumed from memory snapshots stops, so it still stops the group
-(`TestBackupWithMoreBootsThanItsGroupNeedsNoRestore`, an expected failure).
+(`TestKnownIssueBackupWithMoreBootsForcesARestore`, an expected failure).

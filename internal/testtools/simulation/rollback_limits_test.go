@@ -63,7 +63,7 @@ func TestMachinesFromBeforeAnActivationWaitForTheirWitnesses(t *testing.T) {
 	})
 }
 
-func TestBackupWithMoreBootsThanItsGroupNeedsNoRestore(t *testing.T) {
+func TestKnownIssueBackupWithMoreBootsForcesARestore(t *testing.T) {
 	runExpectedFailure(t, meshConfig{replicas: 5, groupCount: 1}, "snapshot detection", func(s *scenario) {
 		booted := s.bootBackup(func() { s.restartGroup(0) })
 		s.waitUntilSettled()
