@@ -73,6 +73,9 @@ func TestPruneFreesDiskAndOldDisksDoNotRestoreKeys(t *testing.T) {
 			}
 		}
 		// The conflicts above quarantine three signers, so the kept release needs the other members too.
+		// The original certificate is ReasonQuorumLost only if its mark has survived.
+		kept := mesh.RequireReason(meshtest.SignFirst(committee, keptRound), certificate.ReasonQuorumLost)
+		meshtest.RequireEqual(t, "historyIncomplete of the kept round", kept.HistoryIncomplete, false)
 		mesh.RequireReason(committee.SignRelease(keptRound, "first", 0, demo.MemberCount), certificate.ReasonQuorumMet)
 		waitForDiskSizes(1, prunedSignatureBytes/2)
 	}
@@ -83,6 +86,7 @@ func TestPruneFreesDiskAndOldDisksDoNotRestoreKeys(t *testing.T) {
 	prunedRange := fmt.Sprintf(`{"committee": "eur", "epoch": 1, "throughRound": %d}`, keptRound-1)
 	file := meshtest.WriteFile(t, "prune.jsonl", fmt.Sprintf("{\"seal\": %s}\n{\"prune\": %[1]s}\n", prunedRange))
 	mesh.RunCommand(exitSuccess, "registry", "apply", file)
+	mesh.RequireReason(meshtest.SignFirst(committee, keptRound), certificate.ReasonQuorumMet)
 	requirePruned()
 
 	// The only majority left is two old disks and an empty one that copies from them.

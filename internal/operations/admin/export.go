@@ -69,29 +69,37 @@ type exporter struct {
 }
 
 // exportAcceptances returns once the file is complete and durable. The caller holds the
-// lock of directory. It calls seal, which must update state and return the epochs, only if it can create the file.
-func (a *Admin) exportAcceptances(ctx context.Context, state *registry.State, directory string, seal func() ([]SupersededEpoch, error)) (*Export, error) {
+// lock of directory. It calls seal, which must update state and return a subset of selected, only if it can create the file.
+func (a *Admin) exportAcceptances(ctx context.Context, state *registry.State, directory string, selected []SupersededEpoch, seal func() ([]SupersededEpoch, error)) (*Export, error) {
 	e := &exporter{admin: a, directory: directory, epochs: map[uint32]*registry.Epoch{}, lastProgress: time.Now()}
 	e.result.Path = filepath.Join(directory, exportPrefix+time.Now().UTC().Format("20060102T150405.000Z")+".jsonl")
 	if err := errors.Join(removeUnfinishedExports(directory), exportFormat.Check(e.result.Path)); err != nil {
 		return nil, err
 	}
+	// A prune that is already in state was begun by an interrupted run, after its export.
+	// One that seal finds is another command's, which may have exported nothing.
+	isExported := make(map[uint32]bool, len(selected))
+	for _, epoch := range selected {
+		isExported[epoch.id] = state.FindEpochByID(epoch.id).IsPruned(registry.AllRounds)
+	}
 	epochs, err := seal()
 	if err != nil {
 		return nil, err
 	}
-	// A prune that is in the log was begun by an interrupted run, after its export.
-	epochs = slices.DeleteFunc(slices.Clone(epochs), func(epoch SupersededEpoch) bool { return state.FindEpochByID(epoch.id).IsPruned(registry.AllRounds) })
+	epochs = slices.DeleteFunc(slices.Clone(epochs), func(epoch SupersededEpoch) bool { return isExported[epoch.id] })
 	if len(epochs) == 0 {
 		return nil, nil
 	}
 	for _, superseded := range epochs {
 		epoch := state.FindEpochByID(superseded.id)
-		e.epochs[epoch.ID] = epoch
+		if !epoch.IsPruned(registry.AllRounds) {
+			e.epochs[epoch.ID] = epoch
+		}
 		if epoch.IsRestored() || epoch.IsPruned(0) {
 			e.result.IncompleteEpochs = append(e.result.IncompleteEpochs, superseded.EpochName)
 		}
 	}
+	epochs = slices.DeleteFunc(epochs, func(epoch SupersededEpoch) bool { return e.epochs[epoch.id] == nil })
 	var groups []topology.GroupID
 	e.request, groups = buildEpochScan(state, epochs)
 	before := e.listLosses(state)

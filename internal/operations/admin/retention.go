@@ -87,7 +87,7 @@ func (a *Admin) pruneSupersededEpochs(ctx context.Context, options RetentionOpti
 	if options.ExportDirectory == "" {
 		_, err = seal()
 	} else {
-		result.Export, err = a.exportAcceptances(ctx, state, options.ExportDirectory, seal)
+		result.Export, err = a.exportAcceptances(ctx, state, options.ExportDirectory, result.Epochs, seal)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was pruned, and it is safe to run the command again: %w", err)

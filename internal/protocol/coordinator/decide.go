@@ -36,6 +36,9 @@ func (c *Coordinator) decide(o *operation) {
 	if c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
 		return
 	}
+	if decision.Verdict == certificate.VerdictRefuse && c.isAwaitingMarkComparison(o) {
+		return
+	}
 	if merged := o.statements.Members; decision.Counted&^merged != 0 {
 		panic(fmt.Sprintf("%s: counted members %b, but merged only %b", o.Certificate.Key, decision.Counted, merged))
 	}

@@ -26,6 +26,8 @@ type attempt struct {
 	conflicting [topology.MaxReplicas]bitset.Set
 	// marks has, by slot, those that a reply lists. It is nil until one lists any.
 	marks *[topology.MaxReplicas][]certificate.Digest
+	// markDeadline ends the wait of isAwaitingMarkComparison. It is zero until that wait begins.
+	markDeadline time.Time
 }
 
 // startWithinQuota starts the first attempt of o, or holds o if its signers have no quota left.

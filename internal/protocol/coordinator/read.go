@@ -34,6 +34,7 @@ type read struct {
 	request            *wire.Read
 	view               RecordView
 	tally              quorum.Tally
+	marks              quorum.MarkTally
 	nextSend, deadline time.Time
 	// From settleAt on, a majority of replies suffices.
 	settleAt time.Time
@@ -88,6 +89,9 @@ func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
 	r := c.reads[index]
 	r.tally.Add(layout.Slot(from.Node), &m.Vector)
 	r.view.Join(&m.Record)
+	for _, mark := range m.Record.Marks {
+		r.marks.Add(layout.Slot(from.Node), mark.Digest)
+	}
 	if c.finishRead(r) {
 		c.reads = slices.Delete(c.reads, index, index+1)
 	}
@@ -103,6 +107,10 @@ func (c *Coordinator) finishRead(r *read) bool {
 		return false
 	}
 	r.view.HistoryIncomplete = c.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
+	if !r.view.HistoryIncomplete { // Otherwise the lack of a mark proves nothing.
+		listed := r.marks.ListPossiblyAccepted(r.tally.GetValid(), c.host.Layout.Majority())
+		r.view.Marks = slices.DeleteFunc(r.view.Marks, func(mark record.Mark) bool { return !slices.Contains(listed, mark.Digest) })
+	}
 	r.done(&r.view, nil)
 	return true
 }

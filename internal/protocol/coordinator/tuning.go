@@ -24,7 +24,7 @@ const (
 	// minAnnounceInterval bounds the rate at which such votes make the owner ask its peers.
 	minAnnounceInterval = 25 * time.Millisecond
 	// allOwnersTimeout is how long a read waits for all owners before a majority suffices.
-	// It bounds what a failed owner adds to the read.
+	// It bounds what a failed owner adds to the read, or to a refusal whose replies differ in their marks.
 	allOwnersTimeout = 100 * time.Millisecond
 )
 

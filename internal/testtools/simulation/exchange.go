@@ -21,8 +21,11 @@ type exchange struct {
 	proven signerSet
 	// served is the coordinator's call, once its response has reached the service.
 	served *call
-	// isDecided means that a verdict has used the votes, and isAudited that an audit may have fixed one.
-	isDecided, isAudited bool
+	// isDecided means that a verdict has used the votes.
+	isDecided bool
+	// provenAtAudit is set only for an audit that no vote has caused. It has, for each exchange whose verdict
+	// the audit may have fixed, proven at that time. It applies only to a verdict that a reply to this audit delivers.
+	provenAtAudit map[*exchange]signerSet
 }
 
 type exchangeLog struct {
@@ -51,15 +54,23 @@ func (s *service) observeRequest(id clientwire.RequestID, sent *certificate.Cert
 // observeAudit continues, under a new ID, the exchange whose votes caused the audit.
 // The verdict is fixed by then, so later replies to the old ID belong to neither.
 func (s *service) observeAudit(id clientwire.RequestID) {
-	if s.current != nil {
+	if s.current != nil && s.current.provenAtAudit == nil {
 		s.exchanges[id] = new(*s.current)
-		s.current.isAudited = true
 	} else { // The audit precedes a re-check, or follows a lookup or a timeout.
-		for _, e := range s.exchanges {
-			e.isAudited = e.isAudited || len(e.voters) >= s.mesh.layout.Majority()
-		}
+		s.exchanges[id] = &exchange{provenAtAudit: s.collectUnusedMajorities()}
 	}
 	s.mesh.mark(auditedGroup)
+}
+
+// collectUnusedMajorities returns the proven signers of each exchange that has a majority of votes and no verdict.
+func (s *service) collectUnusedMajorities() map[*exchange]signerSet {
+	proven := map[*exchange]signerSet{}
+	for _, e := range s.exchanges {
+		if !e.isDecided && len(e.voters) >= s.mesh.layout.Majority() {
+			proven[e] = e.proven
+		}
+	}
+	return proven
 }
 
 func (s *service) observeResponse(id clientwire.RequestID, served *call) {
@@ -82,26 +93,25 @@ func (s *service) observeReply(sender *node, message clientwire.Message) {
 		m.markIf(obsoleteVote, reply.Vector[m.layout.Slot(sender.id)] < sender.incarnation)
 	case *clientwire.Proofs:
 		for _, proof := range reply.Evidence {
-			if e := s.exchanges[reply.ID]; !e.isAudited {
-				e.proven |= findSignerByKey(proof.PublicKey)
-			}
+			s.exchanges[reply.ID].proven |= findSignerByKey(proof.PublicKey)
 		}
 	case *clientwire.AuditReply:
 		s.current = s.exchanges[reply.ID]
 	}
 }
 
-// findUnusedMajority returns an exchange for c that has a majority of votes and no verdict, or nil. Calls
+// findUnusedMajority returns one of candidates for c that has a majority of votes and no verdict, or nil. Calls
 // may be identical, so it prefers the earliest that explains the result, which leaves most to the others.
-func (s *service) findUnusedMajority(c *call) (found *exchange) {
+func (s *service) findUnusedMajority(c *call, candidates map[*exchange]signerSet) (found *exchange) {
 	for _, id := range slices.Sorted(maps.Keys(s.exchanges)) {
 		e := s.exchanges[id]
-		if e.submission != c.submission || e.startEvent < c.startEvent || e.isDecided || s.countVoters(e) < s.mesh.layout.Majority() {
+		proven, isCandidate := candidates[e]
+		if !isCandidate || e.submission != c.submission || e.startEvent < c.startEvent || e.isDecided || s.countVoters(e) < s.mesh.layout.Majority() {
 			continue
 		}
 		found = e
 		if !slices.ContainsFunc(c.result.Signers, func(signer certificate.SignerResult) bool {
-			return signer.Status == certificate.SignerStatusCounted && e.proven&findSignerByKey(signer.PublicKey) != 0
+			return signer.Status == certificate.SignerStatusCounted && proven&findSignerByKey(signer.PublicKey) != 0
 		}) {
 			break
 		}
@@ -117,8 +127,12 @@ func (s *service) countVoters(e *exchange) int {
 // certificate, for a request that left after c began.
 func (s *service) countReachedOwners(c *call) int {
 	if s.current == nil { // The verdict has waited for a lookup, or for further votes.
-		s.current = s.findUnusedMajority(c)
-		s.isCurrentInferred = true
+		s.current, s.isCurrentInferred = s.findUnusedMajority(c, s.collectUnusedMajorities()), true
+	} else if candidates := s.current.provenAtAudit; candidates != nil {
+		s.current, s.isCurrentInferred = s.findUnusedMajority(c, candidates), true
+		if s.current != nil {
+			s.current.proven = candidates[s.current]
+		}
 	}
 	m, e := s.mesh, s.current
 	if e == nil || e.submission != c.submission || e.startEvent < c.startEvent {

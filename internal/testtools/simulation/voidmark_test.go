@@ -6,6 +6,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 // endorseAt has only owners see submitted.
@@ -62,5 +64,31 @@ func TestMinorityCannotVoidAnAcceptance(t *testing.T) {
 		s.runUntil(func() error { return *result })
 		s.nodes[2].restartFrom(emptyImage)
 		s.requireMarkEverywhere(certificateX, true)
+	})
+}
+
+func TestCoordinatorOmitsItsOwnMinorityMark(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client, partition := s.addConnectedService(serviceConfig{}), s.isolateNodes(s.nodes[1])
+		s.dropPackets(hasType[*wire.FetchReply], matchSender(s.nodes[1])) // No owner copies the mark, so it never becomes void.
+		s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonQuorumMet)
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+		late := s.moveToUnusedRound(certificateX)
+		s.endorseAt(late, s.nodes[1])
+		s.network.removeFilter(partition)
+		s.runFor(longWait)
+		p := s.nodes[1].getProcess()
+		p.runEvent(func() {
+			p.verifier.Coordinator.ReadRecord(late.key, func(view *coordinator.RecordView, err error) {
+				if err != nil || len(view.Marks) > 0 {
+					reportViolation("reads", "a read returned %+v and %v, expected no mark", view, err)
+				}
+			})
+		})
+		s.requireReason(p.submit(late), certificate.ReasonBelowThreshold)
+		s.runFor(coordinator.RequestTimeout)
+		client.hasUncheckedGroupSize = true
+		client.addCut(cut{nodes: s.nodes[2:4]})
+		s.requireReason(client.submitOnce(late), certificate.ReasonBelowThreshold)
 	})
 }
