@@ -13,3 +13,6 @@
 **Cost.** The order has format version 2.
 
 **Tests.** `TestRestoreIDsFollowTheClockAndIncarnationsExceedErasedStarts`, `TestRestoreOrderNeedsANewIDAndRaisesTheIncarnation`.
+
+**Still open.** `leads/future_restore_id_sets_good_stores_aside.py` failed in 2 of 5 later runs. No good store was set aside, but intact disks were marked stale and the group held.
+The likely cause, not traced: the abandoned disk has reports from incarnations above those of the last restore.

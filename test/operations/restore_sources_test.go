@@ -208,6 +208,7 @@ func TestRestoreOfAnotherGroupNoticesALostProof(t *testing.T) {
 	rollBack()
 	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("lacks the proof", "restore --all")
+	mesh.RunCommand(exitError, "restore", "--group", "0").RequireText("lacks the proof", "restore --all")
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers")
 	mesh.RunCommand(exitSuccess, "restore", "--group", "1")
 }

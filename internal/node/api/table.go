@@ -135,8 +135,8 @@ func (t *ConnectionTable) chooseReplaced(added *TrackedConnection) *TrackedConne
 			}
 		}
 	}
-	if oldest := t.getIdleList(added.Account).Front(); oldest != nil {
-		if tracked := oldest.Value.(*TrackedConnection); tracked.IsExpectingRequest == nil || !tracked.IsExpectingRequest(time.Since(tracked.idleSince)) {
+	for element := t.getIdleList(added.Account).Front(); element != nil; element = element.Next() {
+		if tracked := element.Value.(*TrackedConnection); tracked.IsExpectingRequest == nil || !tracked.IsExpectingRequest(time.Since(tracked.idleSince)) {
 			return tracked
 		}
 	}

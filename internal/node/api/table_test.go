@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 )
@@ -97,4 +98,14 @@ func TestIdleConnectionsOfManyIdentitiesDenyNoConnectionAndNoCall(t *testing.T) 
 	if len(f.closed) == 0 || f.closed[len(f.closed)-1] != len(f.closed)-1 {
 		t.Errorf("the closed connections are %v, expected the oldest", f.closed)
 	}
+}
+
+func TestConnectionThatExpectsARequestProtectsNoLaterOne(t *testing.T) {
+	f := newTableFixture()
+	for number := range 8 {
+		f.add("pool", number, 100)
+	}
+	f.byConn[numberedConn{number: 0}].IsExpectingRequest = func(time.Duration) bool { return true }
+	f.add("pool", 8, 100)
+	f.requireClosed(t, 1)
 }

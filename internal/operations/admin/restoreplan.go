@@ -50,7 +50,7 @@ func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses [
 	if err := local.copyMissingUpdates(ctx, index, state); err != nil {
 		return nil, fmt.Errorf("complete the authority's journal: %w", err)
 	}
-	if !slices.Contains(groups, topology.RegistryGroup) {
+	if len(groups) < len(a.listGroups()) {
 		if err := received.checkProofsLogged(state); err != nil {
 			return nil, err
 		}
