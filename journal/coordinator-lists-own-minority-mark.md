@@ -12,3 +12,6 @@ If those replies take over 100 ms, the mark is still listed until it is void, be
 **Cost.** Up to 100 ms and one resend for a refusal whose replies differ in their marks.
 
 **Tests.** `TestCoordinatorOmitsItsOwnMinorityMark`, `evidence/coordinator_lists_own_minority_mark.py`.
+
+**Still open,** as another model found. The deadline is checked only at replies and ticks, so the wait lasts up to 200 ms. With an owner down, 15 of 48 concurrent calls for
+the key were held (`open/refusals_wait_for_stopped_owner.py`). The first script failed in 1 of 61 runs, which was not traced.

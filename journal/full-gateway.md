@@ -7,3 +7,4 @@
 **Fix.** The table takes the first connection that it may replace. The second case is **open**; `Connection: close` while a caller waits would probably end it.
 
 **Test.** `TestConnectionThatExpectsARequestProtectsNoLaterOne` and `connectors/gateway_unused_connection_stalls_burst.py`. `open/gateway_pool_above_limit.py` is expected to fail.
+So is `open/gateway_unused_pool_delays_calls.py`, in which 2,040 unused connections delay calls by 3.1 s.
