@@ -4,7 +4,9 @@
 
 **Cause.** The table considered only the oldest idle connection for replacement, and that one was still expecting its first request. A busy connection is never replaced.
 
-**Fix.** The table takes the first connection that it may replace. The second case is **open**; `Connection: close` while a caller waits would probably end it.
+**Fix.** The table takes the first connection that it may replace. While a caller waits, every HTTP/1.1 response has `Connection: close`, so busy callers take turns.
 
-**Test.** `TestConnectionThatExpectsARequestProtectsNoLaterOne` and `connectors/gateway_unused_connection_stalls_burst.py`. `open/gateway_pool_above_limit.py` is expected to fail.
-So is `open/gateway_unused_pool_delays_calls.py`, in which 2,040 unused connections delay calls by 3.1 s.
+**Cost.** Callers beyond the limit reconnect for each call. HTTP/2 callers are left alone, because a GOAWAY fails the calls that it overtakes in clients without retries. 2,048 connections that are all unused, or all busy with HTTP/2, still make a further caller wait: that is the documented limit.
+
+**Test.** `TestConnectionThatExpectsARequestProtectsNoLaterOne` and `connectors/gateway_unused_connection_stalls_burst.py`. `TestResponseClosesItsConnectionOnlyWhileCallersWait`,
+`connectors/gateway_pool_above_limit.py`, whose workers now reconnect after `Connection: close`, and `connectors/gateway_unused_pool_delays_calls.py` fail without the turns (14.7 s and 3.1 s).

@@ -57,6 +57,9 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 				if options.digest, err = hashPayload(command.Context(), options.payloadPath); err != nil {
 					return err
 				}
+				if err := waitForSignalHandlers(); err != nil {
+					return err
+				}
 			}
 			if options.external.printsBytes {
 				unsigned, err := options.buildCertificate(command)

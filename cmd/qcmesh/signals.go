@@ -1,10 +1,14 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // makeSignalsFatal lets the kernel end the process as part of sending SIGINT or SIGTERM. With
@@ -21,6 +25,27 @@ func makeSignalsFatal() error {
 		if _, _, errno := syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetBytes, 0, 0); errno != 0 {
 			return os.NewSyscallError("rt_sigaction", errno)
 		}
+	}
+	return nil
+}
+
+// waitForSignalHandlers returns only if no fatal signal was sent before the call.
+// Only a container's first process needs it; see makeSignalsFatal.
+func waitForSignalHandlers() error {
+	if os.Getpid() != 1 {
+		return nil
+	}
+	// When a thread unblocks a signal, it takes one that no other thread has taken yet.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var previous unix.Sigset_t
+	fatal := unix.Sigset_t{Val: [16]uint64{1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1)}}
+	if err := errors.Join(unix.PthreadSigmask(unix.SIG_BLOCK, &fatal, &previous), unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil)); err != nil {
+		return os.NewSyscallError("rt_sigprocmask", err)
+	}
+	// A thread that has taken the signal cannot make this call before its handler has ended the process.
+	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_GETPID, 0, 0, 0); errno != 0 {
+		return os.NewSyscallError("getpid on all threads", errno)
 	}
 	return nil
 }

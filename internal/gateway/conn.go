@@ -39,13 +39,14 @@ type limitedListener struct {
 	policy   *admission.Policy
 	table    api.ConnectionTable
 	activity *activity
+	turnover turnover
 	isClosed atomic.Bool
 }
 
 // newServer returns a server for handler, and listener as that server must get it. Writes count toward activity.
 func newServer(handler http.Handler, listener net.Listener, activity *activity) (*http.Server, net.Listener) {
 	l := &limitedListener{Listener: listener, policy: admission.NewPolicy(admission.Config{ConnectionCount: api.GetConnectionLimit()}), activity: activity}
-	server := api.NewServer(handler, l.table.RemoveConnection)
+	server := api.NewServer(l.turnover.wrapHandler(handler), l.table.RemoveConnection)
 	api.EnableHTTP2(server)
 	l.table.TrackRequests(server)
 	return server, l
@@ -75,6 +76,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			conn.Close()
 			return nil, net.ErrClosed
 		}
+		l.turnover.recordWait()
 		time.Sleep(admissionRetryInterval)
 	}
 	return conn, nil

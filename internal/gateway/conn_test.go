@@ -3,6 +3,7 @@ package gateway
 import (
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,5 +59,43 @@ func TestBurstOfConnectionsWaitsAndReplacesOnlyAbandonedOnes(t *testing.T) {
 		require.Equal(t, "other connections once the first has stalled", len(accepted), connectionLimit)
 		require.NoError(t, listener.Close())
 		require.Equal(t, "error of the waiting Accept", (<-failure).Error(), net.ErrClosed.Error())
+	})
+}
+
+func TestResponseClosesItsConnectionOnlyWhileCallersWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var startWaiting func()
+		server, listener := newServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			startWaiting()
+			_, err := w.Write([]byte("{}"))
+			require.NoError(t, err)
+		}), pipeListener{}, new(activity))
+		listener.(*limitedListener).policy = admission.NewPolicy(admission.Config{})
+		caller, err := listener.Accept()
+		require.NoError(t, err)
+		defer caller.Close()
+		getConnectionHeader := func() string {
+			recorder := httptest.NewRecorder()
+			server.Handler.ServeHTTP(recorder, httptest.NewRequestWithContext(server.ConnContext(t.Context(), caller), http.MethodPost, "/", nil))
+			return recorder.Result().Header.Get("Connection")
+		}
+		startWaiting = func() {}
+		require.Equal(t, "header below the limit", getConnectionHeader(), "")
+
+		startWaiting = func() {
+			go func() {
+				for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+					t.Cleanup(func() { conn.Close() })
+				}
+			}()
+			synctest.Wait()
+		}
+		header := getConnectionHeader()
+		require.NoError(t, listener.Close())
+		time.Sleep(2 * minIdleTime)
+		require.Equal(t, "header if the limit is reached during the call", header, "close")
+
+		startWaiting = func() {}
+		require.Equal(t, "header once no caller waits", getConnectionHeader(), "")
 	})
 }

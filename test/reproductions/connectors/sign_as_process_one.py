@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 # `sign` is PID 1 of its namespace, as in a container. SIGTERM arrives together with the end of the pipe, after half of the payload. Needs root.
-# Expected: no certificate. The race is repeated 50 times. CONTROL=1 omits the PID namespace.
-from scenario_support import *
+# Expected: no certificate. The race is repeated 5,000 times. CONTROL=1 omits the PID namespace.
+import os, signal, subprocess
+from harness import *
 
 
 def run_test(work_directory):
     subprocess.run([QCMESH, "keygen", "--output", "a.pem"], cwd=work_directory, check=True, capture_output=True)
-    for _ in range(50):
-        with subprocess.Popen(["unshare", "--fork", *([] if IS_CONTROL else ["--pid"]), QCMESH, "sign", "--committee", "eur", "--epoch", "1", "--round", "1",
+    for _ in range(5000):
+        with subprocess.Popen(["unshare", "--fork", *([] if os.environ.get("CONTROL") else ["--pid"]), QCMESH, "sign", "--committee", "eur", "--epoch", "1", "--round", "1",
                                "--payload", "-", "a.pem"], cwd=work_directory, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as command:
             command.stdin.write(bytes(1 << 20))  # It exceeds the pipe's buffer, so `sign` is reading when this returns.
             command.stdin.flush()

@@ -22,6 +22,9 @@ async def run_workers(body):
                 outcomes[response.get("verdict") or response["code"]] += 1
                 latencies.append(time.monotonic() - start)
                 await asyncio.sleep(0.2)
+                if b"\r\nConnection: close\r\n" in header:  # as every HTTP/1.1 client does
+                    writer.close()
+                    reader, writer = await asyncio.open_connection("127.0.0.1", BASE_PORT + 190)
         except (OSError, EOFError):
             outcomes["closed"] += 1
         writer.close()
