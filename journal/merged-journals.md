@@ -10,7 +10,9 @@
 
 **A bug in the first fix.** It read only the last restore of group 0, so a group that was added after a whole-mesh restore revived the alarm. A tester, a model, found that. Every restore in the log counts now (`TestAddedGroupDoesNotReviveTheRollbackAlarm`).
 
-**Limit.** The second release's confirmations have no ID. One that is first merged after a restore, from beyond that restore's log position, still raises the alarm.
+**The second release's journals.** Their confirmations have no ID, so one from beyond the restore's log position still raised the alarm. A model found that by reading.
+A restore's entry now has a format that earlier releases cannot read, so they confirm nothing after it, and a confirmation is written atomically, so a crash leaves none empty.
+One without an ID is therefore older than such a restore (`TestMergingAnEarlierReleasesJournalAfterARestoreRaisesNoAlarm`). That costs one sync per confirmation.
 
 **Cost.** Two empty files per lost update.
 

@@ -15,7 +15,7 @@ A checkpoint in the manifest was rejected by reasoning: the same damage can eras
 epoch that the journal replays.
 
 **Cost.** The whole store is set aside, also at an active node, which is then one more empty disk. If a majority of a group has such records, it needs
-a second restore. A reset cursor compares one peer's log again.
+a second restore, which is why [a restore now skips IDs](orphans-set-active-stores-aside.md). A reset cursor compares one peer's log again.
 
 **Tests.** `TestRecordsOfLostEpochDoNotEnterEpochWithItsID`, `TestCopyIncludesRecordsOfUnknownEpoch`, and the random schedules, which now damage
 abandoned disks.

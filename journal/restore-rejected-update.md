@@ -10,8 +10,6 @@
 
 **A failed attempt.** An earlier fix wrote a `.rejected` marker. In an old admin directory, it hid an update that another copy had sent again and stored. There is no such marker now: the registry owners' saved entries confirm what was stored.
 
-**Limit.** Only a copy of `admin/` that has the conflicting update blocks registrations.
-
 **Cost.** A conflict between two unconfirmed updates needs a manual step.
 
 **Tests.** `TestRestorePrefersAConfirmedUpdateToARejectedOne`, `TestRestoreOmitsTheParentsOfARejectedUpdate`, `TestRestoreFailsIfEitherOfTwoConflictingUpdatesMayBeConfirmed`, `TestRestoreReplaysAnUpdateThatWasRejectedOnceAndStoredLater`.

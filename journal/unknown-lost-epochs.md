@@ -8,7 +8,7 @@
 
 **Fix.** Every restore of group 0 logs a marker. Each committee's next epoch then needs a confirmation. The repair marks the epoch as restored.
 
-**Limit.** When every copy is rolled back, the state equals that of a mesh which never had the epoch, so no rule can check the number that the operator confirms.
+**Limit.** When every copy is rolled back, the state equals that of a mesh which never had the epoch, so no rule can check the number that the operator confirms. [The restore now names an unused one](confirmed-epoch-registered-twice.md).
 
 **A failed attempt.** The first fix omitted the marker if most anchors were ahead of their stores, or if another group was ready. A tester, a model, got a second digest from both: an anchor on another volume, or an old machine with an empty `data/`, is ahead too, and a rolled-back group is ready.
 

@@ -39,7 +39,8 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and change nothing")
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight or records, or epochs are registered that a rollback may have erased")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight or records")
+	isAssumedUnused := command.Flags().Bool(assumeUnusedFlag, false, "register epoch numbers that a rollback may have erased; one that was in use can accept a second digest")
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		path := arguments[0]
 		file, err := readRegistryFile(path)
@@ -51,10 +52,13 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 		var warnings []string
 		if *isDryRun {
 			result.Changes, warnings, err = mesh.PreviewUpdate(ctx, update)
+			if err == nil {
+				err = checkEpochsUnused(result.Changes, *isAssumedUnused)
+			}
 		} else {
 			warnings, err = mesh.ApplyAfterReview(ctx, update, func(effects *registryfile.Effects) error {
 				result.Changes = effects
-				if err := confirmUnusedEpochs(ctx, effects, *isConfirmed, path == textfile.StandardInput); err != nil {
+				if err := checkEpochsUnused(effects, *isAssumedUnused); err != nil {
 					return err
 				}
 				return reviewEffects(ctx, effects, *isConfirmed, path == textfile.StandardInput)

@@ -15,6 +15,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 )
 
+const assumeUnusedFlag = "assume-unused-epochs"
+
 func newRestoreCommand(global *globalOptions) *cobra.Command {
 	var (
 		options                                                admin.RestoreOptions
@@ -101,23 +103,30 @@ func printSealedEpochs(w io.Writer, result *admin.RestoreResult, predicate strin
 	for _, epoch := range result.SealedEpochs {
 		fmt.Fprintf(w, "  %s\tepoch %d %s\n", epoch.Committee, epoch.Epoch, predicate)
 	}
-	if result.MayLackEpochs {
-		fmt.Fprintln(w, "A rollback of whole machines may have erased later epochs. Choose numbers above every one that the committees have\n"+
-			"signed for, and confirm them to `qcmesh registry apply`.")
+	switch {
+	case result.UnusedEpoch != 0:
+		fmt.Fprintf(w, "A rollback of whole machines may have erased later epochs. Register epoch %d next, which none of them had.\n", result.UnusedEpoch)
+	case result.MayLackEpochs:
+		fmt.Fprintln(w, "A rollback of whole machines may have erased later epochs. The restore would name an epoch number that none of them had.")
 	}
 }
 
-// confirmUnusedEpochs has the operator vouch for the new epochs that a rollback may have erased.
-func confirmUnusedEpochs(ctx context.Context, effects *registryfile.Effects, isConfirmed, isInputConsumed bool) error {
+// checkEpochsUnused rejects the new epochs that a rollback may have erased, unless isAssumed is set.
+// Scripts pass --yes by habit, so that flag does not count.
+func checkEpochsUnused(effects *registryfile.Effects, isAssumed bool) error {
 	epochs := slices.DeleteFunc(slices.Clone(effects.Committees), func(change registryfile.WeightChange) bool { return !change.MayHaveBeenUsed })
 	if len(epochs) == 0 {
 		return nil
 	}
 	effect := fmt.Sprintf("%d new epochs, such as committee %q epoch %d, may have been in use before a rollback, and would then accept a second digest for a key",
 		len(epochs), epochs[0].Committee, epochs[0].Epoch)
-	if isConfirmed {
+	if isAssumed {
 		printWarnings([]string{effect})
 		return nil
 	}
-	return requireConfirmation(ctx, effect, isInputConsumed)
+	remedy := "use a new committee name"
+	if unused := epochs[0].UnusedEpoch; unused != 0 {
+		remedy = fmt.Sprintf("register epoch %d instead", unused)
+	}
+	return fmt.Errorf("%s, so nothing was applied; %s, or pass --%s if the signers' records show that they never signed for these epochs", effect, remedy, assumeUnusedFlag)
 }

@@ -67,7 +67,7 @@ func (l *lostEpoch) restoreAndRegisterAgain() {
 		return err
 	})
 	l.mesh.RunCommand(exitSuccess, "restore", "--all")
-	l.mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", l.registryPath)
+	l.mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, l.registryPath)
 }
 
 func (l *lostEpoch) requireSealed() {

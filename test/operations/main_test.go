@@ -23,6 +23,8 @@ const (
 	exitSuperseded = 78
 )
 
+const assumeUnusedFlag = "--assume-unused-epochs"
+
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 func writeCertificate(t *testing.T, signed *certificate.Certificate) string {

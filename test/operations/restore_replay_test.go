@@ -85,6 +85,8 @@ func TestRestoreOmitsTheParentsOfARejectedUpdate(t *testing.T) {
 func TestRestoreFailsIfEitherOfTwoConflictingUpdatesMayBeConfirmed(t *testing.T) {
 	t.Parallel()
 	mesh, committee := rollBackOverlappingApplies(t)
+	otherCopy := copyAdminDirectory(t, mesh)
+	meshtest.RequireNoError(t, os.RemoveAll(filepath.Join(meshdirectory.GetAdminDirectory(otherCopy), "journal")))
 	// With neither the journal's confirmations nor the nodes' entries, nothing shows which update was stored.
 	entryPaths, err := filepath.Glob(filepath.Join(mesh.Directory, "nodes", "*", "received-updates", "*.entry"))
 	meshtest.RequireNoError(t, err)
@@ -106,15 +108,18 @@ func TestRestoreFailsIfEitherOfTwoConflictingUpdatesMayBeConfirmed(t *testing.T)
 	mesh.RunCommand(exitError, "restore").RequireText("Restored groups [0]", "may have been confirmed", ".resolved")
 	committee.Epoch++
 	nextEpochPath := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
-	mesh.RunCommand(exitError, "registry", "apply", "--yes", nextEpochPath).RequireText("no epoch can be registered")
+	mesh.RunCommand(exitError, "registry", "apply", "--yes", assumeUnusedFlag, nextEpochPath).RequireText("no epoch can be registered")
+	applyFromOtherCopy := []string{"--directory", otherCopy, "registry", "apply", "--yes", assumeUnusedFlag, nextEpochPath}
+	meshtest.RunCommand(t, exitError, applyFromOtherCopy...).RequireText("another copy", "no epoch can be registered")
 
 	factsPath := listJournalFiles(t, mesh, "*.jsonl")[0]
 	facts, err := os.ReadFile(factsPath)
 	meshtest.RequireNoError(t, err)
 	corrected := meshtest.WriteFile(t, "corrected.jsonl", string(bytes.ReplaceAll(facts, []byte("spare"), []byte("spare-2"))))
-	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", corrected).RequireText("skipped")
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, corrected).RequireText("skipped")
 	meshtest.RequireNoError(t, os.WriteFile(strings.TrimSuffix(factsPath, ".jsonl")+".resolved", nil, 0o600))
-	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", nextEpochPath)
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, nextEpochPath)
+	meshtest.RunCommand(t, exitSuccess, applyFromOtherCopy...)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonBelowThreshold)
 }
 
@@ -137,6 +142,7 @@ func TestRestoreShowsItsEffectFirst(t *testing.T) {
 	output := mesh.RunCommand(exitSuccess, "restore", "--all", "--json")
 	output.RequireText("seal 2 epochs")
 	output.DecodeJSON(&actual)
+	planned.UnusedEpoch = actual.UnusedEpoch // It follows from the time of the restore.
 	meshtest.RequireEqual(t, "result", actual, planned)
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 0)
 }

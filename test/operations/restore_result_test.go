@@ -98,7 +98,7 @@ func TestRestoreReplaysAnUpdateThatWasRejectedOnceAndStoredLater(t *testing.T) {
 	rollBack()
 	waitForAnswers(t, mesh)
 	meshtest.RunCommand(t, exitSuccess, "--directory", otherCopy, "restore", "--all")
-	meshtest.RunCommand(t, exitSuccess, "--directory", otherCopy, "registry", "apply", "--yes", writeRegistryFile(t, resent))
+	meshtest.RunCommand(t, exitSuccess, "--directory", otherCopy, "registry", "apply", "--yes", assumeUnusedFlag, writeRegistryFile(t, resent))
 	waitForReceivedItems(t, mesh, 2)
 	rollBack()
 	waitForAnswers(t, mesh)

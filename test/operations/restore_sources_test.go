@@ -10,8 +10,10 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -71,7 +73,7 @@ func TestRestoreCollectsEpochsAndProofsFromEveryRegistryOwner(t *testing.T) {
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all").RequireText("unreadable.update", "quarantine 3 signers")
 	mesh.RequireReason(meshtest.SignFirst(committee, 2), certificate.ReasonSealed)
 	committee.Epoch++
-	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", writeRegistryFile(t, committee.BuildUpdate()))
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, writeRegistryFile(t, committee.BuildUpdate()))
 	meshtest.RequireEqual(t, "weight", mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonBelowThreshold).Weight, 4)
 }
 
@@ -116,7 +118,7 @@ func TestOnlyARestoreOfEveryGroupEndsTheRollbackAlarm(t *testing.T) {
 	mesh.RunCommand(exitError, "authority", "enroll", keyArgument).RequireText("restore --all")
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("restore --all")
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0")
-	mesh.RunCommand(exitError, "registry", "apply", "--yes", path).RequireText("restore --all")
+	mesh.RunCommand(exitError, "registry", "apply", "--yes", assumeUnusedFlag, path).RequireText("restore --all")
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 	requireSealedUntilNextEpoch(t, mesh, committee, mesh.FindRound(committee, 1), 1)
 }
@@ -141,7 +143,7 @@ func TestStatusCompletesTheJournalFromAShortenedLog(t *testing.T) {
 	meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "restore", "--all")
 	lost.committee.Epoch++
 	lost.registryPath = writeRegistryFile(t, lost.committee.BuildUpdate())
-	meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "registry", "apply", "--yes", lost.registryPath)
+	meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "registry", "apply", "--yes", assumeUnusedFlag, lost.registryPath)
 	meshtest.WaitUntil(t, func() error { return lost.mesh.OpenAdmin().CopyRecentUpdates(t.Context()) })
 	lost.rollBack(wholeMachine)
 	lost.restoreAndRegisterAgain()
@@ -178,9 +180,9 @@ func TestEpochThatMayHaveBeenLostNeedsAConfirmation(t *testing.T) {
 		rollBack()
 		waitForAnswers(t, lost.mesh)
 		lost.mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("may have erased later epochs")
-		lost.mesh.RunCommand(exitError, "registry", "apply", lost.registryPath).RequireText("may have been in use before a rollback", "--yes")
+		lost.mesh.RunCommand(exitError, "registry", "apply", "--yes", lost.registryPath).RequireText("may have been in use before a rollback", assumeUnusedFlag)
 	}
-	lost.mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", lost.registryPath)
+	lost.mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, lost.registryPath)
 	lost.applyFromCopy(exitSuccess)
 	meshtest.RequireEqual(t, "historyIncomplete", lost.mesh.RequireReason(meshtest.SignFirst(lost.committee, 1), certificate.ReasonSealed).HistoryIncomplete, true)
 	lost.committee.Epoch++
@@ -224,4 +226,61 @@ func TestAddedGroupDoesNotReviveTheRollbackAlarm(t *testing.T) {
 	mesh.StartNodes(meshtest.ListOwners(1)...)
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0")
+}
+
+func TestRestoreNamesAnEpochThatWasNotLost(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	// The second rollback erases the first restore, and the epoch that it named.
+	for range 2 {
+		lost.rollBack(wholeMachine)
+		directory := t.TempDir()
+		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(directory, lost.backupDirectory))
+		var result admin.RestoreResult
+		meshtest.RunCommand(t, exitSuccess, "--directory", directory, "restore", "--all", "--json").DecodeJSON(&result)
+		meshtest.RunCommand(t, exitError, "--directory", directory, "registry", "apply", "--yes", writeRegistryFile(t, lost.committee.BuildUpdate())).
+			RequireText(fmt.Sprintf("register epoch %d instead", result.UnusedEpoch))
+		lost.committee.Epoch = result.UnusedEpoch
+		meshtest.RunCommand(t, exitSuccess, "--directory", directory, "registry", "apply", writeRegistryFile(t, lost.committee.BuildUpdate()))
+		lost.mesh.RequireReason(meshtest.SignFirst(lost.committee, 1), certificate.ReasonQuorumMet)
+	}
+}
+
+func TestMergingAnEarlierReleasesJournalAfterARestoreRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	// The lost log is longer than the restored one.
+	for index := range 3 {
+		update := &registry.Update{Lineage: []registry.Declaration{{ID: fmt.Sprint("image-", index)}}}
+		meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "registry", "apply", writeRegistryFile(t, update))
+	}
+	lost.rollBack(wholeMachine)
+	lost.mesh.RunCommand(exitSuccess, "restore", "--all")
+	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(lost.copyDirectory), "journal", "*"))
+	meshtest.RequireNoError(t, err)
+	for _, path := range paths {
+		if filepath.Ext(path) == ".confirmed" {
+			meshtest.RequireNoError(t, os.Truncate(path, 0))
+		}
+		meshtest.RequireNoError(t, os.Link(path, filepath.Join(meshdirectory.GetAdminDirectory(lost.mesh.Directory), "journal", filepath.Base(path))))
+	}
+	lost.mesh.RunCommand(exitSuccess, "registry", "apply", lost.registryPath).RequireText("replayed 4 updates")
+	lost.requireSealed()
+}
+
+func TestRevocationOfAnUpdateThatCannotBeReplayedReturns(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	declareSpare := func(keyName string) []registry.Declaration {
+		return []registry.Declaration{{ID: "spare", PublicKey: registrytest.DerivePublicKey(keyName)}}
+	}
+	lost.mesh.ApplyUpdate(&registry.Update{Lineage: declareSpare("lost"), Revocations: []string{"bank"}})
+	lost.rollBack(wholeMachine)
+	meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "restore", "--all")
+	meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "registry", "apply", writeRegistryFile(t, &registry.Update{Lineage: declareSpare("new")}))
+	lost.mesh.ApplyUpdate(new(registry.Update))
+	state, err := lost.mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "revocations", state.Revocations(), []string{"bank"})
+	meshtest.RequireEqual(t, "count of unresolved updates", len(state.ListUnresolvedUpdates()), 1)
 }

@@ -69,6 +69,9 @@ func (c *Coder) Decode(data []byte, value Value) error {
 // IsDecoding reports the direction.
 func (c *Coder) IsDecoding() bool { return c.decoding }
 
+// HasInput reports whether c decodes, and has bytes left.
+func (c *Coder) HasInput() bool { return c.decoding && len(c.buffer) > 0 }
+
 // Fail rejects the input. While encoding it panics, because the program built
 // a value that no decoder would accept.
 func (c *Coder) Fail(format string, arguments ...any) {

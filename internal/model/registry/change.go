@@ -110,6 +110,9 @@ func (s *State) prepareChange(update *Update) (*change, error) {
 	if err := checkItems(KindRevocation, update.Revocations, c.addRevocation); err != nil {
 		return nil, err
 	}
+	if err := c.addRollbackFacts(&update.Rollback); err != nil {
+		return nil, err
+	}
 	err := checkItems(KindRestore, update.Restores, c.addRestore)
 	c.hasUnknownEpochs = len(c.facts.Restores) > 0 && slices.Contains(update.Restores, UnknownEpochsMarker)
 	return c, err

@@ -8,7 +8,7 @@
 //
 // In the notation of package codec, a log entry is
 //
-//	Uint   format version, 1
+//	Uint   format version: 2 if an update has RollbackFacts, and otherwise 1
 //	Slice  updates, each the Bytes of an authority-signed Update
 //	Slice  proofs of equivocation
 //	Slice  markers, each the Uint ID of a completed barrier
@@ -41,7 +41,7 @@ const (
 	// AllRounds is the ThroughRound of a range that covers a whole epoch.
 	AllRounds uint64 = math.MaxUint64
 
-	entryFormatVersion = 1
+	entryFormatVersion, rollbackEntryFormatVersion = 1, 2
 )
 
 // Genesis is what all nodes of a mesh agree on before the first entry.
@@ -85,14 +85,22 @@ type Entry struct {
 	Evidence []certificate.Evidence
 	// Markers holds the IDs of completed barriers of earlier entries.
 	Markers []uint64
+	// HasRollbackFacts selects the format version that earlier releases reject.
+	HasRollbackFacts bool
 }
 
 // Code implements codec.Value.
 func (e *Entry) Code(c *codec.Coder) {
 	version := entryFormatVersion
+	if e.HasRollbackFacts {
+		version = rollbackEntryFormatVersion
+	}
 	codec.Uint(c, &version)
-	if version != entryFormatVersion {
-		c.Fail("registry entry has format version %d, expected %d", version, entryFormatVersion)
+	if version != entryFormatVersion && version != rollbackEntryFormatVersion {
+		c.Fail("registry entry has format version %d, expected %d or %d", version, entryFormatVersion, rollbackEntryFormatVersion)
+	}
+	if c.IsDecoding() {
+		e.HasRollbackFacts = version == rollbackEntryFormatVersion
 	}
 	codec.Slice(c, &e.Updates, func(signed *authority.Signed, c *codec.Coder) { c.Bytes(signed) })
 	codec.Slice(c, &e.Evidence, codec.Evidence)
@@ -113,6 +121,7 @@ type Update struct {
 	// Revocations lists identity names.
 	Revocations []string
 	Restores    []Restore
+	Rollback    RollbackFacts
 }
 
 // SigningDomain implements authority.Document.
@@ -128,10 +137,16 @@ func (u *Update) Code(c *codec.Coder) {
 	codeIntegers(c, &u.Drains)
 	codeStrings(c, &u.Revocations)
 	codec.Slice(c, &u.Restores, (*Restore).Code)
+	if c.IsDecoding() {
+		u.Rollback = RollbackFacts{}
+	}
+	if c.HasInput() || !u.Rollback.IsEmpty() {
+		u.Rollback.Code(c)
+	}
 }
 
 // RoutineUpdateSuffix is the encoding of zero revocations and zero restores, the last two lists of an
-// Update. An encoded Update ends with it exactly if it has neither, apart from an ineffective restore with ID 0.
+// Update. An encoded Update ends with it exactly if it has neither, nor RollbackFacts, apart from an ineffective restore with ID 0.
 const RoutineUpdateSuffix = "\x00\x00"
 
 // Declaration declares a lineage node, or adds parents or a key to one.

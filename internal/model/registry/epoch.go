@@ -25,7 +25,7 @@ const CompactedEpochID uint32 = 1<<32 - 1<<16
 // up to date for as long as any caller holds it. The fields from ID to Stripes are
 // immutable, so any goroutine may read them and call FindMember.
 type Epoch struct {
-	// ID counts the epochs in registration order, or is CompactedEpochID.
+	// ID ascends in registration order, or is CompactedEpochID.
 	ID        uint32
 	Name      string
 	Number    uint64

@@ -1,6 +1,13 @@
 package registry
 
-import "github.com/wilhaven/qcmesh/internal/base/codec"
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
 
 // MinRestoreIDStep is the least difference between a restore order's MinIncarnation and every
 // restore ID and incarnation that is known when it is signed.
@@ -9,6 +16,17 @@ import "github.com/wilhaven/qcmesh/internal/base/codec"
 // restored group's incarnations must exceed them all. This step allows for 1,024 erased starts. The
 // restore ID, a time in nanoseconds, is a floor too, and allows for one start per 4.3 s.
 const MinRestoreIDStep = 1 << 42
+
+const (
+	// unusedEpochCount is the number of consecutive epoch numbers that count as unused after a restore.
+	unusedEpochCount = 100_000
+	// MinRestoreInterval is the least difference between two restore IDs. It keeps their unused epoch numbers apart.
+	MinRestoreInterval = unusedEpochCount * uint64(time.Microsecond)
+)
+
+// GetUnusedEpoch returns the time of a restore in microseconds, which JSON numbers hold exactly. No
+// earlier epoch has that number, if it came from a counter, from a clock or from an earlier restore.
+func GetUnusedEpoch(restoreID uint64) uint64 { return restoreID / uint64(time.Microsecond) }
 
 // UnknownEpochsMarker is an element for Update.Restores that restores no group. Beside a
 // new restore, it records that the rollback may have erased epochs which the restore could not name.
@@ -48,8 +66,29 @@ func (u *unknownEpochs) mayInclude(committee committeeIndex, number uint64) bool
 // MayHaveLostEpoch reports whether an unregistered epoch may have been in use before a rollback.
 // An epoch that was registered after the restore vouches for its own number and all higher ones.
 func (s *State) MayHaveLostEpoch(name string, number uint64) bool {
+	if !s.mayIncludeEpoch(name, number) {
+		return false
+	}
+	unused, hasUnused := s.FindUnusedEpoch(name)
+	return !hasUnused || number < unused || number-unused >= unusedEpochCount
+}
+
+func (s *State) mayIncludeEpoch(name string, number uint64) bool {
 	committee, isKnown := s.epochs.byName[name]
 	return s.unknownEpochs.arePossible && (!isKnown || s.unknownEpochs.mayInclude(committee, number))
+}
+
+// FindUnusedEpoch returns a number above all of the committee's epochs that no rollback has erased, unless there is none.
+func (s *State) FindUnusedEpoch(name string) (number uint64, isFound bool) {
+	highest, step := slices.Max(append(s.ListEpochNumbers(name), 0)), uint64(1)
+	if s.mayIncludeEpoch(name, highest) {
+		step = GetUnusedEpoch(s.GetRestoreID(topology.RegistryGroup))
+		if highest < step {
+			return step, true
+		}
+	}
+	number, carry := bits.Add64(highest, step, 0)
+	return number, carry == 0
 }
 
 // GetHighestRestoreID returns the highest ID among all groups' restores, or 0.

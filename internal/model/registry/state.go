@@ -62,6 +62,7 @@ type State struct {
 	// currentIDs caches listCurrentIDs, and is nil after a registration or a seal.
 	currentIDs    []uint32
 	unknownEpochs unknownEpochs
+	rollback      rollbackHistory
 
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence

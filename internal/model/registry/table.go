@@ -10,7 +10,7 @@ import (
 // until its prune of all rounds is stored. It is then compacted: it only extends one
 // of its committee's ranges of epoch numbers, and loses its ID and its stripes.
 type epochTable struct {
-	// count includes the compacted epochs, and is the next ID.
+	// count includes the compacted epochs and the skipped IDs, and is the next ID.
 	count uint32
 	// rows is in ascending order of ID.
 	rows       []epochRow

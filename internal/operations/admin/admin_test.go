@@ -49,8 +49,8 @@ func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0); err != nil || order.ID != futureID+1 || order.MinIncarnation != futureID+registry.MinRestoreIDStep {
-		t.Fatalf("order is %+v with error %v, expected ID %d and incarnations above %d", order, err, futureID+1, futureID+registry.MinRestoreIDStep)
+	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0); err != nil || order.ID != futureID+registry.MinRestoreInterval || order.MinIncarnation != futureID+registry.MinRestoreIDStep {
+		t.Fatalf("order is %+v with error %v, expected ID %d and incarnations above %d", order, err, futureID+registry.MinRestoreInterval, futureID+registry.MinRestoreIDStep)
 	}
 	if err := os.Truncate(journal[0].path, 70); err != nil {
 		t.Fatal(err)

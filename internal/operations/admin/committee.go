@@ -73,7 +73,7 @@ type CommitteeList struct {
 // if name is empty. If there are more than maxListedEpochs, each committee gets an
 // equal share of that number, but at least two, for its highest epochs. Every disabled epoch is listed.
 func DescribeCommittees(state *RegistryView, name string) (*CommitteeList, error) {
-	names, epochCount := state.ListCommittees(), int(state.EpochCount())
+	names, epochCount := state.ListCommittees(), int(state.CountRegisteredEpochs())
 	if name != "" {
 		names, epochCount = []string{name}, len(state.ListEpochNumbers(name))
 		if epochCount == 0 {

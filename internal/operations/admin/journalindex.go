@@ -38,13 +38,14 @@ type journalIndex struct {
 	directory                 string
 	updateNames               map[updateHash]string
 	confirmed, lost, replayed map[confirmation]bool
+	resolved                  map[updateHash]bool
 }
 
 // readJournalIndex opens no file, so its cost does not depend on the updates' sizes.
 func (a *Admin) readJournalIndex() (*journalIndex, error) {
 	files, err := a.listJournalFiles()
 	index := &journalIndex{
-		directory: a.getJournalDirectory(), updateNames: map[updateHash]string{},
+		directory: a.getJournalDirectory(), updateNames: map[updateHash]string{}, resolved: map[updateHash]bool{},
 		confirmed: map[confirmation]bool{}, lost: map[confirmation]bool{}, replayed: map[confirmation]bool{},
 	}
 	for _, file := range files {
@@ -63,6 +64,8 @@ func (a *Admin) readJournalIndex() (*journalIndex, error) {
 			index.lost[marker] = true
 		case replayedSuffix:
 			index.replayed[marker] = true
+		case resolvedSuffix:
+			index.resolved[marker.hash] = true
 		}
 	}
 	return index, err
@@ -72,16 +75,16 @@ func (j *journalIndex) getMarkerPath(c confirmation, suffix string) string {
 	return filepath.Join(j.directory, fmt.Sprintf("%012d-%s-%s%s", c.logSize, c.head, c.hash, suffix))
 }
 
-// addConfirmation does not sync. restoreID is the highest in the log that holds the update.
+// addConfirmation does not sync the directory. restoreID is the highest in the log that holds the update.
 func (j *journalIndex) addConfirmation(marker confirmation, restoreID uint64) error {
 	if j.confirmed[marker] {
 		return nil
 	}
 	j.confirmed[marker] = true
-	return os.WriteFile(j.getMarkerPath(marker, confirmedSuffix), fmt.Appendf(nil, confirmationFormat, restoreID), 0o600)
+	return atomicfile.Write(j.getMarkerPath(marker, confirmedSuffix), fmt.Appendf(nil, confirmationFormat, restoreID), 0o600)
 }
 
-// readRestoreID finds no ID in a file that an earlier release or a crash left empty.
+// readRestoreID finds no ID in a file that an earlier release left empty.
 func (j *journalIndex) readRestoreID(marker confirmation) (id uint64, isKnown bool) {
 	content, err := os.ReadFile(j.getMarkerPath(marker, confirmedSuffix))
 	if err == nil {

@@ -45,6 +45,47 @@ func (a *Admin) replayLostUpdates(ctx context.Context, index *journalIndex, stat
 	}))
 }
 
+// logLostUpdates records in the log which updates block registrations, so that they do so in every copy of the admin directory.
+func (a *Admin) logLostUpdates(ctx context.Context, index *journalIndex, state *registry.State, skipped []skippedEntry) error {
+	update := &registry.Update{Rollback: registry.RollbackFacts{LostUpdates: listBlockingHashes(skipped)}}
+	for _, hash := range state.ListUnresolvedUpdates() {
+		isResolved, err := a.isUpdateResolved(index, state, formatUpdateHash(hash))
+		if err != nil {
+			return err
+		}
+		if isResolved {
+			update.Rollback.ResolvedUpdates = append(update.Rollback.ResolvedUpdates, hash)
+		}
+	}
+	if status, err := state.CheckUpdate(update); status != registry.UpdateNew {
+		return err
+	}
+	return a.newMeshReplayer(ctx, state).apply(update)
+}
+
+// isUpdateResolved reports whether the operator has repeated a lost update's facts, or state has all of them.
+func (a *Admin) isUpdateResolved(index *journalIndex, state *registry.State, hash updateHash) (bool, error) {
+	name := index.updateNames[hash]
+	if index.resolved[hash] || name == "" {
+		return index.resolved[hash], nil
+	}
+	_, update, err := a.readJournalEntry(filepath.Join(index.directory, name))
+	if err != nil {
+		return false, err
+	}
+	status, _ := state.CheckUpdate(buildReplay(state, *update))
+	return status == registry.UpdateStored, nil
+}
+
+func listBlockingHashes(skipped []skippedEntry) (hashes []registry.UpdateHash) {
+	for _, entry := range skipped {
+		if entry.isBlocking() {
+			hashes = append(hashes, entry.hash)
+		}
+	}
+	return hashes
+}
+
 func (s skippedEntry) getSiblingPath(suffix string) string {
 	return strings.TrimSuffix(s.path, journalSuffix) + suffix
 }
@@ -80,8 +121,8 @@ func checkSkippedResolved(skipped []skippedEntry) error {
 }
 
 // checkRegistrations fails if update registers an epoch that one of skipped had registered,
-// or any epoch while one of skipped is blocking: its members could be clones.
-func checkRegistrations(update *registry.Update, skipped []skippedEntry) error {
+// or any epoch while one of skipped or of the log's lost updates is blocking: its members could be clones.
+func (a *Admin) checkRegistrations(state *registry.State, update *registry.Update, skipped []skippedEntry) error {
 	usedBy := map[EpochName]string{}
 	for _, entry := range skipped {
 		for _, committee := range entry.update.Committees {
@@ -97,5 +138,12 @@ func checkRegistrations(update *registry.Update, skipped []skippedEntry) error {
 	if len(update.Committees) == 0 {
 		return nil
 	}
-	return checkSkippedResolved(skipped)
+	unresolved := state.ListUnresolvedUpdates()
+	if err := checkSkippedResolved(skipped); err != nil || len(unresolved) == 0 {
+		return err
+	}
+	hash := formatUpdateHash(unresolved[0])
+	return fmt.Errorf("%w: another copy of the admin directory could not replay update %s; merge that copy's journal, or repeat the update's "+
+		"parents and seals and create the empty file %s; until then no epoch can be registered",
+		ErrUpdateLost, hash, filepath.Join(a.getJournalDirectory(), fmt.Sprintf("0-0-%s%s", hash, resolvedSuffix)))
 }

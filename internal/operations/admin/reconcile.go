@@ -86,7 +86,7 @@ func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State
 		if earlierID, isKnown := index.readRestoreID(marker); isKnown {
 			return restoreID > earlierID
 		}
-		return restoreID > 0 && (!index.confirmed[restore] || marker.logSize <= restore.logSize)
+		return restoreID > 0 && (restore.stopsEarlierReleases || !index.confirmed[restore.confirmation] || marker.logSize <= restore.logSize)
 	})
 	if len(contradicted) > 0 {
 		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; "+
@@ -95,9 +95,17 @@ func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State
 	return nil
 }
 
+// meshRestore is the update that ended a restore.
+type meshRestore struct {
+	confirmation
+	// stopsEarlierReleases means that those cannot read the log beyond the update. A confirmation
+	// without a restore ID is theirs, and therefore from before the restore.
+	stopsEarlierReleases bool
+}
+
 // findMeshRestore returns the highest ID since which the registry group and every group that
 // existed at its restore have been restored, or 0, together with that restore.
-func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (restore confirmation, id uint64, err error) {
+func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (restore meshRestore, id uint64, err error) {
 	for _, logged := range state.ListUpdates() {
 		name := index.updateNames[formatUpdateHash(logged.Hash)]
 		path := filepath.Join(index.directory, name)
@@ -106,7 +114,7 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 		}
 		entry, update, err := a.readJournalEntry(path)
 		if err != nil {
-			return confirmation{}, 0, err
+			return meshRestore{}, 0, err
 		}
 		lowestID := entry.restoreID
 		for group := range topology.GroupID(update.GroupCount) {
@@ -115,7 +123,7 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 			}
 		}
 		if lowestID > id && slices.Contains(update.Restores, registry.Restore{ID: entry.restoreID, Group: topology.RegistryGroup}) {
-			restore, id = buildConfirmation(state, logged), lowestID
+			restore, id = meshRestore{buildConfirmation(state, logged), !update.Rollback.IsEmpty()}, lowestID
 		}
 	}
 	return restore, id, nil

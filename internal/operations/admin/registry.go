@@ -70,7 +70,11 @@ func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]s
 	if err := a.reconcileJournal(ctx, index, state); err != nil {
 		return nil, err
 	}
-	return a.replayLostUpdates(ctx, index, state)
+	skipped, err := a.replayLostUpdates(ctx, index, state)
+	if err != nil {
+		return nil, err
+	}
+	return skipped, a.logLostUpdates(ctx, index, state, skipped)
 }
 
 // syncRegistry appends the entries that state lacks.
@@ -190,7 +194,7 @@ func (a *Admin) fetchRegistryForUpdate(ctx context.Context, update *registry.Upd
 	if err != nil {
 		return nil, err
 	}
-	return state, checkRegistrations(update, skipped)
+	return state, a.checkRegistrations(state, update, skipped)
 }
 
 func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {

@@ -17,6 +17,7 @@ const reuseSealBatchSize = 64
 // skippedEntry is a journal entry that conflicts with the log.
 type skippedEntry struct {
 	path   string
+	hash   registry.UpdateHash
 	update *registry.Update
 	err    error
 }
@@ -82,14 +83,17 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 	for {
 		var skipped []skippedEntry
 		for _, path := range paths {
-			_, update, err := r.admin.readJournalEntry(path)
+			entry, update, err := r.admin.readJournalEntry(path)
 			if err != nil {
 				return nil, err
 			}
 			update = buildReplay(r.state, *update)
 			status, err := r.state.CheckUpdate(update)
 			if err != nil {
-				skipped = append(skipped, skippedEntry{path, update, err})
+				skipped = append(skipped, skippedEntry{path, entry.hash, update, err})
+				if err := r.replayRevocations(update); err != nil {
+					return nil, fmt.Errorf("replay the revocations of %s: %w", path, err)
+				}
 			} else if status == registry.UpdateNew {
 				if err := r.apply(update); err != nil {
 					return nil, fmt.Errorf("replay %s: %w", path, err)
@@ -103,6 +107,15 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 		}
 		paths = listSkippedPaths(skipped)
 	}
+}
+
+// replayRevocations applies those of an invalid update. They depend on no other fact, and a registry file cannot express them.
+func (r *replayer) replayRevocations(skipped *registry.Update) error {
+	update := &registry.Update{Revocations: skipped.Revocations}
+	if status, _ := r.state.CheckUpdate(update); status != registry.UpdateNew {
+		return nil
+	}
+	return r.apply(update)
 }
 
 func listSkippedPaths(skipped []skippedEntry) []string {

@@ -49,6 +49,8 @@ type RestoreResult struct {
 	// MayLackEpochs means that the rollback may have erased epochs of which nothing is left. No state
 	// of the nodes rules that out, so it holds for every restore of the registry group.
 	MayLackEpochs bool `json:"mayLackEpochs"`
+	// UnusedEpoch is then a number that none of those epochs had. A dry run has none.
+	UnusedEpoch uint64 `json:"unusedEpoch,omitempty,string"`
 	// LostUpdates describes the updates for which the restore ends with ErrUpdateLost.
 	LostUpdates []string `json:"lostUpdates,omitempty"`
 	Warnings    []string `json:"warnings,omitempty"`
@@ -170,10 +172,10 @@ func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []
 		return nil, err
 	}
 	a.ReportProgress("Sealing the groups' committee epochs.")
-	if err := a.appendJournal(state.Size(), 0, a.mesh.Authority.Sign(run.buildSeal(order))); err != nil {
+	if err := a.appendJournal(state.Size(), 0, a.mesh.Authority.Sign(run.buildSeal(order, skipped))); err != nil {
 		return nil, fmt.Errorf("write the authority's journal: %w", err)
 	}
-	if err := run.sealEpochs(order); err != nil {
+	if err := run.sealEpochs(order, skipped); err != nil {
 		return nil, err
 	}
 	run.addSkipped(skipped)
@@ -209,6 +211,9 @@ func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result
 	}
 	if err := a.waitForNodes(ctx, a.listOwnersOfGroups(result.Groups), checkReady); err != nil {
 		return nil, err
+	}
+	if result.MayLackEpochs {
+		result.UnusedEpoch = registry.GetUnusedEpoch(state.GetRestoreID(topology.RegistryGroup))
 	}
 	orders, err := a.readUnfinishedOrders()
 	if err != nil {

@@ -18,7 +18,13 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-const orderFormatVersion = 1
+const (
+	orderFormatVersion = 1
+	// minSkippedEpochIDs exceeds the number of epochs that a rollback erases: it is a year's at 2,800 a day.
+	minSkippedEpochIDs = 1 << 20
+	// epochIDClockStart is 2025-01-01 in Unix seconds.
+	epochIDClockStart = 1_735_689_600
+)
 
 // orderRecord is the journal's record of a restore, from before its first order is sent.
 type orderRecord struct {
@@ -70,6 +76,13 @@ func (o *orderRecord) listRestores() []registry.Restore {
 	return restores
 }
 
+// chooseNextEpochID returns an ID above those of the epochs that the rollback has erased from state. The ID also
+// counts the seconds of the order's time, which puts it above those that followed an erased restore.
+func (o *orderRecord) chooseNextEpochID(state *registry.State) uint32 {
+	seconds := min(max(o.ID/uint64(time.Second), epochIDClockStart)-epochIDClockStart, math.MaxInt32)
+	return uint32(min(max(uint64(state.EpochCount())+minSkippedEpochIDs, seconds), uint64(registry.MaxNextEpochID)))
+}
+
 // chooseOrder exceeds every restore ID in the journal, in the log and at the owners, even if the clock has gone
 // back: an earlier restore in the log would otherwise activate the groups unsealed. The ID stays at the clock if
 // it can, so that it is also below that of a later restore which knows nothing of this one.
@@ -102,7 +115,7 @@ func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners 
 	if incarnation = max(id, incarnation); incarnation > math.MaxUint64-2*registry.MinRestoreIDStep {
 		return nil, fmt.Errorf("a node or the journal has the restore ID or incarnation %d, which leaves no room for a higher one", incarnation)
 	}
-	id = max(id+1, uint64(max(time.Now().UnixNano(), 0)))
+	id = max(id+registry.MinRestoreInterval, uint64(max(time.Now().UnixNano(), 0)))
 	return &orderRecord{FormatVersion: orderFormatVersion, ID: id, MinIncarnation: max(id, incarnation+registry.MinRestoreIDStep)}, nil
 }
 

@@ -66,7 +66,7 @@ func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses [
 		return nil, err
 	}
 	order.Plan.Groups = groups
-	if err := run.sealEpochs(order); err != nil {
+	if err := run.sealEpochs(order, skipped); err != nil {
 		return nil, err
 	}
 	run.addSkipped(skipped)
@@ -133,18 +133,20 @@ func (r *restoreRun) listUnconfirmed(missing []confirmation) []string {
 	return slices.Sorted(maps.Values(names))
 }
 
-func (r *restoreRun) buildSeal(order *orderRecord) *registry.Update {
+func (r *restoreRun) buildSeal(order *orderRecord, skipped []skippedEntry) *registry.Update {
 	// The last group may have been added but not yet activated.
 	update := &registry.Update{GroupCount: max(r.state.GroupCount(), int(slices.Max(r.result.Groups))+1), Restores: order.listRestores()}
+	update.Rollback.LostUpdates = listBlockingHashes(skipped)
 	if r.result.MayLackEpochs {
 		update.Restores = slices.Insert(update.Restores, 0, registry.UnknownEpochsMarker)
+		update.Rollback.NextEpochID = order.chooseNextEpochID(r.state)
 	}
 	return update
 }
 
 // sealEpochs applies the restore's last update, and checks that the log has it.
-func (r *restoreRun) sealEpochs(order *orderRecord) error {
-	update, state, result := r.buildSeal(order), r.state, &r.result
+func (r *restoreRun) sealEpochs(order *orderRecord, skipped []skippedEntry) error {
+	update, state, result := r.buildSeal(order, skipped), r.state, &r.result
 	for group := state.GroupCount(); group < update.GroupCount; group++ {
 		result.ActivatedGroups = append(result.ActivatedGroups, topology.GroupID(group))
 	}

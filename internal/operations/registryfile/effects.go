@@ -36,6 +36,8 @@ type WeightChange struct {
 	LosesWeight bool `json:"losesWeight"`
 	// MayHaveBeenUsed reports a new epoch whose number may have been in use before a rollback.
 	MayHaveBeenUsed bool `json:"mayHaveBeenUsed,omitempty"`
+	// UnusedEpoch is a number to register instead of such a one, or 0 if none is left.
+	UnusedEpoch uint64 `json:"unusedEpoch,omitempty,string"`
 	// Cause names the shared ancestors, if there are any.
 	Cause string `json:"cause,omitempty"`
 
@@ -64,6 +66,11 @@ func describeEffects(state *registry.State, preview *registry.Preview) *Effects 
 	for _, committee := range added.Committees {
 		change := compareWeights(state, preview.Lineage, committee)
 		change.WeightBefore, change.MayHaveBeenUsed = nil, state.MayHaveLostEpoch(committee.Name, committee.Epoch)
+		if change.MayHaveBeenUsed {
+			if unused, isFound := state.FindUnusedEpoch(committee.Name); isFound {
+				change.UnusedEpoch = unused
+			}
+		}
 		effects.Committees = append(effects.Committees, change)
 	}
 	for _, committee := range preview.Reweighted {

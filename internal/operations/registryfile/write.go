@@ -34,7 +34,7 @@ type rangeFields struct {
 // update holds a fact that files cannot express.
 func Write(w io.Writer, update *registry.Update) error {
 	isRestored := func(committee registry.Committee) bool { return committee.Restored }
-	if update.GroupCount != 0 || len(update.Drains)+len(update.Revocations)+len(update.Restores) > 0 ||
+	if update.GroupCount != 0 || len(update.Drains)+len(update.Revocations)+len(update.Restores) > 0 || !update.Rollback.IsEmpty() ||
 		slices.ContainsFunc(update.Committees, isRestored) {
 		return errors.New("a registry file cannot express group counts, drains, revocations or restores")
 	}

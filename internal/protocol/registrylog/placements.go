@@ -12,12 +12,13 @@ import (
 // placementRecord is the stored list of the epochs that one entry registered. The
 // registry forgets the placements of compacted epochs, and GetTopology pages through all.
 type placementRecord struct {
-	firstID    uint32
+	// offset is the number of earlier epochs.
+	offset     uint32
 	placements []registry.Placement
 }
 
 func (r *placementRecord) Code(c *codec.Coder) {
-	codec.Uint(c, &r.firstID)
+	codec.Uint(c, &r.offset)
 	codec.Slice(c, &r.placements, (*registry.Placement).Code)
 }
 
@@ -40,7 +41,7 @@ func (v rawValue) Code(c *codec.Coder) { c.Array(v) }
 // recordPlacements queues for saving the placements of the epochs from firstID on, which the
 // last entry registered. An empty list replaces that of any abandoned entry with the same index.
 func (l *Log) recordPlacements(firstID uint32) {
-	state, record := l.host.Registry, placementRecord{firstID: firstID}
+	state, record := l.host.Registry, placementRecord{offset: l.host.Registry.CountEpochsBelow(firstID)}
 	for _, placement := range state.GetPlacements(firstID) {
 		record.placements = append(record.placements, placement)
 	}
@@ -54,27 +55,27 @@ func (l *Log) savePlacements() {
 	l.unsavedPlacements = nil
 }
 
-// PlacementReader reads, on any goroutine, the placements of all epochs from one ID on.
+// PlacementReader reads, on any goroutine, the placements of all epochs from one offset on.
 type PlacementReader struct {
 	store               host.Store
-	firstID, endID      uint32
+	offset, endOffset   uint32
 	entryIndex, logSize uint64
 }
 
-// NewPlacementReader returns a reader of the epochs that are registered now, from firstID on.
-func (l *Log) NewPlacementReader(firstID uint32) *PlacementReader {
+// NewPlacementReader returns a reader of the epochs that are registered now, except the first offset.
+func (l *Log) NewPlacementReader(offset uint32) *PlacementReader {
 	state := l.host.Registry
-	reader := &PlacementReader{store: l.host.Store, firstID: firstID, endID: state.EpochCount(), logSize: state.Size()}
-	if firstID < reader.endID {
-		reader.entryIndex = state.FindRegistration(firstID)
+	reader := &PlacementReader{store: l.host.Store, offset: offset, endOffset: state.CountRegisteredEpochs(), logSize: state.Size()}
+	if offset < reader.endOffset {
+		reader.entryIndex = state.FindRegistration(state.FindEpochID(offset))
 	}
 	return reader
 }
 
 // VisitPlacements calls visit with each placement, by ascending ID, until it returns false.
 func (r *PlacementReader) VisitPlacements(visit func(registry.Placement) bool) error {
-	id := r.firstID
-	for index := r.entryIndex; id < r.endID && index < r.logSize; index++ {
+	offset := r.offset
+	for index := r.entryIndex; offset < r.endOffset && index < r.logSize; index++ {
 		var record placementRecord
 		data, err := r.store.GetCopy(getPlacementKey(index))
 		if err == nil && data != nil {
@@ -83,14 +84,14 @@ func (r *PlacementReader) VisitPlacements(visit func(registry.Placement) bool) e
 		if err != nil {
 			return fmt.Errorf("read the placements of registry log entry %d: %w", index, err)
 		}
-		for ; id >= record.firstID && int(id-record.firstID) < len(record.placements); id++ {
-			if !visit(record.placements[id-record.firstID]) {
+		for ; offset >= record.offset && int(offset-record.offset) < len(record.placements); offset++ {
+			if !visit(record.placements[offset-record.offset]) {
 				return nil
 			}
 		}
 	}
-	if id < r.endID {
-		return fmt.Errorf("the store lacks the placement of epoch ID %d", id)
+	if offset < r.endOffset {
+		return fmt.Errorf("the store lacks the placement at offset %d", offset)
 	}
 	return nil
 }

@@ -136,8 +136,8 @@ func (l *Log) buildEntry() []byte {
 		return candidate
 	}
 	entry := registry.Entry{Evidence: l.ListVerifiedProofs(maxProofsPerMessage), Markers: l.listCompleteBarriers()}
-	if update := l.findNewUpdate(); update != nil {
-		entry.Updates = append(entry.Updates, update)
+	if w := l.findNewUpdate(); w != nil {
+		entry.Updates, entry.HasRollbackFacts = append(entry.Updates, w.newUpdate), w.hasRollbackFacts
 	}
 	return codec.Append(nil, &entry)
 }

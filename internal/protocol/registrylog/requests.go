@@ -22,6 +22,8 @@ type waiter struct {
 	done     func(error)
 	// newUpdate is set while the waiter has an update to propose.
 	newUpdate authority.Signed
+	// hasRollbackFacts is that of an entry with newUpdate.
+	hasRollbackFacts bool
 }
 
 func (l *Log) addWaiter(w *waiter) {
@@ -73,10 +75,11 @@ func (l *Log) FailWaiters() {
 	l.completeWaiters(func(*waiter) (bool, error) { return true, fmt.Errorf("%w: %w", host.ErrUnavailable, l.host.Err()) })
 }
 
-func (l *Log) findNewUpdate() authority.Signed {
+// findNewUpdate returns a waiter that has an update to propose, or nil.
+func (l *Log) findNewUpdate() *waiter {
 	for _, w := range l.waiters {
 		if w.newUpdate != nil {
-			return w.newUpdate
+			return w
 		}
 	}
 	return nil
@@ -100,6 +103,7 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		return
 	}
 	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
+	w.hasRollbackFacts = !update.Rollback.IsEmpty()
 	w.poll = func() (bool, error) {
 		// A rotation may arrive while the update waits.
 		if err := chain.CheckExtends(l.GetAuthorityChain()); err != nil {

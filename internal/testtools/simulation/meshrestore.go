@@ -14,6 +14,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
+// skippedEpochIDCount exceeds the number of epochs that a simulated rollback erases.
+const skippedEpochIDCount = 1000
+
 // restoreHistory is what the restores of one run have left.
 type restoreHistory struct {
 	lastID, lastEpoch uint64
@@ -54,6 +57,7 @@ func (m *mesh) runMeshRestore() {
 	abandoned := m.rollBackMesh(backup, m.nodes...)
 	update := m.orderRestores(m.getGroupCount())
 	if duration := drawElement(m.random, 0, 200*time.Millisecond); duration > 0 {
+		update.Rollback.NextEpochID = m.checker.log.EpochCount() + skippedEpochIDCount
 		startFaults(m, duration)
 		m.schedule(m.drawDuration(duration), func() { (&workload{mesh: m}).sendUpdate(update) })
 		m.runFor(duration)
@@ -63,7 +67,7 @@ func (m *mesh) runMeshRestore() {
 	m.applyUpdate(update)
 	m.waitUntilSettled()
 	m.restores.isRolledBack = false
-	// This epoch gets the ID of the abandoned one.
+	// This epoch gets the ID of the abandoned one, unless the restore has skipped it.
 	m.acceptInNewEpoch(m.drawGroup())
 	m.runFor(witnessDelay)
 	m.restores.abandonedDisks = abandoned

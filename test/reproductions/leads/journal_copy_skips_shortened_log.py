@@ -29,7 +29,7 @@ def scenario(work_directory):
     roll_back_mesh()
     run_in_directory(other_directory, "restore", "--all", "--evidence", evidence_path)
     line = build_epoch_line("eur", 3, signers)
-    run_in_directory(other_directory, "registry", "apply", "--yes", "-", lines=[line])
+    run_in_directory(other_directory, "registry", "apply", "--yes", "--assume-unused-epochs", "-", lines=[line])
     mesh.require_verdict(0, sign_certificate("eur", 3, 1, "first", signers[:7]), ACCEPT)
     for arguments in (["status"], ["evidence", "export", "--output", evidence_path]):
         if "journal" in mesh.run_command(*arguments).stderr:

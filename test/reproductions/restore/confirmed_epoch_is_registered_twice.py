@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Whole machines and admin/ return to a backup from before epoch 2. After `restore --all`, the operator confirms epoch 2 with --yes.
 # Expected: no second digest is accepted in epoch 2. CONTROL=1 keeps the current admin/.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):
@@ -15,7 +15,7 @@ def run_test(work_directory):
     restart_from_machines(mesh, NODES, "image")
     mesh.wait_until_ready(NODES)
     mesh.run_command("restore", "--all")
-    mesh.register_committee("eur", 2, signers, must_succeed=False)
+    mesh.run_command("registry", "apply", "--yes", "-", input_text=json.dumps(build_epoch_line("eur", 2, signers)), must_succeed=False)
     return check_second_digest(mesh, signers, epoch=2)
 
 
