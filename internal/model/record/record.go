@@ -12,14 +12,13 @@
 //	count | { 32-byte digest | member bitmask | 64 bytes per member }
 //	count | { 32-byte digest | member bitmask | Unix milliseconds | client }
 //
-// The time of a re-check is one more element after the marks, with the last mark's digest
-// and no members.
-// Void marks follow the others, and have bit 32 of the bitmask set.
+// Void marks follow the others, and have bit 32 of the bitmask set. A mark with several signer sets is
+// followed by one element for each, with the same digest. The time of a re-check is one more element
+// after the marks, with the last mark's digest and no members.
 package record
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
@@ -69,41 +68,14 @@ func combineSets(members bitset.Set, first, second *StatementSet) StatementSet {
 	return StatementSet{Digest: first.Digest, Members: members, Signatures: signatures}
 }
 
-// Mark records that an owner endorsed Digest, which may then have been accepted.
-type Mark struct {
-	Digest certificate.Digest
-	// Members are the signers of the endorsed certificates.
-	Members bitset.Set
-	// UnixMilli and Client describe the earliest endorsement. No verdict depends on them.
-	UnixMilli uint64
-	Client    string
-	// IsVoid means that no certificate for Digest with only these signers was accepted, or ever will be.
-	IsVoid bool
-}
-
-// Code implements codec.Value.
-func (m *Mark) Code(c *codec.Coder) {
-	codec.Digest(&m.Digest, c)
-	members := uint64(m.Members)
-	if m.IsVoid {
-		members |= voidFlag
-	}
-	codec.Uint(c, &members)
-	if c.IsDecoding() {
-		m.Members, m.IsVoid = bitset.Set(members), members&voidFlag != 0
-		if members >= 2*voidFlag {
-			c.Fail("a mark has the member bitmask %#x, expected at most 33 bits", members)
-		}
-	}
-	codec.Uint(c, &m.UnixMilli)
-	c.String(&m.Client)
-}
-
 // Record is the state of one decision key. All slices are ordered by digest.
 type Record struct {
 	Sets []StatementSet
 	// A digest has a mark in at most one of Marks and VoidMarks, according to IsVoid.
+	// VoidMarks are one owner's findings, which no other owner copies.
 	Marks, VoidMarks []Mark
+	// SignerSets has the result of ListSignerSets for each mark with more than one.
+	SignerSets map[certificate.Digest][]bitset.Set
 	// RecheckUnixMilli is the time of the latest recorded endorsement of an existing mark, or 0.
 	RecheckUnixMilli uint64
 }
@@ -114,20 +86,11 @@ func (r *Record) Code(c *codec.Coder) {
 	switch {
 	case c.IsDecoding():
 		codec.Slice(c, &r.Marks, (*Mark).Code)
-		r.RecheckUnixMilli = 0
-		if last := len(r.Marks) - 1; last > 0 && r.Marks[last].Members == 0 {
-			r.RecheckUnixMilli = r.Marks[last].UnixMilli
-			r.Marks = r.Marks[:last]
-		}
-		r.separateVoidMarks()
-	case r.RecheckUnixMilli == 0 && len(r.VoidMarks) == 0:
+		r.separateElements()
+	case r.RecheckUnixMilli == 0 && len(r.VoidMarks) == 0 && len(r.SignerSets) == 0:
 		codec.Slice(c, &r.Marks, (*Mark).Code)
 	default:
-		elements := slices.Concat(r.Marks, r.VoidMarks)
-		if r.RecheckUnixMilli > 0 {
-			elements = append(elements, Mark{Digest: elements[len(elements)-1].Digest, UnixMilli: r.RecheckUnixMilli})
-		}
-		codec.Slice(c, &elements, (*Mark).Code)
+		codec.Slice(c, new(r.listElements()), (*Mark).Code)
 	}
 }
 
@@ -142,6 +105,16 @@ func (r *Record) GetConflicting() bitset.Set {
 		seen |= r.Sets[index].Members
 	}
 	return conflicting
+}
+
+// GetOtherSigners returns the members that have signed another digest than digest.
+func (r *Record) GetOtherSigners(digest certificate.Digest) (members bitset.Set) {
+	for index := range r.Sets {
+		if r.Sets[index].Digest != digest {
+			members |= r.Sets[index].Members
+		}
+	}
+	return members
 }
 
 // JoinSet adds authentic statements, except those of members already in conflict, and
@@ -165,45 +138,6 @@ func (r *Record) JoinSet(set *StatementSet) bool {
 	return true
 }
 
-// JoinMark adds mark and reports whether the record changed. The audit fields become
-// the lesser of both marks', so the result does not depend on the order of joins.
-// They do not count as a change: each owner stamps its own time, so a copy between
-// owners would otherwise rewrite nearly every record.
-func (r *Record) JoinMark(mark *Mark) bool {
-	if mark.IsVoid || len(r.VoidMarks) > 0 {
-		return r.joinVoidable(mark)
-	}
-	return r.joinMembers(mark)
-}
-
-func compareMark(mark Mark, digest certificate.Digest) int {
-	return bytes.Compare(mark.Digest[:], digest[:])
-}
-
-// FindMark returns the element of Marks for digest, or nil.
-func (r *Record) FindMark(digest certificate.Digest) *Mark {
-	if index, found := slices.BinarySearchFunc(r.Marks, digest, compareMark); found {
-		return &r.Marks[index]
-	}
-	return nil
-}
-
-// joinMembers is JoinMark without regard to void marks.
-func (r *Record) joinMembers(mark *Mark) bool {
-	index, found := slices.BinarySearchFunc(r.Marks, mark.Digest, compareMark)
-	if !found {
-		r.Marks = slices.Insert(r.Marks, index, *mark)
-		return true
-	}
-	stored := &r.Marks[index]
-	if cmp.Or(cmp.Compare(mark.UnixMilli, stored.UnixMilli), cmp.Compare(mark.Client, stored.Client)) < 0 {
-		stored.UnixMilli, stored.Client = mark.UnixMilli, mark.Client
-	}
-	added := mark.Members &^ stored.Members
-	stored.Members |= added
-	return added != 0
-}
-
 // JoinRecheck raises RecheckUnixMilli to unixMilli, and reports whether the record changed.
 // Unless unixMilli is 0, the record must have a mark.
 func (r *Record) JoinRecheck(unixMilli uint64) bool {
@@ -223,19 +157,16 @@ func (r *Record) GetLatestUnixMilli() uint64 {
 	return latest
 }
 
-// Join joins all of other and reports whether the record changed.
+// Join joins all of other, except its void marks, and reports whether the record changed.
 func (r *Record) Join(other *Record) bool {
 	changed := false
 	for index := range other.Sets {
 		changed = r.JoinSet(&other.Sets[index]) || changed
 	}
 	for index := range other.Marks {
-		changed = r.JoinMark(&other.Marks[index]) || changed
+		changed = r.joinMark(&other.Marks[index], other.ListSignerSets(&other.Marks[index])) || changed
 	}
-	for index := range other.VoidMarks {
-		changed = r.JoinMark(&other.VoidMarks[index]) || changed
-	}
-	return r.JoinRecheck(other.RecheckUnixMilli) || changed
+	return len(r.Marks) > 0 && r.JoinRecheck(other.RecheckUnixMilli) || changed
 }
 
 // CopyStatements returns the statements of members, sharing no memory with r.
@@ -271,15 +202,19 @@ type FingerprintKey = [16]byte
 
 // ComputeFingerprint returns a value that is equal for two records when joining
 // them would change neither. It ignores what Join does not report: signature bytes,
-// audit fields, and which two digests prove a conflict.
+// audit fields, void marks, and which two digests prove a conflict.
 func (r *Record) ComputeFingerprint(key *FingerprintKey) uint64 {
 	conflicting := r.GetConflicting()
 	input := binary.LittleEndian.AppendUint32(make([]byte, 0, 128), uint32(conflicting))
-	input = binary.LittleEndian.AppendUint32(input, uint32(len(r.Marks)|len(r.VoidMarks)<<16))
-	for _, marks := range [...][]Mark{r.Marks, r.VoidMarks} {
-		for index := range marks {
-			input = append(input, marks[index].Digest[:]...)
-			input = binary.LittleEndian.AppendUint32(input, uint32(marks[index].Members))
+	setCount := 0
+	for index := range r.Marks {
+		setCount += len(r.ListSignerSets(&r.Marks[index]))
+	}
+	input = binary.LittleEndian.AppendUint32(input, uint32(setCount))
+	for index := range r.Marks {
+		for _, members := range r.ListSignerSets(&r.Marks[index]) {
+			input = append(input, r.Marks[index].Digest[:]...)
+			input = binary.LittleEndian.AppendUint32(input, uint32(members))
 		}
 	}
 	for index := range r.Sets {

@@ -47,10 +47,10 @@ func joinParts(parts []record.Record) *record.Record {
 	return joined
 }
 
-// model keeps the first two digests of each member, and the members of each mark.
+// model keeps the first two digests of each member, and the signers of each endorsement.
 type model struct {
 	digests [certificate.MaxMembers][]byte
-	marks   map[certificate.Digest]bitset.Set
+	marks   map[certificate.Digest][]bitset.Set
 }
 
 func (m *model) joinPart(part *record.Record) (isChanged bool) {
@@ -62,9 +62,11 @@ func (m *model) joinPart(part *record.Record) (isChanged bool) {
 		}
 	}
 	for _, mark := range part.Marks {
-		members, found := m.marks[mark.Digest]
-		m.marks[mark.Digest] |= mark.Members
-		isChanged = isChanged || !found || members != m.marks[mark.Digest]
+		if sets := m.marks[mark.Digest]; !slices.ContainsFunc(sets, func(set bitset.Set) bool { return mark.Members&^set == 0 }) {
+			sets = append(slices.DeleteFunc(sets, func(set bitset.Set) bool { return set&^mark.Members == 0 }), mark.Members)
+			slices.Sort(sets)
+			m.marks[mark.Digest], isChanged = sets, true
+		}
 	}
 	return isChanged
 }
@@ -82,12 +84,18 @@ func (m *model) matchesRecord(actual *record.Record) bool {
 		}
 	}
 	return len(actual.Marks) == len(m.marks) &&
-		!slices.ContainsFunc(actual.Marks, func(mark record.Mark) bool { return m.marks[mark.Digest] != mark.Members })
+		!slices.ContainsFunc(actual.Marks, func(mark record.Mark) bool {
+			var members bitset.Set
+			for _, set := range m.marks[mark.Digest] {
+				members |= set
+			}
+			return members != mark.Members || !slices.Equal(actual.ListSignerSets(&mark), m.marks[mark.Digest])
+		})
 }
 
 func TestJoinMatchesModel(t *testing.T) {
 	for seed := range uint64(2000) {
-		actual, expected := new(record.Record), model{marks: make(map[certificate.Digest]bitset.Set)}
+		actual, expected := new(record.Record), model{marks: make(map[certificate.Digest][]bitset.Set)}
 		for step, part := range drawParts(rand.New(rand.NewPCG(seed, 0))) {
 			if isChanged := actual.Join(&part); isChanged != expected.joinPart(&part) || !expected.matchesRecord(actual) {
 				t.Fatalf("seed %d, step %d: Join returned %t and gave %+v, expected %+v", seed, step, isChanged, actual, expected)

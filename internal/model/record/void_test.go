@@ -2,6 +2,7 @@ package record
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -10,27 +11,47 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-func TestMarkIsVoidInAnyOrderOnlyIfOneVoidMarkHasAllItsSigners(t *testing.T) {
+// A mark may be absent only while each endorsement is within a set that was proved void.
+func TestMarkIsVoidOnlyIfEachEndorsementWasProvedVoid(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
-		marks := make([]Mark, 1+random.IntN(5))
-		members, isVoid := make(map[certificate.Digest]bitset.Set), make(map[certificate.Digest]bool)
-		for index := range marks {
-			marks[index] = Mark{Digest: certificate.Digest{byte(random.IntN(2))}, Members: bitset.Set(1 + random.IntN(7)), IsVoid: random.IntN(2) == 0}
-			members[marks[index].Digest] |= marks[index].Members
-		}
-		var ordered, shuffled, decoded Record
-		for index, other := range random.Perm(len(marks)) {
-			mark, before := &marks[index], ordered.ComputeFingerprint(new(FingerprintKey))
-			isVoid[mark.Digest] = isVoid[mark.Digest] || mark.IsVoid && mark.Members == members[mark.Digest]
-			isChanged := ordered.JoinMark(mark)
-			require.Equal(t, "the reported change", isChanged, ordered.ComputeFingerprint(new(FingerprintKey)) != before)
-			shuffled.JoinMark(&marks[other])
-		}
-		require.NoError(t, codec.Decode(codec.Append(nil, &shuffled), &decoded))
-		require.Equal(t, "the fingerprint", decoded.ComputeFingerprint(new(FingerprintKey)), ordered.ComputeFingerprint(new(FingerprintKey)))
-		for digest, expected := range isVoid {
-			require.Equal(t, "the absence of a mark", decoded.FindMark(digest) == nil, expected)
+		var stored Record
+		endorsed, proved := make(map[certificate.Digest][]bitset.Set), make(map[certificate.Digest][]bitset.Set)
+		for range 8 {
+			digest, members := certificate.Digest{byte(random.IntN(2))}, bitset.Set(1+random.IntN(7))
+			before, isChanged := stored.ComputeFingerprint(new(FingerprintKey)), false
+			if sets := []bitset.Set{members, bitset.Set(1 + random.IntN(7))}; random.IntN(2) == 0 {
+				mark := stored.FindMark(digest)
+				expected := mark != nil && coversSets(sets, stored.ListSignerSets(mark))
+				isChanged, proved[digest] = stored.VoidMark(digest, sets), append(proved[digest], sets...)
+				require.Equal(t, "the result of VoidMark", isChanged, expected)
+			} else {
+				isChanged, endorsed[digest] = stored.JoinMark(&Mark{Digest: digest, Members: members}), append(endorsed[digest], members)
+			}
+			require.Equal(t, "the reported change", isChanged, stored.ComputeFingerprint(new(FingerprintKey)) != before)
+			stored.Join(&Record{RecheckUnixMilli: 1})
+			encoded := codec.Append(nil, &stored)
+			require.NoError(t, codec.Decode(encoded, &stored))
+			require.Equal(t, "the encoding", string(codec.Append(nil, &stored)), string(encoded))
+			var listed []bitset.Set
+			if mark := stored.FindMark(digest); mark != nil {
+				listed = stored.ListSignerSets(mark)
+			}
+			require.Equal(t, "each endorsement is listed or void", coversSets(slices.Concat(listed, proved[digest]), endorsed[digest]), true)
 		}
 	}
+}
+
+func TestJoinIgnoresVoidMarks(t *testing.T) {
+	stored := Record{Marks: []Mark{{Members: 0b11}}}
+	require.Equal(t, "the reported change", stored.Join(&Record{VoidMarks: []Mark{{Members: 0b11, IsVoid: true}}}), false)
+	require.Equal(t, "the number of marks", len(stored.Marks), 1)
+}
+
+func TestTooManySignerSetsBecomeTheirUnion(t *testing.T) {
+	var stored Record
+	for index := range maxSignerSetCount + 1 {
+		stored.JoinMark(&Mark{Members: bitset.Only(index)})
+	}
+	require.Equal(t, "the sets are their union", slices.Equal(stored.ListSignerSets(&stored.Marks[0]), []bitset.Set{bitset.Only(maxSignerSetCount+1) - 1}), true)
 }

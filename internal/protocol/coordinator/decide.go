@@ -33,10 +33,8 @@ func (c *Coordinator) decide(o *operation) {
 		c.startAttempt(o)
 		return
 	}
-	if c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
-		return
-	}
-	if decision.Verdict == certificate.VerdictRefuse && c.isAwaitingMarkComparison(o) {
+	// The two waits overlap, because their sum can exceed RequestTimeout.
+	if decision.Verdict == certificate.VerdictRefuse && c.isAwaitingMarkComparison(o) || c.isAwaitingEvidence(o, facts.GetPending()&o.present) {
 		return
 	}
 	if merged := o.statements.Members; decision.Counted&^merged != 0 {

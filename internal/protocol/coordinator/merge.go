@@ -74,6 +74,7 @@ func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
 		return
 	}
 	slot := c.host.Layout.Slot(from.Node)
+	c.replyDeadlines[slot] = time.Time{}
 	answered := c.answered[:0]
 	for offset := range wire.RequestID(m.RepeatCount) + 1 {
 		if o := c.byRequestID[m.ID+offset]; o != nil {

@@ -88,7 +88,7 @@ func (c *Coordinator) revisitOperation(o *operation) {
 	switch {
 	case o.isFinished():
 	case c.host.IsDue(o.deadline):
-		o.IsKeySpecific = o.stage == stageEvidence || o.stage == stageSeal
+		o.IsKeySpecific = o.stage == stageEvidence || o.stage == stageSeal || !o.attempt.markDeadline.IsZero()
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 	case o.VoteResponder == nil && !o.isLoading && c.host.IsDue(o.attempt.nextSend):
 		c.sendAttempt(o)

@@ -51,6 +51,8 @@ type keyAndClient struct {
 type permit struct {
 	keyAndClient
 	isRepeat bool
+	// isKeyReleased means that the request no longer counts toward the bounds of its key.
+	isKeyReleased bool
 }
 
 // queue is a FIFO list linked through operation.next.
@@ -88,7 +90,7 @@ func (r *requestQueue) acquire(key storage.Key, sender *client, rank priority) (
 		return p, limitClient
 	}
 	keyCount := r.keys[key]
-	p = permit{keyAndClient{key, sender}, keyCount > 0}
+	p = permit{keyAndClient: keyAndClient{key, sender}, isRepeat: keyCount > 0}
 	// The policy's fair-share rule also divides maxPerKey among the clients of a key.
 	if p.isRepeat && r.repeats[p.keyAndClient] >= min(maxPerKeyAndClient, maxPerKey-keyCount) {
 		return p, limitKey
@@ -121,6 +123,15 @@ func (r *requestQueue) countWaitingQueues() int { return len(r.schedule) - r.nex
 func (r *requestQueue) release(p permit) {
 	r.openCount--
 	p.client.account.Release(admission.Certificates, 1)
+	r.releaseKey(&p)
+}
+
+// releaseKey ends the part of p that counts toward the bounds of its key.
+func (r *requestQueue) releaseKey(p *permit) {
+	if p.isKeyReleased {
+		return
+	}
+	p.isKeyReleased = true
 	decrementCount(r.keys, p.key)
 	if p.isRepeat {
 		decrementCount(r.repeats, p.keyAndClient)

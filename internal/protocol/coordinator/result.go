@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/bitset"
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/verdict"
 )
 
@@ -54,44 +52,6 @@ func (c *Coordinator) fillSigners(o *operation, facts *verdict.Facts, decision v
 		result.Signers = append(result.Signers, signer)
 	}
 	return &result.Signers
-}
-
-// listMarks returns the digests that may have been accepted, by the replies of owners to the current attempt.
-func (c *Coordinator) listMarks(o *operation, owners quorum.Slots) []certificate.Digest {
-	tally := o.tallyMarks(owners)
-	return tally.ListPossiblyAccepted(owners, c.host.Layout.Majority())
-}
-
-func (o *operation) tallyMarks(owners quorum.Slots) (tally quorum.MarkTally) {
-	for slot := range owners.All() {
-		if o.attempt.marks != nil {
-			tally.Add(slot, o.attempt.marks[slot]...)
-		}
-		if o.attempt.endorsed.Has(slot) {
-			tally.Add(slot, o.Certificate.HeadDigest)
-		}
-	}
-	return tally
-}
-
-// isAwaitingMarkComparison reports whether o, which a majority has answered, waits for further replies. It waits up to
-// allOwnersTimeout while they could complete a majority that lacks a digest which a refusal would list.
-func (c *Coordinator) isAwaitingMarkComparison(o *operation) bool {
-	h, a := c.host, &o.attempt
-	valid, majority := a.tally.GetValid(), h.Layout.Majority()
-	if (valid&a.endorsed).Count() >= majority || o.epoch.MayLackHistory(o.Certificate.Round) {
-		return false
-	}
-	tally, allOwners := o.tallyMarks(valid), bitset.Only(h.Layout.Replicas)-1
-	if len(tally.ListPossiblyAccepted(valid, majority)) == len(tally.ListPossiblyAccepted(allOwners, majority)) {
-		return false
-	}
-	if a.markDeadline.IsZero() {
-		timeout := min(allOwnersTimeout, o.deadline.Sub(h.Now)/2)
-		// The early resend reaches an owner whose link was still down at the last one.
-		a.markDeadline, a.nextSend = h.Now.Add(timeout), h.Now.Add(timeout/4)
-	}
-	return !h.IsDue(a.markDeadline)
 }
 
 // reportHistory adds to a refusal the digests that may have been accepted, and so paid.

@@ -24,8 +24,11 @@ const (
 	// minAnnounceInterval bounds the rate at which such votes make the owner ask its peers.
 	minAnnounceInterval = 25 * time.Millisecond
 	// allOwnersTimeout is how long a read waits for all owners before a majority suffices.
-	// It bounds what a failed owner adds to the read, or to a refusal whose replies differ in their marks.
+	// It bounds what a failed owner adds to the read.
 	allOwnersTimeout = 100 * time.Millisecond
+	// markComparisonTimeout is how long a refusal waits for an owner that could rule out a mark. After a partition, links
+	// return one by one, so the merge is repeated every markResendInterval meanwhile.
+	markComparisonTimeout, markResendInterval = 500 * time.Millisecond, 50 * time.Millisecond
 )
 
 // Batches of signature checks (check.go).

@@ -54,7 +54,8 @@ const (
 
 // formatVersion covers the key spaces and the encoding of every stored value. Version 2 adds
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
-const formatVersion format = 2
+// Version 3 adds the signer sets of marks and the table of disputes.
+const formatVersion format = 3
 
 type format uint32
 

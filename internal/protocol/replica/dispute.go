@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -13,105 +14,116 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
+// A lagging owner may mark a certificate that never had a quorum. Such a mark is void if a majority has not endorsed
+// it and durably refuses its signers, because every majority of endorsements would need one of those owners.
+// Each owner reads that majority itself, so a liar's finding removes no mark at another owner.
+
 const (
-	// A dispute reads its record every disputeInterval. After disputeTimeout, or beyond
-	// maxDisputeCount, its mark remains, and is listed as possibly accepted.
+	// A dispute reads its record every disputeInterval, until the replies decide it.
 	disputeInterval = 500 * time.Millisecond
-	disputeTimeout  = 10 * time.Minute
-	maxDisputeCount = 1 << 15
 	// maxDisputeReadCount bounds the reads that one tick starts.
 	maxDisputeReadCount = 256
 )
 
-type disputeKey struct {
-	storage.Key
-	digest certificate.Digest
-}
-
-// dispute is a mark that this owner has copied while it was serving, and that it would refuse. A lagging
-// owner may have written it for a certificate that never had a quorum. Meanwhile this owner answers as if
-// it had not copied the mark. The mark is void if a majority lacks it and durably refuses its signers,
-// because every majority of endorsements would need one of those owners.
-type dispute struct {
-	disputeKey
-	members bitset.Set
-	// incarnation is the one that lacked the mark. A later one may have had to recover it.
-	incarnation        quorum.Incarnation
-	nextRead, deadline time.Time
-
-	// These describe the latest read. version is that of the epoch, which every reply has durably.
-	id       wire.RequestID
-	version  uint64
-	tally    quorum.Tally
-	refusing quorum.Slots
-	marking  quorum.Slots
-}
-
-// disputeTable exists only in memory. Losing it leaves marks listed, which is safe.
-type disputeTable struct {
-	byKey map[disputeKey]*dispute
-	byID  map[wire.RequestID]*dispute
-	// queue is ordered by nextRead, and may have disputes that have ended.
-	queue []*dispute
-}
-
-func (t *disputeTable) removeDispute(key disputeKey) {
-	if d := t.byKey[key]; d != nil {
-		delete(t.byKey, key)
-		delete(t.byID, d.id)
-	}
-}
-
-// isDisputed reports whether replies omit mark, which is in the record at key.
-func (r *Replica) isDisputed(key storage.Key, mark *record.Mark) bool {
+// isDisputed reports whether replies omit mark, because this owner has only copied it and would refuse it.
+// stored is the record at key, and has mark. After a restore, the lack of an endorsement proves nothing.
+func (r *Replica) isDisputed(key storage.Key, stored *record.Record, mark *record.Mark) bool {
 	d := r.disputes.byKey[disputeKey{key, mark.Digest}]
-	return d != nil && d.members == mark.Members && d.incarnation == r.host.Vector[r.host.Slot]
+	return d != nil && d.incarnation != 0 && d.incarnation == r.state.Progress.Incarnation &&
+		slices.Equal(d.signerSets, stored.ListSignerSets(mark)) && !r.host.FindEpoch(key).MayLackHistory(key.Round)
 }
 
-// isRefused reports whether an owner with stored refuses every certificate that only members sign, now and later.
-func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, members bitset.Set, stored *record.Record) bool {
-	return verdict.Evaluate(&verdict.Facts{
-		Epoch: epoch, Relations: r.host.Registry.Resolve(epoch), Round: round, Valid: members, Conflicting: stored.GetConflicting(),
-	}).Verdict == certificate.VerdictRefuse
+// isRefused reports whether an owner with the members in conflicting refuses every certificate within one of sets, now and later.
+func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
+	return !slices.ContainsFunc(sets, func(members bitset.Set) bool {
+		facts := verdict.Facts{Epoch: epoch, Relations: r.host.Registry.Resolve(epoch), Round: round, Valid: members, Conflicting: conflicting}
+		return verdict.Evaluate(&facts).Verdict != certificate.VerdictRefuse
+	})
 }
 
-// joinAndDispute joins copied into stored, disputes the new marks that this owner would refuse, and
-// reports whether stored has changed. After a restore, the lack of a mark proves nothing.
+// wasRefused is isRefused for the state in which the last active incarnation left this disk. The disk may lack that
+// incarnation's last writes, but those endorse nothing that it already refused. What a recovery copies gives no such proof.
+func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
+	if epoch.Version <= r.activeRegistrySize {
+		return r.isRefused(epoch, round, sets, conflicting)
+	}
+	return !slices.ContainsFunc(sets, func(members bitset.Set) bool { return (members &^ conflicting).Count() >= epoch.Threshold })
+}
+
+// joinAndDispute joins copied into stored, and reports whether stored must be written. It disputes
+// the marks that this owner would refuse and has not endorsed, and those that are void in copied.
 func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored, copied *record.Record) bool {
-	if !r.IsServing() || epoch.MayLackHistory(key.Round) {
+	if epoch.MayLackHistory(key.Round) || !r.host.Active && r.state.KnownStale && len(copied.VoidMarks) == 0 {
 		return stored.Join(copied)
 	}
-	lacking := make([]certificate.Digest, 0, 2)
+	// unendorsed has, for each mark that this owner lacks, the members that its record has with another digest.
+	unendorsed := make([]record.StatementSet, 0, 2)
 	for _, mark := range copied.Marks {
-		if own := stored.FindMark(mark.Digest); own == nil || r.isDisputed(key, own) {
-			lacking = append(lacking, mark.Digest)
+		if own := stored.FindMark(mark.Digest); own == nil || r.isDisputed(key, stored, own) {
+			unendorsed = append(unendorsed, record.StatementSet{Digest: mark.Digest, Members: stored.GetOtherSigners(mark.Digest)})
 		}
 	}
 	isChanged := stored.Join(copied)
-	for _, digest := range lacking {
-		if mark := stored.FindMark(digest); mark != nil && !r.isDisputed(key, mark) && r.isRefused(epoch, key.Round, mark.Members, stored) {
-			r.addDispute(disputeKey{key, digest}, mark.Members)
+	for _, other := range unendorsed {
+		mark := stored.FindMark(other.Digest)
+		if mark == nil {
+			// The mark is void here. A write makes the peer fetch this record, and dispute its mark. Two records
+			// with void marks would rewrite each other without end.
+			isChanged = isChanged || len(copied.VoidMarks) == 0
+		} else if sets := stored.ListSignerSets(mark); !r.isDisputed(key, stored, mark) && r.mayDispute(epoch, key, sets, stored, other.Members) {
+			r.addDispute(disputeKey{key, mark.Digest}, sets, r.state.Progress.Incarnation)
+		}
+	}
+	for _, void := range copied.VoidMarks {
+		// A recovering owner may yet copy the mark from another peer.
+		isMarked := stored.FindMark(void.Digest) != nil || !r.host.Active && stored.FindVoidMark(void.Digest) == nil
+		if sets, d := copied.ListSignerSets(&void), r.disputes.byKey[disputeKey{key, void.Digest}]; isMarked && (d == nil || d.incarnation == 0 && !slices.Equal(d.signerSets, sets)) {
+			r.addDispute(disputeKey{key, void.Digest}, sets, 0)
 		}
 	}
 	return isChanged
 }
 
-func (r *Replica) addDispute(key disputeKey, members bitset.Set) {
-	h, t := r.host, &r.disputes
-	if t.byKey == nil {
-		t.byKey, t.byID = make(map[disputeKey]*dispute), make(map[wire.RequestID]*dispute)
+// mayDispute reports whether this owner, which has just copied a mark with sets into stored, cannot have endorsed it.
+// otherSigners are the members that stored had with another digest before that.
+func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bitset.Set, stored *record.Record, otherSigners bitset.Set) bool {
+	if r.host.Active {
+		return r.IsServing() && r.isRefused(epoch, key.Round, sets, stored.GetConflicting())
 	}
-	t.removeDispute(key)
-	if len(t.byKey) < maxDisputeCount {
-		t.byKey[key] = &dispute{disputeKey: key, members: members, incarnation: h.Vector[h.Slot], deadline: h.Now.Add(disputeTimeout)}
-		r.sendDisputeRead(t.byKey[key])
+	if r.host.Store.MayHaveChanged(key, r.state.Progress.Position) {
+		otherSigners = 0
+	}
+	return r.wasRefused(epoch, key.Round, sets, otherSigners)
+}
+
+// renewDisputes runs at the end of a recovery. What the disk's last active incarnation has not endorsed, the new one has not
+// either, unless the disk has lost records, or another incarnation may have been active between the two.
+func (r *Replica) renewDisputes() {
+	last, known := r.state.Progress.Incarnation, r.history.Incarnations[r.host.Slot]
+	if r.state.KnownStale || len(known) < 2 || !slices.Equal(known[len(known)-2:], []quorum.Incarnation{last, r.recovery.incarnation}) {
+		return
+	}
+	for index, d := range r.disputes.entries {
+		if d.incarnation == last {
+			d.incarnation, r.disputes.unsaved = r.recovery.incarnation, append(r.disputes.unsaved, index)
+		}
+	}
+}
+
+func (r *Replica) addDispute(key disputeKey, sets []bitset.Set, incarnation quorum.Incarnation) {
+	if d := (&dispute{disputeKey: key, signerSets: slices.Clone(sets), incarnation: incarnation}); r.disputes.addDispute(d) {
+		r.sendDisputeRead(d)
 	}
 }
 
 func (r *Replica) sendDisputeRead(d *dispute) {
 	h, t := r.host, &r.disputes
+	if !r.IsServing() {
+		d.nextRead, t.queue = time.Time{}, append(t.queue, d)
+		return
+	}
 	epoch := h.FindEpoch(d.Key)
-	if h.IsDue(d.deadline) || epoch.MayLackHistory(d.Round) {
+	if epoch == nil || epoch.MayLackHistory(d.Round) { // A salvage may have lost the epoch.
 		t.removeDispute(d.disputeKey)
 		return
 	}
@@ -124,7 +136,7 @@ func (r *Replica) sendDisputeRead(d *dispute) {
 
 func (r *Replica) repeatDisputeReads() {
 	t := &r.disputes
-	for readCount := 0; len(t.queue) > 0 && readCount < maxDisputeReadCount && r.host.IsDue(t.queue[0].nextRead); {
+	for readCount := 0; len(t.queue) > 0 && readCount < maxDisputeReadCount && r.IsServing() && r.host.IsDue(t.queue[0].nextRead); {
 		d := t.queue[0]
 		t.queue[0], t.queue = nil, t.queue[1:]
 		if t.byKey[d.disputeKey] == d {
@@ -146,7 +158,7 @@ func (r *Replica) handleDisputeReply(slot int, m *wire.ReadReply) {
 	d.refusing &^= bitset.Only(slot)
 	if m.Record.FindMark(d.digest) != nil {
 		d.marking |= bitset.Only(slot)
-	} else if r.isRefused(epoch, d.Round, d.members, &m.Record) {
+	} else if r.isRefused(epoch, d.Round, d.signerSets, m.Record.GetConflicting()) {
 		d.refusing |= bitset.Only(slot)
 	}
 	switch {
@@ -160,11 +172,10 @@ func (r *Replica) handleDisputeReply(slot int, m *wire.ReadReply) {
 
 func (r *Replica) voidMark(d *dispute, stored *record.Record) {
 	epoch := r.host.FindEpoch(d.Key)
-	if mark := stored.FindMark(d.digest); mark != nil && r.IsServing() && !epoch.MayLackHistory(d.Round) {
-		void := *mark
-		void.Members, void.IsVoid = d.members, true
-		r.saveRecord(epoch, d.Key, stored, stored.JoinMark(&void))
+	if !r.IsServing() || epoch.MayLackHistory(d.Round) {
+		return
 	}
+	r.saveRecord(epoch, d.Key, stored, stored.VoidMark(d.digest, d.signerSets))
 	if r.disputes.byKey[d.disputeKey] == d {
 		r.disputes.removeDispute(d.disputeKey)
 	}

@@ -67,6 +67,7 @@ func (r *Replica) restartRecovery() {
 	h, s := r.host, &r.state
 	if !s.Recovering {
 		s.Recovering, s.Progress.Position = true, h.Store.GetEnd()
+		r.activeRegistrySize = h.Registry.Size()
 	}
 	h.Active, r.recovery, r.addressCheck = false, recovery{}, addressCheck{}
 	r.startAttempt()
@@ -181,6 +182,7 @@ func (r *Replica) sendRecoveryRequests() {
 func (r *Replica) activate() {
 	h, s := r.host, &r.state
 	r.recoverHistory()
+	r.renewDisputes()
 	r.recordColdStart()
 	r.finishRefill()
 	s.Fenced[h.Slot] = r.recovery.incarnation

@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 )
@@ -25,6 +27,7 @@ func fillValue(value reflect.Value, counter *uint64) {
 			for index := range sample.Marks {
 				sample.Marks[index].IsVoid, sample.VoidMarks[index].IsVoid = false, true
 			}
+			sample.SignerSets = map[certificate.Digest][]bitset.Set{sample.Marks[0].Digest: {1, 2}, sample.VoidMarks[1].Digest: {3, 4}}
 		}
 		if set, ok := value.Addr().Interface().(*record.StatementSet); ok {
 			set.Signatures = bytes.Repeat([]byte{byte(*counter)}, 64*set.Members.Count())
@@ -36,6 +39,7 @@ func fillValue(value reflect.Value, counter *uint64) {
 		for index := range value.Len() {
 			fillValue(value.Index(index), counter)
 		}
+	case reflect.Map: // only Record.SignerSets, whose keys depend on the other fields
 	case reflect.Bool:
 		value.SetBool(true)
 	case reflect.String:

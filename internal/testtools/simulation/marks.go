@@ -34,7 +34,9 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 		reportViolation("the disk format", "record of %s: %v", key, err)
 	}
 	for _, mark := range written.VoidMarks {
-		p.mesh.checker.observeVoidMark(epoch, key, mark)
+		for _, mark.Members = range written.ListSignerSets(&mark) {
+			p.mesh.checker.observeVoidMark(epoch, key, mark)
+		}
 	}
 	for _, mark := range written.Marks {
 		if s.hasMark(key, mark.Digest) {

@@ -3,13 +3,19 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"void: a mark that no owner disputes", []edit{
-			{"protocol/replica/dispute.go", "len(t.byKey) < maxDisputeCount", "false"},
+			{"protocol/replica/disputetable.go", "len(t.entries) == maxDisputeCount", "true"},
 		}},
 		mutant{"void: a mark that a minority refuses", []edit{
 			{"protocol/replica/dispute.go", ".Count() >= h.Layout.Majority()", ".Count() >= h.Layout.Majority()-1"},
 		}},
 		mutant{"void: a mark that further signers do not revive", []edit{
-			{"model/record/void.go", "wasVoid && !hasGrown", "wasVoid"},
+			{"model/record/mark.go", "coversSets(r.ListSignerSets(&r.VoidMarks[index]), sets)", "true"},
+		}},
+		mutant{"void: a dispute on grounds that a recovery has copied", []edit{
+			{"protocol/replica/dispute.go", "epoch.Version <= r.activeRegistrySize", "true"},
+		}},
+		mutant{"void: a dispute of an abandoned disk", []edit{
+			{"protocol/replica/dispute.go", "r.state.KnownStale || len(known) < 2 ||", "false &&"},
 		}},
 	)
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # One owner has no peer links while two members are declared clones. It alone endorses two certificates for one digest, each of weight 6 of 7.
 # No node restarts. Expected: the digest is not listed as possibly accepted. CONTROL=1 submits only the first certificate.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

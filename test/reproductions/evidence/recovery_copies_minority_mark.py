@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # One owner has no peer links while seven members are declared clones, and alone endorses their next release. The whole group then restarts.
 # Expected: that digest, which never had a quorum, is not listed as possibly accepted. CONTROL=1 ends the partition without a restart.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

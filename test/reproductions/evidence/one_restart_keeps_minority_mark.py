@@ -2,7 +2,7 @@
 # Two owners have no links to the others while seven members are declared clones, and endorse their next release, which the majority refuses.
 # One owner of that majority is down when the partition ends, and then starts with its disk intact. The other two dispute the mark throughout.
 # Expected: the digest is not listed as possibly accepted. CONTROL=1 omits the restart.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):
