@@ -13,5 +13,8 @@ If those replies take over 100 ms, the mark is still listed until it is void, be
 
 **Tests.** `TestCoordinatorOmitsItsOwnMinorityMark`, `evidence/coordinator_lists_own_minority_mark.py`.
 
-**Still open,** as another model found. The deadline is checked only at replies and ticks, so the wait lasts up to 200 ms. With an owner down, 15 of 48 concurrent calls for
-the key were held (`open/refusals_wait_for_stopped_owner.py`). The first script failed in 1 of 61 runs, which was not traced.
+**Second fix.** Another model found that the wait, with an owner down, delayed every refusal of the key by up to 200 ms, so 15 of 48 concurrent calls were held. The first script also failed in 1 of 61 runs.
+That run was not traced. The simulator gives the same answer if one link returns 100 ms after the others, and the wait shrank further near a request's deadline.
+The wait now lasts 500 ms, and a request whose deadline comes first is held. A waiting request does not count toward its key's limit, and an owner that missed one wait is not awaited until it answers a merge.
+The first refusals after an owner's failure therefore take up to 600 ms, and later ones no extra time.
+Tests: `TestStoppedOwnerDelaysOnlyTheFirstRefusals`, `TestCoordinatorAwaitsALateOwnerThatRulesOutAMark`, `evidence/refusals_wait_for_stopped_owner.py`.

@@ -14,8 +14,7 @@
 | An owner without peers abstains | It needs a clock, and leaves a window. |
 | No copy of such a mark | A recovery must copy it, so each refill spreads it. |
 
-A mark stays listed if no majority can testify: if the other owners first copy it during a recovery, restart during the dispute, or get no majority for 10 minutes. That cannot be
-avoided without risk, because a recovering owner cannot know whether it had endorsed the mark itself.
+A mark stays listed if no majority can testify. [Restarts](restart-keeps-minority-mark.md) at first caused that too.
 
 **Cost.** Stored values have format 2, which earlier releases refuse. A refusal can take 100 ms longer, a dispute costs one read of the group, and a scan of marks one more lookup per record.
 

@@ -1,4 +1,4 @@
-# Two refused certificates for one digest leave a permanent mark (open)
+# Two refused certificates for one digest left a permanent mark
 
 **Found by** a tester of verdicts, which is a model.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A mark has the union of its certificates' signers, and an owner disputes it only if it would refuse that union.
 
-**Not fixed or attempted.** A fix must keep the signer sets apart. That changes the stored format and the rule for void marks, where a mistake hides a real acceptance. The present error only lists too much.
+**Fix.** A mark keeps each certificate's signers, except those within another's, and is void only if all are refused. More than 16 sets become their union, which bounds the record.
+That takes a caller with 17 certificates for one digest, whose signatures together do form a quorum.
 
-**Test.** `open/two_refused_certificates_keep_mark.py`, expected to fail.
+**Cost.** A new set rewrites the record although the union is unchanged, and takes about 36 bytes. Stored values have format 3, and the peer protocol is `qcmesh-peer/6`. A mark of an earlier format has only the union.
+
+**Tests.** `TestTwoRefusedCertificatesLeaveNoMark`, `TestMarkIsVoidOnlyIfEachEndorsementWasProvedVoid`, `evidence/two_refused_certificates_keep_mark.py`.

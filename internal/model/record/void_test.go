@@ -19,7 +19,8 @@ func TestMarkIsVoidOnlyIfEachEndorsementWasProvedVoid(t *testing.T) {
 		endorsed, proved := make(map[certificate.Digest][]bitset.Set), make(map[certificate.Digest][]bitset.Set)
 		for range 8 {
 			digest, members := certificate.Digest{byte(random.IntN(2))}, bitset.Set(1+random.IntN(7))
-			before, isChanged := stored.ComputeFingerprint(new(FingerprintKey)), false
+			before := stored.ComputeFingerprint(new(FingerprintKey))
+			var isChanged bool
 			if sets := []bitset.Set{members, bitset.Set(1 + random.IntN(7))}; random.IntN(2) == 0 {
 				mark := stored.FindMark(digest)
 				expected := mark != nil && coversSets(sets, stored.ListSignerSets(mark))
