@@ -26,5 +26,7 @@ Nodes that have joined the rehearsal's mesh still spread its address book if the
 Group 0 has the same disks in both. Group 1 has the same keys, and an address book and reports that the same keys vouch for. Only the operator knows
 which branch was real. A rule that ignores group 1 in the first history accepts a second digest in the second, so a rehearsal needs its own network or its own `init`.
 
-**Still open with several groups,** as another model found. An added node announces its empty log only to group 0, but also queries the previous group, which then holds.
-The announcement should precede each query. `open/rehearsed_group_holds_last_group.py` is expected to fail.
+## Several groups
+
+Another model found that an added node announced its empty log only to group 0, but also queried the previous group, which then held. The announcement now precedes each query.
+Tests: `TestAddedNodeAnnouncesItsEmptyLogBeforeEachQuery`, `topology/rehearsed_group_holds_last_group.py`.

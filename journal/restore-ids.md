@@ -14,5 +14,21 @@
 
 **Tests.** `TestRestoreIDsFollowTheClockAndIncarnationsExceedErasedStarts`, `TestRestoreOrderNeedsANewIDAndRaisesTheIncarnation`.
 
-**Still open.** `leads/future_restore_id_sets_good_stores_aside.py` failed in 2 of 5 later runs. No good store was set aside, but intact disks were marked stale and the group held.
-The likely cause, not traced: the abandoned disk has reports from incarnations above those of the last restore.
+## An abandoned disk with higher incarnations
+
+`leads/future_restore_id_sets_good_stores_aside.py` failed in 2 of 5 later runs: intact disks were marked stale, and the group held.
+
+**Cause.** The abandoned disk had reports of incarnations above the last restore's. Its answers to a reservation or a witness query named no registry log, so they counted if they arrived before the fork was noticed.
+
+**Fix.** Both answers name the sender's log and that log's last restore of the receiver's group. If the log has forked before the receiver's last restore, the answer is dropped. That equals a lost
+message, so it is safe. Comparing the restore IDs of the nodes' state was rejected, because the abandoned disk learns the later ID from its peers and then passes its reports on under it.
+
+**Cost.** About 43 bytes per answer, and `qcmesh-peer/6`. A cold start does not count a witness with an abandoned log until that witness has set its store aside.
+
+**Test.** `TestAbandonedDiskWithHigherIncarnationsMarksNoDiskAsStale`.
+
+## If the clock returns too
+
+Two branches then start from one image, and each has a restore that knows nothing of the other. Only the clock ordered them, so the abandoned one may have the higher ID. The disks are
+the same as if that branch were the later one and the other nodes had returned to abandoned disks, where following the majority would forget acceptances. No rule on the disks' contents is right in both cases.
+The nodes therefore hold, with their stores set aside and not deleted.

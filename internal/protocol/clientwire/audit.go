@@ -5,6 +5,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // MaxAuditedAcceptances bounds AuditRequest.Acceptances.
@@ -16,14 +17,24 @@ type Acceptance struct {
 	Digest certificate.Digest
 }
 
+// GroupProgress has, by slot, the highest incarnation and Vote.End of an owner's votes.
+type GroupProgress [topology.MaxReplicas]topology.Progress
+
 // AuditRequest asks an owner whether it still has what a client remembers of its group.
 type AuditRequest struct {
 	ID          RequestID
 	Checkpoint  Checkpoint
 	Acceptances []Acceptance
+	// Progress is nil unless the group has sent a Vote.End, so an earlier release never gets it.
+	Progress *GroupProgress
 }
 
-func (*AuditRequest) getKind() kind { return kindAuditRequest }
+func (m *AuditRequest) getKind() kind {
+	if m.Progress == nil {
+		return kindAuditRequest
+	}
+	return kindAuditRequestWithProgress
+}
 
 // Code implements codec.Value.
 func (m *AuditRequest) Code(c *codec.Coder) {
@@ -33,11 +44,18 @@ func (m *AuditRequest) Code(c *codec.Coder) {
 		codec.Key(&acceptance.Key, c)
 		codec.Digest(&acceptance.Digest, c)
 	})
+	if m.Progress != nil {
+		for slot := range m.Progress {
+			codec.Uint(c, &m.Progress[slot].Incarnation)
+			codec.Uint(c, &m.Progress[slot].Position)
+		}
+	}
 }
 
 // AuditReply answers an AuditRequest.
 type AuditReply struct {
-	ID            RequestID
+	ID RequestID
+	// HasCheckpoint is also false if the group has started from a majority of disks behind AuditRequest.Progress.
 	HasCheckpoint bool
 	// Confirmed has the indexes of the acceptances that the owner has a mark for,
 	// or whose keys were pruned or restored.

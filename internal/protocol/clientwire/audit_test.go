@@ -18,3 +18,17 @@ func TestAuditReplyHasVectorOnlyInItsOwnKind(t *testing.T) {
 		t.Errorf("the decoded reply is %+v with error %v, expected %+v", decoded, err, reply)
 	}
 }
+
+func TestVoteHasEndOnlyInItsOwnKind(t *testing.T) {
+	var decoder Decoder
+	for _, test := range []struct {
+		hasEnd       bool
+		expectedKind kind
+		expectedEnd  uint64
+	}{{true, kindVoteWithEnd, 9}, {false, kindVote, 0}} {
+		frame := Append(new(codec.Coder), nil, &Vote{End: 9, HasEnd: test.hasEnd})
+		if decoded, err := decoder.Decode(frame); err != nil || kind(frame[0]) != test.expectedKind || decoded.(*Vote).End != test.expectedEnd {
+			t.Errorf("frame %v decodes as %+v with error %v, expected %+v", frame, decoded, err, test)
+		}
+	}
+}

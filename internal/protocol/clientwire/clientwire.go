@@ -61,6 +61,8 @@ const (
 	kindLookup
 	kindLookupReply
 	kindAuditReplyWithVector
+	kindVoteWithEnd
+	kindAuditRequestWithProgress
 )
 
 // Append appends the frame of message to buffer.
@@ -86,7 +88,8 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 	switch kind(frame[0]) {
 	case kindVoteRequest:
 		message = &d.request
-	case kindVote:
+	case kindVote, kindVoteWithEnd:
+		d.vote.End, d.vote.HasEnd = 0, kind(frame[0]) == kindVoteWithEnd
 		message = &d.vote
 	case kindAbstention:
 		message = new(Abstention)
@@ -94,6 +97,8 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 		message = new(Proofs)
 	case kindAuditRequest:
 		message = new(AuditRequest)
+	case kindAuditRequestWithProgress:
+		message = &AuditRequest{Progress: new(GroupProgress)}
 	case kindAuditReply:
 		message = new(AuditReply)
 	case kindAuditReplyWithVector:

@@ -79,13 +79,18 @@ func (l *Log) buildGossip() *wire.Gossip {
 }
 
 // AnnounceToGroup makes the other owners send what this node lacks, ahead of
-// their answers to its next messages. An added node with an empty log also tells the
-// registry group, which would otherwise take its query for one from a forgotten witness.
+// their answers to its next messages.
 func (l *Log) AnnounceToGroup() {
 	h := l.host
 	h.Broadcast(h.Group, bitset.Only(h.Slot), l.buildGossip())
-	if h.Registry.Size() == 0 && int(h.Group) >= h.Genesis.GroupCount {
-		h.Broadcast(topology.RegistryGroup, 0, l.buildGossip())
+	l.AnnounceEmptyLog(topology.RegistryGroup)
+}
+
+// AnnounceEmptyLog tells group if this is an added node with an empty log. That group
+// would otherwise take the node's next query for one from a forgotten witness.
+func (l *Log) AnnounceEmptyLog(group topology.GroupID) {
+	if h := l.host; h.Registry.Size() == 0 && int(h.Group) >= h.Genesis.GroupCount {
+		h.Broadcast(group, 0, l.buildGossip())
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 func (r *Replica) loadHistory() {
 	h := r.host
 	if h.Load(historyKey, &r.history) {
+		r.history.loadedReports = slices.Clone(r.history.Reports)
 		return
 	}
 	for _, observation := range r.state.Observations {
@@ -120,6 +121,23 @@ func (r *Replica) recoverHistory() {
 		s.Incarnations[slot] = mergeIncarnations(s.Incarnations[slot], incarnations)
 	}
 	r.recordIncarnation(h.Slot, a.incarnation)
+	if r.state.KnownStale && len(a.histories) > 0 {
+		s.Reports = slices.DeleteFunc(s.Reports, r.isUnconfirmedReport)
+	}
+	s.loadedReports = nil
 	s.ColdStarts = slices.DeleteFunc(s.ColdStarts, r.isForeignStart)
 	r.markHistoryUnsaved()
+}
+
+// isUnconfirmedReport reports whether report comes from the disk, and no peer of the recovery knows its incarnation.
+// A disk that never became active in an isolated copy of the mesh has that copy's reports, but none of its own incarnations.
+func (r *Replica) isUnconfirmedReport(report wire.Observation) bool {
+	h, incarnation := r.host, report.Progress.Incarnation
+	isKnown := func(history *wire.History) bool {
+		return h.Layout.Group(report.Node) == h.Group && slices.Contains(history.Incarnations[h.Layout.Slot(report.Node)], incarnation) ||
+			slices.ContainsFunc(history.Reports, func(known wire.Observation) bool {
+				return known.Node == report.Node && known.Progress.Incarnation == incarnation
+			})
+	}
+	return slices.Contains(r.history.loadedReports, report) && !slices.ContainsFunc(r.recovery.histories, isKnown)
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 // BeginRestore obeys the authority's order to recover from the surviving disks
@@ -50,4 +52,16 @@ func (r *Replica) getIncarnationFloor() quorum.Incarnation {
 
 func (r *Replica) isRestoreUnsealed() bool {
 	return r.state.RestoreID != 0 && r.host.Registry.GetRestoreID(r.host.Group) < r.state.RestoreID
+}
+
+func (r *Replica) buildLogHead(receiver topology.GroupID) wire.LogHead {
+	return wire.LogHead{Checkpoint: r.host.Registry.Checkpoint(), RestoreID: r.host.Registry.GetRestoreID(receiver)}
+}
+
+// isAbandoned reports whether a log has forked from this node's before the group's last restore. Its disk may have
+// reports of incarnations that the restore did not know and does not exceed, which would mark every intact disk as stale.
+// The reply then counts as lost, until its sender has set that disk aside.
+func (r *Replica) isAbandoned(head wire.LogHead) bool {
+	state, size := r.host.Registry, head.Checkpoint.Size
+	return head.RestoreID < state.GetRestoreID(r.host.Group) && (size > state.Size() || state.CheckpointAt(size) != head.Checkpoint)
 }

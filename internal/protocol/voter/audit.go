@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// handleAudit reports whether this owner has the registry checkpoint and the acceptances
+// handleAudit reports whether this owner has the registry checkpoint, the progress and the acceptances
 // that a client remembers. A client may lie, so a missing one changes nothing at this node.
 func (v *Voter) handleAudit(session Session, m *clientwire.AuditRequest) {
 	account := v.admitRead(session, m.ID)
@@ -28,6 +28,9 @@ func (v *Voter) handleAudit(session Session, m *clientwire.AuditRequest) {
 	state := v.host.Registry
 	reply := &clientwire.AuditReply{ID: m.ID, Vector: *v.host.Vector, HasVector: m.ID.AcceptsAuditVector()}
 	reply.HasCheckpoint = m.Checkpoint.Size <= state.Size() && clientwire.Checkpoint(state.CheckpointAt(m.Checkpoint.Size)) == m.Checkpoint
+	if m.Progress != nil && v.replica.HasStartedBehind(m.Progress[:]) {
+		reply.HasCheckpoint = false
+	}
 	v.continueAudit(session, m.Acceptances, 0, reply)
 }
 

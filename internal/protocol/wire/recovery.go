@@ -91,6 +91,7 @@ type ReserveReply struct {
 	// DiskProgress is its last report.
 	KnownStale   bool
 	DiskProgress Progress
+	Log          LogHead
 }
 
 func (*ReserveReply) Kind() Kind { return kindReserveReply }
@@ -102,6 +103,7 @@ func (m *ReserveReply) Code(c *codec.Coder) {
 	c.Bool(&m.Active)
 	c.Bool(&m.KnownStale)
 	m.DiskProgress.Code(c)
+	m.Log.Code(c)
 }
 
 // Fence asks a peer to supersede the sender's earlier incarnations.
@@ -135,8 +137,10 @@ type FenceReply struct {
 	Dependency
 	ID          RequestID
 	Incarnation quorum.Incarnation
-	State       GroupState
-	Acceptor    AcceptorState
+	// Active does not follow from State, because a recovering node learns its own fence from its peers.
+	Active   bool
+	State    GroupState
+	Acceptor AcceptorState
 	// Proofs is the page at ProofCursor of the peer's proofs that are not in its registry
 	// log. While HasMoreProofs is set, the reply has nothing else but its ID.
 	Proofs        []certificate.Evidence
@@ -154,6 +158,7 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	m.ID.Code(c)
 	codec.Uint64(c, &m.Incarnation)
+	c.Bool(&m.Active)
 	m.State.Code(c)
 	m.Acceptor.Code(c)
 	codec.Slice(c, &m.Proofs, codec.Evidence)

@@ -27,6 +27,18 @@ func (m *Fork) Code(c *codec.Coder) {
 	c.Bool(&m.IsReply)
 }
 
+// LogHead lets the receiver of a reply tell whether a restore has abandoned the sender's registry log.
+type LogHead struct {
+	Checkpoint registry.Checkpoint
+	// RestoreID is that log's last restore of the receiver's group.
+	RestoreID uint64
+}
+
+func (h *LogHead) Code(c *codec.Coder) {
+	h.Checkpoint.Code(c)
+	codec.Uint(c, &h.RestoreID)
+}
+
 // AddressProbe goes from a recovering node to its own address in the address book.
 type AddressProbe struct{ Boot BootID }
 

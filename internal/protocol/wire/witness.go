@@ -35,6 +35,7 @@ type WitnessReply struct {
 	KnownStale bool
 	// History has only Reports, unless both nodes are in one group.
 	History History
+	Log     LogHead
 }
 
 func (*WitnessReply) Kind() Kind { return kindWitnessReply }
@@ -46,6 +47,7 @@ func (m *WitnessReply) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Fenced)
 	c.Bool(&m.KnownStale)
 	m.History.Code(c)
+	m.Log.Code(c)
 }
 
 // History is what a node remembers of earlier starts.

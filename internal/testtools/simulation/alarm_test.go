@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -48,6 +49,40 @@ func TestRecheckAfterRestartsNeedsOnlyAMajority(t *testing.T) {
 		s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
 		s.restartSequentially(s.nodes...)
 		client.addCut(cut{nodes: s.nodes[3:]})
+		s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
+	})
+}
+
+func TestAnotherClientsRecheckDoesNotHideARollback(t *testing.T) {
+	// The restarts put the lost incarnations above those of the rolled-back group.
+	for _, restartCount := range []int{0, 2} {
+		t.Run(fmt.Sprint(restartCount, " restarts"), func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				client := s.addConnectedService(serviceConfig{})
+				backup := s.backUpMesh()
+				for range restartCount {
+					s.restartGroup(0)
+					s.runFor(2 * longWait)
+				}
+				s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
+				s.rollBackMesh(backup, s.nodes...)
+				s.waitUntilSettled()
+				s.requireReason(s.addService(serviceConfig{}).submit(certificateX), certificate.ReasonQuorumMet)
+				s.requireAlarm(client, certificateX)
+			})
+		})
+	}
+}
+
+func TestStartFromAStaleMinorityRaisesNoAlarm(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client, backups := s.addConnectedService(serviceConfig{}), collectImages(s.nodes[:2])
+		others := client.addCut(cut{nodes: s.nodes[3:]})
+		s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
+		client.removeCut(others)
+		rollBackMachines(s.nodes[:2], backups)
+		s.restartGroup(0)
+		s.runFor(2 * longWait)
 		s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
 	})
 }

@@ -65,15 +65,3 @@ func TestKnownIssueVotesFromBothSidesOfAQuarantineFormAReceipt(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownIssueAnotherClientsRecheckHidesARollback(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		client := s.addConnectedService(serviceConfig{})
-		backup := s.backUpMesh()
-		s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
-		s.rollBackMesh(backup, s.nodes...)
-		s.waitUntilSettled()
-		s.requireReason(s.addService(serviceConfig{}).submit(certificateX), certificate.ReasonQuorumMet)
-		expectKnownIssue(s.waitForResult(client.submit(certificateX)).Verdict == certificate.VerdictAccept)
-	})
-}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -89,4 +90,29 @@ func TestOnlyActiveUnlistedNodeBringsAddressBook(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAddedNodeAnnouncesItsEmptyLogBeforeEachQuery(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: 4, addedGroupCount: 2}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	added := s.getOwners(2)[0]
+	isInformed, isQueried := map[topology.NodeID]bool{}, map[topology.GroupID]bool{}
+	s.network.onSend = func(p *packet) {
+		switch group := s.layout.Group(p.to.Node); {
+		case p.from.node != added || group == added.group:
+		case hasType[*wire.Gossip](p):
+			isInformed[p.to.Node] = true
+		case hasType[*wire.WitnessQuery](p):
+			if isQueried[group] = true; !isInformed[p.to.Node] {
+				t.Fatalf("%s got a query without an announcement", p.to.Node)
+			}
+			isInformed[p.to.Node] = false
+		}
+	}
+	s.dropPackets(hasType[*wire.WitnessReply], matchReceiver(added))
+	s.dropPackets(hasType[*wire.ReserveReply], matchReceiver(added))
+	added.restartProcess()
+	if s.runFor(longWait); !isQueried[1] {
+		t.Error("the previous group got no query, so the scenario did not reach its situation")
+	}
 }

@@ -13,6 +13,9 @@ func init() {
 		mutant{"identity: adoption without the incarnations", []edit{{adoption, "\ta.checkIncarnations()\n", ""}}},
 		mutant{"identity: adoption without the records' group", []edit{{adoption, "Locate(key); group != h.Group", "Locate(key); false"}}},
 		mutant{"rollback: an anchor that a start ignores", []edit{{anchor, "r.observeOwnProgress(r.anchor.highest)", ""}}},
+		mutant{"rollback: a booted backup that passes the anchor", []edit{{anchor, "r.hasDivergedFrom(r.anchor.highest)", "false"}}},
+		mutant{"history: a stale disk keeps unconfirmed reports", []edit{{history, "r.state.KnownStale && len(a.histories) > 0", "false"}}},
+		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
 		mutant{"rollback: an anchor written after the acknowledgements", []edit{
 			{anchor, "a.highest, a.isWriting = progress, true", "a.highest, a.isWriting = progress, true; h.HandleDurable(end)"},
 		}},
@@ -30,7 +33,7 @@ func init() {
 		}},
 		mutant{"history: forgotten incarnations are ignored", []edit{{"protocol/replica/coldstart.go", "&& r.isForgotten(report)", "&& false"}}},
 		mutant{"history: every report of an unchecked disk counts", []edit{{history, "!other.IsUnchecked || h.Layout", "true || h.Layout"}}},
-		mutant{"history: no report of an unchecked disk counts", []edit{{history, "== h.Group && slices", "== h.Group && false && slices"}}},
+		mutant{"history: no report of an unchecked disk counts", []edit{{history, "&& slices.Contains(known, ", "&& false && slices.Contains(known, "}}},
 		mutant{"history: an isolated copy's cold starts are joined", []edit{{history, "!r.isForeignStart(start)", "true"}}},
 		mutant{"history: an isolated copy's reports are kept", []edit{{history, "s.Incarnations = nil,", "s.Incarnations = s.Reports,"}}},
 		mutant{"history: restored cold starts are sent", []edit{{history, "slices.DeleteFunc(slices.Clone(history.ColdStarts), r.isRestored)", "history.ColdStarts"}}},

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Idle nodes get older anchors, and are killed before their next check. data/ is then rolled back.
 # Expected: no second digest is accepted. CONTROL=1 keeps the anchors.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

@@ -2,7 +2,7 @@
 # A backup of group 0 is test-booted in isolation, with the three witnesses that it needs. The real mesh starts three times and accepts a release.
 # One of those witnesses then starts from that backup. Expected: group 0, whose five disks are intact, keeps deciding.
 # CONTROL=1 boots all five witnesses in the test.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// The backup is from running nodes, and the copy starts more often than the real group, so its disks are ahead of the anchors.
+func TestAnchorsRevealRollbackToBootedBackup(t *testing.T) {
+	for restartCount := range 2 {
+		t.Run(fmt.Sprint(restartCount, " restarts"), func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				backup, earlierChecker := s.backUpMesh(), s.checker.clone()
+				for range restartCount {
+					s.restartGroup(0)
+				}
+				s.decideAll(certificateX)
+				var machines []machine
+				for _, n := range s.nodes {
+					machines = append(machines, n.current.machine)
+				}
+				*s.checker = *earlierChecker
+				s.rollBackMesh(backup, s.nodes...)
+				s.restartGroup(0)
+				for index, n := range s.nodes {
+					n.crash()
+					n.current.machine, n.current = machines[index], nil
+				}
+				s.runFor(longWait)
+				for _, n := range s.nodes {
+					n.start()
+				}
+				s.runFor(longWait)
+				s.requireHold(s.nodes, certificateX)
+				s.restoreGroup(0)
+			})
+		})
+	}
+}
+
+// The witness answers the copy of group 0, but does not finish its own recovery there.
+func TestBootedBackupOfOneWitnessNeedsNoRestore(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		owners, witnesses := s.getOwners(0), s.getOwners(1)
+		backup, reservations := s.backUpMesh(), s.dropPackets(hasType[*wire.Reserve], matchSender(witnesses[0]))
+		for _, n := range s.nodes {
+			n.restartProcess()
+		}
+		s.waitForRecovery(owners...)
+		s.runFor(10 * longWait)
+		for _, n := range s.nodes {
+			n.crash()
+		}
+		s.network.removeFilter(reservations)
+		booted := s.rollBackMesh(backup, s.nodes...)
+		for range 2 {
+			s.waitUntilSettled()
+			s.restartGroup(0)
+			s.restartGroup(1)
+		}
+		s.runFor(10 * longWait)
+		witnesses[0].replaceData(booted[witnesses[0].id])
+		witnesses[0].start()
+		s.waitUntilSettled()
+		s.restartGroup(0)
+		if s.runFor(5 * longWait); s.hasAskedForRestore {
+			reportViolation("restore", "a node asked for a restore, although only one witness's disk was stale")
+		}
+	})
+}
+
+// The second restore knows nothing of the first, so its incarnations are below those of the abandoned disks.
+func TestAbandonedDiskWithHigherIncarnationsMarksNoDiskAsStale(t *testing.T) {
+	for name, id := range map[string]int{"peer": 4, "witness": 5} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 2, func(s *scenario) {
+				backup := s.backUpMesh()
+				s.applyUpdate(s.orderRestores(2))
+				s.waitUntilSettled()
+				s.restartSequentially(slices.Repeat(s.nodes, 4)...)
+				s.runFor(10 * longWait)
+				abandoned := s.rollBackMesh(backup, s.nodes...)
+				s.restores.lastID -= registry.MinRestoreIDStep - 1
+				s.applyUpdate(s.orderRestores(2))
+				s.waitUntilSettled()
+
+				// The abandoned disk answers before it learns of the fork.
+				forks := s.dropPackets(hasType[*wire.Fork])
+				s.nodes[id].replaceDisk(abandoned[id])
+				for _, n := range s.nodes {
+					n.restartProcess()
+				}
+				s.runFor(longWait)
+				s.network.removeFilter(forks)
+				s.waitUntilSettled()
+			})
+		})
+	}
+}
