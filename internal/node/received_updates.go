@@ -19,12 +19,14 @@ import (
 // A node keeps what a restore needs in received-updates/, beside its data directory, so that
 // a backup of that directory does not roll it back.
 //
-//	HASH.update                   an update that a command sent to this node
+//	HASH.update                   an update that a command sent to this node, or that it has voted for
+//	HASH.proofs                   an entry with only the proofs of one that it has voted for (received_archive.go)
 //	LOGSIZE-HEAD-RESTOREID.entry  the valid updates and the proofs of a log entry (received_entries.go)
 //	ID-MININCARNATION.order       empty: a restore order
 const (
 	receivedUpdatesDirectory = "received-updates"
 	receivedUpdateSuffix     = ".update"
+	receivedProofsSuffix     = ".proofs"
 	receivedEntryFormat      = "%012d-%x-%d.entry"
 	receivedOrderFormat      = "%d-%d.order"
 )
@@ -85,6 +87,9 @@ func (s *server) ListReceivedUpdates(_ context.Context, request *qcmeshv1.ListRe
 			page.RestoreId, page.MinIncarnation = max(page.RestoreId, id), max(page.MinIncarnation, minIncarnation)
 		}
 		entry := parseEntryName(name)
+		if filepath.Ext(name) == receivedProofsSuffix {
+			entry = new(qcmeshv1.ReceivedEntry) // Without a checkpoint, no log is known to have held it.
+		}
 		if request.OmitFiles || name < request.PageToken || entry == nil && filepath.Ext(name) != receivedUpdateSuffix {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
@@ -41,7 +42,7 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 	// A single node has no peers, so the loop opens no connection.
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	loop, err := New(ctx, Config{Node: node, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
+	loop, err := New(ctx, Config{Node: node, Archive: discardingArchive{}, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
 	meshtest.RequireNoError(t, err)
 	stopped := make(chan error)
 	go func() { stopped <- loop.Run(ctx) }()
@@ -79,3 +80,7 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+type discardingArchive struct{}
+
+func (discardingArchive) SaveEntry(*registry.Entry) error { return nil }

@@ -29,6 +29,7 @@ import (
 //	LOGSIZE-HEAD-HASH.replayed   empty: a later log has had the lost update's facts
 //	LOGSIZE-PART-HASH.jsonl      the facts of a lost update that conflicts with the log
 //	LOGSIZE-PART-HASH.resolved   from the operator, who has repeated those facts
+//	RESTOREID-HASH.proofs        a registry entry with proofs that the log has held, and that log's highest restore ID
 //	ID.order                     an orderRecord
 //	ID.finished                  empty: a command has reported the result of that restore
 //
@@ -42,6 +43,7 @@ const (
 	replayedSuffix  = ".replayed"
 	factsSuffix     = ".jsonl"
 	resolvedSuffix  = ".resolved"
+	proofsSuffix    = ".proofs"
 	orderSuffix     = ".order"
 	finishedSuffix  = ".finished"
 	// confirmationFormat has the highest restore ID in the log that held the update.

@@ -38,19 +38,24 @@ type journalIndex struct {
 	directory                 string
 	updateNames               map[updateHash]string
 	confirmed, lost, replayed map[confirmation]bool
-	resolved                  map[updateHash]bool
+	// proofFiles has the restore ID in each name.
+	proofFiles map[string]uint64
+	resolved   map[updateHash]bool
 }
 
 // readJournalIndex opens no file, so its cost does not depend on the updates' sizes.
 func (a *Admin) readJournalIndex() (*journalIndex, error) {
 	files, err := a.listJournalFiles()
 	index := &journalIndex{
-		directory: a.getJournalDirectory(), updateNames: map[updateHash]string{}, resolved: map[updateHash]bool{},
+		directory: a.getJournalDirectory(), updateNames: map[updateHash]string{}, resolved: map[updateHash]bool{}, proofFiles: map[string]uint64{},
 		confirmed: map[confirmation]bool{}, lost: map[confirmation]bool{}, replayed: map[confirmation]bool{},
 	}
 	for _, file := range files {
 		suffix := filepath.Ext(file.Name())
 		fields := strings.Split(strings.TrimSuffix(file.Name(), suffix), "-")
+		if restoreID, err := strconv.ParseUint(fields[0], 10, 64); err == nil && suffix == proofsSuffix {
+			index.proofFiles[file.Name()] = restoreID
+		}
 		logSize, parseErr := strconv.ParseUint(fields[0], 10, 64)
 		if parseErr != nil || len(fields) != 3 {
 			continue

@@ -17,10 +17,11 @@ import (
 // rollback of every disk, that is the mesh's only trace of its proofs, and of what another copy
 // of the admin directory registered. Updates and their confirmations go to the journal.
 type receivedFiles struct {
-	admin  *Admin
-	index  *journalIndex
-	proofs []*certificate.Evidence
-	// restoreIDs has, for each signer of proofs, the highest restore ID in a log that held a proof against it.
+	admin       *Admin
+	index       *journalIndex
+	proofs      []*certificate.Evidence
+	isCollected map[certificate.PublicKey]bool
+	// restoreIDs has, for each signer whose proof was logged, the highest restore ID in a log that held a proof against it.
 	restoreIDs map[certificate.PublicKey]uint64
 	// supersededAt lists the owners whose logs have held an update of an earlier authority generation.
 	supersededAt map[updateHash][]topology.NodeID
@@ -34,6 +35,7 @@ func (a *Admin) collectReceivedFiles(ctx context.Context, statuses []statusReply
 		return nil, err
 	}
 	r := &receivedFiles{admin: a, index: index, restoreIDs: map[certificate.PublicKey]uint64{}, supersededAt: map[updateHash][]topology.NodeID{}}
+	r.isCollected = map[certificate.PublicKey]bool{}
 	for _, owner := range a.listOwners(topology.RegistryGroup) {
 		if findStatus(statuses, owner).err != nil {
 			continue
@@ -54,7 +56,7 @@ func (a *Admin) collectReceivedFiles(ctx context.Context, statuses []statusReply
 // checkProofsLogged fails if the log in state has lost a proof since the registry group's last restore.
 func (r *receivedFiles) checkProofsLogged(state *registry.State) error {
 	for _, proof := range listNewProofs(state, r.proofs) {
-		if r.restoreIDs[proof.PublicKey] >= state.GetRestoreID(topology.RegistryGroup) {
+		if restoreID, wasLogged := r.restoreIDs[proof.PublicKey]; wasLogged && restoreID >= state.GetRestoreID(topology.RegistryGroup) {
 			return fmt.Errorf("%w: its registry log lacks the proof against %s, which it has held according to received-updates/; "+
 				"block clients and run `qcmesh restore --all`", ErrRolledBack, proof.PublicKey)
 		}
@@ -112,7 +114,7 @@ func (r *receivedFiles) openEntry(received *qcmeshv1.ReceivedEntry) (*registry.E
 	if err := codec.Decode(received.Entry, entry); err != nil {
 		return nil, err
 	}
-	if length, expected := len(received.Checkpoint.GetHeadHash()), len(registry.Checkpoint{}.Head); length != expected {
+	if length, expected := len(received.Checkpoint.GetHeadHash()), len(registry.Checkpoint{}.Head); length != expected && received.Checkpoint != nil {
 		return nil, fmt.Errorf("the head has %d bytes, expected %d", length, expected)
 	}
 	for _, signed := range entry.Updates {
@@ -121,7 +123,7 @@ func (r *receivedFiles) openEntry(received *qcmeshv1.ReceivedEntry) (*registry.E
 		}
 	}
 	for index := range entry.Evidence {
-		if _, isKnown := r.restoreIDs[entry.Evidence[index].PublicKey]; isKnown {
+		if r.isCollected[entry.Evidence[index].PublicKey] {
 			continue
 		}
 		if err := CheckEvidence(&entry.Evidence[index], r.admin.Mesh()); err != nil {
@@ -134,11 +136,15 @@ func (r *receivedFiles) openEntry(received *qcmeshv1.ReceivedEntry) (*registry.E
 func (r *receivedFiles) addEntry(owner topology.NodeID, received *qcmeshv1.ReceivedEntry, entry *registry.Entry) error {
 	for index := range entry.Evidence {
 		proof := &entry.Evidence[index]
-		restoreID, isKnown := r.restoreIDs[proof.PublicKey]
-		if !isKnown {
-			r.proofs = append(r.proofs, proof)
+		if !r.isCollected[proof.PublicKey] {
+			r.proofs, r.isCollected[proof.PublicKey] = append(r.proofs, proof), true
 		}
-		r.restoreIDs[proof.PublicKey] = max(restoreID, received.RestoreId)
+	}
+	if received.Checkpoint == nil { // The owner has voted for these proofs, which may still be pending.
+		return nil
+	}
+	for _, proof := range entry.Evidence {
+		r.restoreIDs[proof.PublicKey] = max(r.restoreIDs[proof.PublicKey], received.RestoreId)
 	}
 	checkpoint := registry.Checkpoint{Size: received.Checkpoint.Size, Head: [32]byte(received.Checkpoint.HeadHash)}
 	for indexInEntry, signed := range entry.Updates {

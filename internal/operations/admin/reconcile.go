@@ -28,7 +28,7 @@ var ErrRolledBack = errors.New("the mesh was rolled back")
 // what only the log has. The caller must read index before state, or else a
 // concurrent command's confirmation would look like a rollback.
 func (a *Admin) reconcileJournal(ctx context.Context, index *journalIndex, state *registry.State) error {
-	if err := a.copyMissingUpdates(ctx, index, state); err != nil {
+	if err := errors.Join(a.copyMissingUpdates(ctx, index, state), index.copyMissingProofs(state)); err != nil {
 		return fmt.Errorf("complete the authority's journal: %w", err)
 	}
 	if err := a.checkRollbackRestored(index, state); err != nil {
@@ -76,7 +76,7 @@ func buildConfirmation(state *registry.State, update registry.LoggedUpdate) conf
 func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State) error {
 	contradicted := index.listContradicted(state)
 	if len(contradicted) == 0 {
-		return nil
+		return a.checkProofsRestored(index, state)
 	}
 	restore, restoreID, err := a.findMeshRestore(index, state)
 	if err != nil {
@@ -92,7 +92,7 @@ func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State
 		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; "+
 			"block clients and run `qcmesh restore --all`", ErrRolledBack, len(contradicted), index.directory)
 	}
-	return nil
+	return a.checkProofsRestored(index, state)
 }
 
 // meshRestore is the update that ended a restore.
@@ -130,7 +130,7 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 }
 
 // CopyRecentUpdates completes the journal for a command that does not read the registry. It reads the
-// whole registry only if the log has an update after the last confirmation, or contradicts that.
+// whole registry only if the log has an update or an unsaved proof after the last confirmation, or contradicts that.
 func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 	index, err := a.readJournalIndex()
 	if err != nil {
@@ -147,7 +147,11 @@ func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 		a.copyUnconfirmedUpdates(ctx, index, start.Size)
 		return fmt.Errorf("the journal may lack recent updates, because no majority of the registry group answers: %w", err)
 	}
-	if isUnchangedSince(start, page) {
+	saved, err := index.readProofs()
+	if err != nil {
+		return err
+	}
+	if isUnchangedSince(start, page, saved) {
 		return nil
 	}
 	if _, err := a.FetchRegistry(ctx); err != nil {
@@ -156,11 +160,11 @@ func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 	return nil
 }
 
-// isUnchangedSince reports whether page leads from checkpoint to the end of the log, without an update.
-func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistryLogResponse) bool {
+// isUnchangedSince reports whether page leads from checkpoint to the end of the log, without an update or a proof that saved lacks.
+func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistryLogResponse, saved *journalProofs) bool {
 	for _, encoded := range page.Entries {
 		var entry registry.Entry
-		if codec.Decode(encoded, &entry) != nil || len(entry.Updates) > 0 {
+		if codec.Decode(encoded, &entry) != nil || len(entry.Updates) > 0 || len(slices.DeleteFunc(entry.Evidence, saved.hasSigner)) > 0 {
 			return false
 		}
 		checkpoint = checkpoint.Extend(encoded)

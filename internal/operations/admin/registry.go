@@ -70,6 +70,9 @@ func (a *Admin) syncWithJournal(ctx context.Context, state *registry.State) ([]s
 	if err := a.reconcileJournal(ctx, index, state); err != nil {
 		return nil, err
 	}
+	if err := a.importLostProofs(ctx, index, state); err != nil {
+		return nil, err
+	}
 	skipped, err := a.replayLostUpdates(ctx, index, state)
 	if err != nil {
 		return nil, err

@@ -86,11 +86,15 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if err != nil {
 		return nil, err
 	}
-	options.Evidence = slices.Concat(received.proofs, options.Evidence)
 	index, err := a.readJournalIndex()
 	if err != nil {
 		return nil, err
 	}
+	saved, err := index.readProofs()
+	if err != nil {
+		return nil, err
+	}
+	options.Evidence = slices.Concat(received.proofs, saved.proofs, options.Evidence)
 	nodes := listAnswering(statuses)
 	statuses, err = a.waitForSurvivingLog(ctx, nodes, options.DryRun)
 	if err != nil {

@@ -49,6 +49,12 @@ type Environment interface {
 	Offload(kind WorkKind, work, done func())
 }
 
+// Archive keeps registry entries where a rollback of the store leaves them for a restore.
+type Archive interface {
+	// SaveEntry makes the updates and proofs of a proposed entry durable. It runs off the event loop.
+	SaveEntry(entry *registry.Entry) error
+}
+
 // WorkKind tells the environment what offloaded work waits for.
 type WorkKind uint8
 
@@ -70,6 +76,7 @@ type Config struct {
 	Store       Store
 	Environment Environment
 	Machine     Machine
+	Archive     Archive
 	Random      *rand.Rand
 	Logger      *slog.Logger
 	// Pacing slows offloaded work that no request waits for. It may be nil.

@@ -47,6 +47,7 @@ type Log struct {
 
 	// Used in the registry group only.
 	acceptor   wire.AcceptorState
+	archive    archiveState
 	proposer   proposerState
 	contention contentionState
 	barriers   []*entryBarriers

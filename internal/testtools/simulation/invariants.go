@@ -58,6 +58,7 @@ func (k *checker) appendEntry(entry []byte) {
 	for _, history := range k.histories {
 		history.group = k.locateRecord(history.key) // entry may compact the epoch
 	}
+	k.mesh.checkArchived(entry)
 	before := k.log.GetPendingBarriers()
 	if err := k.log.Append(entry); err != nil {
 		reportViolation("log agreement", "%v", err)

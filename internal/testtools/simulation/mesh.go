@@ -18,6 +18,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
@@ -97,6 +98,8 @@ type mesh struct {
 	// addressBook is the authority's latest.
 	addressBook topology.AddressBook
 	restores    restoreHistory
+	// archivingSlots has, for each encoded entry, the registry owners that have archived it.
+	archivingSlots map[string]quorum.Slots
 	// hasAskedForRestore is set if a status request could have seen NeedsRestore.
 	hasAskedForRestore bool
 

@@ -78,7 +78,7 @@ func startProcess(n *node, d *disk) *process {
 	m.logf("%s starts", p)
 	p.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
-			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine,
+			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine, Archive: p,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
 		Coordinator:     coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},

@@ -168,6 +168,9 @@ func (s *scenario) sendToAllNodes(message wire.Message) {
 func (s *scenario) injectEntry(entry *registry.Entry) {
 	s.t.Helper()
 	start := s.checker.log.Checkpoint()
+	for _, owner := range s.getOwners(0) { // The entry bypasses their votes.
+		_ = owner.getProcess().SaveEntry(entry)
+	}
 	s.sendToAllNodes(&wire.LogEntries{Start: start, Entries: [][]byte{codec.Append(nil, entry)}, Latest: start})
 	if size := s.checker.log.Size(); size != start.Size+1 {
 		s.t.Fatalf("the log has size %d, expected %d", size, start.Size+1)

@@ -244,7 +244,7 @@ func (x *ListReceivedUpdatesResponse) GetMinIncarnation() uint64 {
 
 type ReceivedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The log that ended with the entry.
+	// The log that ended with the entry. Absent for proofs that the node has only voted for.
 	Checkpoint *Checkpoint `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The highest restore ID in a log that held the entry.
 	RestoreId uint64 `protobuf:"varint,2,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`

@@ -5,6 +5,9 @@ func init() {
 		mutant{"proofs that are kept in memory only", []edit{
 			{"protocol/registrylog/proofs.go", "l.host.Put(l.getNextProofKey(), 0, proof)", ""},
 		}},
+		mutant{"a vote that precedes the archive", []edit{
+			{"protocol/registrylog/acceptor.go", "isPhase2 && state.Promised == m.Ballot", "false"},
+		}},
 		mutant{"a recovery that ignores unlogged proofs", []edit{
 			{"protocol/replica/proofpages.go", "r.log.ListUnloggedProofs()", "nil"},
 		}},

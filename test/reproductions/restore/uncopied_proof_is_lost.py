@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Group 0 stores a quarantine, and dies before it has copied the proofs to received-updates/. A read-only mount prolongs that interval.
-# Every data/ is then rolled back, and `restore --all` follows. Needs root.
+# Group 0 detects an equivocation while a read-only mount delays its writes to received-updates/. It dies once it reports the proofs as stored.
+# If it withholds that report for 5 s, the mount ends first. Every data/ is then rolled back, and `restore --all` follows. Needs root.
 # Expected: the quarantined signers do not count in the next epoch. CONTROL=1 omits the mount.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):
@@ -11,11 +11,20 @@ def run_test(work_directory):
     blocked_paths = [] if IS_CONTROL else glob.glob(f"{mesh.directory}/nodes/*/received-updates")
     for path in blocked_paths:
         subprocess.run(["mount", "--bind", "--read-only", path, path], check=True)
-    quarantine_signers(mesh, signers)
-    time.sleep(2)  # the copy
-    mesh.stop_nodes(NODES)
+    accept_first_digest(mesh, signers)
+    mesh.require_verdict(0, sign_second_digest(signers), REFUSE)
+
+    def is_stored():
+        return any(int(mesh.get_status(node).get("storedEvidenceCount", 0)) == 3 for node in NODES)
+
+    if was_stored := wait_until(is_stored, 5):
+        time.sleep(2)  # the copy
+        mesh.stop_nodes(NODES)
     for path in blocked_paths:
-        subprocess.run(["umount", path], check=True)
+        subprocess.run(["umount", "--lazy", path], check=True)
+    if not was_stored:
+        require_condition(is_stored, "stored evidence")
+        mesh.stop_nodes(NODES)
     for node in NODES:
         mesh.replace_data(node, f"{mesh.directory}/image/node-{node}/data")
     mesh.start_nodes(NODES)
