@@ -9,3 +9,7 @@
 **Cost.** One more round of calls. A liar can report false revocations, which make the command fail.
 
 **Test.** `TestAuditorIgnoresARevokedNode`.
+
+**A lone revoked node.** `topology/command_trusts_lone_revoked_node.py` then showed that "all that answer" may be the revoked node alone. A command with an outdated `admin/` asked nobody.
+Reads now wait until a majority's count of distinct, unrevoked certificates has answered, with or without `admin/`, and also ask the addresses in the replies. `status` and `evidence watch` must run without a majority, and do not wait.
+This costs commands with `admin/` one round of calls. Test: `TestCommandsThatMissedARevocationIgnoreTheRevokedNode`.

@@ -14,4 +14,6 @@ rehearsal's revocations and registry to the real mesh. Only the operator can tel
 **Partial fix.** A node that an unverified link has told of a newer book asks for `topology activate` in its status. It adopts nothing. The simulator's operator ran
 that command against the last of two copies at one address, and now reaches the copy that the address leads to, as the real command does.
 
+The request disappears 20 s after the last such announcement. At first it stayed until a restart, as a model noticed in a review (`TestNewerBookOfAnUnverifiedLinkIsForgotten`).
+
 **Tests.** `TestNodeWhosePeersHaveAllMovedAsksForTheAddressBook`. The scripts require recovery without a command, and are still expected to fail.

@@ -6,6 +6,9 @@
 
 **Fix.** The command copies the setting from the node's newest local `config.json`, also from a directory that an interrupted run has renamed. If no local file has the setting but a running node uses it, the command needs a confirmation, and `topology add` warns.
 
+While no node runs, nothing that the command can read has a setting that is only on the hosts (`topology/replacement_drops_unknown_anchor_path.py`). It cannot refuse, because most meshes
+have no such setting and must be repairable then. Both commands name the setting instead (`TestOfflineChangesNameTheAnchorPath`).
+
 **Cost.** A damaged `config.json` must be repaired or deleted first.
 
 **Test.** `TestReplacementKeepsTheAnchorPath` and `TestReplacementWithoutALocalAnchorPathNeedsConfirmation`.

@@ -8,11 +8,14 @@
 
 **Fix.** `admin/divergence.go` compares the contents of the nodes' signed books. A rotation treats one with an unknown revocation or group as a discarded book.
 `restore` and topology changes, which also publish the book, fail until then. An earlier generation's book stops counting once most answering nodes have the
-rotation, so that one node with a stolen key's book cannot block changes. A rotation while no node answers needs a confirmation.
+rotation, so that one node with a stolen key's book cannot block changes.
 
 **Cost.** One `GetAddressBook` call to each node in each topology change and restore; not measured.
 
-**Limit.** If no node with the revocation answers, or the operator copies the book of a confirmed offline rotation into a node's directory, the revocation is still lost.
-Closing that needs a book format that lists reinstated nodes, and nodes that keep revocations apart from the book.
+**Without running nodes.** The confirmation was not enough: the book of such a rotation, copied to the nodes, undid the revocation (`topology/offline_rotation_undoes_revocation.py`).
+A rotation now needs answers from a majority of a group. Otherwise it changes nothing or, with `--reinstate`, revokes every node that neither answers nor is named.
+A rule in the nodes was rejected: if they kept revocations across a rotation, a thief could sign new ones faster than the operator reinstates them. Test: `TestOfflineRotationKeepsOnlyReinstatedKeys`.
+
+**Limit.** A revocation that no answering node has received is still lost.
 
 **Test.** `TestBackupWithAHigherVersionKeepsRevocationsInARotation`.

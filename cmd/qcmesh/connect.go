@@ -68,9 +68,13 @@ func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(con
 
 // bindObserver is bindAdmin for a command that also works with only a client directory.
 func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
+	return g.bindObserverWith(admin.OpenObserver, command, run)
+}
+
+func (g *globalOptions) bindObserverWith(open func(context.Context, string, admin.Options) (*admin.Observer, error), command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		mesh, err := admin.OpenObserver(command.Context(), g.directory, *options)
+		mesh, err := open(command.Context(), g.directory, *options)
 		if err != nil {
 			return err
 		}

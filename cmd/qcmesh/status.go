@@ -20,7 +20,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&nodeText, "safe-to-stop", "", "check that this `node`'s group can decide without it and let it recover")
-	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
+	return global.bindObserverWith(admin.OpenStatusObserver, command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
 		if !command.Flags().Changed("safe-to-stop") {
 			status := mesh.FetchStatus(ctx)
 			return global.printAnswer(status.IsAvailable(), exitNegative, status, func(w io.Writer) { printStatus(w, status) })

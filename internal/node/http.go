@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/node/eventloop"
 	"github.com/wilhaven/qcmesh/internal/protocol"
@@ -44,8 +45,8 @@ func (s *server) authorize(next http.Handler, roles ...credentials.Role) http.Ha
 			api.WriteError(w, r, connect.CodePermissionDenied, err)
 			return
 		}
-		if needsCurrentLog(caller.Identity, r.URL.Path) {
-			r = r.WithContext(context.WithValue(r.Context(), currentLogKey{}, true))
+		if s.needsCurrentLog(caller.Identity, r.URL.Path) {
+			r = r.WithContext(context.WithValue(r.Context(), currentLogKey{}, callerClaim{caller.Identity, r.Header.Get(authority.KeyHolderHeader)}))
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -74,7 +74,10 @@ func parseEntryName(name string) *qcmeshv1.ReceivedEntry {
 }
 
 // ListReceivedUpdates pages by file name. It reports a file that it cannot read, because another node may have a copy.
-func (s *server) ListReceivedUpdates(_ context.Context, request *qcmeshv1.ListReceivedUpdatesRequest) (*qcmeshv1.ListReceivedUpdatesResponse, error) {
+func (s *server) ListReceivedUpdates(ctx context.Context, request *qcmeshv1.ListReceivedUpdatesRequest) (*qcmeshv1.ListReceivedUpdatesResponse, error) {
+	if err := s.confirmCaller(ctx); err != nil {
+		return nil, err
+	}
 	page := new(qcmeshv1.ListReceivedUpdatesResponse)
 	paths, err := s.findReceivedFiles()
 	if err != nil {

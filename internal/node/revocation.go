@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
 
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/api"
 	"github.com/wilhaven/qcmesh/internal/protocol"
@@ -14,27 +17,57 @@ import (
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
-// currentLogKey marks the context of a request for which needsCurrentLog is true.
+// currentLogKey holds the callerClaim of a request for which needsCurrentLog is true.
 type currentLogKey struct{}
 
-// needsCurrentLog reports whether a request must not be answered from an old or empty registry
-// log, which lacks revocations and placements. A status must be, and so must the administrator's
-// methods, because a restore has no majority to ask.
-func needsCurrentLog(caller credentials.Identity, path string) bool {
-	if strings.HasPrefix(path, "/"+qcmeshv1connect.AdminServiceName) {
-		return caller.Role != credentials.RoleAdministrator
-	}
-	return path != qcmeshv1connect.VerifierServiceGetStatusProcedure && !strings.HasPrefix(path, "/grpc.")
+// callerClaim is a caller with the value of its authority.KeyHolderHeader.
+type callerClaim struct {
+	caller    credentials.Identity
+	keyHolder string
 }
 
-// waitForCurrentLog calls done once the request of ctx may use the registry log. A serving node got
-// the log of its peers during its recovery. Any other needs a majority read.
+// repairProcedures take a document that the authority has signed, or serve a rotation that has no key and no majority.
+var repairProcedures = []string{
+	qcmeshv1connect.AdminServiceApplyUpdateProcedure,
+	qcmeshv1connect.AdminServiceInstallAddressBookProcedure,
+	qcmeshv1connect.AdminServiceGetAddressBookProcedure,
+	qcmeshv1connect.AdminServiceBeginRestoreProcedure,
+}
+
+// needsCurrentLog reports whether a request must not be answered from an old or empty registry
+// log, which lacks revocations and placements. A status must be, except to another node's key.
+func (s *server) needsCurrentLog(caller credentials.Identity, path string) bool {
+	if path == qcmeshv1connect.VerifierServiceGetStatusProcedure {
+		return caller.Role == credentials.RoleNode && caller.Name != s.config.ID.String()
+	}
+	return !slices.Contains(repairProcedures, path) && !strings.HasPrefix(path, "/grpc.")
+}
+
+// holdsAuthorityKey uses the chain of the address book, which an interrupted enrollment has not changed.
+func (c callerClaim) holdsAuthorityKey(v *protocol.Verifier) bool {
+	signed, err := base64.StdEncoding.DecodeString(c.keyHolder)
+	if err != nil || c.caller.Role != credentials.RoleAdministrator {
+		return false
+	}
+	var holder authority.KeyHolder
+	_, err = v.Genesis.Anchor.OpenCurrent(authority.GetChain(v.Log.GetSignedAddressBook().Signed), signed, &holder)
+	return err == nil && holder.Name == c.caller.Name
+}
+
+// waitForCurrentLog calls done once the request of ctx may use the registry log. A serving node got the log of its peers
+// during its recovery. Any other needs a majority read, except for the authority, because a restore has no majority to ask.
 func waitForCurrentLog(ctx context.Context, v *protocol.Verifier, done func(error)) {
-	if ctx.Value(currentLogKey{}) == nil || v.Replica.IsServing() {
+	if claim, isRequired := ctx.Value(currentLogKey{}).(callerClaim); !isRequired || v.Replica.IsServing() || claim.holdsAuthorityKey(v) {
 		done(nil)
 	} else {
 		v.Log.Sync(done)
 	}
+}
+
+// confirmCaller gives a method that does not use the loop the checks of callLoop.
+func (s *server) confirmCaller(ctx context.Context) error {
+	_, err := callLoop(ctx, s, func(_ *protocol.Verifier, done func(struct{}, error)) { done(struct{}{}, nil) })
+	return err
 }
 
 // recheckCaller returns an error if the caller of ctx, if it has one, is revoked now. The

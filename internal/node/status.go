@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -17,13 +18,22 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-func (s *server) GetStatus(ctx context.Context, _ *qcmeshv1.GetStatusRequest) (*qcmeshv1.GetStatusResponse, error) {
+func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusRequest) (*qcmeshv1.GetStatusResponse, error) {
+	var unresponsivePeers []string
+	if request.GetProbePeers() {
+		var err error
+		if unresponsivePeers, err = s.loop.ProbePeers(ctx); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, err)
+		}
+	}
 	status, err := callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.GetStatusResponse, error)) {
 		status := describeVerifier(v)
 		if status.Ready && s.loop.IsDiskStalled() {
 			status.Ready, status.WaitingFor = false, "a write to its data directory or anchor, whose file system is frozen or stalled"
 		}
-		status.UnresponsivePeers = s.loop.ListUnresponsivePeers()
+		if status.UnresponsivePeers = unresponsivePeers; !request.GetProbePeers() {
+			status.UnresponsivePeers = s.loop.ListUnresponsivePeers()
+		}
 		done(status, nil)
 	})
 	if err != nil {

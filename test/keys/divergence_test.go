@@ -33,8 +33,8 @@ func TestBackupWithAHigherVersionKeepsRevocationsInARotation(t *testing.T) {
 			mesh.StartNodes(4)
 			mesh.KillNodes(meshtest.ListOwners(0)...)
 			if isRotated {
-				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s"})...).RequireText("no node answers", "--yes")
-				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s", "--yes"})...).RequireText("generation 2")
+				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s", "--yes"})...).RequireText("no majority of a group answers", "--reinstate")
+				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4"})...).RequireText("generation 2")
 			} else {
 				old.runCommand(exitSuccess, "topology", "replace", "node-3")
 				old.runCommand(exitSuccess, "topology", "replace", "node-3")

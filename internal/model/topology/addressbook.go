@@ -24,6 +24,8 @@ type Address struct {
 type AddressBook struct {
 	Version uint64    `json:"version"`
 	Nodes   []Address `json:"nodes"`
+	// IsFirstFormat is set if the book was decoded from the format whose release moved a node without giving it a new key.
+	IsFirstFormat bool `json:"-"`
 }
 
 // SigningDomain implements authority.Document.
@@ -58,6 +60,9 @@ func (b *addressBookV2) AsPreviousFormat() authority.Document { return (*address
 
 func (b *addressBookV2) Code(c *codec.Coder) {
 	(*addressBookV1)(b).Code(c)
+	if c.IsDecoding() {
+		b.IsFirstFormat = false
+	}
 	for index := range b.Nodes {
 		b.Nodes[index].Keys.Code(c)
 	}
@@ -69,6 +74,9 @@ type addressBookV1 AddressBook
 func (*addressBookV1) SigningDomain() string { return "qcmesh/address-book/v1" }
 
 func (b *addressBookV1) Code(c *codec.Coder) {
+	if c.IsDecoding() {
+		b.IsFirstFormat = true
+	}
 	codec.Uint(c, &b.Version)
 	codec.Slice(c, &b.Nodes, func(address *Address, c *codec.Coder) {
 		if c.IsDecoding() {

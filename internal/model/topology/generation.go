@@ -2,6 +2,7 @@ package topology
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 )
@@ -16,6 +17,19 @@ func GetFirstVersion(generation int) uint64 { return uint64(generation) * versio
 
 // IsSameGeneration reports whether two address book versions belong to one authority generation.
 func IsSameGeneration(a, b uint64) bool { return a/versionsPerGeneration == b/versionsPerGeneration }
+
+// SkipUnknownVersions returns a version in the generation of known that should exceed those which other copies
+// of the admin directory have used. A key's generation is a version, so a replacement then revokes the keys of those
+// copies too. The clock orders the copies that have skipped versions before; a wrong one only loses that order.
+func SkipUnknownVersions(known uint64, now time.Time) uint64 {
+	const skippedCount, maxOffset = 100, versionsPerGeneration / 2
+	first := known - known%versionsPerGeneration
+	offset := known - first
+	if hourCount := now.Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / time.Hour; hourCount > 0 && hourCount < maxOffset/2 {
+		offset = max(offset, uint64(hourCount))
+	}
+	return max(known, first+min(offset+skippedCount, maxOffset))
+}
 
 // OpenAddressBook verifies and decodes signed, whose chain must extend known.
 func OpenAddressBook(anchor authority.Anchor, known authority.Chain, signed authority.Signed) (*AddressBook, error) {

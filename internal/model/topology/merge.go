@@ -5,9 +5,26 @@ import (
 	"slices"
 )
 
-// Includes reports whether b has every node and every revocation of other.
-func (b *AddressBook) Includes(other *AddressBook) bool {
-	return len(b.Nodes) >= len(other.Nodes) && len(b.ListMissingRevocations(other)) == 0
+// Includes reports whether b can be a successor of other. See CheckIncludes.
+func (b *AddressBook) Includes(other *AddressBook) bool { return b.CheckIncludes(other) == nil }
+
+// CheckIncludes returns nil if b has every node and every revocation of other, and has moved no node without a new key.
+func (b *AddressBook) CheckIncludes(other *AddressBook) error { return b.CheckIncludesFrom(other, 0) }
+
+// CheckIncludesFrom is CheckIncludes that compares the addresses only from firstNode on.
+func (b *AddressBook) CheckIncludesFrom(other *AddressBook, firstNode NodeID) error {
+	if nodes := b.ListMissingRevocations(other); len(nodes) > 0 {
+		return fmt.Errorf("lacks the revocations of %v", nodes)
+	}
+	if len(b.Nodes) < len(other.Nodes) {
+		return fmt.Errorf("lacks %s", NodeID(len(b.Nodes)))
+	}
+	for index, address := range other.Nodes {
+		if own := b.Nodes[index]; NodeID(index) >= firstNode && own.Peer != address.Peer && own.Keys.MinGeneration == address.Keys.MinGeneration && !own.IsRetired() && !other.IsFirstFormat {
+			return fmt.Errorf("has %s at %s, expected %s", NodeID(index), own.Peer, address.Peer)
+		}
+	}
+	return nil
 }
 
 // Merge returns a book that includes b and other, with the higher of their versions. Each node has the address

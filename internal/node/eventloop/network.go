@@ -48,10 +48,12 @@ type network struct {
 
 	// Owned by the loop.
 	// hasReceived is set, by slot, when an owner of this node's group sends a message.
-	hasReceived  [topology.MaxReplicas]bool
-	links        map[host.Peer]*link
-	redials      redialSchedule
-	pingBackoffs map[topology.NodeID]*pingBackoff
+	hasReceived [topology.MaxReplicas]bool
+	// receivedCounts grows, by slot, whenever hasReceived is set.
+	receivedCounts [topology.MaxReplicas]uint64
+	links          map[host.Peer]*link
+	redials        redialSchedule
+	pingBackoffs   map[topology.NodeID]*pingBackoff
 	// received has the messages of the current read.
 	received wire.Queue
 }

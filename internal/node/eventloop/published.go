@@ -16,7 +16,8 @@ type publishedState struct {
 	revoked     sync.Map // identity name to struct{}
 	nodeKeys    credentials.NodeRevocations
 	// revokedCount is the number of the registry's revocations in revoked.
-	revokedCount int
+	revokedCount        int
+	peerRevocationCount int
 	// registryChanges gets a signal when the address book or logSize has changed.
 	registryChanges chan struct{}
 	logSize         uint64
@@ -35,9 +36,11 @@ func (l *Loop) publish() {
 		p.signalRegistryChange()
 	}
 	book, names := l.verifier.Log.GetAddressBook(), l.verifier.Registry.Revocations()[p.revokedCount:]
-	if book == p.addressBook.Load() && len(names) == 0 {
+	peerRevocationCount := l.verifier.Log.CountPeerRevocations()
+	if book == p.addressBook.Load() && len(names) == 0 && peerRevocationCount == p.peerRevocationCount {
 		return
 	}
+	p.peerRevocationCount = peerRevocationCount
 	for _, name := range names {
 		p.revoked.Store(name, struct{}{})
 	}

@@ -102,10 +102,11 @@ func (l *Loop) ListUnresponsivePeers() []string {
 	return unresponsive
 }
 
-// markReceived notes a message from node for logMajority.
+// markReceived notes a message from node for logMajority and ProbePeers.
 func (n *network) markReceived(node topology.NodeID) {
 	config := n.loop.Node
 	if layout := (topology.Layout{Replicas: config.Genesis.Replicas}); layout.Group(node) == layout.Group(config.ID) {
 		n.hasReceived[layout.Slot(node)] = true
+		n.receivedCounts[layout.Slot(node)]++
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -39,6 +40,8 @@ type Observer struct {
 	addresses []topology.Address
 	book      bookSource
 	http      *http.Client
+	// keyHolder is the value of authority.KeyHolderHeader, or empty without the authority's key.
+	keyHolder string
 }
 
 // Admin acts as a mesh's authority.
@@ -79,20 +82,28 @@ func newAdmin(mesh *meshdirectory.Mesh) *Admin {
 		Options:   Options{Timeout: DefaultTimeout, ReportProgress: func(string, ...any) {}},
 		layout:    topology.Layout{Replicas: mesh.Genesis.Replicas},
 		addresses: mesh.AddressBook.Nodes,
-		book:      bookSource{version: mesh.AddressBook.Version, anchor: &mesh.Genesis.Anchor, chain: mesh.Authority.Chain},
+		book:      bookSource{version: mesh.AddressBook.Version, isFirstFormat: mesh.AddressBook.IsFirstFormat, anchor: &mesh.Genesis.Anchor, chain: mesh.Authority.Chain},
 		http:      newHTTPClient(nil),
 	}}
 }
 
-// OpenObserver uses the admin directory if meshDirectory has one. Otherwise it
-// uses the client directory, and asks the mesh for its topology.
+// OpenObserver uses the admin directory if meshDirectory has one. Otherwise it uses the client directory,
+// and asks the mesh for its topology. It fails unless enough nodes answer to rule out a revoked one.
 func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*Observer, error) {
+	return openObserver(ctx, meshDirectory, options, true)
+}
+
+// OpenStatusObserver is OpenObserver for a status, which must also describe a mesh without a majority.
+func OpenStatusObserver(ctx context.Context, meshDirectory string, options Options) (*Observer, error) {
+	return openObserver(ctx, meshDirectory, options, false)
+}
+
+func openObserver(ctx context.Context, meshDirectory string, options Options, needsMajority bool) (*Observer, error) {
 	if meshdirectory.HasAdminDirectory(meshDirectory) {
-		admin, err := Open(meshDirectory)
+		admin, err := openAdminReader(ctx, meshDirectory, options, needsMajority)
 		if err != nil {
 			return nil, err
 		}
-		admin.Options = options
 		return &admin.Observer, nil
 	}
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(meshDirectory))
@@ -103,7 +114,7 @@ func OpenObserver(ctx context.Context, meshDirectory string, options Options) (*
 	for _, endpoint := range config.Endpoints {
 		observer.addresses = append(observer.addresses, topology.Address{API: endpoint})
 	}
-	if err := observer.discoverMesh(ctx, config); err != nil {
+	if err := observer.discoverMesh(ctx, config.Replicas, needsMajority); err != nil {
 		return nil, err
 	}
 	return observer, nil
@@ -136,7 +147,18 @@ type nodeClient struct {
 
 func (o *Observer) getNodeClient(id topology.NodeID) nodeClient {
 	url := "https://" + o.addresses[id].API
-	return nodeClient{qcmeshv1connect.NewVerifierServiceClient(o.http, url), qcmeshv1connect.NewAdminServiceClient(o.http, url)}
+	return nodeClient{qcmeshv1connect.NewVerifierServiceClient(o.http, url), qcmeshv1connect.NewAdminServiceClient(keyHolderClient{o.http, o.keyHolder}, url)}
+}
+
+// keyHolderClient adds authority.KeyHolderHeader to each request.
+type keyHolderClient struct {
+	client    *http.Client
+	keyHolder string
+}
+
+func (c keyHolderClient) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set(authority.KeyHolderHeader, c.keyHolder)
+	return c.client.Do(request)
 }
 
 // listGroups omits the retired groups.

@@ -31,7 +31,7 @@ type RotationOptions struct {
 	NextRecoveryKeyPath string
 	// DiscardNewerAddressBook overrides a book that the old key signed and the admin directory lacks.
 	DiscardNewerAddressBook bool
-	// ReinstatedNodes keep the keys that only a discarded book revokes.
+	// ReinstatedNodes keep the keys that only a discarded or unreachable book revokes.
 	ReinstatedNodes []topology.NodeID
 	Confirm         ConfirmFunc
 }
@@ -157,6 +157,7 @@ func (a *Admin) logGeneration(ctx context.Context, signer authority.Signer) erro
 }
 
 func (a *Admin) publishGeneration(ctx context.Context) *Authority {
+	a.signKeyHolder()
 	chain := a.mesh.Authority.Chain
 	a.addresses, a.book.version, a.book.chain = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, chain
 	result := &Authority{Generation: len(chain), AuthorityKey: chain[len(chain)-1].AuthorityKey, RecoveryKey: chain[len(chain)-1].RecoveryKey}

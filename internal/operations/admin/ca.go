@@ -88,7 +88,7 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool, confirm ConfirmFu
 
 // waitForAnswers returns once every node has completed a handshake and a call.
 func (a *Admin) waitForAnswers(ctx context.Context) error {
-	if _, err := a.adoptAddressBook(ctx); err != nil {
+	if err := a.useNewestAddresses(ctx); err != nil {
 		return err
 	}
 	return a.waitForNodes(ctx, a.listNodes(), func(status *qcmeshv1.GetStatusResponse) error {

@@ -23,6 +23,8 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 		if err := confirm(ctx, warning); err != nil {
 			return err
 		}
+	} else if anchorPath == "" && len(listAnswering(statuses)) == 0 {
+		a.ReportProgress("warning: %s", unknownAnchorPathWarning)
 	}
 	group := a.layout.Group(id)
 	stale := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
@@ -34,6 +36,8 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 	}
 	return confirm(ctx, fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id)))
 }
+
+const unknownAnchorPathWarning = "no node answers, so if the hosts use the anchorPath setting, add it to each new config.json before its node starts"
 
 // describeMissingAnchorPath returns "" unless a node has an anchorPath. Operators may
 // set it on the hosts, where no command can read that of a dead machine.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -39,8 +40,10 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 		return nil, err
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
-	if len(listAnswering(statuses)) == 0 {
-		return plan, options.Confirm(ctx, "no node answers, so the rotation undoes any revocation of a node that this admin directory lacks")
+	if !a.isMeshVisible(statuses) {
+		if err := a.revokeUnconfirmedKeys(ctx, plan, statuses, options); err != nil {
+			return nil, err
+		}
 	}
 	books, err := a.fetchDiscardedBooks(ctx, statuses, options.DiscardNewerAddressBook)
 	if err != nil || len(books) == 0 {
@@ -89,6 +92,26 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 			"--reinstate names the nodes that only a thief revoked", revoked))
 	}
 	return plan, ctx.Err()
+}
+
+// revokeUnconfirmedKeys revokes the nodes that neither answer nor are reinstated. Nodes let a later generation drop
+// revocations, so the rotation would otherwise undo those that this copy of the admin directory lacks.
+func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, statuses []statusReply, options RotationOptions) error {
+	if len(options.ReinstatedNodes) == 0 {
+		return errors.New("no majority of a group answers, so the rotation could undo a revocation that this admin directory lacks; " +
+			"start the nodes, which need not become ready, or name in --reinstate every node of which no key was ever stolen or revoked")
+	}
+	var revoked []topology.NodeID
+	for _, status := range statuses {
+		if keys := &plan.book.Nodes[status.node].Keys; status.err != nil && !errors.Is(status.err, errRetired) && !slices.Contains(options.ReinstatedNodes, status.node) {
+			*keys = topology.KeyState{MinGeneration: topology.KeyGeneration(topology.GetFirstVersion(len(a.mesh.Authority.Chain) + 1)), AwaitsReplacement: true, MayStillRun: true}
+			revoked = append(revoked, status.node)
+		}
+	}
+	if len(revoked) == 0 {
+		return nil
+	}
+	return options.Confirm(ctx, fmt.Sprintf("the rotation revokes %v, which do not answer and are not in --reinstate", revoked))
 }
 
 // joinAddressBooks returns the newest address of each node in books, with its highest revocation.

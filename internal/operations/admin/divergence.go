@@ -82,6 +82,7 @@ func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (
 		case !topology.IsSameGeneration(book.Version, merged.Version) || !isInUse:
 			return false, outdated
 		}
+		a.warnAboutRepeatedReplacements(merged, book.AddressBook)
 		if merged, err = merged.Merge(a.layout, book.AddressBook); err != nil {
 			return false, fmt.Errorf("%s has an address book from another copy of the admin directory: %w; stop the nodes of the wrong copy, and replace them", book.node, err)
 		}
@@ -96,4 +97,14 @@ func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (
 	a.addresses, a.book.version = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version
 	a.ReportProgress("warning: the nodes have address books from two copies of the admin directory; version %d has the changes of both", a.book.version)
 	return true, nil
+}
+
+// warnAboutRepeatedReplacements names the nodes to which each book has given another key. The books do not say which is the later one.
+func (a *Admin) warnAboutRepeatedReplacements(book, other *topology.AddressBook) {
+	for node := range topology.NodeID(len(book.Nodes)) {
+		first, second := book.GetKeys(node).MinGeneration, other.GetKeys(node).MinGeneration
+		if kept := max(first, second); first != second && min(first, second) > 0 && !kept.IsRetired() {
+			a.ReportProgress("warning: the address books have the key generations %d and %d for %s, and a merge keeps %d; replace the node again if its newest machine exits", first, second, node, kept)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -90,10 +91,14 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool,
 		return nil, err
 	}
 	// A revocation has no barrier, so it takes effect as gossip delivers it.
-	statuses, err := a.adoptAddressBook(ctx)
-	if err != nil {
-		return nil, err
+	// The mesh's address book may be a thief's, so it is not saved.
+	current, statuses, err := a.surveyMesh(ctx)
+	if errors.Is(err, errDivergentBook) {
+		warnings = append(warnings, fmt.Sprintf("nodes that only another address book has may not reject the identity yet: %v", err))
+	} else if err != nil {
+		return nil, fmt.Errorf("the registry has the revocation, but not every node may have it yet: %w", err)
 	}
+	a.Observer = *current
 	for _, status := range statuses {
 		if status.err != nil {
 			warnings = append(warnings, fmt.Sprintf("%s does not answer; it rejects the identity once it has caught up", status.node))

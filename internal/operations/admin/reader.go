@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"encoding/base64"
 
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
@@ -11,7 +13,7 @@ import (
 // client directory, which must be an auditor's or an administrator's, and keeps no journal.
 func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Admin, error) {
 	if meshdirectory.HasAdminDirectory(meshDirectory) {
-		return Open(meshDirectory)
+		return openAdminReader(ctx, meshDirectory, options, true)
 	}
 	mesh, err := meshdirectory.LoadReaderMesh(meshDirectory)
 	if err != nil {
@@ -25,7 +27,26 @@ func OpenReader(ctx context.Context, meshDirectory string, options Options) (*Ad
 	return &Admin{Observer: *observer, mesh: mesh, isReader: true}, nil
 }
 
+// openAdminReader is Open that, with needsMajority, also learns the revocations which the admin directory lacks.
+func openAdminReader(ctx context.Context, meshDirectory string, options Options, needsMajority bool) (*Admin, error) {
+	admin, err := Open(meshDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if admin.Options = options; needsMajority {
+		_, err = admin.learnRevocations(ctx, admin.layout.Replicas, true)
+	}
+	return admin, err
+}
+
 // useCredentials makes later calls with credentials.
 func (a *Admin) useCredentials(tlsCredentials *credentials.Credentials) {
 	a.identity, a.http = tlsCredentials.Identity(), newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), a.addresses))
+	a.signKeyHolder()
+}
+
+func (a *Admin) signKeyHolder() {
+	if a.mesh.Authority.PrivateKey != nil {
+		a.keyHolder = base64.StdEncoding.EncodeToString(a.mesh.Authority.Sign(&authority.KeyHolder{Name: a.identity.Name}))
+	}
 }

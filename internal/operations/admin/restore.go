@@ -68,6 +68,9 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 			return nil, fmt.Errorf("evidence against %s: %w", proof.PublicKey, err)
 		}
 	}
+	if options.DryRun {
+		a = a.withVolatileAddressBook()
+	}
 	statuses, err := a.fetchStatusesForChange(ctx)
 	if err != nil {
 		return nil, err

@@ -92,7 +92,11 @@ func (s *Status) IsAvailable() bool {
 type statusReply = reply[qcmeshv1.GetStatusResponse]
 
 func (o *Observer) fetchStatuses(ctx context.Context, nodes []topology.NodeID) []statusReply {
-	replies := callEach(ctx, o, nodes, nodeClient.GetStatus, &qcmeshv1.GetStatusRequest{})
+	return o.fetchStatusesWith(ctx, nodes, new(qcmeshv1.GetStatusRequest))
+}
+
+func (o *Observer) fetchStatusesWith(ctx context.Context, nodes []topology.NodeID, request *qcmeshv1.GetStatusRequest) []statusReply {
+	replies := callEach(ctx, o, nodes, nodeClient.GetStatus, request)
 	for index, result := range replies {
 		if result.err == nil && result.response.NodeId != result.node.String() {
 			replies[index] = statusReply{node: result.node, err: fmt.Errorf("%s answers at its address", result.response.NodeId)}
@@ -225,7 +229,7 @@ func (o *Observer) CheckSafeToStop(ctx context.Context, id topology.NodeID) Stop
 	group := o.layout.Group(id)
 	var owners []statusReply
 	for current, isNewer := *o, true; isNewer; {
-		owners = current.fetchStatuses(ctx, o.listOwners(group))
+		owners = current.fetchStatusesWith(ctx, o.listOwners(group), &qcmeshv1.GetStatusRequest{ProbePeers: true})
 		var err error
 		if isNewer, err = current.fetchNewerAddresses(ctx, owners); err != nil {
 			return StopCheck{Node: id.String(), Reason: err.Error()}

@@ -18,7 +18,8 @@ import (
 
 // bookSource describes the address book that an Observer's addresses come from.
 type bookSource struct {
-	version uint64
+	version       uint64
+	isFirstFormat bool
 	// anchor is nil without an admin directory. The addresses then come from GetTopology.
 	anchor *authority.Anchor
 	chain  authority.Chain
@@ -88,12 +89,10 @@ func (o *Observer) fetchSignedAddresses(ctx context.Context, nodes []topology.No
 	if err != nil {
 		return err
 	}
-	for index, known := range o.addresses {
-		if id := topology.NodeID(index); index >= len(book.Nodes) || book.GetKeys(id).MinGeneration < known.Keys.MinGeneration {
-			return fmt.Errorf("version %d %w, and lacks %s or the revocation of its key", book.Version, errDivergentBook, id)
-		}
+	if err := book.CheckIncludes(&topology.AddressBook{Nodes: o.addresses, IsFirstFormat: o.book.isFirstFormat}); err != nil {
+		return fmt.Errorf("version %d %w, and %w", book.Version, errDivergentBook, err)
 	}
-	o.addresses, o.book.version, o.book.signed = book.Nodes, book.Version, response.SignedAddressBook
+	o.addresses, o.book.version, o.book.isFirstFormat, o.book.signed = book.Nodes, book.Version, book.IsFirstFormat, response.SignedAddressBook
 	return nil
 }
 
@@ -108,6 +107,19 @@ func (a *Admin) adoptAddressBook(ctx context.Context) ([]statusReply, error) {
 		a.ReportProgress("warning: the admin directory had address book version %d, and has adopted version %d from the mesh", previous, a.book.version)
 	}
 	return statuses, err
+}
+
+// isMeshVisible reports whether a majority of any group has answered. Otherwise a command
+// cannot tell whether the admin directory is out of date.
+func (a *Admin) isMeshVisible(statuses []statusReply) bool {
+	return len(a.listGroupsWithMajority(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status != nil })) > 0
+}
+
+// withVolatileAddressBook returns a copy of a that adopts and merges address books only in memory.
+func (a *Admin) withVolatileAddressBook() *Admin {
+	mesh := *a.mesh
+	mesh.IsReadOnly = true
+	return &Admin{Observer: a.Observer, mesh: &mesh, identity: a.identity}
 }
 
 // isRejection reports whether err comes from a running node that does not trust this command, or the reverse.

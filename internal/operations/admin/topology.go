@@ -141,6 +141,8 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	}
 	if warning := describeMissingAnchorPath(statuses); warning != "" {
 		warnings = append(warnings, warning)
+	} else if len(listAnswering(statuses)) == 0 {
+		warnings = append(warnings, unknownAnchorPathWarning)
 	}
 	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
 }
@@ -149,14 +151,37 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 // the admin directory, has activated its nodes.
 func (a *Admin) finishActivatedAddition(ctx context.Context, statuses []statusReply) error {
 	group, isPending, err := a.mesh.FindPendingGroup()
-	if err != nil || !isPending || len(listAnswering(statuses)) == 0 {
+	if err != nil || !isPending {
 		return err
 	}
-	state, err := a.FetchRegistry(ctx)
-	if err != nil || int(group) >= state.GroupCount() {
+	groupCount, err := a.findActivatedGroupCount(ctx, statuses)
+	if err != nil || int(group) >= groupCount {
 		return err
 	}
 	return a.mesh.FinishPendingAddition()
+}
+
+// findActivatedGroupCount reads the registry or, while no node runs, the journal.
+func (a *Admin) findActivatedGroupCount(ctx context.Context, statuses []statusReply) (groupCount int, err error) {
+	if len(listAnswering(statuses)) > 0 {
+		state, err := a.FetchRegistry(ctx)
+		if err != nil {
+			return 0, err
+		}
+		return state.GroupCount(), nil
+	}
+	paths, err := a.listJournalPaths(journalSuffix)
+	if err != nil {
+		return 0, err
+	}
+	for _, path := range paths {
+		_, update, err := a.readJournalEntry(path)
+		if err != nil {
+			return 0, err
+		}
+		groupCount = max(groupCount, update.GroupCount)
+	}
+	return groupCount, nil
 }
 
 // ReplaceNode prepares node id to start on host with an empty disk, and
@@ -181,7 +206,9 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
+	a.mesh.MayBeOutdated = !a.isMeshVisible(statuses)
 	ids, err := change(statuses)
+	a.mesh.MayBeOutdated = false
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,10 @@ func (m *Mesh) AdoptAddressBook(signed authority.Signed) error {
 	if generation := len(authority.GetChain(signed)); generation != len(m.Authority.Chain) {
 		return fmt.Errorf("the admin directory is out of date: it has authority generation %d, and the mesh has %d; %s", len(m.Authority.Chain), generation, StaleAdminAdvice)
 	}
+	if m.IsReadOnly {
+		m.AddressBook = *book
+		return nil
+	}
 	if err := atomicfile.WriteDurably(filepath.Join(GetAdminDirectory(m.Directory), config.AddressBookFile), signed); err != nil {
 		return err
 	}

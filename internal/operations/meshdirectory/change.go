@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -109,6 +110,9 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 	usedVersion, err := m.findUsedVersion(&previous)
 	if err != nil {
 		return err
+	}
+	if m.MayBeOutdated {
+		usedVersion = topology.SkipUnknownVersions(usedVersion, time.Now())
 	}
 	m.Authority = signer
 	m.AddressBook = topology.AddressBook{Version: max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}

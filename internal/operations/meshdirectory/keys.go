@@ -1,7 +1,14 @@
 package meshdirectory
 
 import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
 // RevokeNode writes an address book that revokes every key of node id.
@@ -29,4 +36,20 @@ func (m *Mesh) ConfirmStopped(ids []topology.NodeID) error {
 		}
 		return nil
 	})
+}
+
+// writeRevokedNodes removes the file if the address book revokes no key, as after a reinstatement.
+func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
+	path := filepath.Join(clientDirectory, credentials.RevokedNodesFile)
+	content, err := credentials.FormatRevokedNodes(m.AddressBook.Nodes)
+	if err != nil {
+		return err
+	}
+	if content != nil {
+		return atomicfile.Write(path, content, 0o600)
+	}
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -23,7 +23,11 @@ type Mesh struct {
 	Authority   authority.Signer
 	CA          *ca.CA
 	AddressBook topology.AddressBook
-	settings    config.MeshSettings
+	// IsReadOnly keeps an adopted or merged address book out of the directory.
+	IsReadOnly bool
+	// MayBeOutdated makes each change skip the versions that another copy of the admin directory may have used.
+	MayBeOutdated bool
+	settings      config.MeshSettings
 }
 
 // LoadMesh reads the admin directory of meshDirectory.
@@ -91,6 +95,9 @@ func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role
 	}
 	for _, address := range omitRetired(m.AddressBook.Nodes) {
 		settings.Endpoints = append(settings.Endpoints, address.API)
+	}
+	if err := m.writeRevokedNodes(clientDirectory); err != nil {
+		return err
 	}
 	if err := writeSettings(clientDirectory, settings); err != nil {
 		return err

@@ -15,6 +15,8 @@ import (
 
 var addressBookKey = storage.Key{Space: host.SpaceAddressBook}
 
+var errDivergentBook = errors.New("is from an old copy of the admin directory")
+
 // addressBook is the newest address book, decoded and as gossiped.
 type addressBook struct {
 	book    *topology.AddressBook
@@ -51,6 +53,9 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 		// machine must not fence its replacement when it boots again.
 		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, book.Nodes[id].Peer, host.ErrSuperseded))
 	}
+	if !topology.IsSameGeneration(book.Version, l.addressBook.book.Version) {
+		l.peerRevocations.keys = nil // A rotation may reinstate keys.
+	}
 	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}, authority.GetChain(signed)}
 	return true, nil
 }
@@ -67,8 +72,9 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 	}
 	// Only a rotation can undo a revocation, which a stolen key may have signed.
 	if current := l.addressBook.book; book.Version > current.Version && topology.IsSameGeneration(book.Version, current.Version) {
-		if nodes := book.ListMissingRevocations(current); len(nodes) > 0 {
-			return fmt.Errorf("address book version %d is from an old copy of the admin directory, and lacks the revocations of %v", book.Version, nodes)
+		// Two copies of the admin directory can place an added group differently, but not an initial one.
+		if err := book.CheckIncludesFrom(current, l.host.Layout.Owner(topology.GroupID(l.host.Genesis.GroupCount), 0)); err != nil {
+			return fmt.Errorf("address book version %d %w, and %w", book.Version, errDivergentBook, err)
 		}
 	}
 	isNewer, err := l.adoptAddressBook(signed)
@@ -80,6 +86,20 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 		l.sendToNeighbors(&l.addressBook.message)
 	}
 	return err
+}
+
+func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
+	err := l.InstallAddressBook(m.Signed)
+	if err != nil && !errors.Is(err, authority.ErrSuperseded) { // A peer may just be behind.
+		l.host.Logger.Warn("rejected an address book", "peer", from.Node, "error", err)
+	}
+	if l.isUnlisted(from.Node) || bytes.Equal(m.Signed, l.addressBook.message.Signed) {
+		return
+	}
+	l.joinPeerRevocations(m.Signed)
+	if errors.Is(err, errDivergentBook) {
+		l.SendAddressBook(from) // Gossip never brings the sender a lower version.
+	}
 }
 
 // checkAddressBookConflict fails if signed has the current version but other nodes.
@@ -97,8 +117,12 @@ func (l *Log) GetAddressBook() *topology.AddressBook { return l.addressBook.book
 
 // RecordUnverifiedGossip notes the address book version of a sender that may be a moved peer or a rehearsal's copy.
 func (l *Log) RecordUnverifiedGossip(m *wire.Gossip) {
-	l.unverifiedBookVersion = max(l.unverifiedBookVersion, m.AddressBookVersion)
+	if m.AddressBookVersion > l.addressBook.book.Version {
+		l.unverifiedBookVersion, l.unverifiedBookExpiry = m.AddressBookVersion, l.host.Now.Add(unlistedNodeTimeout)
+	}
 }
 
-// MayLackAddressBook reports whether an unverified link has announced a newer address book.
-func (l *Log) MayLackAddressBook() bool { return l.unverifiedBookVersion > l.addressBook.book.Version }
+// MayLackAddressBook reports whether an unverified link has recently announced a newer address book.
+func (l *Log) MayLackAddressBook() bool {
+	return l.unverifiedBookVersion > l.addressBook.book.Version && !l.host.IsDue(l.unverifiedBookExpiry)
+}

@@ -11,7 +11,7 @@
 package registrylog
 
 import (
-	"errors"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -34,9 +34,11 @@ type Log struct {
 	snapshots         snapshotState
 	salvage           salvageState
 
-	addressBook addressBook
-	// unverifiedBookVersion is the highest address book version that an unverified link has announced.
+	addressBook     addressBook
+	peerRevocations peerRevocations
+	// unverifiedBookVersion is the last newer address book version that an unverified link has announced.
 	unverifiedBookVersion uint64
+	unverifiedBookExpiry  time.Time
 	gossip                gossipState
 	unlisted              unlistedNodes
 	fork                  forkState
@@ -100,10 +102,7 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 	case *wire.Proofs:
 		l.handleProofs(from, m)
 	case *wire.AddressBook:
-		err := l.InstallAddressBook(m.Signed)
-		if err != nil && !errors.Is(err, authority.ErrSuperseded) { // A peer may just be behind.
-			l.host.Logger.Warn("rejected an address book", "peer", from.Node, "error", err)
-		}
+		l.handleAddressBook(from, m)
 	case *wire.Proposal:
 		l.handleProposal(from, m)
 	case *wire.ProposalReply:

@@ -69,14 +69,16 @@ func (r *NodeRevocations) CheckServer(leaf *x509.Certificate) (topology.NodeID, 
 	return topology.ParseNodeID(server.Name)
 }
 
-// RestrictConfig returns a copy of a client's config whose handshakes run CheckServer.
+// RestrictConfig returns a copy of a client's config whose handshakes also run CheckServer.
 func (r *NodeRevocations) RestrictConfig(config *tls.Config) *tls.Config {
-	config = config.Clone()
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := r.CheckServer(state.PeerCertificates[0])
-		return err
+	restricted := config.Clone()
+	restricted.VerifyConnection = func(state tls.ConnectionState) error {
+		if _, err := r.CheckServer(state.PeerCertificates[0]); err != nil || config.VerifyConnection == nil {
+			return err
+		}
+		return config.VerifyConnection(state)
 	}
-	return config
+	return restricted
 }
 
 // CheckExpiry returns an error if leaf has expired by now. TLS checks that only

@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 func TestBookOfAnOldAdminDirectoryUndoesNoRevocation(t *testing.T) {
@@ -18,5 +22,57 @@ func TestBookOfAnOldAdminDirectoryUndoesNoRevocation(t *testing.T) {
 			}
 		})
 		s.nodes[4].replaceKeys(true)
+	})
+}
+
+func TestBookOfAnOldAdminDirectoryMovesNoAddedNode(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: 2, addedGroupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	s.waitUntilSettled()
+	for name, change := range map[string]func([]topology.Address) []topology.Address{
+		"moves": func(nodes []topology.Address) []topology.Address {
+			nodes[4].Peer = "elsewhere:1"
+			return nodes
+		},
+		"lacks": func(nodes []topology.Address) []topology.Address { return nodes[:3] },
+	} {
+		s.addressBook.Version++
+		outdated := topology.AddressBook{Version: s.addressBook.Version, Nodes: change(slices.Clone(s.addressBook.Nodes))}
+		p := s.nodes[0].getProcess()
+		p.runEvent(func() {
+			if p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&outdated)) == nil {
+				t.Errorf("%s adopted a book that %s node-4", p, name)
+			}
+		})
+	}
+}
+
+func TestNodeTakesTheRevocationsOfADivergentBook(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		divergent := topology.AddressBook{Version: s.addressBook.Version, Nodes: slices.Clone(s.addressBook.Nodes)}
+		divergent.Nodes[4].Keys.MinGeneration = 1
+		p := s.nodes[0].getProcess()
+		p.runEvent(func() {
+			p.verifier.Log.Handle(host.Peer{Node: 1}, &wire.AddressBook{Signed: meshAuthority.Sign(&divergent)})
+			if !p.verifier.Log.GetKeys(4).IsRevoked(0) {
+				reportViolation("revocation", "%s ignored a peer's revocation of node-4", p)
+			}
+		})
+		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[:4]...)
+		s.nodes[4].replaceKeys(true)
+	})
+}
+
+func TestNewerBookOfAnUnverifiedLinkIsForgotten(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		p := s.nodes[0].getProcess()
+		p.runEvent(func() {
+			p.verifier.Log.RecordUnverifiedGossip(&wire.Gossip{AddressBookVersion: s.addressBook.Version + 1})
+		})
+		isReported := p.verifier.Log.MayLackAddressBook()
+		s.runFor(21 * time.Second)
+		if isStillReported := p.verifier.Log.MayLackAddressBook(); !isReported || isStillReported {
+			t.Errorf("MayLackAddressBook is %t at first and %t after 21 s, expected true and false", isReported, isStillReported)
+		}
 	})
 }

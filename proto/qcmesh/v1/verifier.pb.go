@@ -2161,7 +2161,9 @@ func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Makes unresponsive_peers list the owners that send nothing within 2 s of a probe.
+	ProbePeers    bool `protobuf:"varint,1,opt,name=probe_peers,json=probePeers,proto3" json:"probe_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2194,6 +2196,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetStatusRequest) GetProbePeers() bool {
+	if x != nil {
+		return x.ProbePeers
+	}
+	return false
 }
 
 type Checkpoint struct {
@@ -2925,8 +2934,10 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x15next_placement_offset\x18\x06 \x01(\rR\x13nextPlacementOffset\x12\x1f\n" +
 	"\vepoch_count\x18\a \x01(\rR\n" +
 	"epochCount\x12%\n" +
-	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"\x12\n" +
-	"\x10GetStatusRequest\"=\n" +
+	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"3\n" +
+	"\x10GetStatusRequest\x12\x1f\n" +
+	"\vprobe_peers\x18\x01 \x01(\bR\n" +
+	"probePeers\"=\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A stolen copy of admin/ adds a group. The owner revokes an identity, and then rotates the authority key with --discard-address-book.
 # Expected: the thief's group is dropped. CONTROL=1 omits the revocation.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

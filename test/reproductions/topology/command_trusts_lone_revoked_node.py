@@ -2,7 +2,7 @@
 # node-0's key is revoked, and all nodes stop. A mock at node-0's address presents that key, and returns the old topology and no evidence.
 # Expected: an auditor's `evidence list` fails. CONTROL=1 runs it with admin/.
 import http.server
-from scenario_support import *
+from open.scenario_support import *
 
 
 class RevokedNodeHandler(http.server.BaseHTTPRequestHandler):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Two nodes lose their peer links, and the operator at once asks whether a third may stop.
 # Expected: `status --safe-to-stop` fails. CONTROL=1 asks after 15 s.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

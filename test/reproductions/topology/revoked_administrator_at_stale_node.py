@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # An administrator is revoked while node-4 is stopped. node-4 then starts without peer links.
 # Expected: that identity cannot read the registry updates there. CONTROL=1 lets the node recover first.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

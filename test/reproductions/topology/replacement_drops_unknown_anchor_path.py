@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # anchorPath is set only on the hosts, and a node is replaced while no node runs.
 # Expected: the replacement has an anchorPath, or the command names the setting. CONTROL=1 leaves the other nodes running.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # `topology add` is killed while it publishes, and a restore activates its nodes. `topology add` runs again while no node runs.
 # Expected: it does not return nodes that already serve. CONTROL=1 leaves the nodes running.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # node-4 is revoked. While no node runs, an older backup of admin/ rotates with --yes, and its address book is copied to the nodes.
 # Expected: the key of node-4 stays revoked. CONTROL=1 uses a current backup.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

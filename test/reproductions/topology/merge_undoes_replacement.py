@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # node-4 and node-3 are replaced. While no node runs, an older backup of admin/ replaces node-3 again, because its machine was stolen.
 # Expected: after `topology activate`, the stolen key is revoked, or the command fails. CONTROL=1 omits the first replacement of node-3.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

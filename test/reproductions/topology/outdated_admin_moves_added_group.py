@@ -2,7 +2,7 @@
 # Group 1 is added and accepts a release. While no node runs, an older backup of admin/ adds a group on other hosts and replaces one of its nodes.
 # On the running mesh, that backup runs `topology activate`, as the warning says. Expected: the command fails before it changes group 1.
 # CONTROL=1 omits the backup's replacement, so that both books have one version.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

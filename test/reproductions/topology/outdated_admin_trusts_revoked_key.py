@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # node-4 is revoked. While no node runs, a copy of admin/ from before that replaces node-3, and the replacement starts.
 # Expected: it rejects the key of node-4. CONTROL=1 uses the current admin/.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

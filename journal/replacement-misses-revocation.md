@@ -1,0 +1,14 @@
+# A node from an outdated admin/ admitted a revoked key
+
+**Found** by a tester, a model, with `topology/outdated_admin_trusts_revoked_key.py`.
+
+**Cause.** The node's book lacked the revocation. Gossip compares versions, so peers never sent it theirs, and it would not have adopted one that lacks its own replacement.
+
+**Fix.** A node that rejects a divergent book answers with its own. The receiver enforces the revocations of a verified peer's book beside its own, if a command could merge the two.
+That condition keeps a copy that has replaced a majority from stopping the group. A node that is not ready answers another node's key on the API port only after a majority read.
+
+**Limit.** The exchange takes two round trips after the first gossip of each start. Two books of one version are not exchanged; [skipped versions](diverged-address-books.md) make that rare.
+
+**Cost.** One more message for each rejected book. No format changes.
+
+**Tests.** `TestNodeFromAnOutdatedCopyLearnsRevocations`, `TestNodeTakesTheRevocationsOfADivergentBook`.
