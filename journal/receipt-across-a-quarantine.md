@@ -17,8 +17,12 @@
 | The request ID as the leaf's Merkle sibling | The first guess. It keeps version 1, but a dishonest client repeats the ID. |
 | **That sibling, with a flag for an isolated owner** | Only a flagged vote needs agreeing clocks. |
 
-A dishonest client can still join votes that are about 30 s apart, or further by an isolated owner's clock error. Its early votes left marks, so each refusal in between lists that digest.
+A dishonest client could then still join votes that were about 30 s apart, or further by an isolated owner's clock error.
 
-**Cost.** A signed batch holds 128 votes instead of 256.
+**Second fix.** No rule for checking votes can close that window without clocks: the isolated owner cannot tell a late request from a delayed one. So the option that was first rejected for its cost was built.
+An owner signs only after a majority has endorsed the certificate in a merge of its own, which began after the request arrived. Each signed vote thus proves a real acceptance, and none follows a stored quarantine.
+Owners no longer set the flag, and checkers still apply it to older votes.
 
-**Tests.** `TestVotesFromBothSidesOfAQuarantineFormNoReceipt`, `TestBothImplementationsApplyTheMajorityRules`.
+**Cost.** A signed batch holds 128 votes instead of 256. A receipt takes a further round trip and 40 peer messages, and is held if the owners cannot reach one another. COSTFIGURES
+
+**Tests.** `TestVotesFromBothSidesOfAQuarantineFormNoReceipt`, which now requires that the isolated owner signs nothing, also without a delay; `TestBothImplementationsApplyTheMajorityRules`.

@@ -25,8 +25,8 @@ const (
 //	uint8 1 if the owner is isolated, else 0
 type Binding struct {
 	RequestID uint64
-	// IsIsolated means that the owner may long have lacked stored registry entries. The request
-	// ID alone would not reveal that, because a client can repeat an ID at any later time.
+	// IsIsolated means that the owner may long have lacked stored registry entries. Only earlier
+	// releases set it, whose owners signed without the support of a majority.
 	IsIsolated bool
 }
 

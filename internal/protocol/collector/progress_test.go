@@ -104,3 +104,20 @@ func TestRefusalOmitsAMarkOnlyIfAMajorityLacksIt(t *testing.T) {
 		h.requireReason(call, expected)
 	}
 }
+
+func TestRefusalAwaitsASlowOwnerThatRulesOutAMark(t *testing.T) {
+	h := newConnectedHarness(t)
+	call := h.startCall(false, time.Minute)
+	for index, to := range h.takeRequests()[:4] {
+		vote := h.buildEndorsement(to)
+		vote.Verdict, vote.Reason, vote.Threshold = certificate.VerdictRefuse, certificate.ReasonBelowThreshold, 2
+		switch index {
+		case 0:
+			vote.Marks = []certificate.Digest{call.Certificate.HeadDigest}
+		case 3:
+			h.advanceTime(200 * time.Millisecond)
+		}
+		h.reply(to, vote)
+	}
+	h.requireReason(call, certificate.ReasonBelowThreshold)
+}

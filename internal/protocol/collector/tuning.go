@@ -24,7 +24,7 @@ const (
 	// descriptorReleaseDelay is the time for the driver to close a link's socket.
 	descriptorReleaseDelay = 10 * time.Millisecond
 	// markComparisonTimeout is how long a refusal waits for further votes if its own differ in their marks.
-	markComparisonTimeout = 100 * time.Millisecond
+	markComparisonTimeout = 500 * time.Millisecond
 	// maxDrainTime is how long after the last verdict a closing client waits for the other owners.
 	maxDrainTime = 250 * time.Millisecond
 	// maxRequestsPerOwner ends a repair that false votes would prolong.

@@ -48,7 +48,7 @@ func (c *Coordinator) queueVote(o *operation) {
 		}
 	}
 	attested.FillFromVote(&o.Certificate, h.Layout, h.ID, &o.vote)
-	binding := attestation.Binding{RequestID: o.AttemptID, IsIsolated: c.contacts.isIsolated(h)}
+	binding := attestation.Binding{RequestID: o.AttemptID}
 	c.signing.votes = append(c.signing.votes, unsignedVote{unsynced, attested, binding})
 }
 

@@ -3,7 +3,6 @@ package simulation
 import (
 	"testing"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -45,23 +44,5 @@ func TestKnownIssueColdStartAfterASalvageComparesTheWholeLog(t *testing.T) {
 		}
 		s.restartGroup(0)
 		expectKnownIssue(comparedCount >= manyKeyCount)
-	})
-}
-
-// The late request repeats the early one's ID, as a dishonest client can.
-func TestKnownIssueVotesFromBothSidesOfAQuarantineFormAReceipt(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		early, late := s.addServiceWithoutLookups(5), s.addServiceWithoutLookups(5)
-		early.asksForReceipts, late.asksForReceipts = true, true
-		s.isolateNodes(s.nodes[4])
-		early.addCut(cut{nodes: s.nodes[2:]})
-		late.addCut(cut{nodes: s.nodes[:4]})
-		s.expectVerdict(early.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
-		s.expectRefusalOfY(s.nodes[0].getProcess())
-		s.expectVerdict(late.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
-		expectKnownIssue(len(early.signedVotes) == 2 && len(late.signedVotes) == 1)
-		for _, vote := range early.signedVotes {
-			expectKnownIssue(canShareReceipt(&vote.Attestation, &late.signedVotes[0].Attestation))
-		}
 	})
 }

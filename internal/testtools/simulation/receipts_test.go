@@ -65,30 +65,29 @@ func TestReceiptRequestHoldsWithoutAMajorityOfSignatures(t *testing.T) {
 	})
 }
 
-// The late request repeats the early one's ID.
+// The late request repeats the early one's ID, as a dishonest client can. It then lacks only the isolated owner's vote.
 func TestVotesFromBothSidesOfAQuarantineFormNoReceipt(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		early, late := s.addServiceWithoutLookups(5), s.addServiceWithoutLookups(5)
-		early.asksForReceipts, late.asksForReceipts = true, true
-		s.isolateNodes(s.nodes[4])
-		early.addCut(cut{nodes: s.nodes[2:]})
-		late.addCut(cut{nodes: s.nodes[:4]})
-		s.expectVerdict(early.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
-		s.expectRefusalOfY(s.nodes[0].getProcess())
-		s.runFor(time.Minute)
-		s.expectVerdict(late.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
-		if len(early.signedVotes) != 2 || len(late.signedVotes) != 1 {
-			t.Fatalf("the services have %d and %d signed votes, expected 2 and 1", len(early.signedVotes), len(late.signedVotes))
-		}
-		for _, vote := range early.signedVotes {
-			if canShareReceipt(&vote.Attestation, &late.signedVotes[0].Attestation) {
-				reportViolation("receipts", "the vote of node-%d from before a quarantine can share a receipt with one from after it", vote.Vote.Node)
-			}
-		}
-	})
+	for _, delay := range []time.Duration{0, time.Minute} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				early, late := s.addServiceWithoutLookups(5), s.addServiceWithoutLookups(5)
+				early.asksForReceipts, late.asksForReceipts = true, true
+				s.isolateNodes(s.nodes[4])
+				early.addCut(cut{nodes: s.nodes[2:]})
+				late.addCut(cut{nodes: s.nodes[:4]})
+				s.expectVerdict(early.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
+				s.expectRefusalOfY(s.nodes[0].getProcess())
+				s.runFor(delay)
+				s.expectVerdict(late.submitOnceToFirstGroup(certificateX), certificate.VerdictHold)
+				if len(early.signedVotes) != 2 || len(late.signedVotes) != 0 {
+					reportViolation("receipts", "the services have %d and %d signed votes, expected 2 and 0", len(early.signedVotes), len(late.signedVotes))
+				}
+			})
+		})
+	}
 }
 
-// The simulated clocks differ by hours, so no vote of an owner that counted as isolated would be usable.
+// The simulated clocks differ by hours.
 func TestIdleMajorityWithWrongClocksSignsReceipts(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		client := s.addConnectedService(serviceConfig{asksForReceipts: true})

@@ -42,8 +42,8 @@ func init() {
 		mutant{"result: signed votes that name no request", []edit{
 			{"protocol/coordinator/attest.go", "RequestID: o.AttemptID", "RequestID: 0"},
 		}},
-		mutant{"result: an isolated owner that signs as a connected one", []edit{
-			{"protocol/coordinator/contact.go", "recentCount < h.Layout.BlockingCount()", "recentCount < 1"},
+		mutant{"result: an owner that signs without a majority", []edit{
+			{"protocol/coordinator/confirm.go", "isForReceipt := o.IncludeReceipt", "isForReceipt := false"},
 		}},
 	)
 }
