@@ -97,4 +97,6 @@ const (
 	statementsPerGeneration = 1 << 16
 	// maxCachedStatementsPerKey bounds the linear search for a signer.
 	maxCachedStatementsPerKey = 128
+	// statementLogLength certificates take about as many statements as a generation, and bound the reads of a start.
+	statementLogLength = 1 << 13
 )

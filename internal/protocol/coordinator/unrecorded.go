@@ -11,6 +11,8 @@ import (
 type cachedStatement struct {
 	signer certificate.PublicKey
 	certificate.Statement
+	// isSaved means that statementLog has the statement.
+	isSaved bool
 }
 
 // statementCache has the latest statements that a record may omit: those for a sealed key, which may be
@@ -21,21 +23,24 @@ type statementCache struct {
 }
 
 // findOrAdd returns the statement that the signer of added has for key, after adding that one if there is none.
-func (s *statementCache) findOrAdd(key certificate.Key, added cachedStatement) certificate.Statement {
+// The result is valid until the next call, and is nil if key has no room.
+func (s *statementCache) findOrAdd(key certificate.Key, added cachedStatement) *cachedStatement {
 	for _, cached := range [...][]cachedStatement{s.current[key], s.previous[key]} {
 		if index := slices.IndexFunc(cached, func(other cachedStatement) bool { return other.signer == added.signer }); index >= 0 {
-			return cached[index].Statement
+			return &cached[index]
 		}
 	}
 	if s.current == nil || s.currentCount == statementsPerGeneration {
 		*s = statementCache{current: make(map[certificate.Key][]cachedStatement), previous: s.current}
 	}
-	if len(s.current[key]) < maxCachedStatementsPerKey {
-		key.Committee = strings.Clone(key.Committee)
-		s.current[key] = append(s.current[key], added)
-		s.currentCount++
+	index := len(s.current[key])
+	if index == maxCachedStatementsPerKey {
+		return nil
 	}
-	return added.Statement
+	key.Committee = strings.Clone(key.Committee)
+	s.current[key] = append(s.current[key], added)
+	s.currentCount++
+	return &s.current[key][index]
 }
 
 // findOutsiders returns the signatures of registered signers without evidence that are no members of the epoch.
@@ -77,11 +82,22 @@ func (c *Coordinator) compareUnrecorded(unrecorded []certificate.Certificate) {
 	if len(unrecorded) == 0 || !c.replica.IsServing() {
 		return
 	}
-	signed := &unrecorded[0]
+	signed, now := &unrecorded[0], c.host.Now
+	epoch := c.host.Registry.FindEpoch(signed.Committee, signed.Epoch)
+	maySave := epoch != nil && !c.host.IsBacklogged() && c.statementLog.limiter.TokensAt(now) >= 1
+	saved := certificate.Certificate{Key: signed.Key, HeadDigest: signed.HeadDigest}
 	for _, signature := range signed.Signatures {
 		added := certificate.Statement{HeadDigest: signed.HeadDigest, Signature: signature.Signature}
-		if first := c.statements.findOrAdd(signed.Key, cachedStatement{signature.PublicKey, added}); first.HeadDigest != added.HeadDigest {
-			c.log.SubmitProof(new(certificate.NewEvidence(c.host.Genesis.Anchor.Mesh, signature.PublicKey, signed.Key, first, added)))
+		switch first := c.statements.findOrAdd(signed.Key, cachedStatement{signer: signature.PublicKey, Statement: added}); {
+		case first == nil:
+		case first.HeadDigest != added.HeadDigest:
+			c.log.SubmitProof(new(certificate.NewEvidence(c.host.Genesis.Anchor.Mesh, signature.PublicKey, signed.Key, first.Statement, added)))
+		case maySave && !first.isSaved && (epoch.IsPruned(signed.Round) || epoch.FindMember(&signature.PublicKey) < 0):
+			// The statements of an unpruned key's members are saved in its record, within a quota of their own.
+			first.isSaved, saved.Signatures = true, append(saved.Signatures, signature)
 		}
+	}
+	if len(saved.Signatures) > 0 {
+		c.saveStatements(&saved)
 	}
 }

@@ -47,6 +47,7 @@ const (
 	SpaceSnapshot    // the registry's state, which follows from SpaceRegistryLog
 	SpacePlacements  // Round is the index of the entry that registered the epochs
 	SpaceOrphans     // keys of salvaged records whose epochs the registry log lacks
+	SpaceStatements  // recent statements that have no record
 
 	// FirstMetadataSpace leaves room for later kinds of metadata.
 	FirstMetadataSpace uint32 = math.MaxUint32 - 255
@@ -54,7 +55,7 @@ const (
 
 // formatVersion covers the key spaces and the encoding of every stored value. Version 2 adds
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
-// Version 3 adds the signer sets of marks and the table of disputes.
+// Version 3 adds the signer sets of marks, the table of disputes and SpaceStatements.
 const formatVersion format = 3
 
 type format uint32

@@ -46,3 +46,18 @@ func TestConflictOfAFormerMemberBecomesEvidence(t *testing.T) {
 		s.expectQuarantined(second.valid)
 	})
 }
+
+func TestConflictWithoutARecordBecomesEvidenceAfterAColdStart(t *testing.T) {
+	for name, lastRound := range map[string]uint64{"pruned": scenarioKey.Round, "compacted": registry.AllRounds} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				s.applyUpdate(buildPruneUpdate(lastRound))
+				s.runFor(longWait)
+				s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonSealed)
+				s.restartGroup(0)
+				s.requireReason(s.nodes[1].getProcess().submit(certificateY), certificate.ReasonSealed)
+				s.expectQuarantined(certificateX.valid & certificateY.valid)
+			})
+		})
+	}
+}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Two conflicting certificates for a pruned key arrive, and its owners restart between them.
 # Expected: their three common signers are quarantined. CONTROL=1 omits the restart.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):
