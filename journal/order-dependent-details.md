@@ -7,15 +7,22 @@ verifiers until gossip arrives. A mark's time and client can differ between read
 
 **Cause.** The log omits the default. No barrier waits for the groups that answer compacted epochs. Each owner stamps a mark itself.
 
-**Fix.** A test pins the default as part of the log format. The other two remain, and change no verdict. These options were considered, and none was built:
+**Fix.** A test pins the default as part of the log format.
 
-| Option | Why not |
+A read now has a majority save the stamp that it returns, as a read of a replicated register does, and anti-entropy spreads that one. No later read names a later endorsement, whichever owners are down or refilled.
+The stamp is separate from an owner's own, because retention and `evidence exposure` must still find the latest. Copying the earliest stamp of every record would rewrite nearly all of them.
+A read that first reaches an owner with an earlier endorsement still changes the answer. Only hiding that endorsement, or failing all reads while one owner is down, would avoid that.
+An owner with a full disk saves nothing, so that reads still work.
+
+**Not fixable: the weight in a compacted epoch.** A group that is cut off while a fact becomes stored cannot know that fact. Its answer can reflect it only in one of these ways, and each breaks a promise
+for a number that decides nothing, since the refusal is `SEALED` with any weight. Without a partition, the window is one round of gossip.
+
+| Option | What it breaks |
 |---|---|
-| A compacted epoch's refusal describes no signer | The API promises one status per signature. |
-| It follows a majority read of the registry | Known committees must not wait for group 0. |
-| Anti-entropy copies the earliest stamp | It rewrites nearly every record, and reads still differ until it has run. |
-| A read waits for all owners | One failed owner would stop all reads. |
+| Each fact about a former member waits for the groups that answer compacted epochs | A quarantine, which does protect money, would stay pending while any of up to 48 unaffected groups is down. |
+| The refusal follows a majority read of the registry | Groups decide known committees without group 0. A final refusal would become a hold. |
+| The refusal describes no signer, or ignores facts after the compaction | The API has one status per signature, and a quarantined signer must not show as counted. |
 
-**Cost.** None.
+**Cost.** The first read of a record takes a second round trip, and rewrites the record at each owner. Stored values have format 3, and the peer protocol is `qcmesh-peer/6`.
 
-**Tests.** `TestDefaultStripeCountIsThatOfReleasedLogs`.
+**Tests.** `TestDefaultStripeCountIsThatOfReleasedLogs`, `TestMarkOfAReadOutlivesItsOwner`, `evidence/mark_client_differs_between_reads.py`. `open/compacted_epoch_weight_differs.py` is expected to fail.

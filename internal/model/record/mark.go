@@ -2,7 +2,6 @@ package record
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -13,6 +12,8 @@ import (
 const (
 	// voidFlag is set in the encoded member bitmask of a void mark.
 	voidFlag = 1 << 32
+	// reportedFlag is set there if Mark.Reported follows the mark.
+	reportedFlag = 1 << 33
 	// maxSignerSetCount bounds a mark's size. More sets are replaced by their union, which is harder to void.
 	maxSignerSetCount = 16
 )
@@ -25,6 +26,8 @@ type Mark struct {
 	// UnixMilli and Client describe the earliest endorsement. No verdict depends on them.
 	UnixMilli uint64
 	Client    string
+	// Reported is the least stamp that a read has returned, or zero. Unlike the fields above, anti-entropy spreads it.
+	Reported Stamp
 	// IsVoid means that no certificate for Digest within one of the signer sets was accepted, or ever will be.
 	IsVoid bool
 }
@@ -36,15 +39,23 @@ func (m *Mark) Code(c *codec.Coder) {
 	if m.IsVoid {
 		members |= voidFlag
 	}
+	if m.Reported != (Stamp{}) {
+		members |= reportedFlag
+	}
 	codec.Uint(c, &members)
 	if c.IsDecoding() {
 		m.Members, m.IsVoid = bitset.Set(members), members&voidFlag != 0
-		if members >= 2*voidFlag {
-			c.Fail("a mark has the member bitmask %#x, expected at most 33 bits", members)
+		m.Reported = Stamp{}
+		if members >= 2*reportedFlag {
+			c.Fail("a mark has the member bitmask %#x, expected at most 34 bits", members)
 		}
 	}
 	codec.Uint(c, &m.UnixMilli)
 	c.String(&m.Client)
+	if members&reportedFlag != 0 {
+		codec.Uint(c, &m.Reported.UnixMilli)
+		c.String(&m.Reported.Client)
+	}
 }
 
 // listElements returns the marks, their signer sets and the time of a re-check, in the order of their encoding.
@@ -148,12 +159,13 @@ func (r *Record) joinMark(mark *Mark, sets []bitset.Set) bool {
 		return true
 	}
 	stored := &r.Marks[index]
-	if cmp.Or(cmp.Compare(mark.UnixMilli, stored.UnixMilli), cmp.Compare(mark.Client, stored.Client)) < 0 {
+	if mark.getStamp().isBefore(stored.getStamp()) {
 		stored.UnixMilli, stored.Client = mark.UnixMilli, mark.Client
 	}
+	isReportChanged := stored.JoinReported(mark.Reported)
 	storedSets := r.ListSignerSets(stored)
 	if coversSets(storedSets, sets) {
-		return false
+		return isReportChanged
 	}
 	stored.Members |= mark.Members
 	delete(r.SignerSets, mark.Digest)

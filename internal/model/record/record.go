@@ -14,7 +14,7 @@
 //
 // Void marks follow the others, and have bit 32 of the bitmask set. A mark with several signer sets is
 // followed by one element for each, with the same digest. The time of a re-check is one more element
-// after the marks, with the last mark's digest and no members.
+// after the marks, with the last mark's digest and no members. If bit 33 is set, a reported time and client end the element.
 package record
 
 import (
@@ -221,6 +221,12 @@ func (r *Record) ComputeFingerprint(key *FingerprintKey) uint64 {
 		if members := r.Sets[index].Members &^ conflicting; members != 0 {
 			input = append(input, r.Sets[index].Digest[:]...)
 			input = binary.LittleEndian.AppendUint32(input, uint32(members))
+		}
+	}
+	for index := range r.Marks {
+		if reported := &r.Marks[index].Reported; *reported != (Stamp{}) {
+			input = binary.LittleEndian.AppendUint64(append(input, r.Marks[index].Digest[:]...), reported.UnixMilli)
+			input = append(append(input, reported.Client...), 0)
 		}
 	}
 	if r.RecheckUnixMilli != 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -30,11 +31,18 @@ type RecordView struct {
 	HistoryIncomplete bool
 }
 
+type reportedStamp struct {
+	digest certificate.Digest
+	record.Stamp
+}
+
 type read struct {
-	request            *wire.Read
-	view               RecordView
-	tally              quorum.Tally
-	marks              quorum.MarkTally
+	request *wire.Read
+	view    RecordView
+	tally   quorum.Tally
+	marks   quorum.MarkTally
+	// reporting has the owners that have saved each reported stamp.
+	reporting          map[reportedStamp]quorum.Slots
 	nextSend, deadline time.Time
 	// From settleAt on, a majority of replies suffices.
 	settleAt time.Time
@@ -43,7 +51,8 @@ type read struct {
 
 // ReadRecord reads key at a majority of its owners. This node need not be one.
 // Owners stamp marks with their own clocks, so different majorities have different
-// earliest marks. The read therefore waits up to allOwnersTimeout for the other owners.
+// earliest marks. The read therefore waits up to allOwnersTimeout for the other owners,
+// and has a majority save the stamps that it returns.
 func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, error)) {
 	h := c.host
 	start := func(epoch *registry.Epoch, err error) {
@@ -58,11 +67,12 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 			done(nil, fmt.Errorf("%w: %d reads are already open", host.ErrUnavailable, maxOpenReads))
 		default:
 			r := &read{
-				request:  &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRequestID(), Key: storage.Key{Space: epoch.ID, Round: key.Round}},
-				view:     RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key)},
-				deadline: h.Now.Add(RequestTimeout),
-				settleAt: h.Now.Add(allOwnersTimeout),
-				done:     done,
+				request:   &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRequestID(), Key: storage.Key{Space: epoch.ID, Round: key.Round}},
+				view:      RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key)},
+				deadline:  h.Now.Add(RequestTimeout),
+				settleAt:  h.Now.Add(allOwnersTimeout),
+				done:      done,
+				reporting: make(map[reportedStamp]quorum.Slots),
 			}
 			c.reads = append(c.reads, r)
 			c.sendRead(r)
@@ -88,31 +98,58 @@ func (c *Coordinator) handleReadReply(from host.Peer, m *wire.ReadReply) {
 	}
 	r := c.reads[index]
 	r.tally.Add(layout.Slot(from.Node), &m.Vector)
-	r.view.Join(&m.Record)
-	for _, mark := range m.Record.Marks {
-		r.marks.Add(layout.Slot(from.Node), mark.Digest)
+	if len(r.request.Reported) == 0 {
+		r.addRecord(layout.Slot(from.Node), &m.Record)
 	}
 	if c.finishRead(r) {
 		c.reads = slices.Delete(c.reads, index, index+1)
 	}
 }
 
+func (r *read) addRecord(slot int, replied *record.Record) {
+	r.view.Join(replied)
+	for _, mark := range replied.Marks {
+		r.marks.Add(slot, mark.Digest)
+		r.reporting[reportedStamp{mark.Digest, mark.Reported}] |= bitset.Only(slot)
+	}
+}
+
 // finishRead answers r if it has enough replies, and reports whether it did.
 func (c *Coordinator) finishRead(r *read) bool {
-	requiredCount := c.host.Layout.Replicas
-	if c.host.IsDue(r.settleAt) {
-		requiredCount = c.host.Layout.Majority()
+	h, isReporting := c.host, len(r.request.Reported) > 0
+	requiredCount := h.Layout.Replicas
+	if isReporting || h.IsDue(r.settleAt) {
+		requiredCount = h.Layout.Majority()
 	}
 	if r.tally.GetValid().Count() < requiredCount {
 		return false
 	}
-	r.view.HistoryIncomplete = c.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
-	if !r.view.HistoryIncomplete { // Otherwise the lack of a mark proves nothing.
-		listed := r.marks.ListPossiblyAccepted(r.tally.GetValid(), c.host.Layout.Majority())
-		r.view.Marks = slices.DeleteFunc(r.view.Marks, func(mark record.Mark) bool { return !slices.Contains(listed, mark.Digest) })
+	if !isReporting {
+		if r.request.Reported = c.completeView(r); len(r.request.Reported) > 0 {
+			r.request.ID, r.tally = h.NewRequestID(), quorum.Tally{}
+			c.sendRead(r)
+			return false
+		}
 	}
 	r.done(&r.view, nil)
 	return true
+}
+
+// completeView selects the view's marks and their stamps, and returns those whose stamp no majority has saved.
+func (c *Coordinator) completeView(r *read) (unsaved []record.Mark) {
+	valid, majority := r.tally.GetValid(), c.host.Layout.Majority()
+	r.view.HistoryIncomplete = c.host.FindEpoch(r.request.Key).MayLackHistory(r.request.Key.Round)
+	if !r.view.HistoryIncomplete { // Otherwise the lack of a mark proves nothing.
+		listed := r.marks.ListPossiblyAccepted(valid, majority)
+		r.view.Marks = slices.DeleteFunc(r.view.Marks, func(mark record.Mark) bool { return !slices.Contains(listed, mark.Digest) })
+	}
+	for index := range r.view.Marks {
+		mark := &r.view.Marks[index]
+		if mark.ReportLeastStamp(); (valid & r.reporting[reportedStamp{mark.Digest, mark.Reported}]).Count() < majority {
+			unsaved = append(unsaved, *mark)
+		}
+	}
+	return unsaved
 }
 
 func (c *Coordinator) revisitReads() {

@@ -93,6 +93,8 @@ type Read struct {
 	Dependency
 	ID  RequestID
 	Key locator.Key
+	// Reported has marks that the reader is about to return. The owner saves only Mark.Reported, for marks that it has.
+	Reported []record.Mark
 }
 
 func (*Read) Kind() Kind { return kindRead }
@@ -101,6 +103,7 @@ func (m *Read) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	m.ID.Code(c)
 	codeKey(&m.Key, c)
+	codec.Slice(c, &m.Reported, (*record.Mark).Code)
 }
 
 // ReadReply answers a Read.

@@ -97,7 +97,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/6 75a47a2d876b773a3156988c3309a41d"
+	const expected = "qcmesh-peer/6 530edc8d72abbbee6aaaf1090c892f07"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

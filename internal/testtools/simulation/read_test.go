@@ -44,3 +44,19 @@ func TestEveryReadShowsTheSameMark(t *testing.T) {
 		s.readMarks(owners[0])
 	})
 }
+
+func TestMarkOfAReadOutlivesItsOwner(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		expected := s.readMarks(s.nodes[0])
+		for index, n := range s.nodes {
+			n.crash()
+			if actual := s.readMarks(s.nodes[(index+1)%len(s.nodes)]); !slices.Equal(actual, expected) {
+				reportViolation("reads", "a read without %s found %+v, expected %+v", n.id, actual, expected)
+			}
+			n.restartFrom(emptyImage)
+			s.waitUntilSettled()
+		}
+	})
+}

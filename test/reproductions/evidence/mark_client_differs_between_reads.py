@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # The administrator's request reaches only node-4. The other owners accept a client's. The record is read before and after node-4 stops.
 # Expected: both reads name the same client. CONTROL=1 leaves node-4 running.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):
