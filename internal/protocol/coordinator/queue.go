@@ -29,7 +29,9 @@ type requestQueue struct {
 	clients                map[string]*client
 	keys                   map[storage.Key]int
 	repeats                map[keyAndClient]int
-	repeatQueue            queue
+	// surpluses has, by key, the repeats beyond the first of each client.
+	surpluses   map[storage.Key]int
+	repeatQueue queue
 	// schedule[nextIndex:] has the queues that are not empty, in the order of their service.
 	schedule  []*queue
 	nextIndex int
@@ -62,6 +64,7 @@ func newRequestQueue(policy *admission.Policy) requestQueue {
 	return requestQueue{
 		policy: policy, capacity: capacity{softLimit: maxSoftLimit},
 		clients: make(map[string]*client), keys: make(map[storage.Key]int), repeats: make(map[keyAndClient]int),
+		surpluses: make(map[storage.Key]int),
 	}
 }
 
@@ -99,7 +102,9 @@ func (r *requestQueue) acquire(key storage.Key, sender *client, rank priority) (
 		return p, limitClient
 	}
 	if p.isRepeat {
-		r.repeats[p.keyAndClient]++
+		if r.repeats[p.keyAndClient]++; r.repeats[p.keyAndClient] > 1 {
+			r.surpluses[key]++
+		}
 	}
 	r.keys[key] = keyCount + 1
 	r.openCount++
@@ -134,6 +139,9 @@ func (r *requestQueue) releaseKey(p *permit) {
 	p.isKeyReleased = true
 	decrementCount(r.keys, p.key)
 	if p.isRepeat {
+		if r.repeats[p.keyAndClient] > 1 {
+			decrementCount(r.surpluses, p.key)
+		}
 		decrementCount(r.repeats, p.keyAndClient)
 	}
 }

@@ -42,10 +42,14 @@ func (c *Coordinator) dequeueOrShed() *operation {
 	} else if o.permit.isLight(queuedCount / queueCount) {
 		return o
 	}
+	c.shedOperation(o, exceeded)
+	return nil
+}
+
+func (c *Coordinator) shedOperation(o *operation, exceeded limit) {
 	c.releaseOperation(o)
 	c.shedRequest(o.Request, o.permit.client.account, exceeded)
 	c.recycleOperation(o)
-	return nil
 }
 
 // isLight reports whether the permit's client has fewer open requests than half of meanQueueLength.

@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -36,4 +39,41 @@ func TestSealedKeysAreRefusedBeyondTheirWriteQuota(t *testing.T) {
 		}
 		s.expectQuarantined(certificateX.valid & certificateY.valid)
 	})
+}
+
+func TestTwelveIdentitiesCannotExhaustAKey(t *testing.T) {
+	for name, isDispatched := range map[string]bool{"queued flood": false, "dispatched flood": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				p := s.nodes[0].getProcess()
+				submitAs := func(identity string) *call {
+					c := s.beginCall(p, certificateX)
+					p.verifier.Coordinator.Verify(&coordinator.Request{Certificate: certificateX.buildCertificate(), Client: identity, Responder: c})
+					return c
+				}
+				submitFlood := func() {
+					for index := range 12 * 32 {
+						submitAs(fmt.Sprint("flooder-", index/32))
+					}
+				}
+				replies := s.holdPackets(hasType[*wire.MergeReply])
+				if isDispatched {
+					p.runEvent(submitFlood)
+					s.runFor(shortWait)
+				}
+				var calls []*call
+				p.runEvent(func() {
+					submitFlood()
+					for index := range 100 {
+						calls = append(calls, submitAs(fmt.Sprint("client-", index)))
+					}
+				})
+				s.runFor(shortWait)
+				s.releasePackets(replies)
+				for _, c := range calls {
+					s.requireReason(c, certificate.ReasonQuorumMet)
+				}
+			})
+		})
+	}
 }
