@@ -1,6 +1,6 @@
 # Twelve identities kept all others from a key
 
-**Found by** a tester of overload, which is a model.
+**Found by** a model, in an earlier review of the limits.
 
 **Symptom.** While twelve identities flooded one key, every other caller of that key was held.
 

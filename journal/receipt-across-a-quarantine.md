@@ -23,6 +23,6 @@ A dishonest client could then still join votes that were about 30 s apart, or fu
 An owner signs only after a majority has endorsed the certificate in a merge of its own, which began after the request arrived. Each signed vote thus proves a real acceptance, and none follows a stored quarantine.
 Owners no longer set the flag, and checkers still apply it to older votes.
 
-**Cost.** A signed batch holds 128 votes instead of 256. A receipt takes a further round trip and 40 peer messages, and is held if the owners cannot reach one another. COSTFIGURES
+**Cost.** A signed batch holds 128 votes instead of 256. A receipt takes a further round trip and 40 peer messages, and is held if the owners cannot reach one another. At 333 receipts a second on five nodes of a shared machine, verifier CPU per certificate rose from 5.5, 5.5 and 5.2 ms to 8.6, 7.3 and 7.8 ms in alternating runs.
 
 **Tests.** `TestVotesFromBothSidesOfAQuarantineFormNoReceipt`, which now requires that the isolated owner signs nothing, also without a delay; `TestBothImplementationsApplyTheMajorityRules`.
