@@ -27,8 +27,4 @@ message, so it is safe. Comparing the restore IDs of the nodes' state was reject
 
 **Test.** `TestAbandonedDiskWithHigherIncarnationsMarksNoDiskAsStale`.
 
-## If the clock returns too
-
-Two branches then start from one image, and each has a restore that knows nothing of the other. Only the clock ordered them, so the abandoned one may have the higher ID. The disks are
-the same as if that branch were the later one and the other nodes had returned to abandoned disks, where following the majority would forget acceptances. No rule on the disks' contents is right in both cases.
-The nodes therefore hold, with their stores set aside and not deleted.
+If the clock returns too, the abandoned restore has the higher ID; see [rehearsed restores](rehearsed-restore-outranks-mesh.md).

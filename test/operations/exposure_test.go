@@ -98,3 +98,21 @@ func TestExposureIsIncompleteAfterARollback(t *testing.T) {
 	lost.mesh.RunCommand(exitHold, "evidence", "exposure", "--all", "--json").DecodeJSON(&exposure)
 	meshtest.RequireEqual(t, "incomplete and rolledBack", []bool{exposure.Incomplete, exposure.RolledBack}, []bool{true, true})
 }
+
+func TestAuditorsExposureIsIncompleteAfterARollbackPastItsLastRun(t *testing.T) {
+	t.Parallel()
+	lost, directory := newLostEpoch(t), t.TempDir()
+	lost.mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(directory, "client"))
+	isRolledBack := func(expectedStatus int) bool {
+		var exposure admin.Exposure
+		meshtest.RunCommand(t, expectedStatus, "--directory", directory, "evidence", "exposure", "--all", "--json").DecodeJSON(&exposure)
+		return exposure.RolledBack
+	}
+	meshtest.RequireEqual(t, "rolledBack at first", isRolledBack(exitSuccess), false)
+	lost.rollBack(wholeMachine)
+	for range 2 {
+		meshtest.RequireEqual(t, "rolledBack after the rollback", isRolledBack(exitHold), true)
+	}
+	lost.restoreAndRegisterAgain()
+	meshtest.RequireEqual(t, "rolledBack after the restore", isRolledBack(exitSuccess), false)
+}

@@ -43,7 +43,7 @@ type Exposure struct {
 	Signers   []ExposedSigner `json:"signers"`
 	// Incomplete reports that Releases may lack a release, for one of the next three reasons.
 	Incomplete bool `json:"incomplete"`
-	// RolledBack reports that the journal shows a rollback, and that no restore has followed it.
+	// RolledBack reports that the journal or a reader's last run shows a rollback, and that no restore has followed it.
 	RolledBack bool `json:"rolledBack,omitempty"`
 	// IncompleteGroups serve one of the signers, but no majority of their owners answered.
 	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
@@ -126,11 +126,19 @@ func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposu
 	exposure.IncompleteGroups = a.scanExposedGroups(ctx, state, scan)
 	// The journal is read before the log, or else a concurrent update would look like a rollback.
 	journal, journalErr := a.readJournalIndex()
+	seen, err := a.readSeenLog()
+	if err != nil {
+		return nil, err
+	}
 	// An owner drops marks as soon as it learns of a prune, so only a later read of the registry shows them all.
 	if err := a.syncRegistry(ctx, state); err != nil {
 		return nil, err
 	}
-	exposure.RolledBack = !a.isReader && journalErr == nil && errors.Is(a.checkRollbackRestored(journal, state), ErrRolledBack)
+	if a.isReader {
+		exposure.RolledBack = !a.advanceSeenLog(seen, state)
+	} else {
+		exposure.RolledBack = journalErr == nil && errors.Is(a.checkRollbackRestored(journal, state), ErrRolledBack)
+	}
 	for _, name := range slices.SortedFunc(maps.Keys(scan.names), EpochName.compare) {
 		epoch := state.FindEpochByID(scan.names[name])
 		if epoch.IsRestored() || epoch.IsPruned(0) {

@@ -2,6 +2,8 @@ package registrylog
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -22,6 +24,8 @@ type forkState struct {
 	suspected      error
 	suspectedUntil time.Time
 	suspectedNode  topology.NodeID
+	// laterRestores has the recovering nodes whose logs differ and have a later restore, until their logs match.
+	laterRestores map[topology.NodeID]error
 	// reported has the nodes whose forks are already in the process log.
 	reported map[topology.NodeID]bool
 }
@@ -32,13 +36,23 @@ func (l *Log) GetSplitView() error {
 	switch {
 	case l.splitView != nil:
 		return l.splitView
+	case l.MayBeAbandoned():
+		return l.fork.laterRestores[slices.Min(slices.Collect(maps.Keys(l.fork.laterRestores)))]
 	case !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil):
 		return l.fork.suspected
 	}
 	return l.checkUnlistedNodes()
 }
 
+// MayBeAbandoned reports whether this node is recovering, and too few others have shown a later restore to
+// tell whose log is obsolete. The node may then recover only from active peers.
+func (l *Log) MayBeAbandoned() bool { return !l.host.Active && len(l.fork.laterRestores) > 0 }
+
+// ConfirmLog is called at the end of a recovery.
+func (l *Log) ConfirmLog() { l.fork.laterRestores = nil }
+
 func (l *Log) clearSuspicion(node topology.NodeID) {
+	delete(l.fork.laterRestores, node)
 	if l.fork.suspectedNode == node {
 		l.fork.suspectedUntil = time.Time{}
 	}
@@ -62,7 +76,7 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 		size, from.Node, m.Checkpoint.Head, h.Registry.CheckpointAt(size).Head)
 	switch ownRestoreID := l.getRegistryRestoreID(); {
 	case m.RestoreID > ownRestoreID && !l.hasCheckedLog():
-		l.failAsObsolete(fmt.Errorf("%s has restore %d, and %w", from.Node, m.RestoreID, difference))
+		l.handleLaterRestore(from.Node, m.Active, fmt.Errorf("%s has restore %d, and %w", from.Node, m.RestoreID, difference))
 	case m.RestoreID > ownRestoreID && m.Active:
 		// An active node's disk may hold acknowledged records, so one peer's
 		// message must not reset it.
@@ -74,6 +88,25 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 		l.fork.suspectedNode = from.Node
 	default:
 		l.logIgnoredFork(from.Node, difference)
+	}
+}
+
+// handleLaterRestore sets the store aside if the sender is active, or is one of more owners of one group than may be stale.
+// Fewer may have their disks from a rehearsed restore, or from an abandoned one whose clock was later.
+func (l *Log) handleLaterRestore(sender topology.NodeID, isActive bool, cause error) {
+	layout, f := l.host.Layout, &l.fork
+	if f.laterRestores == nil {
+		f.laterRestores = make(map[topology.NodeID]error)
+	}
+	f.laterRestores[sender] = fmt.Errorf("split view: %w; if that restore was rehearsed or abandoned, empty the data directory of %s, and otherwise this node's", cause, sender)
+	senderCount := 0
+	for node := range f.laterRestores {
+		if layout.Group(node) == layout.Group(sender) {
+			senderCount++
+		}
+	}
+	if isActive || senderCount > layout.Replicas-layout.Majority() {
+		l.failAsObsolete(cause)
 	}
 }
 

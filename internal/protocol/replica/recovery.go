@@ -144,7 +144,7 @@ func (r *Replica) isAttemptObsolete() bool {
 	if !a.isFencing {
 		return false
 	}
-	if r.hasLostHistory() {
+	if r.hasLostHistory() || a.unchecked != 0 && r.log.MayBeAbandoned() {
 		return true
 	}
 	copied := r.getCopied()
@@ -184,6 +184,7 @@ func (r *Replica) activate() {
 	r.recoverHistory()
 	r.renewDisputes()
 	r.recordColdStart()
+	r.log.ConfirmLog()
 	r.finishRefill()
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -97,6 +98,35 @@ func TestAbandonedDiskWithHigherIncarnationsMarksNoDiskAsStale(t *testing.T) {
 				s.runFor(longWait)
 				s.network.removeFilter(forks)
 				s.waitUntilSettled()
+			})
+		})
+	}
+}
+
+// The real mesh has no restore. With the clock rolled back, an abandoned restore outranks a later one in the same way.
+func TestRehearsedRestoreOnOneDiskSetsNoStoreAside(t *testing.T) {
+	for name, id := range map[string]int{"registry owner": 4, "witness": 5} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 2, func(s *scenario) {
+				backup := s.backUpMesh()
+				s.applyUpdate(s.orderRestores(2))
+				s.waitUntilSettled()
+				rehearsed := s.rollBackMesh(backup, s.nodes...)
+				s.waitUntilSettled()
+				s.acceptInNewEpoch(0)
+
+				// An active group would take the disk's higher incarnations for its lost state.
+				s.dropPackets(hasType[*wire.WitnessReply], matchSender(s.nodes[id]), func(p *packet) bool { return s.layout.Group(p.to.Node) != p.from.node.group })
+				s.nodes[id].replaceData(rehearsed[id])
+				for _, n := range s.nodes {
+					n.restartProcess()
+				}
+				s.runFor(5 * longWait)
+				peer := s.getOwners(s.nodes[id].group)[1].getProcess()
+				if status := peer.verifier.Replica.GetStatus(); s.coverage[obsoleteDisk] || !strings.Contains(status.WaitingFor, "rehearsed") {
+					reportViolation("restore", "%s waits for %q, and a store was set aside: %t", peer, status.WaitingFor, s.coverage[obsoleteDisk])
+				}
+				s.nodes[id].restartFrom(emptyImage)
 			})
 		})
 	}

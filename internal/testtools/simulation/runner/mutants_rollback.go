@@ -16,6 +16,7 @@ func init() {
 		mutant{"rollback: a booted backup that passes the anchor", []edit{{anchor, "r.hasDivergedFrom(r.anchor.highest)", "false"}}},
 		mutant{"history: a stale disk keeps unconfirmed reports", []edit{{history, "r.state.KnownStale && len(a.histories) > 0", "false"}}},
 		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
+		mutant{"restore: one unchecked disk outranks the others", []edit{{"protocol/registrylog/fork.go", "isActive || senderCount >", "true || senderCount >"}}},
 		mutant{"rollback: an anchor written after the acknowledgements", []edit{
 			{anchor, "a.highest, a.isWriting = progress, true", "a.highest, a.isWriting = progress, true; h.HandleDurable(end)"},
 		}},
