@@ -6,12 +6,19 @@ import (
 	"crypto/tls"
 	"net"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
-const dialTimeout = 10 * time.Second
+const (
+	dialTimeout = 10 * time.Second
+	// maxServiceConnections bounds the connections and dials to one verifier. A dial outlives its
+	// call, so each call to a verifier that hangs would otherwise take a file descriptor.
+	maxServiceConnections = 2
+)
 
-// dialTLS opens a connection for Client.Service that closes when lifetime ends, also during a call.
-// It modifies config.
+// dialTLS opens a connection for Client.Service that closes when lifetime ends, or just before the
+// verifier's certificate expires, also during a call. It modifies config.
 func dialTLS(ctx, lifetime context.Context, network, address string, config *tls.Config) (net.Conn, error) {
 	if lifetime.Err() != nil {
 		return nil, net.ErrClosed
@@ -27,25 +34,30 @@ func dialTLS(ctx, lifetime context.Context, network, address string, config *tls
 	if err != nil {
 		return nil, err
 	}
-	connection := tls.Client(&boundSocket{socket, lifetime.Done(), context.AfterFunc(lifetime, func() { _ = socket.Close() })}, config)
+	open, closeSocket := context.WithCancel(lifetime)
+	context.AfterFunc(open, func() { _ = socket.Close() })
+	connection := tls.Client(&boundSocket{socket, open.Done(), closeSocket}, config)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = connection.Close()
 		return nil, err
 	}
+	replaceAt := transport.ChooseReplacementTime(time.Now(), transport.GetChainExpiry(new(connection.ConnectionState())))
+	expiry := time.AfterFunc(time.Until(replaceAt), closeSocket)
+	context.AfterFunc(open, func() { expiry.Stop() })
 	return connection, nil
 }
 
 // boundSocket is a socket that ends with its client.
 type boundSocket struct {
 	net.Conn
-	clientClosed <-chan struct{}
-	unregister   func() bool
+	closed <-chan struct{}
+	cancel context.CancelFunc
 }
 
 // Write fails as soon as the client is closed. The socket itself closes on another goroutine.
 func (s *boundSocket) Write(data []byte) (int, error) {
 	select {
-	case <-s.clientClosed:
+	case <-s.closed:
 		return 0, net.ErrClosed
 	default:
 		return s.Conn.Write(data)
@@ -53,6 +65,6 @@ func (s *boundSocket) Write(data []byte) (int, error) {
 }
 
 func (s *boundSocket) Close() error {
-	s.unregister()
+	s.cancel()
 	return s.Conn.Close()
 }

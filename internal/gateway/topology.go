@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -75,10 +76,16 @@ func (r *reader) fetchTopology() error {
 	return nil //nolint:nilerr // Reads go on while only one verifier answers.
 }
 
+// joinTopology updates the directory that reads and verdicts share.
 func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
-	for _, node := range response.Nodes {
-		r.http.Revocations.RevokeBelow(node.Id, topology.KeyGeneration(node.MinKeyGeneration))
+	nodes := make([]clientwire.Node, len(response.Nodes))
+	for index, node := range response.Nodes {
+		nodes[index] = clientwire.Node{ID: topology.NodeID(index), Endpoint: node.Endpoint, MinKeyGeneration: topology.KeyGeneration(node.MinKeyGeneration)}
+		if slices.Contains(response.RetiredGroups, node.Group) {
+			nodes[index].Endpoint = "" // the response has an endpoint of group 0 in its stead
+		}
 	}
+	r.http.Directory.SetNodes(response.AddressBookVersion, nodes)
 	if response.AddressBookVersion >= r.topology.Load().GetAddressBookVersion() {
 		r.topology.Store(response)
 	}

@@ -49,7 +49,7 @@ function computeRoot(leaf, index, count, path) {
     : hashParts(Buffer.of(1), sibling, computeRoot(leaf, index - leftCount, count - leftCount, rest));
 }
 
-const findGenesisHash = (text) => text?.match(/urn:qcmesh:mesh:(\w+)/)?.[1];
+const findGenesisHash = (text) => text?.match(/(?:urn:qcmesh:mesh:|qcmesh:\/\/[^/]+\/mesh\/)(\w+)/)?.[1];
 
 function findBinding(vote) {
   const sibling = Buffer.from(vote.path[0] ?? "", "base64");
@@ -73,7 +73,7 @@ function checkVote(authorities, receipt, vote) {
   }
   const subject = Object.fromEntries(certificate.subject.split("\n").map((line) => line.split("=")));
   assert.deepEqual([subject.OU, subject.CN, subject.serialNumber ?? "0"], ["node", `node-${vote.node}`, vote.keyGeneration]);
-  const statedReplicas = alternativeNames?.match(/URI:urn:qcmesh:replicas:(\d+)/)?.[1];
+  const statedReplicas = alternativeNames?.match(/URI:(?:urn:qcmesh:replicas:|qcmesh:\/\/[^/]+\/replicas\/)(\d+)/)?.[1];
   assert(statedReplicas === undefined || Number(statedReplicas) === receipt.replicas, "the certificate states another group size");
 
   assert.equal(vote.owners.length, receipt.replicas);

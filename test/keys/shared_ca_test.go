@@ -11,8 +11,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/receipt"
 )
 
@@ -21,6 +23,11 @@ func (c companyCA) getPath(name string) string { return filepath.Join(c.director
 // startMesh returns a mesh whose ca.pem has only the CAs in the file chainName.
 func (c companyCA) startMesh(chainName string) *meshtest.Mesh {
 	mesh := meshtest.StartMesh(c.t, 5)
+	c.takeOverMesh(mesh, chainName)
+	return mesh
+}
+
+func (c companyCA) takeOverMesh(mesh *meshtest.Mesh, chainName string) {
 	mesh.RunCommand(exitSuccess, "ca", "add", "--certificate", c.getPath(chainName))
 	var result struct{ Requests []admin.SigningRequest }
 	mesh.RunCommand(exitSuccess, "identity", "request", "--json").DecodeJSON(&result)
@@ -29,7 +36,21 @@ func (c companyCA) startMesh(chainName string) *meshtest.Mesh {
 		mesh.RunCommand(exitSuccess, "identity", "install", c.sign("issuing", directory, "copy"), directory)
 	}
 	mesh.RunCommand(exitSuccess, "ca", "retire")
-	return mesh
+}
+
+func TestSecondIdentityFollowsTheMoveToAnExternalCA(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	first, endpoints := mesh.OpenClient()
+	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
+	meshtest.RequireNoError(t, err)
+	second := first.WithIdentity(config.TLS)
+	defer second.Close()
+	newCompanyCA(t).takeOverMesh(mesh, "issuing.pem")
+	meshtest.WaitUntil(t, func() error {
+		_, err := second.Service(endpoints[0]).GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
+		return err
+	})
 }
 
 func TestMeshesOfOneExternalCAShareNoReceiptOrIdentity(t *testing.T) {

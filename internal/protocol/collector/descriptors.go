@@ -3,14 +3,19 @@ package collector
 import (
 	"errors"
 	"maps"
+	"net"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
 func isDescriptorError(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	resolution, isResolution := errors.AsType[*net.DNSError](err) // it keeps only the text of its cause
+	return slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE}, func(cause error) bool {
+		return errors.Is(err, cause) || isResolution && strings.Contains(resolution.Err, cause.Error())
+	})
 }
 
 func (g *group) countOpenLinks() (count int) {
@@ -46,12 +51,15 @@ func (c *Collector) redialWithFreedDescriptor(failed *Link, affected []clientwir
 	return true
 }
 
-// chooseEvictedLink returns an idle link of another group than needy, or nil. It prefers one
+// chooseEvictedLink returns an idle link that needy's votes do not use, or nil. It prefers one
 // that no majority needs, and then the least recently used.
 func (c *Collector) chooseEvictedLink(needy *group) (oldest *Link) {
 	for _, id := range slices.Sorted(maps.Keys(c.groups)) {
 		g := c.groups[id]
 		for slot := range g.owners {
+			if link := g.owners[slot].verifyLink; link.isOpen() && link.isConnected && link.openCount == 0 {
+				return link
+			}
 			switch link := g.owners[slot].getConnectedLink(); {
 			case g == needy, link == nil, link.openCount > 0:
 			case g.countOpenLinks() > g.layout.Majority():

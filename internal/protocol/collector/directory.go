@@ -68,9 +68,10 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 			d.nodeIDs = append(d.nodeIDs, node.ID)
 		}
 		node.MinKeyGeneration = max(node.MinKeyGeneration, known.MinKeyGeneration)
-		if addressBookVersion >= known.addressBookVersion {
-			d.nodes[node.ID] = knownNode{node, addressBookVersion}
+		if addressBookVersion < known.addressBookVersion {
+			node.Endpoint = known.Endpoint
 		}
+		d.nodes[node.ID] = knownNode{node, max(addressBookVersion, known.addressBookVersion)}
 	}
 }
 

@@ -75,6 +75,14 @@ func (d *Directory) buildPageRequest() clientwire.Lookup {
 // first call after a rollover needs no lookup of its own.
 func (c *Collector) refreshIfDue(isOutdated bool) { c.startRefresh(isOutdated, c.chooseRefreshLinks) }
 
+// RefreshIfStale keeps the directory current while no calls arrive. Without it, an idle client
+// would know no address once all nodes had moved.
+func (c *Collector) RefreshIfStale() {
+	if len(c.Directory.listNodeIDs()) > 0 {
+		c.refreshIfDue(false)
+	}
+}
+
 // refreshAfterFailure reads the addresses, because the owners may have been replaced.
 func (c *Collector) refreshAfterFailure() { c.startRefresh(true, c.chooseOtherLink) }
 

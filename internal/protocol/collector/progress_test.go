@@ -2,11 +2,13 @@ package collector
 
 import (
 	"crypto/ed25519"
+	"net"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
@@ -120,4 +122,33 @@ func TestRefusalAwaitsASlowOwnerThatRulesOutAMark(t *testing.T) {
 		h.reply(to, vote)
 	}
 	h.requireReason(call, certificate.ReasonBelowThreshold)
+}
+
+func TestIdleCoordinatorLinkGivesUpItsDescriptor(t *testing.T) {
+	for _, cause := range []error{syscall.EMFILE, &net.DNSError{Err: "dial udp: socket: " + syscall.EMFILE.Error()}} {
+		h := newHarness(t, testReplicas, 1)
+		h.Refresh(func(error) {})
+		h.answerLookups(h.takeRequests())
+		idle := h.getOrAddGroup(1, topology.Layout{Replicas: testReplicas}).openVerifyLink(h.Collector, 0)
+		h.requireNoError(h.HandleConnect(idle, idle.Node, 0))
+		h.startCall(false, time.Minute)
+		for _, to := range h.takeRequests()[1:] {
+			h.HandleClose(to.link, cause)
+			h.endEvent()
+		}
+		require.Equal(t, "the idle link is closed", idle.isClosed, true)
+	}
+}
+
+func TestIdleClientRefreshesItsDirectory(t *testing.T) {
+	h := newHarness(t, testReplicas, 1)
+	countRequests := func() int {
+		h.advanceTime(maxRefreshInterval)
+		h.RefreshIfStale()
+		return len(h.takeRequests())
+	}
+	require.Equal(t, "requests before the first use", countRequests(), 0)
+	h.Refresh(func(error) {})
+	h.answerLookups(h.takeRequests())
+	require.Equal(t, "requests after an idle period", countRequests(), 1)
 }

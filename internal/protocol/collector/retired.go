@@ -10,12 +10,12 @@ import (
 // retireNode keeps only the revocation of node, so that nothing dials it again.
 // The caller holds the mutex.
 func (d *Directory) retireNode(node clientwire.Node) {
+	d.retiredEndpoints[node.Endpoint] = true
 	if d.nodes[node.ID].MinKeyGeneration.IsRetired() {
 		return
 	}
 	d.nodes[node.ID] = knownNode{Node: clientwire.Node{ID: node.ID, MinKeyGeneration: topology.RetiredGeneration}}
 	d.nodeIDs = slices.DeleteFunc(slices.Clone(d.nodeIDs), func(id topology.NodeID) bool { return id == node.ID })
-	d.retiredEndpoints[node.Endpoint] = true
 }
 
 func (d *Directory) isEndpointRetired(endpoint string) bool {

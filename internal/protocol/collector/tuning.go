@@ -61,7 +61,7 @@ const (
 	maxLookupLinks   = 16
 	// minRefreshInterval bounds the background reads of the directory that votes can cause.
 	minRefreshInterval = 250 * time.Millisecond
-	// maxRefreshInterval bounds the age of the directory while calls arrive.
+	// maxRefreshInterval bounds the age of the directory.
 	maxRefreshInterval = time.Minute
 	// A directory forgets a committee's lowest epoch beyond maxEpochsPerCommittee,
 	// and all placements beyond maxCommittees. Either costs one lookup.

@@ -150,6 +150,7 @@ func (c *Credentials) ServerConfig() *tls.Config {
 
 func (c *Credentials) verifyMesh(_ [][]byte, chains [][]*x509.Certificate) error {
 	c.mutex.Lock()
+	c.reloadIfDue() // TLS asks for the client's certificate only after this check
 	meshURI := cmp.Or(c.requiredMeshURI, GetMeshURI(c.keyPair.Load().Leaf), c.GetTrust().MeshURI)
 	c.mutex.Unlock()
 	if err := CheckChains(chains, meshURI); err != nil {

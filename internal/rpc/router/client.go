@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/x509"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -21,20 +23,22 @@ type ClientInternals struct {
 var GetClientInternals func(client any) ClientInternals
 
 // CheckedHTTPClient rejects each response of a node whose key has expired, or is revoked according
-// to Directory or Revocations. A connection may be older than that knowledge.
+// to Directory. A connection may be older than that knowledge. It is then closed, so that the
+// next request reaches the certificate that the address has now.
 type CheckedHTTPClient struct {
-	Client      *http.Client
-	Directory   *collector.Directory
-	Revocations credentials.NodeRevocations
+	Client    *http.Client
+	Directory *collector.Directory
 }
 
 // Do implements connect.HTTPClient.
 func (c *CheckedHTTPClient) Do(request *http.Request) (*http.Response, error) {
-	response, err := c.Client.Do(request)
+	body := &checkedBody{directory: c.Directory}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { body.conn = info.Conn }}
+	response, err := c.Client.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err != nil {
 		return nil, err
 	}
-	body := &checkedBody{response.Body, c, response.TLS.PeerCertificates[0]}
+	body.ReadCloser, body.leaf = response.Body, response.TLS.PeerCertificates[0]
 	if err := body.checkServer(); err != nil {
 		body.Close()
 		return nil, err
@@ -46,8 +50,9 @@ func (c *CheckedHTTPClient) Do(request *http.Request) (*http.Response, error) {
 // checkedBody repeats the check after each read, because a stream has no end.
 type checkedBody struct {
 	io.ReadCloser
-	client *CheckedHTTPClient
-	leaf   *x509.Certificate
+	directory *collector.Directory
+	conn      net.Conn
+	leaf      *x509.Certificate
 }
 
 func (b *checkedBody) Read(buffer []byte) (int, error) {
@@ -59,10 +64,11 @@ func (b *checkedBody) Read(buffer []byte) (int, error) {
 }
 
 func (b *checkedBody) checkServer() error {
-	node, err := b.client.Revocations.CheckServer(b.leaf)
+	node, serverErr := new(credentials.NodeRevocations).CheckServer(b.leaf)
+	server, identityErr := credentials.FromCertificate(b.leaf)
+	err := cmp.Or(serverErr, identityErr, b.directory.CheckKey(node, server.KeyGeneration))
 	if err != nil {
-		return err
+		go b.conn.Close() // TLS may wait for the other end
 	}
-	server, err := credentials.FromCertificate(b.leaf)
-	return cmp.Or(err, b.client.Directory.CheckKey(node, server.KeyGeneration))
+	return err
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -22,9 +23,12 @@ var keepAlive = net.KeepAliveConfig{
 }
 
 func (c *Conn) connectTCP(ctx context.Context, address string) (net.Conn, error) {
-	c.isConnecting.Store(true)
 	defer c.isConnecting.Store(false)
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	// Control runs after the name resolution, which a new dial would only start again.
+	dialer := net.Dialer{KeepAliveConfig: keepAlive, Control: func(string, string, syscall.RawConn) error {
+		c.isConnecting.Store(true)
+		return nil
+	}}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
