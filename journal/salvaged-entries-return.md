@@ -12,8 +12,12 @@ signer counted.
 entry writes its placements, even an empty list. The start after a salvage scans the store, and submits the proofs behind a lost proof or a lost entry
 again.
 
-**Limit.** If an earlier release did both the salvage and the restore, and the node has not restarted since, nothing on its disk separates the
-abandoned entries from the current ones. Their positions do not, because pruning moves records.
+**Stores of a884166.** If that release did both the salvage and the restore, its entries have no hash. With its real binary, the first start after the upgrade grew every log from 5 entries to 24.
+A start now stops at such an entry if it was written before the restore that precedes it in the log, and erases it (`TestStartOmitsEntriesThatAnEarlierReleasesRestoreAbandoned`).
+
+**Limit.** Pruning relocates records, so in a store that has pruned, a relocated restore entry looks newer than its true successors. That can happen at every node alike, and
+stopping there would roll back the whole mesh's log. Nothing else on the disk separates the two cases, so such a store is replayed as before
+(`TestKnownIssueEarlierReleasesPrunedStoreReplaysAbandonedEntries`).
 
 **Cost.** 33 bytes and one small record per entry, and one more pass over the store after a salvage. Stored values have format 2, which earlier
 releases refuse.

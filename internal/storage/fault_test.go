@@ -265,3 +265,25 @@ func TestTornBatchesDoNotCombine(t *testing.T) {
 	defer store.closeStore()
 	require.Equal(t, "end", store.GetEnd(), 0)
 }
+
+func TestOrderOfWritesIsKnownUntilAPrune(t *testing.T) {
+	store := openMemoryStore(t, formatMemoryFS(t, 1))
+	defer store.closeStore()
+	first, second := Key{Space: 1}, Key{Space: 2}
+	requireOrder := func(a, b Key, expected bool) {
+		t.Helper()
+		isBefore, err := store.IsWrittenBefore(a, b)
+		require.NoError(t, err)
+		require.Equal(t, "IsWrittenBefore", isBefore, expected)
+	}
+	for _, key := range []Key{second, first, second} {
+		store.Put(key, 0, []byte("value"))
+	}
+	requireOrder(first, second, true)
+	requireOrder(second, first, false)
+	requireOrder(Key{Space: 3}, second, false)
+	store.Commit()
+	store.Prune(KeySet{{0, 0, 1000}})
+	store.waitForPrune(KeySet{{0, 0, 1000}})
+	requireOrder(first, second, false)
+}

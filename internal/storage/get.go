@@ -95,6 +95,25 @@ func (s *Store) GetFingerprint(key Key) (fingerprint uint64, found bool, err err
 	return latest.fingerprint, found, err
 }
 
+// IsWrittenBefore reports whether the latest Put of first is known to precede that of second.
+// Pruning relocates records, so that is never known in a store that has pruned a key.
+func (s *Store) IsWrittenBefore(first, second Key) (bool, error) {
+	if len(s.getPruned()) > 0 {
+		return false, nil
+	}
+	buffers := readBufferPool.Get().(*readBuffers)
+	defer readBufferPool.Put(buffers)
+	var positions [2]Position
+	for index, key := range [...]Key{first, second} {
+		latest, found, err := s.findEntry(key, nil, readBlocking, &buffers.block)
+		if !found {
+			return false, err
+		}
+		positions[index] = latest.position
+	}
+	return positions[0] < positions[1], nil
+}
+
 // findEntry returns the latest entry of key, unless key is in pruned.
 func (s *Store) findEntry(key Key, pruned KeySet, mode readMode, block *blockBuffer) (latest entry, found bool, err error) {
 	if pruned.Contains(key) {

@@ -118,7 +118,9 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 		}
 		lowestID := entry.restoreID
 		for group := range topology.GroupID(update.GroupCount) {
-			if !a.mesh.AddressBook.IsRetired(a.layout, group) {
+			// This copy's address book may predate the retirement of a group that has nothing left to lose.
+			isUnused := state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0 && group != topology.RegistryGroup
+			if !isUnused && !a.mesh.AddressBook.IsRetired(a.layout, group) {
 				lowestID = min(lowestID, state.GetRestoreID(group))
 			}
 		}

@@ -87,6 +87,9 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 			if err != nil {
 				return nil, err
 			}
+			if err := r.replayImpliedSeals(update); err != nil {
+				return nil, fmt.Errorf("replay the seals that the prunes of %s rely on: %w", path, err)
+			}
 			update = buildReplay(r.state, *update)
 			status, err := r.state.CheckUpdate(update)
 			if err != nil {
@@ -107,6 +110,23 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 		}
 		paths = listSkippedPaths(skipped)
 	}
+}
+
+// replayImpliedSeals seals the ranges that the update lost prunes. Their seals may have come from a restore, which buildReplay omits.
+// They get an update of their own, because lost may have the maximum size.
+func (r *replayer) replayImpliedSeals(lost *registry.Update) error {
+	hasSeal := make(map[registry.Range]bool, len(lost.Seals))
+	for _, seal := range lost.Seals {
+		hasSeal[seal] = true
+	}
+	seals := slices.DeleteFunc(slices.Clone(lost.Prunes), func(prune registry.Range) bool {
+		epoch := r.state.FindEpoch(prune.Committee, prune.Epoch)
+		return hasSeal[prune] || epoch == nil || epoch.IsSealed(prune.ThroughRound)
+	})
+	if len(seals) == 0 {
+		return nil
+	}
+	return r.apply(&registry.Update{Seals: seals})
 }
 
 // replayRevocations applies those of an invalid update. They depend on no other fact, and a registry file cannot express them.

@@ -136,6 +136,12 @@ func (r *restoreRun) listUnconfirmed(missing []confirmation) []string {
 func (r *restoreRun) buildSeal(order *orderRecord, skipped []skippedEntry) *registry.Update {
 	// The last group may have been added but not yet activated.
 	update := &registry.Update{GroupCount: max(r.state.GroupCount(), int(slices.Max(r.result.Groups))+1), Restores: order.listRestores()}
+	for group := range topology.GroupID(r.state.GroupCount()) {
+		// All epochs of a retired group were pruned, but the journal may lack those updates.
+		if r.admin.isRetired(group) && r.state.GetGroupUsage(group).UnprunedEpochCount > 0 {
+			update.Restores = append(update.Restores, registry.Restore{ID: order.ID, Group: group})
+		}
+	}
 	update.Rollback.LostUpdates = listBlockingHashes(skipped)
 	if r.result.MayLackEpochs {
 		update.Restores = slices.Insert(update.Restores, 0, registry.UnknownEpochsMarker)

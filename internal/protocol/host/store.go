@@ -24,6 +24,7 @@ type Store interface {
 	GetCached(key storage.Key) ([]byte, error)
 	GetCopy(key storage.Key) ([]byte, error)
 	GetFingerprint(key storage.Key) (fingerprint uint64, isFound bool, err error)
+	IsWrittenBefore(first, second storage.Key) (bool, error)
 	HasStored(key storage.Key, fingerprint uint64) (bool, error)
 	HasStoredRecently(key storage.Key, fingerprint uint64) bool
 	Put(key storage.Key, fingerprint uint64, value []byte) storage.Position

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -50,12 +51,21 @@ func (l *Log) replayEntries() {
 	if size := h.Registry.Size(); size > 0 {
 		h.Load(getEntryKey(size-1), &previous)
 	}
+	var restoreSize uint64 // of the log that ends with the registry group's last restore, or 0
 	for ; h.Load(getEntryKey(h.Registry.Size()), &entry); previous = entry {
 		// An entry of format 1 behind one of format 2 is older than its predecessor.
 		if (entry.isLinked() || previous.isLinked()) && entry.PreviousHead != h.Registry.Checkpoint().Head {
 			return
 		}
+		if !entry.isLinked() && restoreSize > 0 && l.isOlderThanRestore(restoreSize-1) {
+			l.successor.mustErase = true
+			return
+		}
+		restoreID := h.Registry.GetRestoreID(topology.RegistryGroup)
 		l.replayEntry(entry.Data)
+		if h.Registry.GetRestoreID(topology.RegistryGroup) != restoreID {
+			restoreSize = h.Registry.Size()
+		}
 	}
 }
 
@@ -63,6 +73,9 @@ func (l *Log) replayEntries() {
 func (l *Log) appendEntry(data []byte) {
 	previous := l.host.Registry.Checkpoint()
 	entry := StoredEntry{PreviousHead: previous.Head, Data: bytes.Clone(data)}
+	if l.eraseSuccessor(previous.Extend(data)); l.host.Err() != nil {
+		return
+	}
 	l.applyEntry(entry.Data)
 	l.checkOrphans()
 	l.host.Put(getEntryKey(previous.Size), 0, &entry)

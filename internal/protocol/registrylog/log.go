@@ -33,6 +33,7 @@ type Log struct {
 	unsavedPlacements []unsavedValue
 	snapshots         snapshotState
 	salvage           salvageState
+	successor         successorState
 
 	addressBook     addressBook
 	peerRevocations peerRevocations
@@ -77,6 +78,9 @@ func New(h *host.Host, initialBook authority.Signed) *Log {
 func (l *Log) FinishLoading(inherited []certificate.Evidence) {
 	if l.snapshots.mustEraseHeader {
 		l.host.PutUnreported(snapshotHeaderKey, 0, new(SnapshotHeader))
+	}
+	if l.successor.mustErase {
+		l.host.Put(getEntryKey(l.host.Registry.Size()), 0, &erasedEntry)
 	}
 	l.savePlacements()
 	l.saveSalvageState()

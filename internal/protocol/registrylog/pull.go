@@ -107,6 +107,9 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 			return
 		}
 	}
+	if state.Size() > size && state.Checkpoint() == m.Latest {
+		l.appendSuccessors()
+	}
 	if state.Size() > size {
 		// Repeated pulls may still occupy the link, so the next one keeps a part of the backoff.
 		l.gossip.pullDeadline, l.gossip.pullBackoff = time.Time{}, l.gossip.pullBackoff/4

@@ -26,35 +26,43 @@ type syncState struct {
 	uncounted [topology.MaxReplicas]*wire.SyncReply
 	// restoreID is the highest restore order in the round's replies.
 	restoreID uint64
+	latency   syncLatency
 }
 
 // Sync calls done once the local log holds every entry that was chosen before
 // this call, or with host.ErrUnavailable.
-func (l *Log) Sync(done func(error)) { l.syncWithTimeout(syncTimeout, done) }
+func (l *Log) Sync(done func(error)) { l.syncWithTimeout(l.sync.latency.getTimeout(), done) }
 
 // SyncEvidence is SyncComplete with the timeout of Sync.
-func (l *Log) SyncEvidence(done func(error)) { l.SyncComplete(syncTimeout, done) }
+func (l *Log) SyncEvidence(done func(error)) { l.Sync(l.wrapWithRestoreCheck(done)) }
 
 // SyncComplete is Sync for a reader that reports what the log lacks, with a timeout of at most
 // syncTimeout. It also fails during a restore of the registry group, which replays lost
 // epochs and imports lost proofs before its entry.
 func (l *Log) SyncComplete(timeout time.Duration, done func(error)) {
-	l.syncWithTimeout(timeout, func(err error) {
+	l.syncWithTimeout(min(timeout, syncTimeout), l.wrapWithRestoreCheck(done))
+}
+
+func (l *Log) wrapWithRestoreCheck(done func(error)) func(error) {
+	return func(err error) {
 		if restoreID := l.sync.restoreID; err == nil && l.host.Registry.GetRestoreID(topology.RegistryGroup) < restoreID {
 			err = fmt.Errorf("%w: restore %d of the registry group has not finished, so epochs and evidence may be missing", host.ErrUnavailable, restoreID)
 		}
 		done(err)
-	})
+	}
 }
 
-// syncWithTimeout is Sync, and fails after the lesser of timeout and syncTimeout.
+// syncWithTimeout is Sync, and fails after timeout.
 func (l *Log) syncWithTimeout(timeout time.Duration, done func(error)) {
 	// A round that has already started may miss an entry chosen since.
 	round := l.sync.startedRound + 1
-	l.sync.requestedRound, l.sync.requestedUntil = round, l.host.Now.Add(syncTimeout)
+	l.sync.requestedRound = round
+	if until := l.host.Now.Add(l.sync.latency.getTimeout()); until.After(l.sync.requestedUntil) {
+		l.sync.requestedUntil = until
+	}
 	l.addWaiter(&waiter{
 		subject:  "a majority of the registry group",
-		deadline: l.host.Now.Add(min(timeout, syncTimeout)),
+		deadline: l.host.Now.Add(timeout),
 		poll:     func() (bool, error) { return l.sync.finishedRound >= round, nil },
 		done:     done,
 	})
@@ -69,7 +77,7 @@ func (l *Log) driveSync() {
 		s.request = nil
 		return
 	}
-	if s.request != nil && s.requestedRound > s.startedRound && h.IsDue(s.since.Add(syncTimeout)) {
+	if s.request != nil && s.requestedRound > s.startedRound && h.IsDue(s.since.Add(s.latency.getTimeout())) {
 		s.request = nil // The round's callers have timed out, and later ones need a new round.
 	}
 	l.countSyncReplies()
@@ -81,6 +89,7 @@ func (l *Log) driveSync() {
 		s.startedRound++
 		s.request, s.since, s.tally, s.restoreID = &wire.Sync{ID: h.NewRequestID()}, h.Now, quorum.Tally{}, 0
 		clear(s.uncounted[:])
+		s.latency.addRound(s.request.ID, h.Now)
 		credit := min(h.Now.Sub(s.nextStart), (maxSyncBurst-1)*syncInterval)
 		s.nextStart, s.nextSend = h.Now.Add(syncInterval-credit), h.Now
 	}
@@ -102,6 +111,7 @@ func (l *Log) handleSync(from host.Peer, m *wire.Sync) {
 }
 
 func (l *Log) handleSyncReply(from host.Peer, m *wire.SyncReply) {
+	l.sync.latency.addReply(m.ID, l.host.Layout.Slot(from.Node), l.host.Layout.Majority(), l.host.Now)
 	if s := &l.sync; s.request != nil && m.ID == s.request.ID {
 		l.countSyncReplies()
 		s.uncounted[l.host.Layout.Slot(from.Node)], s.restoreID = m, max(s.restoreID, m.RestoreID)

@@ -71,7 +71,11 @@ const (
 	// storeTimeout ends the wait for an update or an import to be stored. The caller may repeat it.
 	storeTimeout = 10 * time.Second
 	// syncTimeout ends a majority read before the request that needs it times out.
-	syncTimeout = time.Second
+	// For other callers it grows with the measured latency, up to maxSyncTimeout.
+	syncTimeout    = time.Second
+	maxSyncTimeout = 8 * time.Second
+	// maxMeasuredRounds allows for replies that arrive after several timeouts.
+	maxMeasuredRounds = 8
 	// Majority reads start once per syncInterval on average, in bursts of maxSyncBurst.
 	// That bounds the load that requests for unregistered committees can put on
 	// the registry group, and does not delay the pages of one listing.

@@ -47,3 +47,25 @@ func TestMajorityReadIgnoresValueThatOneAcceptorHas(t *testing.T) {
 		}
 	})
 }
+
+func TestMajorityReadAdaptsToASlowNetwork(t *testing.T) {
+	const roundTrip = 1200 * time.Millisecond
+	runScenario(t, 5, 2, func(s *scenario) {
+		reader := s.nodes[6].getProcess()
+		delay := s.dropPackets(hasType[*wire.SyncReply])
+		s.network.onSend = func(p *packet) {
+			if delay.matches(p) {
+				s.schedule(roundTrip, func() { s.network.deliver(p) })
+			}
+		}
+		var results []error
+		for range 3 {
+			reader.runEvent(func() { reader.verifier.Log.SyncEvidence(func(err error) { results = append(results, err) }) })
+			s.runFor(2 * roundTrip)
+		}
+		if len(results) != 3 || results[1] != nil || results[2] != nil {
+			reportViolation("progress", "the reads ended with %v, expected the second and the third to succeed", results)
+		}
+		s.network.onSend = nil
+	})
+}

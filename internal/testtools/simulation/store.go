@@ -117,6 +117,11 @@ func (s *store) GetFingerprint(key storage.Key) (uint64, bool, error) {
 	return 0, false, nil
 }
 
+func (s *store) IsWrittenBefore(first, second storage.Key) (bool, error) {
+	a, b := s.findRecord(first), s.findRecord(second)
+	return len(s.pruned) == 0 && a != nil && b != nil && a.Position < b.Position, nil
+}
+
 func (s *store) HasStored(key storage.Key, fingerprint uint64) (bool, error) {
 	if s.isReadFailing {
 		return false, errInjected

@@ -8,6 +8,12 @@ func init() {
 		mutant{"abandoned: an entry of format 1 replayed after one of format 2", []edit{
 			{"protocol/registrylog/entries.go", " || previous.isLinked()", ""},
 		}},
+		mutant{"abandoned: entries behind a filled gap stay on the disk", []edit{
+			{"protocol/registrylog/successor.go", "h.Put(key, 0, &erasedEntry)", ""},
+		}},
+		mutant{"abandoned: an entry of format 1 replayed after a later restore", []edit{
+			{"protocol/registrylog/successor.go", "return isOlder", "return isOlder && false"},
+		}},
 		mutant{"abandoned: placements that outlive their entry", []edit{
 			{"protocol/registrylog/placements.go", "\tl.unsavedPlacements = append(", "\tif len(record.placements) == 0 { return }\nl.unsavedPlacements = append("},
 		}},

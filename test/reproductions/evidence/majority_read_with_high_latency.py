@@ -2,7 +2,7 @@
 # Five running verifiers have a peer round trip of 1.2 s, at which they still decide certificates.
 # Expected: ListEvidence answers too. CONTROL=1 uses 0.1 s.
 from evidence.delayed_mesh import DelayedMesh
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

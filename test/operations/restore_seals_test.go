@@ -1,0 +1,70 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+func TestRestoreReplaysAPruneWhoseSealCameFromALostRestore(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	committee, rollBack := mesh.RegisterCommittee("eur"), mesh.BackUpDisks(meshtest.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	prune := registry.Range{Committee: committee.Name, Epoch: committee.Epoch, ThroughRound: registry.AllRounds}
+	committee.Epoch++
+	update := committee.BuildUpdate()
+	update.Prunes = []registry.Range{prune}
+	mesh.ApplyUpdate(update)
+	rollBack()
+	waitForAnswers(t, mesh)
+	var result admin.RestoreResult
+	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
+	meshtest.RequireEqual(t, "lost updates", result.LostUpdates, nil)
+	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []admin.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
+}
+
+func TestRestoreIsCompleteForACopyThatMissedARetirement(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	oldCopy := copyAdminDirectory(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0)...)
+	path := writeRegistryFile(t, demo.NewCommittee(meshdirectory.DefaultMesh, "eur").BuildUpdate())
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "registry", "apply", path)
+	rollBack()
+	waitForRecoveryState(t, mesh, "qcmesh restore", meshtest.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "registry", "apply", path)
+}
+
+func TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 10), meshtest.ListOwners(0)
+	committee := demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
+	update := committee.BuildUpdate()
+	update.Committees[0].StripeCount = 1
+	update.Committees = append(update.Committees, update.Committees[0])
+	update.Committees[1].Epoch++
+	mesh.ApplyUpdate(update) // Each group gets one epoch.
+	rollBack := mesh.BackUpDisks(owners...)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	pruneEpoch(mesh, committee)
+	committee.Epoch++
+	pruneEpoch(mesh, committee)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	meshtest.RequireNoError(t, os.RemoveAll(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal")))
+	removeReceivedFiles(t, mesh)
+	rollBack()
+	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("seal 2 epochs")
+}
