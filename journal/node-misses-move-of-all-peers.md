@@ -11,6 +11,8 @@ A whole group waits likewise if nodes were moved while none ran.
 then have the same keys, secrets, state and signed books as moved peers would. A rule that believes the one believes the other, and the node would spread the
 rehearsal's revocations and registry to the real mesh. Only the operator can tell them apart.
 
+Trusting only a moved peer with an empty disk was rejected too: a rehearsal's unused replacement would then revoke real nodes that start late after a power loss.
+
 **Partial fix.** A node that an unverified link has told of a newer book asks for `topology activate` in its status. It adopts nothing. The simulator's operator ran
 that command against the last of two copies at one address, and now reaches the copy that the address leads to, as the real command does.
 

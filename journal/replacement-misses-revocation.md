@@ -7,6 +7,8 @@
 **Fix.** A node that rejects a divergent book answers with its own. The receiver enforces the revocations of a verified peer's book beside its own, if a command could merge the two.
 That condition keeps a copy that has replaced a majority from stopping the group. A node that is not ready answers another node's key on the API port only after a majority read.
 
+At first, a replacement from the current `admin/` could then get a lower generation than such a revocation, and never join. A change now exceeds every generation that a node reports.
+
 **Limit.** The exchange takes two round trips after the first gossip of each start. Two books of one version are not exchanged; [skipped versions](diverged-address-books.md) make that rare.
 
 **Cost.** One more message for each rejected book. No format changes.

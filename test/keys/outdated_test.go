@@ -112,6 +112,13 @@ func TestNodeFromAnOutdatedCopyLearnsRevocations(t *testing.T) {
 		}
 		return nil
 	})
+	// The peers have taken the copy's revocation of node-3 too, which the next key must exceed.
+	mesh.KillNodes(3)
+	require.NoError(t, os.RemoveAll(config.GetNodeDirectory(mesh.Directory, 3)))
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-3")
+	current := backup{t: t, directory: mesh.Directory}
+	require.Equal(t, "revocation of the copy's key", current.readKeys(3).IsRevoked(old.readKeys(3).MinGeneration), true)
+	mesh.StartNodes(3)
 }
 
 func TestCommandsThatChangeNoTopologySaveNoAddressBook(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -62,6 +63,24 @@ func hasUnknownRevocation(book *topology.AddressBook, status *qcmeshv1.GetStatus
 		// Generation 1 is a revocation in the registry log, which no address book has.
 		return err == nil && topology.KeyGeneration(revocation.MinKeyGeneration) > max(book.GetKeys(node).MinGeneration, 1)
 	})
+}
+
+// findForeignVersion returns the highest version that another copy of the admin directory may have given to a key.
+// Nodes also report the revocations of a divergent book whose own nodes no longer answer.
+func (a *Admin) findForeignVersion(statuses []statusReply) uint64 {
+	version := a.mesh.AddressBook.Version
+	limit := topology.GetSkipLimit(version)
+	if !a.isMeshVisible(statuses) {
+		version = topology.SkipUnknownVersions(version, time.Now())
+	}
+	for _, status := range statuses {
+		for _, revocation := range status.response.GetKeyRevocations() {
+			if revocation.MinKeyGeneration <= limit {
+				version = max(version, revocation.MinKeyGeneration)
+			}
+		}
+	}
+	return version
 }
 
 // mergeAddressBooks adds the nodes' unknown revocations and groups to the admin directory's book, if

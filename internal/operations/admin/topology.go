@@ -206,9 +206,8 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
-	a.mesh.MayBeOutdated = !a.isMeshVisible(statuses)
+	a.mesh.ForeignVersion = a.findForeignVersion(statuses)
 	ids, err := change(statuses)
-	a.mesh.MayBeOutdated = false
 	if err != nil {
 		return nil, err
 	}

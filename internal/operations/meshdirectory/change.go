@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -111,9 +110,7 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 	if err != nil {
 		return err
 	}
-	if m.MayBeOutdated {
-		usedVersion = topology.SkipUnknownVersions(usedVersion, time.Now())
-	}
+	usedVersion = max(usedVersion, m.ForeignVersion)
 	m.Authority = signer
 	m.AddressBook = topology.AddressBook{Version: max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}
 	if err := change(); err != nil {

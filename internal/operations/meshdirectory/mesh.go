@@ -25,9 +25,9 @@ type Mesh struct {
 	AddressBook topology.AddressBook
 	// IsReadOnly keeps an adopted or merged address book out of the directory.
 	IsReadOnly bool
-	// MayBeOutdated makes each change skip the versions that another copy of the admin directory may have used.
-	MayBeOutdated bool
-	settings      config.MeshSettings
+	// ForeignVersion is an address book version that another copy of the admin directory may have used. A change exceeds it.
+	ForeignVersion uint64
+	settings       config.MeshSettings
 }
 
 // LoadMesh reads the admin directory of meshDirectory.
