@@ -21,6 +21,9 @@ outranks those that another copy has counted. A wrong clock only loses the order
 **Limit.** The other copy's key stays valid if that copy has made about 100 changes since the backup, or if both have skipped versions within the same few hours. The later machine then exits with status 78 or
 has an equal generation, and a merge warns about the node.
 
+The simulator moved nodes without a new key in books of the current format, which no release writes, and 13 of 2,000 schedules failed on the new rule. It now gives a moved
+node of an added group a new key, with the same random draws.
+
 **Cost.** Versions and key generations are no longer consecutive.
 
 **Tests.** `TestOutdatedCopyDoesNotMoveAnAddedGroup`, `TestOfflineReplacementRevokesTheKeyFromAnotherCopy`, `TestBookOfAnOldAdminDirectoryMovesNoAddedNode`.

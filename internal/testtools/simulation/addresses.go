@@ -163,6 +163,10 @@ func (g *faultGenerator) replaceMachine(p *process) {
 	}
 	g.mark(replacedMachine)
 	oldMachine := n.disks[0]
+	if int(n.group) >= g.genesis.GroupCount {
+		// Nodes take a move of an added node without a new key for another copy's addition.
+		g.addressBook.Nodes[n.id].Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(g.addressBook.Version + 1)}
+	}
 	signed := g.placeNodes(n.id)
 	n.replaceDisk(emptyImage)
 	if g.drawBool(0.5) {
