@@ -12,10 +12,12 @@ the last active incarnation, since an abandoned one says nothing about its succe
 
 **What remains.** Let A and B have a mark, D and E refuse it, and C return with an empty disk. Either A and B lagged, or A, B and C accepted it before the refusing fact. All five disks can be equal in both cases,
 so the digest must be listed, and `possiblyAcceptedDigests` is defined that way. The same holds for a disk from before the refusing fact, or from the middle of a recovery.
-The code is more conservative than that in two cases: a disk that is known stale, and an epoch with a further registry entry that C first gets in its recovery. The registry keeps no earlier state of an epoch.
+The code is more conservative than that in two cases: a disk that is known stale, and an epoch with a further entry that C first gets in its recovery, if the refusing fact is a seal, or is a parent and the lineage has grown too.
+The registry keeps no earlier state of those.
 With one lagging owner of five, two such owners are needed before the others have made the mark void.
 
 **Cost.** Stored values have format 3. A dispute writes about 50 bytes twice, and is repeated until it is decided instead of for 10 minutes.
 
 **Tests.** `TestRestartsKeepNoMinorityMark`, `TestRecoveringOwnerDisputesTheConflictOfItsOwnRecord`, `evidence/one_restart_keeps_minority_mark.py`, `evidence/recovery_copies_minority_mark.py`.
 `TestUnnoticedRollbackVoidsNoAcceptance` fails without the two conditions above.
+A random history of the real system had the remaining case once in 60 s of faults: two lagging owners, and then two that lost their data directories.

@@ -81,6 +81,9 @@ func (g *Graph) Clone() *Graph {
 // NodeCount returns the number of nodes.
 func (g *Graph) NodeCount() int { return len(g.nodes) }
 
+// EdgeCount returns the number of edges, which only grows.
+func (g *Graph) EdgeCount() int { return len(g.edges) }
+
 // SignerCount returns the number of nodes that have a public key.
 func (g *Graph) SignerCount() int { return len(g.signers) }
 

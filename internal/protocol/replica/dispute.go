@@ -6,6 +6,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -44,10 +45,33 @@ func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, sets []bitset.S
 // wasRefused is isRefused for the state in which the last active incarnation left this disk. The disk may lack that
 // incarnation's last writes, but those endorse nothing that it already refused. What a recovery copies gives no such proof.
 func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
-	if epoch.Version <= r.activeRegistrySize {
+	state, active := r.host.Registry, &r.activeRegistry
+	if epoch.Version <= active.size {
 		return r.isRefused(epoch, round, sets, conflicting)
 	}
-	return !slices.ContainsFunc(sets, func(members bitset.Set) bool { return (members &^ conflicting).Count() >= epoch.Threshold })
+	// The epoch has changed since, so only the facts that are known to be older count.
+	relations := new(lineage.Relations)
+	if active.size > 0 && state.Lineage().EdgeCount() == active.edgeCount {
+		relations = state.Resolve(epoch)
+	}
+	for index := range epoch.Accused.All() {
+		if !slices.Contains(state.ListEvidence()[active.evidenceCount:], state.FindEvidence(epoch.Members[index].PublicKey)) {
+			conflicting |= bitset.Only(index)
+		}
+	}
+	return !slices.ContainsFunc(sets, func(members bitset.Set) bool {
+		return relations.SelectIndependent(members&^conflicting).Count() >= epoch.Threshold
+	})
+}
+
+// registryPrefix describes an earlier state of the registry log. The zero value has no facts.
+type registryPrefix struct {
+	size                     uint64
+	evidenceCount, edgeCount int
+}
+
+func getRegistryPrefix(state *registry.State) registryPrefix {
+	return registryPrefix{state.Size(), len(state.ListEvidence()), state.Lineage().EdgeCount()}
 }
 
 // joinAndDispute joins copied into stored, and reports whether stored must be written. It disputes

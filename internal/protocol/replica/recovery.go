@@ -67,7 +67,7 @@ func (r *Replica) restartRecovery() {
 	h, s := r.host, &r.state
 	if !s.Recovering {
 		s.Recovering, s.Progress.Position = true, h.Store.GetEnd()
-		r.activeRegistrySize = h.Registry.Size()
+		r.activeRegistry = getRegistryPrefix(h.Registry)
 	}
 	h.Active, r.recovery, r.addressCheck = false, recovery{}, addressCheck{}
 	r.startAttempt()

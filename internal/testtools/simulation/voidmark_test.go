@@ -126,6 +126,13 @@ func TestRestartsKeepNoMinorityMark(t *testing.T) {
 			s.network.removeFilter(s.network.filters[0])
 			s.runFor(2 * longWait)
 		},
+		"the epoch changes while one owner is down": func(s *scenario) {
+			s.nodes[2].crash()
+			s.network.removeFilter(s.network.filters[0])
+			s.runFor(longWait)
+			s.nodes[0].getProcess().submitProofs(s.declareEquivocation(11))
+			s.runFor(2 * longWait)
+		},
 		"cold start": func(s *scenario) {
 			for _, n := range s.nodes {
 				n.crash()
@@ -202,6 +209,8 @@ func TestUnnoticedRollbackVoidsNoAcceptance(t *testing.T) {
 				s.requireReason(client.submitOnceToFirstGroup(certificateX), certificate.ReasonQuorumMet)
 				result := s.nodes[0].getProcess().proposeUpdate(&registry.Update{Seals: buildPruneUpdate(scenarioKey.Round).Seals})
 				s.runUntil(func() error { return *result })
+				s.nodes[0].getProcess().submitProofs(s.declareEquivocation(1))
+				s.runFor(longWait)
 				s.nodes[2].restartFrom(backup)
 				s.waitForRecovery(s.nodes[2])
 				s.requireMarkEverywhere(certificateX, true)

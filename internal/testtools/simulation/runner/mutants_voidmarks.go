@@ -12,7 +12,10 @@ func init() {
 			{"model/record/mark.go", "coversSets(r.ListSignerSets(&r.VoidMarks[index]), sets)", "true"},
 		}},
 		mutant{"void: a dispute on grounds that a recovery has copied", []edit{
-			{"protocol/replica/dispute.go", "epoch.Version <= r.activeRegistrySize", "true"},
+			{"protocol/replica/dispute.go", "epoch.Version <= active.size", "true"},
+		}},
+		mutant{"void: a dispute on evidence that a recovery has copied", []edit{
+			{"protocol/replica/dispute.go", "[active.evidenceCount:]", "[:0]"},
 		}},
 		mutant{"void: a dispute of an abandoned disk", []edit{
 			{"protocol/replica/dispute.go", "r.state.KnownStale || len(known) < 2 ||", "false &&"},
