@@ -26,6 +26,7 @@ type markScan struct {
 	node  topology.NodeID
 	store host.Store
 	end   wire.Cursor
+	now   time.Time
 	markSelector
 }
 
@@ -62,13 +63,13 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
 			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.ID, v.Store, end, newSelector(v.Registry)}, nil)
+			done(&markScan{v.ID, v.Store, end, v.Replica.GetGroupTime(), newSelector(v.Registry)}, nil)
 		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	page, job := &qcmeshv1.ScanMarksResponse{NodeId: scan.node.String(), UnixTimeMs: time.Now().UnixMilli()}, s.loop.GetPacing().StartJob()
+	page, job := &qcmeshv1.ScanMarksResponse{NodeId: scan.node.String(), UnixTimeMs: scan.now.UnixMilli()}, s.loop.GetPacing().StartJob()
 	for deadline := time.Now().Add(markPageDuration); ; {
 		step, err := scan.readPage(start, markStepLength)
 		if err != nil {

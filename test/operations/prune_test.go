@@ -85,7 +85,7 @@ func TestPruneFreesDiskAndOldDisksDoNotRestoreKeys(t *testing.T) {
 
 	prunedRange := fmt.Sprintf(`{"committee": "eur", "epoch": 1, "throughRound": %d}`, keptRound-1)
 	file := meshtest.WriteFile(t, "prune.jsonl", fmt.Sprintf("{\"seal\": %s}\n{\"prune\": %[1]s}\n", prunedRange))
-	mesh.RunCommand(exitSuccess, "registry", "apply", file)
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", file)
 	mesh.RequireReason(meshtest.SignFirst(committee, keptRound), certificate.ReasonQuorumMet)
 	requirePruned()
 

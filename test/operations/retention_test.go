@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -198,4 +201,41 @@ func TestPruneSkipsOnlyTheCommitteesOfAFailedGroup(t *testing.T) {
 	mesh.KillNodes(5, 6, 7)
 	mesh.RunCommand(exitError, "registry", "prune", "--older-than=0", "--timeout=10s").
 		RequireText("pruned 1 epochs", `skipped 1 committees, such as "usd"`, "owners of group 1")
+}
+
+func TestPruneEndsTheSuspensionOfAKilledRun(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	committee := mesh.RegisterCommittee("eur")
+	mesh.ApplyUpdate(&registry.Update{Suspension: registry.Suspension{ID: 1, Epochs: []registry.Range{{Committee: "eur", Epoch: 1}}}})
+	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than=90d")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+}
+
+// Each run seals the successor as a mistake, a little later after the review than the previous run.
+func TestPruneNeverFollowsTheSealOfTheOnlySuccessor(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	administrator := mesh.OpenAdmin()
+	for index := range 8 {
+		name := fmt.Sprint("eur-", index)
+		registerNextEpoch(mesh, mesh.RegisterCommittee(name))
+		mistake := &registry.Update{Seals: []registry.Range{{Committee: name, Epoch: 2, ThroughRound: registry.AllRounds}}}
+		var sealing errgroup.Group
+		_, err := administrator.PruneSupersededEpochs(t.Context(), admin.RetentionOptions{Review: func([]admin.SupersededEpoch) error {
+			other := mesh.OpenAdmin()
+			sealing.Go(func() error {
+				time.Sleep(time.Duration(index) * 3 * time.Millisecond)
+				_, err := other.Apply(t.Context(), mistake)
+				return err
+			})
+			return nil
+		}})
+		meshtest.RequireNoError(t, errors.Join(err, sealing.Wait()))
+		state, err := administrator.FetchRegistry(t.Context())
+		meshtest.RequireNoError(t, err)
+		if first := state.FindEpoch(name, 1); first.IsSealed(0) && !first.IsPruned(0) {
+			t.Fatalf("%s has a sealed epoch 1 with its records, so the seal followed an outdated check", name)
+		}
+	}
 }

@@ -70,7 +70,7 @@ func TestReceiptsOutliveRenewalPruningReplacementAndTheMesh(t *testing.T) {
 
 	mesh.RunCommand(exitSuccess, "identity", "renew")
 	const prunedRange = `{"committee": "eur", "epoch": 1, "throughRound": 9}`
-	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "prune.jsonl", fmt.Sprintf("{\"seal\": %s}\n{\"prune\": %[1]s}\n", prunedRange)))
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", meshtest.WriteFile(t, "prune.jsonl", fmt.Sprintf("{\"seal\": %s}\n{\"prune\": %[1]s}\n", prunedRange)))
 	mesh.RunCommand(exitReconcile, "verify", certificatePath, "--receipt", receiptPath)
 	meshtest.RequireEqual(t, "receipt after a refusal", readFile(t, receiptPath), saved)
 

@@ -115,7 +115,10 @@ func (s *State) prepareChange(update *Update) (*change, error) {
 	}
 	err := checkItems(KindRestore, update.Restores, c.addRestore)
 	c.hasUnknownEpochs = len(c.facts.Restores) > 0 && slices.Contains(update.Restores, UnknownEpochsMarker)
-	return c, err
+	if err != nil {
+		return nil, err
+	}
+	return c, c.addSuspension(&update.Suspension)
 }
 
 func checkItems[T any](kind ItemKind, items []T, checkItem func(*T) error) error {

@@ -8,7 +8,7 @@
 //
 // In the notation of package codec, a log entry is
 //
-//	Uint   format version: 2 if an update has RollbackFacts, and otherwise 1
+//	Uint   format version: 2 if an update has RollbackFacts or a Suspension, and otherwise 1
 //	Slice  updates, each the Bytes of an authority-signed Update
 //	Slice  proofs of equivocation
 //	Slice  markers, each the Uint ID of a completed barrier
@@ -122,6 +122,8 @@ type Update struct {
 	Revocations []string
 	Restores    []Restore
 	Rollback    RollbackFacts
+	// Suspension is encoded only if it has an ID, so that other updates keep their first format.
+	Suspension Suspension
 }
 
 // SigningDomain implements authority.Document.
@@ -138,15 +140,21 @@ func (u *Update) Code(c *codec.Coder) {
 	codeStrings(c, &u.Revocations)
 	codec.Slice(c, &u.Restores, (*Restore).Code)
 	if c.IsDecoding() {
-		u.Rollback = RollbackFacts{}
+		u.Rollback, u.Suspension = RollbackFacts{}, Suspension{}
 	}
-	if c.HasInput() || !u.Rollback.IsEmpty() {
+	if c.HasInput() || u.IsExtended() {
 		u.Rollback.Code(c)
+	}
+	if c.HasInput() || u.Suspension.ID != 0 {
+		u.Suspension.Code(c)
 	}
 }
 
+// IsExtended reports whether u has fields that earlier releases cannot decode. Its entry must then set HasRollbackFacts.
+func (u *Update) IsExtended() bool { return !u.Rollback.IsEmpty() || u.Suspension.ID != 0 }
+
 // RoutineUpdateSuffix is the encoding of zero revocations and zero restores, the last two lists of an
-// Update. An encoded Update ends with it exactly if it has neither, nor RollbackFacts, apart from an ineffective restore with ID 0.
+// Update. An encoded Update ends with it exactly if it has neither, and is not extended, apart from an ineffective restore with ID 0.
 const RoutineUpdateSuffix = "\x00\x00"
 
 // Declaration declares a lineage node, or adds parents or a key to one.

@@ -10,7 +10,7 @@ import (
 
 // snapshotFormatVersion must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const snapshotFormatVersion = 6
+const snapshotFormatVersion = 7
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
@@ -59,6 +59,10 @@ func (p *snapshot) Code(c *codec.Coder) {
 	codec.Uint(c, &s.compactedEpoch.Version)
 	s.unknownEpochs.Code(c)
 	s.rollback.Code(c)
+	s.suspension.Code(c)
+	if c.IsDecoding() {
+		s.suspension = newSuspensionState(s.suspension.Suspension)
+	}
 	s.codeEvidence(c)
 	s.codeRevocations(c)
 	codec.Uint(c, &s.lastBarrierID)

@@ -63,6 +63,7 @@ type State struct {
 	currentIDs    []uint32
 	unknownEpochs unknownEpochs
 	rollback      rollbackHistory
+	suspension    suspensionState
 
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence

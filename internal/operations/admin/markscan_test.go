@@ -117,8 +117,7 @@ func TestAcceptanceAfterTheSelectionKeepsItsEpochAndLaterOnes(t *testing.T) {
 	require.NoError(t, run.readAges(t.Context(), run.state, sequences[0]))
 	result := classifyEpochs(sequences, run.ages, run.age)
 	require.Equal(t, "selected epochs", listEpochNumbers(result.Epochs), []uint64{0, 1, 2})
-	_, err := run.keepUsedEpochs(t.Context(), result)
-	require.NoError(t, err)
+	require.NoError(t, run.keepUsedEpochs(t.Context(), result))
 	require.Equal(t, "expired epochs", listEpochNumbers(result.Epochs), []uint64{0})
 	require.Equal(t, "epochs in use", listEpochNumbers(result.InUseEpochs), []uint64{1, 2})
 }

@@ -149,10 +149,10 @@ func listSkippedPaths(skipped []skippedEntry) []string {
 // buildReplay marks the epochs that state lacks as restored, which seals them: registered again
 // without its records, an epoch could accept a second digest for a key. It omits the epochs that
 // state has, because one with another definition would make the whole update invalid. It omits
-// restores, because a log that has lost one gets a restore of every group.
+// restores, because a log that has lost one gets a restore of every group, and suspensions, whose command has ended.
 func buildReplay(state *registry.State, update registry.Update) *registry.Update {
 	committees := update.Committees
-	update.Committees, update.Restores = nil, nil
+	update.Committees, update.Restores, update.Suspension = nil, nil, registry.Suspension{}
 	for _, committee := range committees {
 		if state.FindEpoch(committee.Name, committee.Epoch) == nil {
 			committee.Restored = true

@@ -11,12 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 )
 
-// A check for new acceptances that takes maxUseCheckDuration or longer runs up to maxUseCheckCount times.
-const (
-	maxUseCheckDuration = time.Second
-	maxUseCheckCount    = 5
-)
-
 // RetentionOptions select what PruneSupersededEpochs does.
 type RetentionOptions struct {
 	// Age is how long an epoch is kept after the first acceptance in a later epoch, and after its own last one.
@@ -69,6 +63,12 @@ func (a *Admin) pruneSupersededEpochs(ctx context.Context, options RetentionOpti
 		return nil, err
 	}
 	run := &retentionRun{ageReader: ageReader{admin: a}, state: state, age: options.Age, firstNewID: state.EpochCount()}
+	if !options.DryRun {
+		// An earlier run may have been killed during its check.
+		if err := run.endSuspension(ctx, state.GetSuspension().ID); err != nil {
+			return nil, err
+		}
+	}
 	sequences := listEpochSequences(state)
 	if err := run.readAges(ctx, state, slices.Concat(sequences...)); err != nil {
 		return nil, err
@@ -80,21 +80,16 @@ func (a *Admin) pruneSupersededEpochs(ctx context.Context, options RetentionOpti
 	if err := options.Review(result.Epochs); err != nil {
 		return nil, err
 	}
-	seal := func() ([]SupersededEpoch, error) {
-		err := run.sealUnusedEpochs(ctx, result)
-		return result.Epochs, err
+	if options.ExportDirectory != "" {
+		seal := func() ([]SupersededEpoch, error) {
+			err := run.closeUnusedEpochs(ctx, result, buildSeals)
+			return result.Epochs, err
+		}
+		if result.Export, err = a.exportAcceptances(ctx, state, options.ExportDirectory, result.Epochs, seal); err != nil {
+			return nil, fmt.Errorf("nothing was pruned, and it is safe to run the command again: %w", err)
+		}
 	}
-	if options.ExportDirectory == "" {
-		_, err = seal()
-	} else {
-		result.Export, err = a.exportAcceptances(ctx, state, options.ExportDirectory, result.Epochs, seal)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("nothing was pruned, and it is safe to run the command again: %w", err)
-	}
-	ranges := listWholeRanges(result.Epochs)
-	_, err = a.Apply(ctx, &registry.Update{Seals: ranges, Prunes: ranges})
-	return result, err
+	return result, run.closeUnusedEpochs(ctx, result, buildSealsAndPrunes)
 }
 
 // retentionRun is the state of one run of PruneSupersededEpochs.
@@ -123,41 +118,20 @@ func (r *retentionRun) selectEpochs(sequences []epochSequence) *RetentionResult 
 	return result
 }
 
-// sealUnusedEpochs seals result.Epochs, and leaves only those there that may be pruned. The selection may be hours old,
-// so it classifies the epochs again before the seal. It repeats that afterwards, because only then are the marks final.
-func (r *retentionRun) sealUnusedEpochs(ctx context.Context, result *RetentionResult) error {
-	if _, err := r.keepUsedEpochs(ctx, result); err != nil {
-		return err
-	}
-	if _, err := r.admin.Apply(ctx, &registry.Update{Seals: listWholeRanges(result.Epochs)}); err != nil {
-		return err
-	}
+// keepUsedEpochs removes from result.Epochs those that have not expired by the current marks and registry.
+func (r *retentionRun) keepUsedEpochs(ctx context.Context, result *RetentionResult) error {
 	if err := r.admin.syncRegistry(ctx, r.state); err != nil {
 		return err
 	}
-	kept, err := r.keepUsedEpochs(ctx, result)
-	for _, epoch := range kept {
-		r.admin.ReportProgress("warning: committee %q had an acceptance or a registry change while its epoch %d was being sealed; that epoch is sealed, and its records are kept", epoch.Committee, epoch.Epoch)
+	if err := r.readAges(ctx, r.state, r.listEpochsUpTo(result.Epochs)); err != nil {
+		return err
 	}
-	return err
-}
-
-// keepUsedEpochs removes from result.Epochs, and returns, those that have not expired by the current marks and registry.
-func (r *retentionRun) keepUsedEpochs(ctx context.Context, result *RetentionResult) (kept []SupersededEpoch, err error) {
-	// One group's check ages while another group is slow to answer, so a slow read is repeated.
-	for range maxUseCheckCount {
-		start := time.Now()
-		if err := r.readAges(ctx, r.state, r.listEpochsUpTo(result.Epochs)); err != nil {
-			return nil, err
-		}
-		if err := r.admin.syncRegistry(ctx, r.state); err != nil {
-			return nil, err
-		}
-		if time.Since(start) < maxUseCheckDuration {
-			break
+	for _, epoch := range r.narrowSelection(result) {
+		if !epoch.isSealed && r.state.FindEpochByID(epoch.id).IsSealed(registry.AllRounds) {
+			r.admin.ReportProgress("warning: committee %q had an acceptance or a registry change after its epoch %d was sealed; that epoch's records are kept", epoch.Committee, epoch.Epoch)
 		}
 	}
-	return r.narrowSelection(result), nil
+	return nil
 }
 
 // listEpochsUpTo returns selected and their committees' earlier epochs, whose use would keep them too.

@@ -18,7 +18,7 @@ type Effects struct {
 	Seals      []RoundRange   `json:"seals"`
 	Prunes     []RoundRange   `json:"prunes"`
 	// Outages describes the changes that stop a committee: each unsealed epoch that new parents
-	// leave below its threshold, and each prune of all of an unsealed epoch or of a committee's highest one.
+	// leave below its threshold, and each prune of unsealed rounds or of all of a committee's highest epoch.
 	Outages []string `json:"outages,omitempty"`
 }
 
@@ -102,6 +102,10 @@ func listHighestEpochPrunes(state *registry.State, added *registry.Update) (outa
 	for _, prune := range added.Prunes {
 		switch epoch := state.FindEpoch(prune.Committee, prune.Epoch); {
 		case prune.ThroughRound != registry.AllRounds:
+			// The registry does not know a committee's rounds, so any number may be beyond all of them.
+			if epoch == nil || !epoch.IsSealed(prune.ThroughRound) {
+				outages = append(outages, fmt.Sprintf("prunes committee %q epoch %d through round %d, which is not sealed yet and may be in use", prune.Committee, prune.Epoch, prune.ThroughRound))
+			}
 		case prune.Epoch >= highestAdded[prune.Committee] && !state.HasSuccessor(prune.Committee, prune.Epoch):
 			outages = append(outages, fmt.Sprintf("prunes all of committee %q epoch %d, the committee's highest", prune.Committee, prune.Epoch))
 		case epoch != nil && !epoch.IsSealed(registry.AllRounds): // A higher epoch may be a mistake, or registered ahead.

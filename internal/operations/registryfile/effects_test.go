@@ -72,7 +72,8 @@ func TestOutagesAreDisablingParentsAndPrunesOfHighestEpochs(t *testing.T) {
 		"prune of a lower epoch":     {pruneEpoch(1, registry.AllRounds), 1},
 		"prune of a sealed epoch":    {pruneEpoch(0, registry.AllRounds), 0},
 		"prune of the highest epoch": {pruneEpoch(2, registry.AllRounds), 1},
-		"partial prune":              {pruneEpoch(2, 9), 0},
+		"partial prune":              {pruneEpoch(2, 9), 1},
+		"prune of sealed rounds":     {pruneEpoch(0, 9), 0},
 		"prune with a new successor": {pruneEpoch(2, registry.AllRounds, defineEpoch(3)...), 1},
 	} {
 		var outages []string

@@ -38,6 +38,9 @@ func (s *splitter) reserveItem(item codec.Value) *registry.Update {
 // follows those that it depends on. All lineage precedes all committees, so an
 // interrupted apply never leaves a new committee with incomplete ancestry.
 func splitUpdate(remainder *registry.Update, declared *lineage.Graph) []*registry.Update {
+	if remainder.Suspension.ID != 0 {
+		return []*registry.Update{remainder} // Its facts apply together or not at all.
+	}
 	var s splitter
 	if remainder.GroupCount != 0 {
 		s.reserveItem(&registry.Update{GroupCount: remainder.GroupCount}).GroupCount = remainder.GroupCount

@@ -62,3 +62,9 @@ func (c *Coordinator) reportHistory(o *operation, result *certificate.Result) {
 		result.Reason = certificate.ReasonQuorumLost
 	}
 }
+
+// buildSuspensionHold answers a request for an epoch that retention has suspended.
+func (c *Coordinator) buildSuspensionHold(request *Request) *certificate.Result {
+	request.IsKeySpecific = true
+	return c.buildHold(certificate.ReasonNoMajority)
+}

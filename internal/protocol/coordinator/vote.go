@@ -107,6 +107,9 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	case !c.replica.IsServing(), o.NeedsMajority && c.log.GetSplitView() != nil:
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 		return
+	case c.host.Registry.IsSuspended(o.epoch, o.Certificate.Round):
+		c.finish(o, c.buildSuspensionHold(o.Request))
+		return
 	case c.host.IsBacklogged(), !c.applyQuota(o, stored):
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
 		return

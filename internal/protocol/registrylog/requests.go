@@ -103,7 +103,7 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		return
 	}
 	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
-	w.hasRollbackFacts = !update.Rollback.IsEmpty()
+	w.hasRollbackFacts = update.IsExtended()
 	w.poll = func() (bool, error) {
 		// A rotation may arrive while the update waits.
 		if err := chain.CheckExtends(l.GetAuthorityChain()); err != nil {

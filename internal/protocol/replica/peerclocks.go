@@ -1,14 +1,17 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 const (
-	// maxClockLead is how far the local clock may be ahead of all peers' before limitTime distrusts it.
+	// maxClockLead is how far the local clock may be ahead of all peers' before correctTime distrusts it.
 	maxClockLead = time.Minute
+	// maxClockLag is how far the local clock may be behind the group's median before correctTime distrusts it.
+	maxClockLag = time.Second
 	// minClockSampleCount keeps one peer's slow clock from lowering a time.
 	minClockSampleCount = 2
 )
@@ -23,22 +26,30 @@ func (p *peerClocks) recordSample(slot int, peerUnixMilli uint64, now time.Time)
 	p[slot] = clockSample{time.UnixMilli(int64(peerUnixMilli)), now}
 }
 
-// limitTime returns now or, if that is over maxClockLead ahead of all peers, the time of the most advanced peer.
+// correctTime returns now, unless the peers' clocks refute it. Too early a time lets retention prune early, so
+// a majority can raise it, but only all peers together can lower it.
 // Samples age by the monotonic clock, so a step of the local wall clock does not affect them.
-func (p *peerClocks) limitTime(now time.Time) time.Time {
-	var latest time.Time
-	sampleCount := 0
+func (p *peerClocks) correctTime(now time.Time) time.Time {
+	offsets := make([]time.Duration, 0, len(p)+1)
 	for _, sample := range p {
-		if sample.arrival.IsZero() {
-			continue
-		}
-		sampleCount++
-		if peerTime := sample.peerTime.Add(now.Sub(sample.arrival)); peerTime.After(latest) {
-			latest = peerTime
+		if !sample.arrival.IsZero() {
+			offsets = append(offsets, sample.peerTime.Add(now.Sub(sample.arrival)).Sub(now))
 		}
 	}
-	if sampleCount >= minClockSampleCount && now.Sub(latest) > maxClockLead {
-		return latest
+	if len(offsets) < minClockSampleCount {
+		return now
+	}
+	if highest := slices.Max(offsets); highest < -maxClockLead {
+		return now.Add(highest)
+	}
+	offsets = append(offsets, 0)
+	slices.Sort(offsets)
+	if median := offsets[(len(offsets)-1)/2]; median > maxClockLag {
+		return now.Add(median)
 	}
 	return now
 }
+
+// GetGroupTime returns the time by which this owner dates and measures marks. Its peers
+// copy a mark with its time, so one from a wrong clock could never be corrected.
+func (r *Replica) GetGroupTime() time.Time { return r.rechecks.clocks.correctTime(r.host.Now) }

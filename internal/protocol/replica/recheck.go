@@ -38,11 +38,10 @@ func (i *recheckInterval) advanceTo(now time.Time, resolution time.Duration) {
 // recordRecheck reports whether it changed stored, whose mark an owner has endorsed at now.
 // It skips an epoch without a successor, whose age will count from a later time in any case.
 func (c *recheckRecorder) recordRecheck(state *registry.State, epoch *registry.Epoch, stored *record.Record, now time.Time) bool {
+	now = c.clocks.correctTime(now)
 	if uint64(now.UnixMilli()) < stored.GetLatestUnixMilli()+uint64(recheckResolution.Milliseconds()) || !state.HasSuccessor(epoch.Name, epoch.Number) {
 		return false
 	}
-	// All owners keep the highest time, so one from a clock that is ahead could never be corrected.
-	now = c.clocks.limitTime(now)
 	interval := &c.precise
 	interval.advanceTo(now, recheckResolution)
 	if len(interval.isRecorded) == maxPreciseRecheckCount && !interval.isRecorded[epoch.ID] {

@@ -61,6 +61,9 @@ func TestOneWrongClockChangesNoRecheckTime(t *testing.T) {
 		peerOffsets []time.Duration
 	}{
 		"local clock ahead":      {offset, []time.Duration{0, 0}},
+		"local clock behind":     {-offset, []time.Duration{0, 0}},
+		"two clocks behind":      {-offset, []time.Duration{0, -offset, 0, 0}},
+		"two peers ahead":        {0, []time.Duration{0, offset, offset}},
 		"one peer behind":        {0, []time.Duration{0, -offset}},
 		"one peer ahead":         {0, []time.Duration{0, offset}},
 		"only known peer behind": {0, []time.Duration{-offset}},

@@ -150,6 +150,8 @@ type FenceReply struct {
 	AddressBook AddressBook
 	End         Cursor
 	History     History
+	// UnixMilli is the sender's clock, so that no node writes a mark before it can check its own.
+	UnixMilli uint64
 }
 
 func (*FenceReply) Kind() Kind { return kindFenceReply }
@@ -167,6 +169,7 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	m.AddressBook.Code(c)
 	m.End.Code(c)
 	m.History.Code(c)
+	codec.Uint(c, &m.UnixMilli)
 }
 
 // Report tells peers and witnesses how far an active node's log is durable.

@@ -124,7 +124,7 @@ func newSealCommand(name string) faultKind {
 		}
 		current.seals = append(current.seals, seal)
 		fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
-			err := i.retryCommand(ctx, lines, "registry", "apply", "-", commandTimeout)
+			err := i.retryCommand(ctx, lines, "registry", "apply", "--yes", "-", commandTimeout)
 			if err == nil {
 				seal.End = time.Since(i.start)
 			}
