@@ -26,6 +26,10 @@ func (r *recovery) salvageStore() error {
 			r.directory.id = getStoreID(r.files.segments[count-1].salt)
 		}
 	}
+	locator := r.newDamageLocator()
+	if locator != nil {
+		defer locator.closeFiles()
+	}
 	// After a crash from here on, the marker restarts the salvage.
 	if err := r.directory.createCorruptionMarker(); err != nil {
 		return err
@@ -57,6 +61,9 @@ func (r *recovery) salvageStore() error {
 		return err
 	}
 	r.manifest.setRuns(r.manifest.runs)
+	if locator != nil {
+		r.damage = locator.locateDamage(r.manifest)
+	}
 	var highest Position
 	for _, listed := range slices.Concat(known, r.manifest.segments) {
 		highest = max(highest, listed.end)

@@ -107,11 +107,9 @@ func (r *segmentReader) readRecord() (record, error) {
 // readNext is readRecord after any padding and holes. It returns io.EOF at the end of the segment.
 // After ErrCorrupt, position is the start of the damage.
 func (r *segmentReader) readNext() (record, error) {
-	r.skipHole()
-	if err := r.skipPadding(); err != nil {
+	if err := r.skipToRecord(); err != nil {
 		return record{}, err
 	}
-	r.skipHole()
 	if r.position >= r.segment.end {
 		return record{}, io.EOF
 	}
@@ -156,6 +154,15 @@ func (r *segmentReader) findHole() (next hole, found bool) {
 		return hole{}, false
 	}
 	return holes[index], true
+}
+
+func (r *segmentReader) skipToRecord() error {
+	r.skipHole()
+	if err := r.skipPadding(); err != nil {
+		return err
+	}
+	r.skipHole()
+	return nil
 }
 
 func (r *segmentReader) skipHole() {

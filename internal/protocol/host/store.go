@@ -18,6 +18,7 @@ import (
 type Store interface {
 	GetOrigin() storage.Origin
 	ClearOrigin()
+	GetDamage() *storage.Damage
 	Prefetch(key storage.Key)
 	MayHaveChanged(key storage.Key, end storage.Position) bool
 	Get(key storage.Key) ([]byte, error)

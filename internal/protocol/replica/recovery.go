@@ -123,7 +123,7 @@ func (r *Replica) driveRecovery() {
 	if !a.isFencing {
 		r.renewReservations()
 		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
-		if a.isFencing {
+		if a.isFencing = a.isFencing && r.endRepairWait(); a.isFencing {
 			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)
 		}
 	}
@@ -173,6 +173,7 @@ func (r *Replica) sendRecoveryRequests() {
 	}
 	// A replaced node must see the new address book before it reaches step 3.
 	r.log.AnnounceToGroup()
+	r.requestRepair()
 	// Ask every owner each time: one that was recovering may be active by now.
 	h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.Reserve{ID: a.id, Incarnation: a.incarnation})
 	r.requestNewIncarnations()
@@ -186,6 +187,7 @@ func (r *Replica) activate() {
 	r.recordColdStart()
 	r.log.ConfirmLog()
 	r.finishRefill()
+	r.finishRepair()
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
 	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0

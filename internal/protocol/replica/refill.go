@@ -66,7 +66,7 @@ func (r *Replica) describeRefill(start storage.Position, end wire.Cursor) wire.R
 
 // hasJoinedSources reports whether this node has every record of a peer's refill.
 func (r *Replica) hasJoinedSources(refill *wire.Refill) bool {
-	if len(refill.Sources) != r.host.Layout.Replicas || r.skippedOrphans != (skippedOrphans{}) {
+	if len(refill.Sources) != r.host.Layout.Replicas || r.skippedOrphans != (skippedOrphans{}) || len(r.repair.lost) > 0 {
 		return false
 	}
 	for slot, source := range refill.Sources {

@@ -23,7 +23,7 @@ type Status struct {
 
 // GetStatus returns the replica's current status.
 func (r *Replica) GetStatus() Status {
-	status := Status{Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.state.KnownStale, RestoreID: r.state.RestoreID}
+	status := Status{Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID}
 	switch {
 	case r.log.GetSplitView() != nil:
 		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()

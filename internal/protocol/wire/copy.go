@@ -136,3 +136,15 @@ func (m *FetchReply) Code(c *codec.Coder) {
 		c.Bytes(&stored.Value)
 	})
 }
+
+// Repair asks a peer, active or not, for the records that a salvage has lost.
+type Repair struct{ Keys []locator.Key }
+
+func (*Repair) Kind() Kind { return kindRepair }
+
+func (m *Repair) Code(c *codec.Coder) { codec.Slice(c, &m.Keys, codeKey) }
+
+// RepairReply has those of a Repair's records that its sender stores.
+type RepairReply struct{ FetchReply }
+
+func (*RepairReply) Kind() Kind { return kindRepairReply }

@@ -61,6 +61,8 @@ const (
 	kindAddressInUse
 	kindLinkChallenge
 	kindLinkResponse
+	kindRepair
+	kindRepairReply
 )
 
 var constructors = [...]func() Message{
@@ -98,6 +100,8 @@ var constructors = [...]func() Message{
 	kindAddressInUse:  construct[AddressInUse],
 	kindLinkChallenge: construct[LinkChallenge],
 	kindLinkResponse:  construct[LinkResponse],
+	kindRepair:        construct[Repair],
+	kindRepairReply:   construct[RepairReply],
 }
 
 func construct[T any, P interface {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -35,6 +36,7 @@ var faultKinds = []func(*faultGenerator, *process){
 	(*faultGenerator).upgradeNode,
 	(*faultGenerator).eraseDisk,
 	(*faultGenerator).corruptDisk,
+	(*faultGenerator).damageDisk,
 	(*faultGenerator).duplicateDisk,
 	(*faultGenerator).startStrays,
 	(*faultGenerator).replaceMachine,
@@ -194,12 +196,19 @@ func (g *faultGenerator) corruptDisk(p *process) {
 	g.replaceDisk(p.node, g.drawSalvage(p.disk.image), corruptDisk)
 }
 
+// damageDisk leaves a salvage that knows which records it has lost.
+func (g *faultGenerator) damageDisk(p *process) {
+	g.replaceDisk(p.node, p.disk.damageRecords(func(next *logRecord) bool {
+		return g.drawBool(0.3) && (next.Key.Space < host.FirstMetadataSpace || g.drawBool(0.05))
+	}), corruptDisk)
+}
+
 func (g *faultGenerator) drawSalvage(content image) image {
 	salvaged, lossRate := content, drawElement(g.random, 0.1, 0.5)
 	if g.drawBool(0.5) {
 		salvaged.pruned = nil // Only the salvages of earlier releases kept the ranges.
 	}
-	salvaged.origin = storage.OriginSalvaged
+	salvaged.origin, salvaged.damage = storage.OriginSalvaged, nil
 	salvaged.records = slices.DeleteFunc(slices.Clone(salvaged.records), func(logRecord) bool { return g.drawBool(lossRate) })
 	return salvaged
 }

@@ -250,7 +250,7 @@ func (p *process) setStoreAside() {
 
 // loseEntry returns the image after a salvage that has lost the registry entry at index.
 func (i image) loseEntry(index uint64) image {
-	i.origin = storage.OriginSalvaged
+	i.origin, i.damage = storage.OriginSalvaged, nil
 	return i.removeRecords(func(key storage.Key) bool {
 		return key == storage.Key{Space: host.SpaceRegistryLog, Round: index} || key.Space == host.SpaceAcceptor
 	})

@@ -24,6 +24,8 @@ type image struct {
 	end     storage.Position
 	origin  storage.Origin
 	pruned  storage.KeySet
+	// damage is known only to the first start after a salvage.
+	damage *storage.Damage
 	// isAbandoned means that the disk once had an entry which a restore abandoned.
 	isAbandoned bool
 }
@@ -41,11 +43,29 @@ func (i *image) findRecord(key storage.Key) *logRecord {
 	return nil
 }
 
+// damageRecords returns what a salvage leaves if it loses the records that isLost selects, and can name them.
+func (i image) damageRecords(isLost func(*logRecord) bool) image {
+	damaged := i
+	damaged.records, damaged.origin, damaged.damage = nil, storage.OriginSalvaged, &storage.Damage{End: i.end}
+	for index := range i.records {
+		if next := &i.records[index]; !isLost(next) {
+			damaged.records = append(damaged.records, *next)
+		} else if i.findRecord(next.Key) == next {
+			damaged.damage.Lost = append(damaged.damage.Lost, next.Summary)
+		}
+	}
+	if i.origin != storage.OriginFormatted {
+		damaged.damage = nil
+	}
+	return damaged
+}
+
 // store implements host.Store for one process. Its image includes the unsynced
 // writes; the durable image is the disk's.
 type store struct {
 	image
 	process       *process
+	openedDamage  *storage.Damage
 	relocationEnd storage.Position
 	// buffer holds the result of Get, and is overwritten when that expires.
 	buffer    []byte
@@ -57,10 +77,12 @@ type store struct {
 func openStore(p *process) *store {
 	s := &store{image: p.disk.image, process: p}
 	s.records = slices.Clip(s.records)
+	s.openedDamage, s.damage, p.disk.damage = s.damage, nil, nil
 	return s
 }
 
 func (s *store) GetOrigin() storage.Origin          { return s.origin }
+func (s *store) GetDamage() *storage.Damage         { return s.openedDamage }
 func (s *store) GetRelocationEnd() storage.Position { return s.relocationEnd }
 
 // GetEnd also detects a verifier that exchanges messages with itself forever:
