@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -65,6 +66,8 @@ type copyRequest struct {
 	sentAt, resendAt time.Time
 	// keys are those of a fetch, which other copies do not request meanwhile.
 	keys map[keyHash]struct{}
+	// isJoining means that a fetch has its reply, and waits for this node's disk.
+	isJoining bool
 }
 
 func hasReached(cursor, end wire.Cursor) bool {
@@ -151,7 +154,7 @@ func (r *Replica) expireCopies() {
 			case request.message == nil:
 			case r.host.IsDue(request.sentAt.Add(copyTimeout)):
 				*s = source{scanned: s.scanned, next: s.scanned, target: s.target}
-			case r.host.IsDue(request.resendAt):
+			case r.host.IsDue(request.resendAt) && !request.isJoining:
 				request.keys = nil // a slow peer must not block the other copies
 				r.sendCopyRequest(slot, request)
 			}
@@ -170,20 +173,44 @@ func (s *source) acceptReply(request *copyRequest, header *wire.CopyHeader, now 
 	return true
 }
 
+// handleFetchReply leaves the fetch open until its records are joined, for which some may have to wait for the disk.
 func (r *Replica) handleFetchReply(slot int, m *wire.FetchReply) {
-	s := &r.sources[slot]
-	index := slices.IndexFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.id == m.ID })
-	if index < 0 || r.hasUncheckedRecords(m) || !s.acceptReply(&s.fetches[index], &m.CopyHeader, r.host.Now) {
+	s, header := &r.sources[slot], m.CopyHeader
+	index := slices.IndexFunc(s.fetches[:], func(fetch copyRequest) bool { return fetch.message != nil && fetch.id == m.ID })
+	if index < 0 || s.fetches[index].isJoining || r.hasUncheckedRecords(m) {
 		return
 	}
+	s.fetches[index].isJoining = true
+	openCount := 1
+	finishJoin := func() {
+		if openCount--; openCount == 0 {
+			s.acceptReply(&s.fetches[index], &header, r.host.Now)
+		}
+	}
 	var copied record.Record
-	for index, stored := range m.Records {
-		following := &m.Records[min(index+2, len(m.Records)-1)]
+	for position, stored := range m.Records {
+		following := &m.Records[min(position+2, len(m.Records)-1)]
 		r.host.Store.Prefetch(following.Key)
 		prefetch.Slice(following.Value)
 		r.host.Decode(stored.Key, stored.Value, &copied)
 		if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key) {
-			r.joinCopiedRecord(stored.Key, &copied)
+			if own := r.FindCachedRecord(stored.Key); own != nil {
+				r.joinCopiedRecord(stored.Key, own, &copied)
+			} else {
+				openCount++
+				r.joinCopiedRecordLater(stored, finishJoin)
+			}
 		}
 	}
+	finishJoin()
+}
+
+// joinCopiedRecordLater never calls done if the loader's queue is full. The fetch then times out.
+func (r *Replica) joinCopiedRecordLater(stored wire.StoredRecord, done func()) {
+	copied := new(record.Record)
+	r.host.Decode(stored.Key, bytes.Clone(stored.Value), copied)
+	r.LoadRecordLater(stored.Key, func(own *record.Record) {
+		r.joinCopiedRecord(stored.Key, own, copied)
+		done()
+	})
 }

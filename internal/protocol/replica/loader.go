@@ -81,10 +81,19 @@ func (r *Replica) startLoadBatch(batch []load) {
 			switch {
 			case h.Err() != nil:
 			case h.Store.MayHaveChanged(loaded.key, end):
-				loaded.done(r.loadRecord(loaded.key)) // just written, so in memory
+				r.finishChangedLoad(loaded)
 			default:
 				loaded.done(r.decodeRecord(loaded.key, loaded.value))
 			}
 		}
 	})
+}
+
+// finishChangedLoad reads again a record that may have been written during its load. After a slow load, that may be out of memory too.
+func (r *Replica) finishChangedLoad(loaded load) {
+	if stored := r.FindCachedRecord(loaded.key); stored != nil {
+		loaded.done(stored)
+	} else {
+		r.loader.queue = append(r.loader.queue, loaded)
+	}
 }

@@ -125,7 +125,7 @@ func (r *Replica) repairRecord(lost storage.Summary, received []wire.StoredRecor
 	if h.Decode(lost.Key, received[index].Value, &copied); h.Err() != nil || copied.ComputeFingerprint(&r.fingerprintKey) != lost.Fingerprint {
 		return false
 	}
-	r.joinCopiedRecord(lost.Key, &copied)
+	r.joinCopiedRecord(lost.Key, r.loadRecord(lost.Key), &copied)
 	return true
 }
 

@@ -70,6 +70,8 @@ type store struct {
 	// buffer holds the result of Get, and is overwritten when that expires.
 	buffer    []byte
 	isSyncing bool
+	// blockingReadCount counts the reads that would stop the event loop on a stalled device.
+	blockingReadCount int
 	// isSyncBlocked makes syncs hang, and isReadFailing makes reads fail.
 	isSyncBlocked, isReadFailing bool
 }
@@ -108,7 +110,7 @@ func (s *store) GetCached(key storage.Key) ([]byte, error) {
 		clear(s.buffer)
 		return nil, storage.ErrNotCached
 	}
-	return s.Get(key)
+	return s.readIntoBuffer(key)
 }
 
 func (s *store) MayHaveChanged(key storage.Key, end storage.Position) bool {
@@ -116,7 +118,12 @@ func (s *store) MayHaveChanged(key storage.Key, end storage.Position) bool {
 	return found != nil && found.Position >= end
 }
 
-func (s *store) Get(key storage.Key) (value []byte, err error) {
+func (s *store) Get(key storage.Key) ([]byte, error) {
+	s.blockingReadCount++
+	return s.readIntoBuffer(key)
+}
+
+func (s *store) readIntoBuffer(key storage.Key) (value []byte, err error) {
 	clear(s.buffer)
 	s.buffer, err = s.GetCopy(key)
 	return s.buffer, err
