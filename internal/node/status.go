@@ -34,6 +34,9 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 		if status.UnresponsivePeers = unresponsivePeers; !request.GetProbePeers() {
 			status.UnresponsivePeers = s.loop.ListUnresponsivePeers()
 		}
+		if status.Ready && v.IsDiskFull {
+			status.Ready, status.WaitingFor = false, "a working disk: its volume is full, so add space or prune records"
+		}
 		done(status, nil)
 	})
 	if err != nil {

@@ -76,10 +76,12 @@ func (l *Loop) startReopen(cause error) {
 	l.restart.result = results
 	l.diskWork.Go(func() {
 		closeStore()
+		l.releaseReserve(cause)
 		result := reopenResult{err: l.setAsideObsoleteStore(cause)}
 		if result.err == nil {
 			result.loaded, result.err = l.loadVerifier(addressBook)
 		}
+		l.releaseReserve(result.err)
 		results <- result
 		l.poller.Wake()
 	})

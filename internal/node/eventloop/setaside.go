@@ -52,6 +52,9 @@ func finishSetAside(fileSystem storage.FS, dataDirectory string, now time.Time) 
 		return "", err
 	}
 	defer lock.Close()
+	if err := removeReserve(dataDirectory); err != nil {
+		return "", err
+	}
 	if err := moveFiles(fileSystem, dataDirectory, pendingDirectory); err != nil {
 		return "", fmt.Errorf("set the obsolete store in %s aside: %w", dataDirectory, err)
 	}

@@ -95,6 +95,8 @@ type Host struct {
 	// Active is set once recovery has finished. Until then the node counts in
 	// no majority.
 	Active bool
+	// IsDiskFull is set by the driver while the remaining space is needed for a prune.
+	IsDiskFull bool
 	// Vector points to the incarnations that this node has fenced.
 	Vector *quorum.Vector
 	// RestoreID points to the ID of the group's latest restore order.

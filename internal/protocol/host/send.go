@@ -103,8 +103,11 @@ func (h *Host) HandleDurable(end storage.Position) {
 // GetDurableEnd returns the position up to which the log is durable.
 func (h *Host) GetDurableEnd() storage.Position { return h.durableEnd }
 
-// IsBacklogged reports that the disk is too far behind to take more records.
-func (h *Host) IsBacklogged() bool { return h.Store.GetEnd()-h.durableEnd > maxUnsyncedBytes }
+// IsBacklogged reports that the disk is too far behind, or too full, to take more records.
+// A recovery goes on with a full disk, because a prune needs an active majority.
+func (h *Host) IsBacklogged() bool {
+	return h.Store.GetEnd()-h.durableEnd > maxUnsyncedBytes || h.IsDiskFull && h.Active
+}
 
 // DeliverLoopback passes the messages that this node sent to itself to handle,
 // and reports whether there were any.
