@@ -13,4 +13,4 @@ with `GODEBUG=schedtrace`, and it made the ownership of the verifier's state har
 
 In the same code, a device with sectors above 4 KiB failed every direct transfer with `invalid argument`. The store now tries one transfer, and then uses the page cache.
 
-**Test.** `frozen_data_volume.sh`, which needs root, and `TestBlockedSyncBlocksOnlyDurability`, which now covers the production path. `TestOpenAlignedDetectsLargerSectors`.
+**Test.** `TestNodeOnAFrozenFileSystemStillAnswers`, which blocks the file system without root; `frozen_data_volume.sh`, which needs root, and `TestBlockedSyncBlocksOnlyDurability`, which now covers the production path. `TestOpenAlignedDetectsLargerSectors`.

@@ -10,7 +10,7 @@
 that read was slow. It reads once more after the seal, when the marks are final, and prunes only what still qualifies.
 
 **What remains.** An acceptance between the last read and the seal leaves its epoch, and the later selected ones, sealed with all their records and a warning.
-Closing that window needs a seal that can be withdrawn, but a refusal as `sealed` is final.
+Closing that window needs a seal that can be withdrawn, but a refusal as `sealed` is final. See retention-suspension.md.
 
 **Cost.** At least two more requests per owner and run.
 

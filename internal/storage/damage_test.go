@@ -35,6 +35,7 @@ func TestDamageListsEveryLostRecord(t *testing.T) {
 		if names = names[:len(names)-1]; kind == "index" {
 			names = fileSystem.findNames(".run")
 		}
+		names = slices.DeleteFunc(names, func(name string) bool { return len(fileSystem.getFile(name)) == 0 })
 		name := names[random.IntN(len(names))]
 		data := fileSystem.getFile(name)
 		switch offset := random.IntN(len(data)); kind {

@@ -41,7 +41,9 @@ func checkDirectorySize(directory string, minBytes, maxBytes int64) error {
 		if err != nil {
 			return err
 		}
-		size += info.Size()
+		if entry.Name() != "RESERVE" { // It has no data.
+			size += info.Size()
+		}
 	}
 	if size < minBytes || size > maxBytes {
 		return fmt.Errorf("%s has %d bytes, expected %d to %d", directory, size, minBytes, maxBytes)

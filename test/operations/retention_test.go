@@ -234,8 +234,9 @@ func TestPruneNeverFollowsTheSealOfTheOnlySuccessor(t *testing.T) {
 		meshtest.RequireNoError(t, errors.Join(err, sealing.Wait()))
 		state, err := administrator.FetchRegistry(t.Context())
 		meshtest.RequireNoError(t, err)
-		if first := state.FindEpoch(name, 1); first.IsSealed(0) && !first.IsPruned(0) {
-			t.Fatalf("%s has a sealed epoch 1 with its records, so the seal followed an outdated check", name)
+		updates := state.ListUpdates()
+		if state.FindEpoch(name, 1).IsSealed(0) && updates[len(updates)-1].LogSize != state.FindEpoch(name, 2).Version {
+			t.Fatalf("%s epoch 1 was sealed or pruned after the seal of its only successor", name)
 		}
 	}
 }

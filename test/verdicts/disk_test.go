@@ -150,6 +150,11 @@ func (f failingFile) Sync() error {
 
 // restartInProcess runs node in the test's process, on fileSystem, until the test ends.
 func (m *testMesh) restartInProcess(node topology.NodeID, fileSystem storage.FS) {
+	m.startInProcess(node, fileSystem)
+	m.waitForStatus(node, true, "")
+}
+
+func (m *testMesh) startInProcess(node topology.NodeID, fileSystem storage.FS) {
 	m.KillNodes(node)
 	config, err := config.Load(m.Directory, node)
 	meshtest.RequireNoError(m.t, err)
@@ -162,7 +167,6 @@ func (m *testMesh) restartInProcess(node topology.NodeID, fileSystem storage.FS)
 			m.t.Errorf("%s: %v", node, err)
 		}
 	})
-	m.waitForStatus(node, true, "")
 }
 
 func TestFailingDiskAcknowledgesNothingAndRecoversWithoutARestart(t *testing.T) {

@@ -45,7 +45,7 @@ func TestNodeStartsAndPrunesOnAFullDisk(t *testing.T) {
 		mesh.requireDecision(2, meshtest.SignFirst(pruned, round), certificate.ReasonQuorumMet, 7)
 	}
 	fileSystem.isFull.Store(true)
-	mesh.restartInProcess(2, fileSystem)
+	mesh.startInProcess(2, fileSystem)
 	mesh.waitForStatus(2, false, "its volume is full")
 	mesh.requireDecision(2, meshtest.SignFirst(kept, 1), certificate.ReasonQuorumMet, 7)
 

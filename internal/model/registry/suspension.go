@@ -10,7 +10,8 @@ import (
 // MaxSuspendedEpochCount keeps the seals and prunes of one suspension within MaxUpdateBytes.
 const MaxSuspendedEpochCount = 1024
 
-var errSuspensionEnded = errors.New("the update requires a suspension that another update has ended")
+// ErrSuspensionEnded is the error of an update whose condition no longer holds.
+var ErrSuspensionEnded = errors.New("the update requires a suspension that another update has ended")
 
 // Suspension makes a check of some epochs and their seal atomic. Owners endorse nothing in a suspended
 // epoch, but refuse nothing either, so a suspension can be withdrawn. A log has at most one.
@@ -60,7 +61,7 @@ func (c *change) addSuspension(m *Suspension) error {
 	case !isEnd && m.ID > current.ID, isEnd && m.ID == current.ID && len(current.Epochs) > 0:
 		c.facts.Suspension, c.status = *m, UpdateNew
 	case c.status == UpdateNew:
-		return errSuspensionEnded
+		return ErrSuspensionEnded
 	}
 	return nil
 }

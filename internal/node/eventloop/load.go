@@ -92,7 +92,7 @@ func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, erro
 	if err := loaded.verifier.Err(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), store.Close())
 	}
-	l.growReserve(store)
+	l.resizeReserve(store)
 	loaded.verifier.IsDiskFull = l.reserve.isDiskFull.Load()
 	return loaded, nil
 }

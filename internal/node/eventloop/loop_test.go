@@ -16,6 +16,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/signature"
+	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -42,7 +43,7 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 	// A single node has no peers, so the loop opens no connection.
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	loop, err := New(ctx, Config{Node: node, Archive: discardingArchive{}, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
+	loop, err := New(ctx, Config{Node: node, FileSystem: storage.OSFS{}, Archive: discardingArchive{}, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
 	meshtest.RequireNoError(t, err)
 	stopped := make(chan error)
 	go func() { stopped <- loop.Run(ctx) }()

@@ -57,7 +57,7 @@ func (l *Loop) releaseReserve(cause error) {
 	}
 }
 
-// checkReserveIfDue runs growReserve off the loop, and tells the verifier of the last result.
+// checkReserveIfDue runs resizeReserve off the loop, and tells the verifier of the last result.
 func (l *Loop) checkReserveIfDue() {
 	r, v, store := &l.reserve, l.verifier, l.store
 	v.IsDiskFull = r.isDiskFull.Load()
@@ -66,13 +66,13 @@ func (l *Loop) checkReserveIfDue() {
 	}
 	r.nextCheck = v.Now.Add(reserveCheckInterval)
 	l.diskWork.Go(func() {
-		l.growReserve(store)
+		l.resizeReserve(store)
 		r.isChecking.Store(false)
 	})
 }
 
-// growReserve allocates the reserve that store needs, if there is room. It may wait for the disk.
-func (l *Loop) growReserve(store *committingStore) {
+// resizeReserve allocates the reserve that store needs, if there is room. It may wait for the disk.
+func (l *Loop) resizeReserve(store *committingStore) {
 	r, path := &l.reserve, filepath.Join(l.Node.DataDirectory, reserveFileName)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -87,6 +87,9 @@ func (l *Loop) growReserve(store *committingStore) {
 	target := min(minReserveBytes+int64(store.GetStats().DiskBytes)/reserveStepBytes*reserveStepBytes, maxReserveBytes)
 	// As much must remain free, or the reserve would be taken back from the prune that needs it.
 	hasRoom := size >= target || freeBytes >= uint64(2*target-size)
+	if size > target {
+		_ = os.Truncate(path, target) // After an error the reserve is only larger.
+	}
 	if size < target && hasRoom {
 		err := allocateFile(path, target)
 		hasRoom = !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)

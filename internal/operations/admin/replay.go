@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -149,10 +150,16 @@ func listSkippedPaths(skipped []skippedEntry) []string {
 // buildReplay marks the epochs that state lacks as restored, which seals them: registered again
 // without its records, an epoch could accept a second digest for a key. It omits the epochs that
 // state has, because one with another definition would make the whole update invalid. It omits
-// restores, because a log that has lost one gets a restore of every group, and suspensions, whose command has ended.
+// restores, because a log that has lost one gets a restore of every group. The journal also has
+// retention's updates that lost their suspension, so those keep that condition, and have no effect without it.
 func buildReplay(state *registry.State, update registry.Update) *registry.Update {
+	if update.Suspension.ID != 0 {
+		if _, err := state.CheckUpdate(&update); errors.Is(err, registry.ErrSuspensionEnded) {
+			return new(registry.Update)
+		}
+	}
 	committees := update.Committees
-	update.Committees, update.Restores, update.Suspension = nil, nil, registry.Suspension{}
+	update.Committees, update.Restores = nil, nil
 	for _, committee := range committees {
 		if state.FindEpoch(committee.Name, committee.Epoch) == nil {
 			committee.Restored = true

@@ -41,15 +41,13 @@ func (r *retentionRun) closeUnusedEpochs(ctx context.Context, result *RetentionR
 			if cleanupErr != nil {
 				return fmt.Errorf("the selected epochs may hold all requests until the command runs again: %w", errors.Join(err, cleanupErr))
 			}
-			if !errors.Is(err, errSuspensionLost) || attempt == maxSuspensionAttemptCount {
+			if !errors.Is(err, registry.ErrSuspensionEnded) || attempt == maxSuspensionAttemptCount {
 				return fmt.Errorf("it is safe to run the command again: %w", err)
 			}
 		}
 	}
 	return nil
 }
-
-var errSuspensionLost = errors.New("another command changed the selected committees during their check")
 
 // closeBatch is one attempt of closeUnusedEpochs for a part of result.Epochs.
 func (r *retentionRun) closeBatch(ctx context.Context, result *RetentionResult, batch []SupersededEpoch, id uint64, buildUpdate func([]registry.Range) *registry.Update) error {
@@ -70,7 +68,7 @@ func (r *retentionRun) closeBatch(ctx context.Context, result *RetentionResult, 
 		return errors.Join(applyErr, err)
 	}
 	if _, err := r.state.CheckUpdate(update); err != nil {
-		return fmt.Errorf("%w: %w", errSuspensionLost, err)
+		return err
 	}
 	return applyErr
 }

@@ -27,6 +27,23 @@ func TestKnownIssueSavedMachinesForceARestore(t *testing.T) {
 	})
 }
 
+func TestKnownIssueUnattributedDamageForcesARestore(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		s.crashAllNodes()
+		for _, n := range s.nodes[:3] {
+			salvaged := n.current.image
+			salvaged.origin = storage.OriginSalvaged
+			n.replaceDisk(salvaged)
+		}
+		s.startAllNodes()
+		s.runFor(10 * longWait)
+		expectKnownIssue(s.nodes[0].findProcess(0).verifier.Replica.GetStatus().NeedsRestore)
+		s.restoreGroup(0)
+	})
+}
+
 func TestKnownIssueColdStartAfterASalvageComparesTheWholeLog(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		s.acceptManyKeys()

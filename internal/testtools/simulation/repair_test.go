@@ -71,7 +71,7 @@ func TestRecordThatAMajorityHasLostStillNeedsARestore(t *testing.T) {
 			s.runFor(10 * longWait)
 			for _, n := range s.nodes {
 				if !n.getProcess().verifier.Replica.GetStatus().NeedsRestore {
-					t.Fatalf("%s needs no restore, although an acknowledged mark is lost", n.id)
+					reportViolation("durability", "%s needs no restore, although an acknowledged mark is lost", n.id)
 				}
 			}
 		}
@@ -91,7 +91,7 @@ func TestRecoveryCopiesARecordThatNoRepairBrings(t *testing.T) {
 		s.waitForRecovery(n)
 		s.runFor(shortWait)
 		if len(s.checker.loadDurableRecord(n.current, scenarioKey).Marks) == 0 {
-			t.Fatal("the node is active without the record that it lost")
+			reportViolation("durability", "the node is active without the record that it lost")
 		}
 	})
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A script seals and prunes a committee's only epoch through round 10^15, without --yes.
 # Expected: the command fails, because that stops the committee. CONTROL=1 omits throughRound.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

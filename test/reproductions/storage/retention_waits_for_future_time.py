@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A release of epoch 1 reaches only node-4, whose clock is 20 days ahead. The other owners copy its mark, and the clock is corrected (x86-64).
 # Expected: `registry prune --older-than 2s` prunes the epoch once it is superseded. CONTROL=1 leaves the clock correct.
-from scenario_support import *
+from open.scenario_support import *
 from wrong_clock import store_mark_with_clock_offset
 
 

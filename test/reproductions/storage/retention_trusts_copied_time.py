@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # The first release of epoch 2 reaches only node-4, whose clock is 5 minutes behind. The other owners copy its mark, and the clock is corrected (x86-64).
 # Expected: `registry prune --older-than 200s` keeps epoch 1, which was superseded seconds ago. CONTROL=1 leaves the clock correct.
-from scenario_support import *
+from open.scenario_support import *
 from wrong_clock import store_mark_with_clock_offset
 
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # node-4 starts on a full volume. Needs root.
 # Expected: it reports its status, as it does when the volume fills while it runs. CONTROL=1 leaves the space free.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A release is accepted in a superseded epoch after the last check of `registry prune`, and before its seal reaches that group.
 # Expected: an epoch with an acceptance that is seconds old stays open. CONTROL=1 accepts the release before the command starts.
-from scenario_support import *
+from open.scenario_support import *
 
 AGE_SECONDS = 8
 

@@ -2,7 +2,7 @@
 # The volume of node-4 fills, and the operator prunes every record to free space. Needs root.
 # Expected: node-4 deletes the records. CONTROL=1 leaves the space free.
 from pathlib import Path
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

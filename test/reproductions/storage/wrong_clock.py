@@ -1,6 +1,6 @@
 """Stores a mark with a wrong time at every owner."""
 from capacity.process_clock import set_clock_offset
-from scenario_support import *
+from open.scenario_support import *
 
 
 def store_mark_with_clock_offset(mesh, certificate, offset_seconds):
