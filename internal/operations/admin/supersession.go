@@ -18,6 +18,8 @@ type SupersededEpoch struct {
 
 	id       uint32
 	isSealed bool
+	// isPartlyPruned means that a prune may have removed the marks of the epoch's last use.
+	isPartlyPruned bool
 }
 
 // epochSequence is the unpruned epochs of one committee, by ascending number.
@@ -28,8 +30,11 @@ type epochSequence []SupersededEpoch
 func listEpochSequences(state *registry.State) []epochSequence {
 	var unpruned []SupersededEpoch
 	for id, placement := range state.GetPlacements(0) {
-		isSealed := state.FindEpochByID(id).IsSealed(registry.AllRounds)
-		unpruned = append(unpruned, SupersededEpoch{EpochName: EpochName{placement.Committee, placement.Epoch}, id: id, isSealed: isSealed})
+		epoch := state.FindEpochByID(id)
+		unpruned = append(unpruned, SupersededEpoch{
+			EpochName: EpochName{placement.Committee, placement.Epoch}, id: id,
+			isSealed: epoch.IsSealed(registry.AllRounds), isPartlyPruned: epoch.IsPruned(0),
+		})
 	}
 	slices.SortFunc(unpruned, func(a, b SupersededEpoch) int { return a.compare(b.EpochName) })
 	highestOpen := map[string]uint64{}
@@ -62,7 +67,8 @@ func classifyEpochs(sequences []epochSequence, ages epochAges, retentionAge time
 			sinceSuperseded := min(sinceReplaced, measureRegistration(epoch.id))
 			epoch.SupersededAt = time.Now().UTC().Add(-sinceSuperseded)
 			// An idle committee continues in the epoch that it used last, and the epochs after one in use may be still to come.
-			isInUse = isInUse || ages.isUsedWithin(epoch.id, retentionAge) || index == lastUsedIndex && retentionAge > 0
+			mayBeLastUsed := index == lastUsedIndex || epoch.isPartlyPruned && !epoch.isSealed
+			isInUse = isInUse || ages.isUsedWithin(epoch.id, retentionAge) || mayBeLastUsed && retentionAge > 0
 			switch {
 			case sinceSuperseded < retentionAge:
 				result.YoungerEpochCount++

@@ -24,3 +24,19 @@ func TestReplayPrunesOnlyUnderTheOriginalSuspension(t *testing.T) {
 		require.Equal(t, "pruned", log.FindEpoch("eur", 1).IsPruned(1), !isWithdrawn)
 	}
 }
+
+func TestPartlyPrunedEpochExpiresOnlyOnceItIsSealed(t *testing.T) {
+	log := registrytest.NewLog(t, 1)
+	finished := []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: 5}}
+	log.Apply(&registry.Update{
+		Lineage: []registry.Declaration{{ID: "a", PublicKey: registrytest.DerivePublicKey("a")}},
+		Committees: []registry.Committee{
+			{Name: "eur", Epoch: 1, Threshold: 1, Members: []string{"a"}}, {Name: "eur", Epoch: 2, Threshold: 1, Members: []string{"a"}},
+		},
+		Seals: finished, Prunes: finished,
+	})
+	ages := epochAges{log.FindEpoch("eur", 2).ID: {100 * day, 100 * day, 100 * day}}
+	require.Equal(t, "epochs in use", listEpochNumbers(classifyEpochs(listEpochSequences(log.State), ages, 90*day).InUseEpochs), []uint64{1})
+	log.Apply(&registry.Update{Seals: []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}}})
+	require.Equal(t, "expired epochs", listEpochNumbers(classifyEpochs(listEpochSequences(log.State), ages, 90*day).Epochs), []uint64{1})
+}
