@@ -33,6 +33,8 @@ type Directory struct {
 	addressBookVersion uint64
 	nextEpochID        uint32
 	refresh            refreshSchedule
+	// hasContradiction means that two replies gave a node different addresses in one version, so the next page must have all addresses.
+	hasContradiction bool
 }
 
 type knownNode struct {
@@ -67,6 +69,9 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 		if !isKnown {
 			d.nodeIDs = append(d.nodeIDs, node.ID)
 		}
+		if isKnown && addressBookVersion == known.addressBookVersion && node.Endpoint != known.Endpoint {
+			d.hasContradiction = true
+		}
 		node.MinKeyGeneration = max(node.MinKeyGeneration, known.MinKeyGeneration)
 		if addressBookVersion < known.addressBookVersion {
 			node.Endpoint = known.Endpoint
@@ -77,6 +82,11 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 
 // joinReply adds the reply to request.
 func (d *Directory) joinReply(request *clientwire.Lookup, reply *clientwire.LookupReply) {
+	if request.Key.Committee == "" && len(reply.Nodes) > 0 {
+		d.mutex.Lock()
+		d.hasContradiction = false
+		d.mutex.Unlock()
+	}
 	d.SetNodes(reply.AddressBookVersion, reply.Nodes)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

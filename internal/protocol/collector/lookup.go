@@ -68,6 +68,9 @@ func (d *Directory) isBehind(vote *clientwire.Vote) bool {
 func (d *Directory) buildPageRequest() clientwire.Lookup {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	if d.hasContradiction {
+		return clientwire.Lookup{FirstEpochID: d.nextEpochID}
+	}
 	return clientwire.Lookup{FirstEpochID: d.nextEpochID, AddressBookVersion: d.addressBookVersion}
 }
 
