@@ -45,6 +45,8 @@ type Config struct {
 	KeyGeneration topology.KeyGeneration
 	// InheritedProofs are those of each registrylog.ObsoleteLogError with which the node has stopped.
 	InheritedProofs []certificate.Evidence
+	// RequiredRestoreID is that of the registrylog.ObsoleteLogError that ended the previous start, or 0.
+	RequiredRestoreID uint64
 }
 
 // Verifier is one start of a node.
@@ -101,6 +103,7 @@ func (v *Verifier) loadOwnStore(config Config) {
 	v.SaveFormat()
 	v.SaveIdentity()
 	v.Log.FinishLoading(config.InheritedProofs)
+	v.Log.RequireRestore(config.RequiredRestoreID)
 }
 
 // StartBatch sets the time of the following events, which must all have arrived.

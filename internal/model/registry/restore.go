@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -27,6 +28,15 @@ const (
 // GetUnusedEpoch returns the time of a restore in microseconds, which JSON numbers hold exactly. No
 // earlier epoch has that number, if it came from a counter, from a clock or from an earlier restore.
 func GetUnusedEpoch(restoreID uint64) uint64 { return restoreID / uint64(time.Microsecond) }
+
+// CheckRestoreValue rejects a restore ID or a MinIncarnation that could leave no room for a later restore.
+// The limit exceeds every time in nanoseconds. It grows with now, so the highest admitted value has a successor.
+func CheckRestoreValue(name string, value uint64, now time.Time) error {
+	if limit := 1<<63 + uint64(max(now.UnixNano(), 0)); value > limit {
+		return fmt.Errorf("%s is %d, expected at most %d", name, value, limit)
+	}
+	return nil
+}
 
 // UnknownEpochsMarker is an element for Update.Restores that restores no group. Beside a
 // new restore, it records that the rollback may have erased epochs which the restore could not name.

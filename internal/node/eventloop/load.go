@@ -83,11 +83,12 @@ func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, erro
 			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle, Archive: l.Archive,
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
 		},
-		Coordinator:     l.Coordinator,
-		AddressBook:     addressBook,
-		FingerprintKey:  l.Node.FingerprintKey,
-		KeyGeneration:   l.Node.Credentials.Identity().KeyGeneration,
-		InheritedProofs: readSetAsideProofs(l.Node.DataDirectory, l.Logger),
+		Coordinator:       l.Coordinator,
+		AddressBook:       addressBook,
+		FingerprintKey:    l.Node.FingerprintKey,
+		KeyGeneration:     l.Node.Credentials.Identity().KeyGeneration,
+		InheritedProofs:   readSetAsideProofs(l.Node.DataDirectory, l.Logger),
+		RequiredRestoreID: l.restart.requiredRestoreID,
 	}, time.Now())
 	if err := loaded.verifier.Err(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), store.Close())

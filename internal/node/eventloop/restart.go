@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -20,6 +21,8 @@ type restartState struct {
 	reopenAt time.Time
 	// isStoreSetAside keeps a repeated reopen from moving the new store too. A running reopen owns it.
 	isStoreSetAside bool
+	// requiredRestoreID has made that store obsolete, or is 0. A running reopen owns it.
+	requiredRestoreID uint64
 	// result is not nil while a reopen runs.
 	result chan reopenResult
 }
@@ -92,6 +95,9 @@ func (l *Loop) setAsideObsoleteStore(cause error) error {
 		return nil
 	}
 	l.Logger.Warn("setting the store aside, and refilling the data directory from peers", "reason", cause)
+	if obsolete, isObsoleteLog := errors.AsType[*registrylog.ObsoleteLogError](cause); isObsoleteLog {
+		l.restart.requiredRestoreID = obsolete.RestoreID
+	}
 	err := beginSetAside(l.FileSystem, l.Node.DataDirectory, cause)
 	l.restart.isStoreSetAside = err == nil
 	return err

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -157,6 +158,10 @@ func (a *Admin) beginRestores(ctx context.Context, order *orderRecord, answering
 			case rejection != nil: // The boot ID is unchanged, so no restart caused the rejection.
 				return fmt.Errorf("begin the restore of group %d: %s %w: %w", a.layout.Group(owner), owner, errRejected, rejection)
 			case !hasAnswered:
+				if err := a.checkLogShared(statuses, owner); err != nil {
+					recovering = err
+					continue
+				}
 				if err := sender.sendOrder(ctx, boot); err != nil {
 					return fmt.Errorf("%s: %w", owner, err)
 				}
@@ -167,6 +172,22 @@ func (a *Admin) beginRestores(ctx context.Context, order *orderRecord, answering
 		}
 		return recovering
 	})
+}
+
+// checkLogShared fails for an owner of the registry group whose log differs from that of the group's majority.
+// An order makes its log a part of the restore, and one that has just started may have an abandoned log.
+func (a *Admin) checkLogShared(statuses []statusReply, owner topology.NodeID) error {
+	if a.layout.Group(owner) != topology.RegistryGroup {
+		return nil
+	}
+	own := findStatus(statuses, owner).response.Checkpoint
+	holders := slices.DeleteFunc(a.listOwners(topology.RegistryGroup), func(other topology.NodeID) bool {
+		return !bytes.Equal(findStatus(statuses, other).response.GetCheckpoint().GetHeadHash(), own.GetHeadHash())
+	})
+	if len(holders) < a.layout.Majority() {
+		return fmt.Errorf("%s: only %v have its registry log of %d entries, expected %d owners", owner, holders, own.GetSize(), a.layout.Majority())
+	}
+	return nil
 }
 
 func (s *orderSender) sendOrder(ctx context.Context, boot nodeBoot) error {

@@ -26,6 +26,9 @@ type forkState struct {
 	suspectedNode  topology.NodeID
 	// laterRestores has the recovering nodes whose logs differ and have a later restore, until their logs match.
 	laterRestores map[topology.NodeID]error
+	// requiredRestoreID has made this node's last store obsolete. It applies until requiredUntil.
+	requiredRestoreID uint64
+	requiredUntil     time.Time
 	// reported has the nodes whose forks are already in the process log.
 	reported map[topology.NodeID]bool
 }
@@ -76,7 +79,7 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 		size, from.Node, m.Checkpoint.Head, h.Registry.CheckpointAt(size).Head)
 	switch ownRestoreID := l.getRegistryRestoreID(); {
 	case m.RestoreID > ownRestoreID && !l.hasCheckedLog():
-		l.handleLaterRestore(from.Node, m.Active, fmt.Errorf("%s has restore %d, and %w", from.Node, m.RestoreID, difference))
+		l.handleLaterRestore(from.Node, m, fmt.Errorf("%s has restore %d, and %w", from.Node, m.RestoreID, difference))
 	case m.RestoreID > ownRestoreID && m.Active:
 		// An active node's disk may hold acknowledged records, so one peer's
 		// message must not reset it.
@@ -93,8 +96,8 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 
 // handleLaterRestore sets the store aside if the sender is active, or is one of more owners of one group than may be stale.
 // Fewer may have their disks from a rehearsed restore, or from an abandoned one whose clock was later.
-func (l *Log) handleLaterRestore(sender topology.NodeID, isActive bool, cause error) {
-	layout, f := l.host.Layout, &l.fork
+func (l *Log) handleLaterRestore(sender topology.NodeID, m *wire.Fork, cause error) {
+	layout, f, isActive := l.host.Layout, &l.fork, m.Active
 	if f.laterRestores == nil {
 		f.laterRestores = make(map[topology.NodeID]error)
 	}
@@ -106,8 +109,18 @@ func (l *Log) handleLaterRestore(sender topology.NodeID, isActive bool, cause er
 		}
 	}
 	if isActive || senderCount > layout.Replicas-layout.Majority() {
-		l.failAsObsolete(cause)
+		l.failAsObsolete(cause, m.RestoreID)
 	}
+}
+
+// RequireRestore makes a node that has just set its store aside ignore the logs from before restoreID for
+// a while. It would otherwise pull the abandoned log again, from a peer that has not been told yet.
+func (l *Log) RequireRestore(restoreID uint64) {
+	l.fork.requiredRestoreID, l.fork.requiredUntil = restoreID, l.host.Now.Add(requiredRestoreTimeout)
+}
+
+func (l *Log) lacksRequiredRestore(m *wire.LogEntries) bool {
+	return m.RestoreID < l.fork.requiredRestoreID && !l.host.IsDue(l.fork.requiredUntil)
 }
 
 // ObsoleteLogError is a host.ErrObsoleteDisk with the evidence of the obsolete store. A proof is
@@ -116,16 +129,18 @@ func (l *Log) handleLaterRestore(sender topology.NodeID, isActive bool, cause er
 type ObsoleteLogError struct {
 	error
 	Proofs []certificate.Evidence
+	// RestoreID is the restore that has abandoned the log, or 0. The driver passes it to the next start.
+	RestoreID uint64
 }
 
 func (e *ObsoleteLogError) Unwrap() error { return e.error }
 
-func (l *Log) failAsObsolete(cause error) {
+func (l *Log) failAsObsolete(cause error, restoreID uint64) {
 	proofs := l.ListUnloggedProofs()
 	for _, logged := range l.host.Registry.ListEvidence() {
 		proofs = append(proofs, logged.Evidence)
 	}
-	l.host.Fail(&ObsoleteLogError{fmt.Errorf("%w: %w", host.ErrObsoleteDisk, cause), proofs})
+	l.host.Fail(&ObsoleteLogError{fmt.Errorf("%w: %w", host.ErrObsoleteDisk, cause), proofs, restoreID})
 }
 
 func (l *Log) reportSplitView(err error) {

@@ -91,7 +91,7 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 		slot := l.host.Layout.Slot(from.Node)
 		l.gossip.ownerSizes[slot] = max(l.gossip.ownerSizes[slot], m.Latest.Size)
 	}
-	if l.splitView != nil || !l.Observe(from, &m.Start) {
+	if l.splitView != nil || l.lacksRequiredRestore(m) || !l.Observe(from, &m.Start) {
 		return
 	}
 	size := state.Size()

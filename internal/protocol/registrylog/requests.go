@@ -98,6 +98,12 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		done(err)
 		return
 	}
+	for _, restore := range update.Restores {
+		if err := registry.CheckRestoreValue("the restore ID", restore.ID, l.host.Now); err != nil {
+			done(err)
+			return
+		}
+	}
 	if !l.isAcceptor() {
 		done(fmt.Errorf("%w: %s is not an active owner of the registry group", host.ErrUnavailable, l.host.ID))
 		return

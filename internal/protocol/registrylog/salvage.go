@@ -96,7 +96,7 @@ func (l *Log) checkOrphans() {
 		}
 		epoch, orphan := h.FindEpoch(key), new(record.Record)
 		if epoch.ID != registry.CompactedEpochID && h.Load(key, orphan) && !l.isSignedFor(epoch, key.Round, &orphan.Sets[0]) {
-			l.failAsObsolete(fmt.Errorf("epoch ID %d is %s/%d, but its salvaged records are of another epoch", key.Space, epoch.Name, epoch.Number))
+			l.failAsObsolete(fmt.Errorf("epoch ID %d is %s/%d, but its salvaged records are of another epoch", key.Space, epoch.Name, epoch.Number), 0)
 		}
 		return true
 	})

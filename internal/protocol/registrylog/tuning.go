@@ -32,6 +32,9 @@ const (
 	suspicionTimeout = 5 * heartbeatInterval
 	// unlistedNodeTimeout exceeds the time between two heartbeats from one node to another.
 	unlistedNodeTimeout = 20 * heartbeatInterval
+	// requiredRestoreTimeout lets a heartbeat reach every peer with an abandoned log. The
+	// requirement then ends, because another rollback may have erased that restore.
+	requiredRestoreTimeout = 20 * heartbeatInterval
 	// pullTimeout is how long a node waits for one pull before it may ask another peer.
 	// It doubles with each unanswered pull, until it has grown by maxPullBackoff.
 	pullTimeout    = 100 * time.Millisecond

@@ -23,6 +23,9 @@ func (r *Replica) BeginRestore(signed authority.Signed) error {
 		return fmt.Errorf("restore order is for group %d and boot IDs %v, but this node has group %d and boot ID %d",
 			order.Group, order.BootIDs, r.host.Group, r.boot)
 	}
+	if err := registry.CheckRestoreValue("the order's ID or minimum incarnation", max(order.ID, order.MinIncarnation), r.host.Now); err != nil {
+		return err
+	}
 	if logged := r.host.Registry.GetRestoreID(order.Group); order.ID <= logged {
 		// The logged restore would count as this one's seal.
 		return fmt.Errorf("restore order has ID %d, expected one above the logged restore %d", order.ID, logged)

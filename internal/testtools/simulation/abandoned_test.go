@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -172,4 +174,45 @@ func TestNewerDiskDuringInterruptedRestoreSetsNoOtherStoreAside(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestNodeDoesNotPullTheAbandonedLogThatItHasSetAside(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		s.applyUpdate(s.orderRestores(2))
+		s.waitUntilSettled()
+		told, untold := s.nodes[5], s.nodes[6]
+		s.dropPackets(hasType[*wire.Fork], matchReceiver(untold))
+		s.dropPackets(hasType[*wire.LogEntries], matchReceiver(told), func(p *packet) bool {
+			return p.from.node != untold && len(p.message.(*wire.LogEntries).Entries) > 0 && s.coverage[obsoleteDisk]
+		})
+		untold.restartFrom(abandoned[untold.id])
+		told.restartFrom(abandoned[told.id])
+		startCount := len(s.processes)
+		s.runFor(10 * time.Second)
+		if count := len(s.processes) - startCount; count != 1 {
+			reportViolation("restore", "%d stores were set aside, expected 1", count)
+		}
+	})
+}
+
+func TestRestoreIDThatLeavesNoRoomIsRejected(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		p, restore := s.nodes[0].getProcess(), registry.Restore{ID: math.MaxUint64 - 1}
+		bootIDs := []uint64{uint64(p.verifier.Replica.GetStatus().Boot)}
+		p.runEvent(func() {
+			for _, order := range []*registry.RestoreOrder{
+				{Restore: restore, BootIDs: bootIDs}, {Restore: registry.Restore{ID: 1}, BootIDs: bootIDs, MinIncarnation: restore.ID},
+			} {
+				if p.verifier.Replica.BeginRestore(meshAuthority.Sign(order)) == nil {
+					reportViolation("restore", "%s obeyed the order %+v", p, order)
+				}
+			}
+			var result error
+			p.verifier.Log.ApplyUpdate(meshAuthority.Sign(&registry.Update{Restores: []registry.Restore{restore}}), func(err error) { result = err })
+			if result == nil {
+				reportViolation("restore", "%s did not reject restore %d", p, restore.ID)
+			}
+		})
+	})
 }

@@ -243,6 +243,7 @@ func (i image) hasOrphans(log *registry.State) bool {
 func (p *process) setStoreAside() {
 	obsolete, _ := errors.AsType[*registrylog.ObsoleteLogError](p.verifier.Err())
 	p.disk.image, p.disk.inheritedProofs = emptyImage, append(p.disk.inheritedProofs, obsolete.Proofs...)
+	p.disk.requiredRestoreID = obsolete.RestoreID
 	if p.node.current == p.disk {
 		p.node.current = nil
 	}

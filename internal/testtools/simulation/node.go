@@ -19,6 +19,8 @@ type disk struct {
 	process *process // nil while none runs
 	// inheritedProofs are those of the stores that were set aside.
 	inheritedProofs []certificate.Evidence
+	// requiredRestoreID is for the start that follows a store's being set aside.
+	requiredRestoreID uint64
 }
 
 // node is one identity. It has two disks while it is duplicated.

@@ -81,11 +81,13 @@ func startProcess(n *node, d *disk) *process {
 			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine, Archive: p,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
-		Coordinator:     coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
-		AddressBook:     d.addressBook,
-		KeyGeneration:   d.keyGeneration,
-		InheritedProofs: d.inheritedProofs,
+		Coordinator:       coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
+		AddressBook:       d.addressBook,
+		KeyGeneration:     d.keyGeneration,
+		InheritedProofs:   d.inheritedProofs,
+		RequiredRestoreID: d.requiredRestoreID,
 	}, p.getTime())
+	d.requiredRestoreID = 0
 	p.snapshotSize = p.verifier.Log.GetSnapshotHeader().Checkpoint.Size
 	p.runEvent(func() {})
 	return p

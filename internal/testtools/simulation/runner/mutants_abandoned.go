@@ -14,6 +14,9 @@ func init() {
 		mutant{"abandoned: an entry of format 1 replayed after a later restore", []edit{
 			{"protocol/registrylog/successor.go", "return isOlder", "return isOlder && false"},
 		}},
+		mutant{"abandoned: a log that was set aside is pulled again", []edit{
+			{"protocol/registrylog/pull.go", " || l.lacksRequiredRestore(m)", ""},
+		}},
 		mutant{"abandoned: placements that outlive their entry", []edit{
 			{"protocol/registrylog/placements.go", "\tl.unsavedPlacements = append(", "\tif len(record.placements) == 0 { return }\nl.unsavedPlacements = append("},
 		}},
