@@ -10,6 +10,7 @@
 **Fix.** The registry log has a *suspension*, under which owners hold. The command logs one, scans a majority of each group that has the entry, and then sends a seal or
 prune that is valid only while that suspension lasts. Another change to one of its committees ends it, and the command checks again. It needs no barrier, because the scan is one.
 A restore's replay keeps the condition, because the journal also has updates that were rejected.
+At first the replay sent the seals that a prune implies in an update of their own, which ended the suspension and lost the prune (`restore/restore_reopens_epoch_of_retired_group.py`).
 
 A lease in the owners' memory was rejected: a restart or a long partition would end it before the seal arrives.
 

@@ -116,6 +116,9 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 // replayImpliedSeals seals the ranges that the update lost prunes. Their seals may have come from a restore, which buildReplay omits.
 // They get an update of their own, because lost may have the maximum size.
 func (r *replayer) replayImpliedSeals(lost *registry.Update) error {
+	if lost.Suspension.ID != 0 {
+		return nil // A separate seal would end the suspension, so buildReplay adds it.
+	}
 	hasSeal := make(map[registry.Range]bool, len(lost.Seals))
 	for _, seal := range lost.Seals {
 		hasSeal[seal] = true
@@ -154,6 +157,9 @@ func listSkippedPaths(skipped []skippedEntry) []string {
 // retention's updates that lost their suspension, so those keep that condition, and have no effect without it.
 func buildReplay(state *registry.State, update registry.Update) *registry.Update {
 	if update.Suspension.ID != 0 {
+		if len(update.Prunes) > 0 {
+			update.Seals = update.Prunes // The seals that a log already had may be lost too.
+		}
 		if _, err := state.CheckUpdate(&update); errors.Is(err, registry.ErrSuspensionEnded) {
 			return new(registry.Update)
 		}

@@ -20,7 +20,7 @@ func TestReplayPrunesOnlyUnderTheOriginalSuspension(t *testing.T) {
 		if isWithdrawn {
 			log.Apply(&registry.Update{Suspension: registry.Suspension{ID: 1}})
 		}
-		log.Apply(buildReplay(log.State, registry.Update{Seals: ranges, Prunes: ranges, Suspension: registry.Suspension{ID: 1}}))
+		log.Apply(buildReplay(log.State, registry.Update{Prunes: ranges, Suspension: registry.Suspension{ID: 1}}))
 		require.Equal(t, "pruned", log.FindEpoch("eur", 1).IsPruned(1), !isWithdrawn)
 	}
 }
