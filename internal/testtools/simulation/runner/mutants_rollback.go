@@ -14,7 +14,6 @@ func init() {
 		mutant{"identity: adoption without the records' group", []edit{{adoption, "Locate(key); group != h.Group", "Locate(key); false"}}},
 		mutant{"rollback: an anchor that a start ignores", []edit{{anchor, "r.observeOwnProgress(r.anchor.highest)", ""}}},
 		mutant{"rollback: a booted backup that passes the anchor", []edit{{anchor, "r.hasDivergedFrom(r.anchor.highest)", "false"}}},
-		mutant{"history: a stale disk keeps unconfirmed reports", []edit{{history, "r.state.KnownStale && len(a.histories) > 0", "false"}}},
 		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
 		mutant{"restore: one unchecked disk outranks the others", []edit{{"protocol/registrylog/fork.go", "isActive || senderCount >", "true || senderCount >"}}},
 		mutant{"rollback: an anchor written after the acknowledgements", []edit{
@@ -36,8 +35,13 @@ func init() {
 		mutant{"history: every report of an unchecked disk counts", []edit{{history, "!other.IsUnchecked || h.Layout", "true || h.Layout"}}},
 		mutant{"history: no report of an unchecked disk counts", []edit{{history, "&& slices.Contains(known, ", "&& false && slices.Contains(known, "}}},
 		mutant{"history: an isolated copy's cold starts are joined", []edit{{history, "!r.isForeignStart(start)", "true"}}},
-		mutant{"history: an isolated copy's reports are kept", []edit{{history, "s.Incarnations = nil,", "s.Incarnations = s.Reports,"}}},
-		mutant{"history: restored cold starts are sent", []edit{{history, "slices.DeleteFunc(slices.Clone(history.ColdStarts), r.isRestored)", "history.ColdStarts"}}},
+		mutant{"history: an isolated copy's reports are kept", []edit{
+			{history, "s.Incarnations = nil,", "s.Incarnations = s.Reports,"}, {history, "r.state.KnownStale && len(a.histories) > 0", "false"},
+		}},
+		mutant{"history: restored cold starts are sent", []edit{
+			{history, "slices.DeleteFunc(slices.Clone(history.ColdStarts), r.isRestored)", "history.ColdStarts"},
+			{"protocol/replica/restore.go", " || head.RestoreID > restoreID && !r.host.Active", ""},
+		}},
 		mutant{"restore: asked for during a plain restart", []edit{{"protocol/replica/status.go", "case !r.isStaleMajorityConfirmed():", "case false:"}}},
 		mutant{"recovery: only the first page of proofs", []edit{{"protocol/replica/proofpages.go", "end < len(list.proofs)", "false"}}},
 		mutant{"refill: skipped by a peer that lacks its sources", []edit{{"protocol/replica/compare.go", "r.hasJoinedSources(&m.Refill)", "true"}}},
@@ -60,6 +64,7 @@ func init() {
 		}},
 	)
 	progressMutants = append(progressMutants,
+		mutant{"history: a stale disk keeps unconfirmed reports", []edit{{history, "r.state.KnownStale && len(a.histories) > 0", "false"}}},
 		mutant{"history: fences are not recorded", []edit{{"protocol/replica/reserve.go", "r.recordIncarnation(slot, m.Incarnation)", ""}}},
 		mutant{"restore: an abandoned order on a stale disk", []edit{{"protocol/replica/replica.go", "s.RestoreID = 0", ""}}},
 		mutant{"snapshot: cursors into reused positions", []edit{{resume, "r.state.Boots = true, nil", "r.state.Boots = true, r.state.Boots"}}},
