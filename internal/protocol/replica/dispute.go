@@ -51,7 +51,7 @@ func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.
 	}
 	// The epoch has changed since, so only the facts that are known to be older count.
 	relations := new(lineage.Relations)
-	if active.size > 0 && state.Lineage().EdgeCount() == active.edgeCount {
+	if state.Lineage().EdgeCount() == active.edgeCount {
 		relations = state.Resolve(epoch)
 	}
 	for index := range epoch.Accused.All() {
@@ -64,7 +64,7 @@ func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.
 	})
 }
 
-// registryPrefix describes an earlier state of the registry log. The zero value has no facts.
+// registryPrefix describes an earlier state of the registry log.
 type registryPrefix struct {
 	size                     uint64
 	evidenceCount, edgeCount int
@@ -113,6 +113,9 @@ func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored,
 func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bitset.Set, stored *record.Record, otherSigners bitset.Set) bool {
 	if r.host.Active {
 		return r.IsServing() && r.isRefused(epoch, key.Round, sets, stored.GetConflicting())
+	}
+	if r.activeRegistry.size == 0 {
+		return false
 	}
 	if r.host.Store.MayHaveChanged(key, r.state.Progress.Position) {
 		otherSigners = 0

@@ -219,6 +219,24 @@ func TestUnnoticedRollbackVoidsNoAcceptance(t *testing.T) {
 	}
 }
 
+// One endorser loses only the accepted record, and keeps the later seal.
+func TestDamagedRecordVoidsNoAcceptance(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.dropPackets(hasType[*wire.FetchReply], matchReceiver(s.nodes[3:]...))
+		client := s.addServiceWithoutLookups(5)
+		client.addCut(cut{nodes: s.nodes[3:]})
+		s.requireReason(client.submitOnceToFirstGroup(certificateX), certificate.ReasonQuorumMet)
+		result := s.nodes[0].getProcess().proposeUpdate(&registry.Update{Seals: buildPruneUpdate(scenarioKey.Round).Seals})
+		s.runUntil(func() error { return *result })
+		s.runFor(longWait)
+		s.nodes[2].crash()
+		s.nodes[2].damageRound(scenarioKey.Round)
+		s.nodes[2].start()
+		s.waitForRecovery(s.nodes[2])
+		s.requireMarkEverywhere(certificateX, true)
+	})
+}
+
 func TestLiarCannotVoidAnAcceptanceAtOtherOwners(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		s.decideAll(certificateX)
