@@ -8,6 +8,8 @@
 
 **Fix.** The replay first seals what a lost update prunes, in an update of its own, because the lost one may have the maximum size. A restore also seals the unpruned epochs of retired groups, for a journal that lacks their prunes.
 
+**A bug in the first fix.** That update ended the suspension under which retention prunes, so the prune was not replayed. Such a prune now carries its seals (`TestRestoreReplaysRetentionsPruneWhoseSealCameFromALostRestore`).
+
 **Cost.** None.
 
 **Tests.** `TestRestoreReplaysAPruneWhoseSealCameFromALostRestore`, `TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown`.

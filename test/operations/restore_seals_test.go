@@ -30,6 +30,20 @@ func TestRestoreReplaysAPruneWhoseSealCameFromALostRestore(t *testing.T) {
 	meshtest.RequireEqual(t, "sealed epochs", result.SealedEpochs, []admin.EpochName{{Committee: committee.Name, Epoch: committee.Epoch}})
 }
 
+func TestRestoreReplaysRetentionsPruneWhoseSealCameFromALostRestore(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	committee, rollBack := mesh.RegisterCommittee("eur"), mesh.BackUpDisks(meshtest.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	registerNextEpoch(mesh, committee)
+	mesh.RunCommand(exitSuccess, "registry", "prune", "--older-than", "0")
+	rollBack()
+	waitForAnswers(t, mesh)
+	var result admin.RestoreResult
+	mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
+	meshtest.RequireEqual(t, "replayed prune count", result.ReplayedPruneCount, 1)
+}
+
 func TestRestoreIsCompleteForACopyThatMissedARetirement(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 10)
