@@ -105,3 +105,15 @@ func TestRestoreReplaysAnUpdateThatWasRejectedOnceAndStoredLater(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 	mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonBelowThreshold)
 }
+
+func TestUnfinishedRestoreIsNotReportedOnceItsGroupsServeANewEpoch(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	committee := mesh.RegisterCommittee("eur")
+	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{AllGroups: true, Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe }})
+	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
+	next := registerNextEpoch(mesh, committee)
+	mesh.RunCommand(exitError, "restore").RequireText("--group or --all", "interrupted restore")
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RequireReason(meshtest.SignFirst(next, 1), certificate.ReasonSealed)
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -200,6 +201,10 @@ func (a *Admin) resumeRestore(ctx context.Context, options RestoreOptions) (*Res
 	if err != nil || state.GetRestoreID(order.Plan.Groups[0]) != order.ID {
 		return nil, cmp.Or(err, errNoGroupWaits)
 	}
+	if err := order.checkResumable(state, time.Now()); err != nil {
+		return nil, fmt.Errorf("%w; %w", errNoGroupWaits, err)
+	}
+	a.ReportProgress("Finishing the interrupted restore %d. This seals nothing more; after a later rollback, use --group or --all.", order.ID)
 	if err := a.ImportEvidence(ctx, listNewProofs(state, options.Evidence)); err != nil {
 		return nil, err
 	}

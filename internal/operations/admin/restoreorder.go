@@ -21,6 +21,8 @@ import (
 
 const (
 	orderFormatVersion = 1
+	// maxResumptionAge separates the rerun of an interrupted restore from a run for a later rollback.
+	maxResumptionAge = time.Hour
 	// minSkippedEpochIDs exceeds the number of epochs that a rollback erases: it is a year's at 2,800 a day.
 	minSkippedEpochIDs = 1 << 20
 	// epochIDClockStart is 2025-01-01 in Unix seconds.
@@ -75,6 +77,19 @@ func (o *orderRecord) listRestores() []registry.Restore {
 		restores[index] = registry.Restore{ID: o.ID, Group: group}
 	}
 	return restores
+}
+
+// checkResumable fails if a report of this restore, whose seal is in state, could pass for that of a new one.
+func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error {
+	for _, group := range o.Plan.Groups {
+		if state.GetGroupUsage(group).OpenEpochCount > 0 {
+			return fmt.Errorf("the interrupted restore %d has stored its seal, but group %d has served new epochs since", o.ID, group)
+		}
+	}
+	if o.ID < uint64(max(now.Add(-maxResumptionAge).UnixNano(), 0)) {
+		return fmt.Errorf("the interrupted restore %d has stored its seal, but is older than %s", o.ID, maxResumptionAge)
+	}
+	return nil
 }
 
 // chooseNextEpochID returns an ID above those of the epochs that the rollback has erased from state. The ID also

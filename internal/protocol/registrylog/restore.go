@@ -21,7 +21,7 @@ var restoreOrderKey = storage.Key{Space: host.SpaceAcceptor, Round: 1}
 // group proposes any others. A recovering one appends them, because its group may need them to start.
 type restoreState struct {
 	// orderID is the latest restore order that named a process on this disk. It is
-	// zero once the log has taken an unconfirmed entry.
+	// zero once the log has taken an unconfirmed entry, or a salvage may have changed the log.
 	orderID uint64
 	// unconfirmedSize is the log's size at the start or after its last unconfirmed entry.
 	// holders has the other owners that have shown that much of it.
@@ -35,7 +35,9 @@ type restoreState struct {
 func (s *restoreState) Code(c *codec.Coder) { codec.Uint(c, &s.orderID) }
 
 func (l *Log) loadRestoreState() {
-	l.host.Load(restoreOrderKey, &l.restore)
+	if l.host.Store.GetOrigin() != storage.OriginSalvaged { // saveSalvageState erases it otherwise.
+		l.host.Load(restoreOrderKey, &l.restore)
+	}
 	l.restore.unconfirmedSize = l.host.Registry.Size()
 }
 
@@ -87,6 +89,10 @@ func (l *Log) admitEntries(from host.Peer, m *wire.LogEntries, entries [][]byte)
 	h, s := l.host, &l.restore
 	switch {
 	case !l.isRestorePending() || m.IsConfirmed || m.RestoreID >= *h.RestoreID:
+		// A start from a stale disk forgets the pending restore, but not orderID.
+		if !m.IsConfirmed && max(m.RestoreID, h.Registry.GetRestoreID(h.Group)) < s.orderID {
+			l.saveOrderID(0)
+		}
 		return true
 	case l.isAcceptor():
 		s.candidates, s.candidateStart = entries, h.Registry.Checkpoint()

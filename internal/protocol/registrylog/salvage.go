@@ -81,6 +81,7 @@ func (l *Log) saveSalvageState() {
 		return
 	}
 	h.Put(orphansKey, 0, s)
+	h.Put(restoreOrderKey, 0, &l.restore)
 	// The stored register may be for an entry behind the lost one.
 	h.Put(acceptorKey, 0, l.advanceAcceptor())
 	l.adoptProofs(s.proofs)

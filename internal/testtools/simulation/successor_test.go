@@ -15,8 +15,7 @@ func (s *scenario) backUpWithDamagedSurvivor(survivor *node) (backup meshBackup,
 	backup = s.backUpMesh()
 	s.applyUpdate(buildScenarioEpoch(3))
 	s.runFor(longWait)
-	backup.disks[survivor.id] = survivor.current.loseEntry(backup.checker.log.Size() - 1).
-		removeRecords(func(key storage.Key) bool { return key.Space == host.SpaceSnapshot })
+	backup.disks[survivor.id] = removeSnapshot(survivor.current.loseEntry(backup.checker.log.Size() - 1))
 	return backup, s.checker.log.Size()
 }
 
@@ -59,7 +58,7 @@ func (s *scenario) buildEarlierReleasesDisk(survivor *node) image {
 	s.restoreWithDamagedSurvivor(backup, survivor)
 	s.runFor(longWait)
 	survivor.crash()
-	earlier := survivor.current.removeRecords(func(key storage.Key) bool { return key.Space == host.SpaceSnapshot })
+	earlier := removeSnapshot(survivor.current.image)
 	for index, stored := range earlier.records {
 		if stored.Key.Space == host.SpaceRegistryLog {
 			earlier.records[index].value = stored.value[1+32:] // format 1
@@ -92,5 +91,47 @@ func TestKnownIssueEarlierReleasesPrunedStoreReplaysAbandonedEntries(t *testing.
 		survivor.restartFrom(pruned)
 		expectKnownIssue(survivor.getProcess().verifier.Registry.Size() > s.checker.log.Size())
 		survivor.restartFrom(emptyImage)
+	})
+}
+
+// abandonEpochInRestore returns the disks that a finished restore has abandoned, and the index at which their logs fork.
+func (s *scenario) abandonEpochInRestore() (abandoned []image, forkIndex uint64) {
+	abandoned, forkIndex = s.abandonEpoch(func() {}, s.nodes...), s.restores.sharedSize
+	s.applyUpdate(s.orderRestores(1))
+	s.waitUntilSettled()
+	s.runFor(longWait)
+	return abandoned, forkIndex
+}
+
+func removeSnapshot(content image) image {
+	return content.removeRecords(func(key storage.Key) bool { return key.Space == host.SpaceSnapshot })
+}
+
+func TestSalvageThatRevivesAnAbandonedEntryIsRefilled(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		abandoned, forkIndex := s.abandonEpochInRestore()
+		damaged, key := s.nodes[4], storage.Key{Space: host.SpaceRegistryLog, Round: forkIndex}
+		revived := removeSnapshot(damaged.current.image)
+		revived.origin, revived.findRecord(key).value = storage.OriginSalvaged, abandoned[damaged.id].findRecord(key).value
+		damaged.restartFrom(revived)
+		s.waitForRecovery(damaged)
+	})
+}
+
+func TestBackupWithARestoreOrderThatPullsAnAbandonedLogIsRefilled(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		seals, old, ordered := s.orderRestores(1), s.nodes[3], s.nodes[4]
+		backup := ordered.current.image
+		s.applyUpdate(seals)
+		s.waitUntilSettled()
+		partition := s.isolateNodes(old, ordered)
+		old.restartFrom(abandoned[old.id])
+		ordered.replaceData(backup)
+		ordered.start()
+		s.runFor(longWait)
+		s.expectLogSize(ordered, s.restores.abandonedLog.Size())
+		s.network.removeFilter(partition)
+		s.waitForRecovery(old, ordered)
 	})
 }
