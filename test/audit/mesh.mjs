@@ -117,7 +117,7 @@ export class Mesh {
   async applyRegistry(lines) {
     const event = this.recordEvent('apply', { lines, errors: [] });
     const input = lines.map((line) => JSON.stringify(line)).join('\n');
-    await waitUntil('registry apply', () => this.runCommand(['registry', 'apply', '--yes', '--timeout', '3s', '-'], input)
+    await waitUntil('registry apply', () => this.runCommand(['registry', 'apply', '--yes', '--assume-unused-epochs', '--timeout', '3s', '-'], input)
       .then(() => true, (error) => { event.errors.push(error.stderr); }));
     event.end = performance.now();
   }
