@@ -67,6 +67,9 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 		return nil
 	}
 	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), signed)
+	if errors.Is(err, authority.ErrSuperseded) && l.isCurrentAddressBook(signed) {
+		return nil // An interrupted enrollment has reached the log, but has not replaced the book.
+	}
 	if err != nil {
 		return err
 	}
@@ -86,6 +89,13 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 		l.sendToNeighbors(&l.addressBook.message)
 	}
 	return err
+}
+
+// isCurrentAddressBook reports whether signed is the node's book in any format.
+func (l *Log) isCurrentAddressBook(signed authority.Signed) bool {
+	current := l.addressBook.book
+	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.addressBook.chain, signed)
+	return err == nil && book.Version == current.Version && slices.Equal(book.Nodes, current.Nodes)
 }
 
 func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
