@@ -15,6 +15,9 @@ const (
 	// maxServiceConnections bounds the connections and dials to one verifier. A dial outlives its
 	// call, so each call to a verifier that hangs would otherwise take a file descriptor.
 	maxServiceConnections = 2
+	// maxUnacknowledgedTime closes a connection whose packets are lost, as after a firewall has forgotten it.
+	// The kernel of a verifier that is only slow or paused still acknowledges them.
+	maxUnacknowledgedTime = 2 * time.Second
 )
 
 // dialTLS opens a connection for Client.Service that closes when lifetime ends, or just before the
@@ -32,6 +35,10 @@ func dialTLS(ctx, lifetime context.Context, network, address string, config *tls
 	defer cancel()
 	socket, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
+		return nil, err
+	}
+	if err := transport.LimitUnacknowledgedTime(socket, maxUnacknowledgedTime); err != nil {
+		_ = socket.Close()
 		return nil, err
 	}
 	open, closeSocket := context.WithCancel(lifetime)

@@ -51,7 +51,7 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 	defer cancel()
 
 	internals := router.GetClientInternals(mesh)
-	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}, seeds: config.Endpoints}
+	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}, seeds: config.Endpoints, router: internals.Router}
 	background.Go(func() { reads.followTopology(ctx) })
 	background.Go(func() {
 		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {

@@ -17,8 +17,8 @@ import (
 type verifierStatus = qcmeshv1.GetStatusResponse
 
 // GetStatus describes a verifier, but is ready only if the gateway reaches a ready majority of some
-// group. The gateway's health follows it. Requiring every group would let one failed group take
-// all gateways out of service.
+// group in which it has detected no rollback. The gateway's health follows it. Requiring every group
+// would let one failed group take all gateways out of service.
 func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusRequest) (*verifierStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -77,7 +77,9 @@ func (r *reader) findReadyMajority(ctx context.Context, owners []string, lastAns
 			continue
 		}
 		lastAnswer.Store(received.status)
-		if received.status.Ready {
+		if status := received.status; r.router.IsRolledBack(topology.GroupID(status.Group), status.RestoreId) {
+			failure = fmt.Errorf("group %d was rolled back, and needs a restore", status.Group)
+		} else if status.Ready {
 			if readyCount++; readyCount == majority {
 				return received.status, nil
 			}

@@ -31,10 +31,13 @@ type verifierClient = qcmeshv1connect.VerifierServiceClient
 type reader struct {
 	http  *router.CheckedHTTPClient
 	seeds []string
+	// router has the calls of Verify.
+	router *router.Router
 
 	refreshes    singleflight.Group
 	statusProbes singleflight.Group
-	hasRefreshed atomic.Bool
+	// lastRefresh is nil until a refresh has succeeded.
+	lastRefresh atomic.Pointer[refreshResult]
 	// topology has the newest address book that a refresh got.
 	topology atomic.Pointer[qcmeshv1.GetTopologyResponse]
 	// preferred is the endpoint that answered last, whose connection is open.
@@ -92,6 +95,20 @@ func (r *reader) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 	return callAny(ctx, r, verifierClient.GetRecord, request)
 }
 
+// GetTopology asks the most current of several verifiers. It is no majority read, so one that is cut off answers too.
 func (r *reader) GetTopology(ctx context.Context, request *qcmeshv1.GetTopologyRequest) (*qcmeshv1.GetTopologyResponse, error) {
-	return callAny(ctx, r, verifierClient.GetTopology, request)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	if last := r.lastRefresh.Load(); last == nil || time.Since(last.endedAt) > maxComparisonAge {
+		if err := r.refreshTopology(ctx); err != nil {
+			return nil, convertReadError(err)
+		}
+	}
+	newest := r.lastRefresh.Load().newestSource
+	endpoints := shuffleBehind(r.listEndpoints(), func(endpoint string) bool { return endpoint == newest })
+	response, _, err := callEndpoints(ctx, r, endpoints, verifierClient.GetTopology, request)
+	if err != nil {
+		return nil, convertReadError(err)
+	}
+	return response, nil
 }

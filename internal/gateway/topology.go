@@ -20,7 +20,15 @@ const (
 	// revocation. Those after the first get confirmationTimeout together.
 	topologySourceCount = 3
 	confirmationTimeout = 2 * time.Second
+	// maxComparisonAge is how long GetTopology relies on the newestSource of a refresh.
+	maxComparisonAge = time.Second
 )
+
+type refreshResult struct {
+	endedAt time.Time
+	// newestSource is the endpoint with the highest address book version and, among those, the most epochs.
+	newestSource string
+}
 
 // followTopology keeps the addresses and the revoked keys current until ctx ends, also
 // at a gateway that gets no certificates.
@@ -39,7 +47,7 @@ func (r *reader) followTopology(ctx context.Context) {
 
 // requireTopology precedes a read, so that the gateway knows the revoked keys.
 func (r *reader) requireTopology(ctx context.Context) error {
-	if r.hasRefreshed.Load() {
+	if r.lastRefresh.Load() != nil {
 		return nil
 	}
 	return r.refreshTopology(ctx)
@@ -57,6 +65,8 @@ func (r *reader) refreshTopology(ctx context.Context) error {
 
 func (r *reader) fetchTopology() error {
 	var sources []string
+	var newestSource string
+	var newest *qcmeshv1.GetTopologyResponse
 	for deadline := time.Now().Add(readTimeout); len(sources) < topologySourceCount; {
 		endpoints := slices.DeleteFunc(r.listEndpoints(), func(endpoint string) bool { return slices.Contains(sources, endpoint) })
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
@@ -68,11 +78,14 @@ func (r *reader) fetchTopology() error {
 			break
 		}
 		r.joinTopology(response)
+		if newest == nil || cmp.Or(cmp.Compare(response.AddressBookVersion, newest.AddressBookVersion), cmp.Compare(response.EpochCount, newest.EpochCount)) > 0 {
+			newest, newestSource = response, source
+		}
 		if sources = append(sources, source); len(sources) == 1 {
 			deadline = time.Now().Add(confirmationTimeout)
 		}
 	}
-	r.hasRefreshed.Store(true)
+	r.lastRefresh.Store(&refreshResult{time.Now(), newestSource})
 	return nil //nolint:nilerr // Reads go on while only one verifier answers.
 }
 

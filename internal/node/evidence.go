@@ -3,9 +3,11 @@ package node
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -105,6 +107,18 @@ func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evid
 	return page
 }
 
+// watchExpiryMargin is the time for the status of a stream to reach its caller.
+const watchExpiryMargin = time.Second
+
 func (s *server) WatchEvidence(ctx context.Context, request *qcmeshv1.WatchEvidenceRequest, stream *connect.ServerStream[qcmeshv1.WatchEvidenceResponse]) error {
-	return s.StreamEvidence(ctx, s.ListEvidence, request.ResumeToken, stream)
+	// The connection closes with the caller's certificate, and a stream that ends with it has no status.
+	endAt := getCredential(ctx).notAfter.Add(-watchExpiryMargin)
+	watchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(time.Until(endAt), cancel).Stop()
+	err := s.StreamEvidence(watchCtx, s.ListEvidence, request.ResumeToken, stream)
+	if watchCtx.Err() != nil && ctx.Err() == nil {
+		return connect.NewError(connect.CodeUnavailable, errors.New("the certificate of this connection expires; resume on another"))
+	}
+	return err
 }

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -39,4 +41,41 @@ func TestForwarderCountsNoVoteOfARetiredCA(t *testing.T) {
 	waitForVerdict(qcmeshv1.Verdict_VERDICT_ACCEPT)
 	require.NoError(t, ca.WriteTrust(nodeDirectory, mesh.OpenAdmin().CA().GetNewestTrust()))
 	waitForVerdict(qcmeshv1.Verdict_VERDICT_HOLD)
+}
+
+func TestSecondIdentityFollowsItsOwnCAFile(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	unusedDirectory := t.TempDir()
+	mesh.RunCommand(exitSuccess, "identity", "issue", "unused", "--output", unusedDirectory)
+	first, endpoints := meshtest.OpenClient(t, unusedDirectory)
+	second := first.WithIdentity(loadClientConfig(t, meshdirectory.GetClientDirectory(mesh.Directory)).TLS.Clone())
+	defer second.Close()
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "unused")
+	for _, arguments := range [][]string{{"ca", "add"}, {"ca", "activate"}, {"identity", "renew"}, {"ca", "retire"}} {
+		mesh.RunCommand(exitSuccess, arguments...)
+	}
+	meshtest.WaitUntil(t, func() error {
+		_, err := second.Service(endpoints[0]).GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
+		return err
+	})
+}
+
+func TestWatchEndsWithUnavailableAtTheExpiryOfItsCertificate(t *testing.T) {
+	t.Parallel()
+	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
+	mesh.RunCommand(exitSuccess, "identity", "issue", "watcher", "--output", directory, "--validity", "6s")
+	loaded := loadClientConfig(t, directory)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: loaded.TLS, ForceAttemptHTTP2: true}}
+	defer httpClient.CloseIdleConnections()
+	service := qcmeshv1connect.NewVerifierServiceClient(httpClient, "https://"+loaded.Endpoints[0], connect.WithGRPC())
+	stream, err := service.WatchEvidence(meshtest.NewContext(t), new(qcmeshv1.WatchEvidenceRequest))
+	require.NoError(t, err)
+	defer stream.Close()
+	for stream.Receive() {
+		require.Equal(t, "the number of proofs", len(stream.Msg().Evidence), 0)
+	}
+	if connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
+		t.Errorf("the stream ended with %v, expected unavailable", stream.Err())
+	}
 }

@@ -194,3 +194,17 @@ func TestExternalCASignsUntilAnAddedCAIsActivated(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "identity", "issue", "bank-7", "--output", t.TempDir()).RequireText("request.pem")
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "bank-7")
 }
+
+func TestRequestIsRepeatableBeforeTheFirstCertificate(t *testing.T) {
+	t.Parallel()
+	company, mesh, other := newCompanyCA(t), newStoppedMesh(t), newStoppedMesh(t)
+	directory := mesh.requestCertificates(company.writeChain("issuing", "root"))
+	other.requestCertificates(company.getPath("chain.pem"))
+	require.NoError(t, os.Remove(filepath.Join(directory, credentials.CertificateFile))) // as `topology add` leaves it
+	other.run(exitError, "identity", "request", directory).RequireText("is for the mesh")
+	mesh.run(exitSuccess, "identity", "request", directory)
+	mesh.run(exitSuccess, "identity", "install", company.sign("issuing", directory, "copy"), directory)
+	leaf, err := credentials.ReadLeaf(filepath.Join(directory, credentials.CertificateFile))
+	require.NoError(t, err)
+	require.NoError(t, leaf.VerifyHostname("127.0.0.1"))
+}

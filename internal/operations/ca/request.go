@@ -7,7 +7,9 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -33,6 +35,9 @@ var (
 // Request writes request.pem for the identity and key in directory, and returns the identity's name.
 func (ca *CA) Request(directory string) (name string, err error) {
 	_, template, err := ca.readTemplate(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		template, err = ca.readRequestedTemplate(directory, err)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -41,6 +46,27 @@ func (ca *CA) Request(directory string) (name string, err error) {
 		return "", err
 	}
 	return template.Subject.CommonName, ca.writeRequest(directory, template, key)
+}
+
+// readRequestedTemplate is readTemplate for an identity that awaits its first certificate. It returns
+// missingCertificate if there is no request either.
+func (ca *CA) readRequestedTemplate(directory string, missingCertificate error) (*x509.Certificate, error) {
+	path := filepath.Join(directory, credentials.RequestFile)
+	request, err := credentials.ReadPEM(path, requestBlockType, x509.ParseCertificateRequest)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, missingCertificate
+	} else if err != nil {
+		return nil, err
+	}
+	requested := &x509.Certificate{Subject: request.Subject, URIs: request.URIs}
+	if actual := credentials.GetMeshURI(requested); actual != ca.MeshURI {
+		return nil, fmt.Errorf("%s is for the mesh %q, expected %q", path, actual, ca.MeshURI)
+	}
+	subject, err := credentials.FromCertificate(requested)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return ca.buildTemplate(subject, listHosts(request.DNSNames, request.IPAddresses)), nil
 }
 
 func (ca *CA) writeRequest(directory string, template *x509.Certificate, key *ecdsa.PrivateKey) error {

@@ -54,6 +54,35 @@ func (c *Collector) applyNewerAddresses(g *group) {
 	}
 }
 
+// limitGroupVersions follows a directory that has corrected a false version.
+func (c *Collector) limitGroupVersions() {
+	for _, g := range c.groups {
+		g.addressBookVersion = min(g.addressBookVersion, c.Directory.getAddressBookVersion(g.layout.Owner(g.id, 0)))
+	}
+}
+
+// handleLateVote reads the addresses of an owner that has a newer address book. That book may revoke the faster owners.
+func (c *Collector) handleLateVote(link *Link, vote *clientwire.Vote) {
+	if c.isDue(link.addressCheckAt) && vote.AddressBookVersion > c.Directory.getAddressBookVersion(link.Node) {
+		c.checkAddresses(link)
+	}
+}
+
+// handleMissingVote checks the addresses of an owner that only abstains, because an abstention has no version.
+func (c *Collector) handleMissingVote(link *Link) {
+	if c.isDue(link.addressCheckAt) && c.isDue(link.votedAt.Add(addressCheckInterval)) {
+		c.checkAddresses(link)
+	}
+}
+
+func (c *Collector) checkAddresses(link *Link) {
+	link.addressCheckAt = c.now.Add(addressCheckInterval)
+	if len(c.Directory.seeds) > 0 && !link.isClosed && !c.isClosed { // a verifier has its own address book
+		request := clientwire.Lookup{FirstEpochID: noPlacements, AddressBookVersion: c.Directory.getAddressBookVersion(link.Node)}
+		c.startLookup(&lookup{request: request}, []*Link{link})
+	}
+}
+
 // discardRevokedVotes removes the deciding votes whose keys the directory has revoked since
 // their handshakes, and reports whether there were any.
 func (c *Collector) discardRevokedVotes(a *attempt, deciding quorum.Slots) bool {

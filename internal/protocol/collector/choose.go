@@ -59,7 +59,7 @@ func (c *Collector) chooseFurtherLink(asked []*Link) *Link {
 	return nil
 }
 
-// listLookupTargets returns the known nodes, and the seeds that are neither among them nor retired.
+// listLookupTargets returns the known nodes, and the fallback endpoints that are neither among them nor retired.
 func (d *Directory) listLookupTargets() (nodeIDs []topology.NodeID, seeds []string) {
 	isKnown := make(map[string]bool)
 	if d.getReplicas() > 0 {
@@ -68,7 +68,20 @@ func (d *Directory) listLookupTargets() (nodeIDs []topology.NodeID, seeds []stri
 	for _, id := range nodeIDs {
 		isKnown[d.getNode(id).Endpoint] = true
 	}
-	return nodeIDs, slices.DeleteFunc(slices.Clone(d.seeds), func(seed string) bool { return isKnown[seed] || d.isEndpointRetired(seed) })
+	return nodeIDs, slices.DeleteFunc(d.listFallbackEndpoints(), func(seed string) bool { return isKnown[seed] || d.isEndpointRetired(seed) })
+}
+
+// listFallbackEndpoints returns the seeds, and the endpoints that only one verifier's report has replaced.
+func (d *Directory) listFallbackEndpoints() []string {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	endpoints := slices.Clone(d.seeds)
+	for _, id := range d.nodeIDs {
+		if previous := d.nodes[id].previousEndpoint; previous != "" && !slices.Contains(d.seeds, previous) {
+			endpoints = append(endpoints, previous)
+		}
+	}
+	return endpoints
 }
 
 // addRandomLinks extends links to count verifiers, if that many are known.

@@ -24,8 +24,8 @@ type Directory struct {
 
 	mutex            sync.RWMutex
 	nodes            map[topology.NodeID]knownNode
-	retiredEndpoints map[string]bool
-	// nodeIDs lists the keys of nodes, except those of retired groups.
+	retiredEndpoints map[string]topology.NodeID
+	// nodeIDs lists the nodes that have an endpoint. Those of retired groups have none.
 	nodeIDs    []topology.NodeID
 	placements map[string][]clientwire.Placement // by committee
 	// A page is a lookup of all addresses and placements from one epoch ID on. The pages read so
@@ -33,13 +33,6 @@ type Directory struct {
 	addressBookVersion uint64
 	nextEpochID        uint32
 	refresh            refreshSchedule
-	// hasContradiction means that two replies gave a node different addresses in one version, so the next page must have all addresses.
-	hasContradiction bool
-}
-
-type knownNode struct {
-	clientwire.Node
-	addressBookVersion uint64
 }
 
 // NewDirectory returns a directory that is filled from the verifiers at seeds.
@@ -49,7 +42,7 @@ func NewDirectory(seeds []string, trustedReplicas int) *Directory {
 	return &Directory{
 		seeds: seeds, GroupSize: newGroupSize(trustedReplicas, len(seeds)),
 		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
-		retiredEndpoints: make(map[string]bool),
+		retiredEndpoints: make(map[string]topology.NodeID),
 	}
 }
 
@@ -60,41 +53,25 @@ func (d *Directory) getReplicas() int { return d.GroupSize.getReplicas() }
 func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, node := range nodes {
-		known, isKnown := d.nodes[node.ID]
-		if max(node.MinKeyGeneration, known.MinKeyGeneration).IsRetired() {
-			d.retireNode(node)
-			continue
-		}
-		if !isKnown {
-			d.nodeIDs = append(d.nodeIDs, node.ID)
-		}
-		if isKnown && addressBookVersion == known.addressBookVersion && node.Endpoint != known.Endpoint {
-			d.hasContradiction = true
-		}
-		node.MinKeyGeneration = max(node.MinKeyGeneration, known.MinKeyGeneration)
-		if addressBookVersion < known.addressBookVersion {
-			node.Endpoint = known.Endpoint
-		}
-		d.nodes[node.ID] = knownNode{node, max(addressBookVersion, known.addressBookVersion)}
-	}
+	d.joinNodes(report{reporter: unnamedReporter, addressBookVersion: addressBookVersion}, nodes)
 }
 
-// joinReply adds the reply to request.
-func (d *Directory) joinReply(request *clientwire.Lookup, reply *clientwire.LookupReply) {
-	if request.Key.Committee == "" && len(reply.Nodes) > 0 {
-		d.mutex.Lock()
-		d.hasContradiction = false
-		d.mutex.Unlock()
-	}
-	d.SetNodes(reply.AddressBookVersion, reply.Nodes)
+// joinReply adds the reply of link to l.
+func (d *Directory) joinReply(l *lookup, link *Link, reply *clientwire.LookupReply) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.joinNodes(report{link.Node, link.keyGeneration, reply.AddressBookVersion, l.followsFailure}, reply.Nodes)
 	for _, placement := range reply.Placements {
 		d.addPlacement(placement)
 	}
-	if request.Key.Committee == "" {
-		d.addressBookVersion, d.nextEpochID = max(d.addressBookVersion, reply.AddressBookVersion), reply.NextEpochID
+	if !l.isPage() {
+		return
+	}
+	d.nextEpochID = reply.NextEpochID
+	if len(reply.Nodes) > 0 {
+		d.addressBookVersion = reply.AddressBookVersion
+	} else if reply.AddressBookVersion < d.addressBookVersion {
+		d.addressBookVersion = 0 // A false version would hide every later address book.
 	}
 }
 
@@ -162,4 +139,11 @@ func (d *Directory) ListGroups() []topology.GroupID {
 		}
 	}
 	return slices.Sorted(maps.Keys(groups))
+}
+
+func (d *Directory) isEndpointRetired(endpoint string) bool {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	node, isKnown := d.retiredEndpoints[endpoint]
+	return isKnown && d.nodes[node].MinKeyGeneration.IsRetired()
 }

@@ -3,6 +3,7 @@ package collector
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -36,6 +37,15 @@ type lookup struct {
 	group *group
 	// done, if set, gets the outcome of reading all pages.
 	done func(error)
+	// followsFailure asks for all addresses, whichever version the directory has.
+	followsFailure bool
+}
+
+// noPlacements is the FirstEpochID of a lookup that reads only addresses.
+const noPlacements = math.MaxUint32
+
+func (l *lookup) isPage() bool {
+	return l.request.Key.Committee == "" && l.request.FirstEpochID != noPlacements
 }
 
 // refreshSchedule paces the page reads of all collectors that share a directory.
@@ -68,15 +78,14 @@ func (d *Directory) isBehind(vote *clientwire.Vote) bool {
 func (d *Directory) buildPageRequest() clientwire.Lookup {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	if d.hasContradiction {
-		return clientwire.Lookup{FirstEpochID: d.nextEpochID}
-	}
 	return clientwire.Lookup{FirstEpochID: d.nextEpochID, AddressBookVersion: d.addressBookVersion}
 }
 
 // refreshIfDue reads new placements and addresses in the background, so that the
 // first call after a rollover needs no lookup of its own.
-func (c *Collector) refreshIfDue(isOutdated bool) { c.startRefresh(isOutdated, c.chooseRefreshLinks) }
+func (c *Collector) refreshIfDue(isOutdated bool) {
+	c.startRefresh(isOutdated, false, c.chooseRefreshLinks)
+}
 
 // RefreshIfStale keeps the directory current while no calls arrive. Without it, an idle client
 // would know no address once all nodes had moved.
@@ -86,15 +95,19 @@ func (c *Collector) RefreshIfStale() {
 	}
 }
 
-// refreshAfterFailure reads the addresses, because the owners may have been replaced.
-func (c *Collector) refreshAfterFailure() { c.startRefresh(true, c.chooseOtherLink) }
+// refreshAfterFailure reads the addresses, because the owners may have been replaced, or a report was false.
+func (c *Collector) refreshAfterFailure() { c.startRefresh(true, true, c.chooseOtherLink) }
 
 // startRefresh does nothing if a read of pages is open or not due.
-func (c *Collector) startRefresh(isOutdated bool, chooseLinks func() []*Link) {
-	isReading := slices.ContainsFunc(c.lookups.open, func(l *lookup) bool { return l.request.Key.Committee == "" })
-	if !isReading && !c.isClosed && c.Directory.claimRefresh(c.now, isOutdated) {
-		c.startLookup(&lookup{request: c.Directory.buildPageRequest()}, chooseLinks())
+func (c *Collector) startRefresh(isOutdated, followsFailure bool, chooseLinks func() []*Link) {
+	if slices.ContainsFunc(c.lookups.open, (*lookup).isPage) || c.isClosed || !c.Directory.claimRefresh(c.now, isOutdated) {
+		return
 	}
+	l := &lookup{request: c.Directory.buildPageRequest(), followsFailure: followsFailure}
+	if followsFailure {
+		l.request.AddressBookVersion = 0
+	}
+	c.startLookup(l, chooseLinks())
 }
 
 // Refresh reads the addresses and the placements that are not entirely sealed. It
@@ -164,12 +177,14 @@ func (c *Collector) handleLookupReply(link *Link, reply *clientwire.LookupReply)
 		c.failLookupLink(l, outcome{err: err})
 		return
 	}
-	c.Directory.joinReply(&l.request, reply)
-	isPage := l.request.Key.Committee == ""
+	c.Directory.joinReply(l, link, reply)
+	if len(reply.Nodes) > 0 {
+		c.limitGroupVersions()
+	}
 	switch {
-	case !isPage && c.findGroup(l.request.Key, c.Directory.FindStripes(l.request.Key)) == nil:
+	case l.request.Key.Committee != "" && c.findPlacedGroup(l.request.Key) == nil:
 		c.failLookupLink(l, newHold(certificate.ReasonNoMajority))
-	case isPage && l.request.FirstEpochID < reply.NextEpochID && reply.NextEpochID < reply.EpochCount:
+	case l.isPage() && l.request.FirstEpochID < reply.NextEpochID && reply.NextEpochID < reply.EpochCount:
 		c.removeLookup(l)
 		c.startLookup(&lookup{request: c.Directory.buildPageRequest(), done: l.done}, []*Link{link})
 	default:
@@ -187,6 +202,9 @@ func (c *Collector) failLookupLink(l *lookup, failure outcome) {
 }
 
 func (l *lookup) handleTimeout(c *Collector) {
+	for _, link := range l.unanswered {
+		c.closeIfStalled(link)
+	}
 	if age := c.now.Sub(l.startedAt); age < AttemptTimeout {
 		c.widenLookup(l)
 		c.setTimer(&l.timer, l.startedAt.Add(min(2*age, AttemptTimeout)))

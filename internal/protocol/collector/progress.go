@@ -42,9 +42,7 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 	for slot := range g.owners {
 		o := &g.owners[slot]
 		c.closeIfUnusable(o.voteLink)
-		if link := o.voteLink; link.isOpen() && link.openCount > 0 && c.isDue(link.activeAt.Add(minStallTime)) && c.Environment.IsStalled(link) {
-			c.closeLink(link, errStalled)
-		}
+		c.closeIfStalled(o.voteLink)
 		if link := a.awaited[slot]; link != nil && link.isClosed {
 			a.awaited[slot] = nil
 			a.disconnected |= bitset.Only(slot)
@@ -53,5 +51,11 @@ func (c *Collector) askUnreachedOwners(a *attempt) {
 		if isUnreached && a.repair.requestCounts[slot] < maxRequestsPerOwner {
 			c.askOwners(a, bitset.Only(slot), c.isDue(o.dialedAt.Add(progressCheckInterval)))
 		}
+	}
+}
+
+func (c *Collector) closeIfStalled(link *Link) {
+	if link.isOpen() && link.openCount > 0 && c.isDue(link.activeAt.Add(minStallTime)) && c.Environment.IsStalled(link) {
+		c.closeLink(link, errStalled)
 	}
 }

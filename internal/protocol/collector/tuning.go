@@ -61,6 +61,8 @@ const (
 	maxLookupLinks   = 16
 	// minRefreshInterval bounds the background reads of the directory that votes can cause.
 	minRefreshInterval = 250 * time.Millisecond
+	// addressCheckInterval bounds the reads of one owner's addresses that its late votes and abstentions cause.
+	addressCheckInterval = time.Second
 	// maxRefreshInterval bounds the age of the directory.
 	maxRefreshInterval = time.Minute
 	// A directory forgets a committee's lowest epoch beyond maxEpochsPerCommittee,

@@ -3,10 +3,13 @@ package router
 import (
 	"cmp"
 	"crypto/x509"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+
+	"connectrpc.com/connect"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -59,6 +62,9 @@ func (b *checkedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	if err := b.checkServer(); err != nil {
 		return 0, err
+	}
+	if errors.Is(err, net.ErrClosed) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = connect.NewError(connect.CodeUnavailable, err) // Connect would report a malformed response
 	}
 	return count, err
 }

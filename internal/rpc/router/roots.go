@@ -39,6 +39,25 @@ func (r *Roots) reload() *rootSet {
 	return r.current.Load()
 }
 
+// attachedRoots is a session cache that stores no session. It is the only field of a tls.Config
+// that can carry Roots through Clone.
+type attachedRoots struct{ roots *Roots }
+
+func (attachedRoots) Get(string) (*tls.ClientSessionState, bool) { return nil, false }
+
+func (attachedRoots) Put(string, *tls.ClientSessionState) {}
+
+// AttachTo makes FindAttachedRoots return r for config and its clones.
+func (r *Roots) AttachTo(config *tls.Config) { config.ClientSessionCache = attachedRoots{r} }
+
+// FindAttachedRoots returns nil if config has no attached roots, or has other CAs by now.
+func FindAttachedRoots(config *tls.Config) *Roots {
+	if attached, isAttached := config.ClientSessionCache.(attachedRoots); isAttached && config.RootCAs == attached.roots.initial {
+		return attached.roots
+	}
+	return nil
+}
+
 // Follow returns a copy of config whose CAs UpdateConfig replaces, if they are the current ones.
 func (r *Roots) Follow(config *tls.Config) *tls.Config {
 	config = config.Clone()

@@ -2,7 +2,10 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
+	"os"
 	"syscall"
 	"time"
 )
@@ -29,7 +32,23 @@ func (c *Conn) connectTCP(ctx context.Context, address string) (net.Conn, error)
 		c.isConnecting.Store(true)
 		return nil
 	}}
-	return dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if _, isResolution := errors.AsType[*net.DNSError](err); isResolution {
+		if cause := checkResolverDescriptors(); cause != nil {
+			return nil, fmt.Errorf("%w: %w", err, cause)
+		}
+	}
+	return conn, err
+}
+
+// checkResolverDescriptors returns an error unless the process can open two file descriptors. A resolver needs
+// that many for its A and AAAA queries, and reports an unknown host if only the query without an answer gets one.
+func checkResolverDescriptors() error {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	return errors.Join(reader.Close(), writer.Close())
 }
 
 // IsStalled reports whether the network loses this connection's packets: its SYN is unanswered or, on

@@ -1,6 +1,24 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"cmp"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// LimitUnacknowledgedTime makes the TCP connection conn fail once sent data has waited that long for an acknowledgment.
+func LimitUnacknowledgedTime(conn net.Conn, timeout time.Duration) error {
+	socket, err := conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return cmp.Or(controlErr, err)
+}
 
 // setRetransmissionLimits lets a connection outlast a partition, so that its end needs no handshake.
 func (s *polledSocket) setRetransmissionLimits() error {

@@ -1,0 +1,127 @@
+package collector
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+// unnamedReporter stands for the callers of SetNodes. It confirms no address, and withdraws no revocation.
+const unnamedReporter = ^topology.NodeID(0)
+
+// report is the origin of a list of nodes. Any one verifier's report may be false.
+type report struct {
+	reporter topology.NodeID
+	// keyGeneration is that of the reporter's TLS key.
+	keyGeneration      topology.KeyGeneration
+	addressBookVersion uint64
+	// followsFailure means that the known addresses have led to no majority.
+	followsFailure bool
+}
+
+// supersedes reports whether r, if its reporter is honest, has every revocation that the same
+// reporter had in earlier. A node that starts from an old disk reports a lower version.
+func (r report) supersedes(earlier report) bool {
+	isLater := r.addressBookVersion >= earlier.addressBookVersion && topology.IsSameGeneration(r.addressBookVersion, earlier.addressBookVersion)
+	isReplacement := r.keyGeneration > earlier.keyGeneration && r.addressBookVersion >= uint64(r.keyGeneration)
+	return r.reporter != unnamedReporter && (isLater || isReplacement)
+}
+
+type revocationReport struct {
+	report
+	minKeyGeneration topology.KeyGeneration
+}
+
+type knownNode struct {
+	clientwire.Node
+	// addressBookVersion and reporter are those of Endpoint. It isConfirmed once another verifier has reported it.
+	addressBookVersion uint64
+	reporter           topology.NodeID
+	isConfirmed        bool
+	// previousEndpoint is what an unconfirmed Endpoint has replaced without a new key. Lookups still use it.
+	previousEndpoint string
+	// revocations has one element per reporter. MinKeyGeneration is their maximum.
+	revocations []revocationReport
+}
+
+// joinRevocation lets only its own reporter withdraw a revocation. Other verifiers cannot
+// outvote it, because they may be the revoked ones, or be cut off with them.
+func (n *knownNode) joinRevocation(r report, minKeyGeneration topology.KeyGeneration) {
+	index := slices.IndexFunc(n.revocations, func(known revocationReport) bool { return known.reporter == r.reporter })
+	switch {
+	case index < 0 && minKeyGeneration > 0:
+		n.revocations = append(n.revocations, revocationReport{r, minKeyGeneration})
+	case index >= 0 && (minKeyGeneration > n.revocations[index].minKeyGeneration || r.supersedes(n.revocations[index].report)):
+		n.revocations[index] = revocationReport{r, minKeyGeneration}
+	}
+	n.MinKeyGeneration = 0
+	for _, known := range n.revocations {
+		n.MinKeyGeneration = max(n.MinKeyGeneration, known.minKeyGeneration)
+	}
+}
+
+// joinNode adds what r says of the node. A version that only one verifier has reported outranks no address for good.
+func (n *knownNode) joinNode(r report, reported clientwire.Node) {
+	previousGeneration := n.MinKeyGeneration
+	n.ID = reported.ID
+	n.joinRevocation(r, reported.MinKeyGeneration)
+	// A lookup reply has each address with its key. GetTopology may have a revocation before its address book does.
+	hasOtherKey := n.MinKeyGeneration != previousGeneration && r.reporter != unnamedReporter
+	isRepair := r.followsFailure && !n.isConfirmed && reported.MinKeyGeneration == n.MinKeyGeneration
+	switch {
+	case n.MinKeyGeneration.IsRetired():
+		*n = knownNode{Node: clientwire.Node{ID: n.ID, MinKeyGeneration: n.MinKeyGeneration}, revocations: n.revocations}
+	case n.Endpoint == "", hasOtherKey:
+		n.setAddress(r, reported.Endpoint, "")
+	case reported.Endpoint != n.Endpoint:
+		if r.addressBookVersion >= n.addressBookVersion || isRepair {
+			n.setAddress(r, reported.Endpoint, cmp.Or(n.previousEndpoint, n.Endpoint))
+		}
+	case r.addressBookVersion > n.addressBookVersion:
+		n.setAddress(r, n.Endpoint, n.previousEndpoint)
+	case !n.isConfirmed && r.reporter != unnamedReporter:
+		n.addressBookVersion = r.addressBookVersion
+		if n.isConfirmed = n.reporter != r.reporter && n.reporter != unnamedReporter; n.isConfirmed {
+			n.previousEndpoint = ""
+		}
+		n.reporter = r.reporter
+	}
+}
+
+func (n *knownNode) setAddress(r report, endpoint, previousEndpoint string) {
+	n.Endpoint, n.previousEndpoint = endpoint, previousEndpoint
+	n.addressBookVersion, n.reporter, n.isConfirmed = r.addressBookVersion, r.reporter, false
+}
+
+// joinNodes requires the mutex. If r follows a failure, nodes must be empty or the whole address book.
+func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
+	hasNewList := false
+	for _, reported := range nodes {
+		known := d.nodes[reported.ID]
+		wasListed := known.Endpoint != ""
+		known.joinNode(r, reported)
+		d.nodes[reported.ID], hasNewList = known, hasNewList || wasListed != (known.Endpoint != "")
+		if known.MinKeyGeneration.IsRetired() {
+			d.retiredEndpoints[reported.Endpoint] = reported.ID
+		}
+	}
+	if r.followsFailure && len(nodes) > 0 {
+		for _, id := range d.nodeIDs {
+			if known := d.nodes[id]; int(id) >= len(nodes) && !known.isConfirmed {
+				known.setAddress(report{}, "", "")
+				d.nodes[id], hasNewList = known, true
+			}
+		}
+	}
+	if hasNewList {
+		d.nodeIDs = nil // readers may still hold the previous list
+		for id, known := range d.nodes {
+			if known.Endpoint != "" {
+				d.nodeIDs = append(d.nodeIDs, id)
+			}
+		}
+		slices.Sort(d.nodeIDs)
+	}
+}
