@@ -112,3 +112,19 @@ func TestBackgroundWorkGetsAQuarterOfTheThreadsBesideRequests(t *testing.T) {
 		t.Errorf("1 s of work took %v, expected 4 s", elapsed)
 	}
 }
+
+func TestPoolsShareOneMemoryBudget(t *testing.T) {
+	p := NewPolicy(Config{})
+	var totalBytes int64
+	for index := range 100 {
+		for _, resource := range []Resource{Memory, ConnectionMemory, UnreadBodies} {
+			account := p.GetAccount(fmt.Sprint("client-", index))
+			if share := account.GetShare(resource); account.Acquire(resource, share) {
+				totalBytes += memoryWeights[resource] * int64(share)
+			}
+		}
+	}
+	if totalBytes > memoryBudgetBytes+1 || totalBytes < memoryBudgetBytes-1<<10 { // a share is rounded up
+		t.Errorf("the identities hold %d bytes, expected %d", totalBytes, memoryBudgetBytes)
+	}
+}

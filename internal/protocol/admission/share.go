@@ -50,6 +50,12 @@ var resources = [resourceCount]struct {
 	ConnectionMemory: {"connection_bytes", "bytes of connection buffers", 320 << 20, 96 << 20},
 }
 
+// memoryBudgetBytes bounds the pools of memoryWeights together. Their capacities sum to more, so that each can use what the others leave.
+const memoryBudgetBytes = 448 << 20
+
+// memoryWeights converts a resource to resident bytes. Only unread bodies are counted without the garbage collector's headroom.
+var memoryWeights = [resourceCount]int64{Memory: 1, ConnectionMemory: 1, UnreadBodies: 2}
+
 // String returns the resource's label in metrics.
 func (r Resource) String() string { return resources[r].name }
 
@@ -78,11 +84,13 @@ func (a *Account) SharesPools(other *Account) bool {
 	return a.getPool(Connections) == other.getPool(Connections)
 }
 
-func (a *Account) getPool(resource Resource) *pool {
+func (a *Account) getPool(resource Resource) *pool { return &a.getPools(resource)[resource] }
+
+func (a *Account) getPools(resource Resource) *poolSet {
 	if a.isAdministrator && resource != Certificates && resource != Forwards && resource != Lookups {
-		return &a.policy.administratorPools[resource]
+		return &a.policy.administratorPools
 	}
-	return &a.policy.pools[resource]
+	return &a.policy.pools
 }
 
 // getShare is the fair-share rule: an identity may hold half of what the others leave of
@@ -90,8 +98,18 @@ func (a *Account) getPool(resource Resource) *pool {
 // at 1/(n+1) of the limit each, and always leave room for another.
 func getShare(limit, heldByOthers int64) int64 { return (limit - heldByOthers + 1) / 2 }
 
-func (p *pool) getShare(resource Resource, heldByOthers int64) int64 {
-	return min(getShare(p.capacity, heldByOthers), cmp.Or(resources[resource].maxShare, p.capacity))
+// getLimit returns the capacity of resource or, if that is less, what the other pools leave of the memory budget.
+func (s *poolSet) getLimit(resource Resource) int64 {
+	if memoryWeights[resource] == 0 {
+		return s[resource].capacity
+	}
+	freeBytes := int64(memoryBudgetBytes)
+	for _, other := range [...]Resource{Memory, ConnectionMemory, UnreadBodies} {
+		if other != resource {
+			freeBytes -= memoryWeights[other] * s[other].used.Load()
+		}
+	}
+	return min(s[resource].capacity, freeBytes/memoryWeights[resource])
 }
 
 // Acquire takes amount of resource, unless that exceeds the identity's fair share.
@@ -124,7 +142,8 @@ func (a *Account) DescribeDenial(resource Resource) error {
 // GetShare returns the amount of resource up to which Acquire now succeeds.
 func (a *Account) GetShare(resource Resource) int {
 	p := a.getPool(resource)
-	return int(max(p.getShare(resource, p.used.Load()-a.held[resource].Load()), 0))
+	share := getShare(a.getPools(resource).getLimit(resource), p.used.Load()-a.held[resource].Load())
+	return int(max(min(share, cmp.Or(resources[resource].maxShare, p.capacity)), 0))
 }
 
 // Release returns what Acquire or WaitToAcquire took, and resumes the requests that then fit.
@@ -134,6 +153,9 @@ func (a *Account) Release(resource Resource, amount int) {
 	a.add(resource, -int64(amount))
 	p.mutex.Unlock()
 	p.queue.grantWaiters(resource)
+	if resource != Memory && memoryWeights[resource] > 0 {
+		a.getPool(Memory).queue.grantWaiters(Memory) // no request waits for the other pools of the budget
+	}
 }
 
 // add requires the pool's mutex.

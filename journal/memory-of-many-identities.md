@@ -1,0 +1,12 @@
+# Many identities took a verifier past 512 MiB
+
+**Found** by reading. A test with 32 identities, 4,096 HTTP/2 connections and stalled calls then measured 696 MiB.
+
+**Cause.** Buffers, connections and unread bodies each had a pool, and their capacities summed to 848 MiB.
+
+**Fix.** The three share a budget of 448 MiB, in which unread bodies count twice. The fair-share rule applies to what the other two leave, and the same flood takes about 460 MiB.
+Smaller fixed pools were rejected, because they would lower the limits of a verifier that has only one kind of load.
+
+**Cost.** Beside 4,096 idle HTTP/2 connections, 128 MiB remain for buffers, which is about 3,900 open calls over all identities. Administrators have a budget of their own.
+
+**Tests.** `TestManyIdentitiesStayWithinTheDocumentedMemory`, `TestPoolsShareOneMemoryBudget`.
