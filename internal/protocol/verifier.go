@@ -100,6 +100,7 @@ func (v *Verifier) loadOwnStore(config Config) {
 	if adoption != nil {
 		adoption.CheckRecords()
 	}
+	replica.SaveStop(v.Host)
 	v.SaveFormat()
 	v.SaveIdentity()
 	v.Log.FinishLoading(config.InheritedProofs)

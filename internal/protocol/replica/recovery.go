@@ -188,6 +188,7 @@ func (r *Replica) activate() {
 	r.log.ConfirmLog()
 	r.finishRefill()
 	r.finishRepair()
+	r.saveStops()
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
 	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0

@@ -81,4 +81,6 @@ const (
 	maxReportCount = maxHistoryLength + 1
 	// maxIncarnationCount bounds the remembered incarnations of an owner, which include its failed attempts.
 	maxIncarnationCount = 4 * maxHistoryLength
+	// maxStopCount bounds a disk's list of its own incarnations. An anchor that is older makes the disk known stale.
+	maxStopCount = 256
 )

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const stopsVersion = 1
+
+var stopsKey = storage.Key{Space: host.SpaceReplica, Round: 4}
+
+// stopList says how far each earlier incarnation got on this disk, and so which anchors the disk covers.
+// It is never joined with a peer's, because the peers of a backup that is booted in isolation are copies too.
+type stopList struct {
+	// base is covered with everything before it. It is the disk's progress when the list
+	// began, or the highest known one when a recovery last repaired the disk as a stale one.
+	base wire.Progress
+	// ends has the last maxStopCount incarnations, oldest first.
+	ends []wire.Progress
+}
+
+func (s *stopList) Code(c *codec.Coder) {
+	codeVersion(c, stopsVersion)
+	s.base.Code(c)
+	codec.Slice(c, &s.ends, (*wire.Progress).Code)
+}
+
+// addEnd keeps the first end of an incarnation, because a start that fails also extends the log.
+func (s *stopList) addEnd(end wire.Progress) {
+	if count := len(s.ends); count == 0 || s.ends[count-1].Incarnation != end.Incarnation {
+		s.ends = append(s.ends[max(0, count-maxStopCount+1):], end)
+	}
+}
+
+// coversProgress is false for an incarnation that has left the list.
+func (s *stopList) coversProgress(progress wire.Progress) bool {
+	return !s.base.IsBefore(progress) || slices.ContainsFunc(s.ends, func(end wire.Progress) bool {
+		return end.Incarnation == progress.Incarnation && end.Position >= progress.Position
+	})
+}
+
+// SaveStop stores where the last incarnation ended. It must be the first write of a start: a
+// crash or an error after any other would leave a longer log, which could reach the anchor.
+func SaveStop(h *host.Host) {
+	var stored state
+	var stops stopList
+	h.Load(stateKey, &stored)
+	if !stored.Recovering {
+		stored.Progress.Position = h.GetDurableEnd()
+		if damage := h.Store.GetDamage(); damage != nil {
+			stored.Progress.Position = damage.End
+		}
+	}
+	if !h.Load(stopsKey, &stops) {
+		stops.base = stored.Progress
+	}
+	stops.addEnd(stored.Progress)
+	h.PutUnreported(stopsKey, 0, &stops)
+}
+
+// loadStops returns the position that SaveStop has stored.
+func (r *Replica) loadStops() storage.Position {
+	if !r.host.Load(stopsKey, &r.stops) {
+		return 0 // The host has failed.
+	}
+	return r.stops.ends[len(r.stops.ends)-1].Position
+}
+
+// saveStops runs at the end of a recovery, before the state names the new incarnation.
+func (r *Replica) saveStops() {
+	s := &r.stops
+	s.addEnd(r.state.Progress)
+	if r.state.KnownStale {
+		s.base = s.base.Join(r.getObserved(r.host.ID))
+	}
+	r.host.PutUnreported(stopsKey, 0, s)
+}
