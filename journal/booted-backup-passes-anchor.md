@@ -9,6 +9,11 @@
 **Fix.** A disk that is ahead of its anchor must have passed through it. It is known stale if its history lacks the anchor's incarnation, or has a cold start from an earlier position of it.
 An anchor from before the disk's last restore is exempt. Without that, 2 of 400 schedules asked for a second restore after an old anchor had returned.
 
-**Limit.** The history has 8 cold starts and 32 incarnations, so a backup that was booted more often, or restored in its test, can still pass.
+**Second fix.** The history has 8 cold starts and 32 incarnations, so a backup that was booted more often, or restored in its test, still passed. Each disk now lists where its own last 256 incarnations
+stopped, and must cover its anchor. An incarnation that has left the list is not covered, so more boots do not help. The recovery of a stale disk covers the anchor and the reports that it saw, and no more.
 
-**Test.** `TestAnchorsRevealRollbackToBootedBackup`.
+**Cost.** An anchor that is put back after more than 256 starts, without its marker, makes an intact disk known stale. Each start and recovery writes up to 4 KiB more.
+
+**Limit.** The list begins at a disk's first start with this release, so for earlier test boots only the history can tell.
+
+**Tests.** `TestAnchorsRevealRollbackToBootedBackup`, `TestAnchorsRevealRollbackToOftenBootedBackup`, `TestAnchorsRevealRollbackToBackupThatWasRestoredInItsTest`, `TestOldAnchorsOfIntactDisksNeedNoRestore`.

@@ -176,6 +176,16 @@ func TestUnreadableAnchorIsWrittenAgain(t *testing.T) {
 	require.Equal(t, "position", readPosition(t, content), 5)
 }
 
+func TestOneReadErrorKeepsTheAnchor(t *testing.T) {
+	content, original := buildContent(t, 10), readAt
+	t.Cleanup(func() { readAt = original })
+	readAt = func(*os.File, []byte, int64) (int, error) {
+		readAt = original
+		return 0, syscall.EIO
+	}
+	require.Equal(t, "position", readPosition(t, content), 10)
+}
+
 func TestReadSeesAValueThatThisProcessDidNotWrite(t *testing.T) {
 	path := writeContent(t, buildContent(t, 10))
 	file := openFile(t, path)

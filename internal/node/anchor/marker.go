@@ -31,8 +31,8 @@ func (f *File) getMarkerPrefix() string {
 	return fmt.Sprintf("%s.%x-%d.", f.path, f.owner.GenesisHash[:4], f.owner.Node)
 }
 
-// loadMarkers raises highest to the markers, and deletes all but the highest. Without a valid anchor, it deletes all.
-func (f *File) loadMarkers(stored storedAnchor) {
+// loadMarkers raises highest to the markers, and deletes all but the highest. If the anchor was deleted, it deletes all.
+func (f *File) loadMarkers(hasAnchor bool) {
 	f.marker.isLoaded = true
 	directory, prefix := filepath.Split(f.getMarkerPrefix())
 	entries, err := os.ReadDir(filepath.Clean(directory))
@@ -43,7 +43,7 @@ func (f *File) loadMarkers(stored storedAnchor) {
 			continue
 		}
 		obsoletePath := directory + entry.Name()
-		if stored.validCount > 0 && f.marker.progress.IsBefore(progress) {
+		if hasAnchor && f.marker.progress.IsBefore(progress) {
 			obsoletePath, f.marker.path, f.marker.progress = f.marker.path, obsoletePath, progress
 		}
 		if obsoletePath != "" {

@@ -3,6 +3,7 @@ package anchor
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,5 +46,25 @@ func TestOlderCopyOfTheDirectoryDoesNotLowerTheAnchor(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 		require.Equal(t, "progress after the anchor's deletion", reopenAndRead(t, path), wire.Progress{})
 		require.Equal(t, "progress at the next start", reopenAndRead(t, path), wire.Progress{})
+	}
+}
+
+func TestMarkerOutlivesAnUnreadableOrDamagedAnchor(t *testing.T) {
+	original, expected := readAt, wire.Progress{Incarnation: 7, Position: 10}
+	t.Cleanup(func() { readAt = original })
+	for name, damage := range map[string]func(path string){
+		"unreadable": func(string) { readAt = func(*os.File, []byte, int64) (int, error) { return 0, syscall.EIO } },
+		"zeroed":     func(path string) { require.NoError(t, os.WriteFile(path, make([]byte, fileSize), 0o600)) },
+	} {
+		path := filepath.Join(t.TempDir(), "anchor")
+		file := openFile(t, path)
+		require.NoError(t, file.Write(expected))
+		require.NoError(t, file.Close())
+		damage(path)
+		require.Equal(t, name+": progress", reopenAndRead(t, path), expected)
+		readAt = original
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, name+": position in the file", readPosition(t, content), expected.Position)
 	}
 }
