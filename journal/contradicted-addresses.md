@@ -10,7 +10,7 @@ version, so no honest node sent the addresses again. A false version also hid al
 **Fix.** The directory remembers who reported what (`collector/reports.go`).
 
 - The read that follows a failed attempt asks for all addresses. Its reply replaces those that only one verifier has reported, whatever their version, unless it lacks a
-  known revocation. It also drops unconfirmed node IDs beyond its list, and with them the use of placements that name them.
+  known revocation. It also drops unconfirmed node IDs beyond its list that no handshake has shown, and with them the use of placements that name them.
 - Lookups still try an address that one verifier has replaced without a new key, because the seeds may have moved long ago.
 - A page with a lower version makes the client read all addresses again, and lowers an unconfirmed version.
 - A revocation is kept per reporter. Only that reporter withdraws it, with a book that is not older or with a new key. That is as if it had never spoken, so it adds no power to a liar.

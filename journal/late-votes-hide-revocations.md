@@ -7,6 +7,6 @@
 **Fix.** A late vote with a newer version makes the client read that owner's addresses. So does an abstention of an owner that has not voted for a second while others gave verdicts.
 Verdicts do not wait for that read, or one liar could block them, so the revoked owners still decide for up to a second and a round trip.
 
-**Cost.** At most one small lookup per second and link, and none while all owners vote with the known version.
+**Cost.** At most one small lookup per second and link, which dials nothing, and none while all owners vote with the known version.
 
 **Test.** `TestSlowerOwnersReportTheRevocationOfFasterOnes`.

@@ -67,7 +67,7 @@ func (d *Directory) joinReply(l *lookup, link *Link, reply *clientwire.LookupRep
 	if !l.isPage() {
 		return
 	}
-	d.nextEpochID = reply.NextEpochID
+	d.nextEpochID = min(reply.NextEpochID, noPlacements-1)
 	if len(reply.Nodes) > 0 {
 		d.addressBookVersion = reply.AddressBookVersion
 	} else if reply.AddressBookVersion < d.addressBookVersion {

@@ -44,9 +44,10 @@ type lookup struct {
 // noPlacements is the FirstEpochID of a lookup that reads only addresses.
 const noPlacements = math.MaxUint32
 
-func (l *lookup) isPage() bool {
-	return l.request.Key.Committee == "" && l.request.FirstEpochID != noPlacements
-}
+// isAddressCheck reports whether l concerns one verifier, so that it must cause no dial to another.
+func (l *lookup) isAddressCheck() bool { return l.request.FirstEpochID == noPlacements }
+
+func (l *lookup) isPage() bool { return l.request.Key.Committee == "" && !l.isAddressCheck() }
 
 // refreshSchedule paces the page reads of all collectors that share a directory.
 type refreshSchedule struct{ earliest, latest time.Time }
@@ -145,7 +146,7 @@ func (c *Collector) widenLookup(l *lookup) bool {
 	if l.done == nil && len(l.calls) == 0 {
 		limit = lookupFanOut
 	}
-	if l.group != nil || len(l.asked) >= limit {
+	if l.group != nil || l.isAddressCheck() || len(l.asked) >= limit {
 		return false
 	}
 	link := c.chooseFurtherLink(l.asked)
@@ -210,7 +211,6 @@ func (l *lookup) handleTimeout(c *Collector) {
 		c.setTimer(&l.timer, l.startedAt.Add(min(2*age, AttemptTimeout)))
 		return
 	}
-	clear(c.lookups.recentLinks[:]) // the next lookup asks other verifiers
 	c.endLookup(l, l.failure)
 }
 
@@ -223,8 +223,8 @@ func (c *Collector) removeLookup(l *lookup) {
 func (c *Collector) endLookup(l *lookup, failure outcome) {
 	c.removeLookup(l)
 	hasFailed := failure != outcome{}
-	if hasFailed {
-		clear(c.lookups.recentLinks[:])
+	if hasFailed && !l.isAddressCheck() {
+		clear(c.lookups.recentLinks[:]) // the next lookup asks other verifiers
 	}
 	if l.done != nil {
 		l.done(failure.toError())

@@ -40,6 +40,8 @@ type knownNode struct {
 	addressBookVersion uint64
 	reporter           topology.NodeID
 	isConfirmed        bool
+	// wasReached means that a handshake has shown the node's certificate, so its ID is not false.
+	wasReached bool
 	// previousEndpoint is what an unconfirmed Endpoint has replaced without a new key. Lookups still use it.
 	previousEndpoint string
 	// revocations has one element per reporter. MinKeyGeneration is their maximum.
@@ -95,6 +97,14 @@ func (n *knownNode) setAddress(r report, endpoint, previousEndpoint string) {
 	n.addressBookVersion, n.reporter, n.isConfirmed = r.addressBookVersion, r.reporter, false
 }
 
+func (d *Directory) markReached(node topology.NodeID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	known := d.nodes[node]
+	known.wasReached = true
+	d.nodes[node] = known
+}
+
 // joinNodes requires the mutex. If r follows a failure, nodes must be empty or the whole address book.
 func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 	hasNewList := false
@@ -109,7 +119,7 @@ func (d *Directory) joinNodes(r report, nodes []clientwire.Node) {
 	}
 	if r.followsFailure && len(nodes) > 0 {
 		for _, id := range d.nodeIDs {
-			if known := d.nodes[id]; int(id) >= len(nodes) && !known.isConfirmed {
+			if known := d.nodes[id]; int(id) >= len(nodes) && !known.isConfirmed && !known.wasReached {
 				known.setAddress(report{}, "", "")
 				d.nodes[id], hasNewList = known, true
 			}

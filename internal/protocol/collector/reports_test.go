@@ -161,3 +161,21 @@ func TestForwarderLooksUpAPlacementInARetiredGroup(t *testing.T) {
 	h.answerHonestly(call)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }
+
+func TestAddressCheckAsksNoOtherVerifier(t *testing.T) {
+	h := newConnectedHarness(t)
+	recent := h.lookups.recentLinks
+	h.checkAddresses(recent[0])
+	h.advanceTime(AttemptTimeout)
+	require.Equal(t, "the number of requests", len(h.takeRequests()), 1)
+	require.Equal(t, "the recent links are unchanged", h.lookups.recentLinks == recent, true)
+}
+
+// A verifier that was cut off before the addition of group 1 lacks its nodes.
+func TestOutdatedReportRemovesNoReachedNode(t *testing.T) {
+	h := newConnectedHarness(t)
+	h.requireNoError(h.HandleConnect(h.Connect(1)[0], testReplicas, 0))
+	outdated := h.buildLookupReply(request{message: new(clientwire.Lookup)}).Nodes[:testReplicas]
+	h.Directory.joinNodes(report{addressBookVersion: 1, followsFailure: true}, outdated)
+	require.Equal(t, "the endpoint", h.Directory.getNode(testReplicas).Endpoint, "node-5")
+}
