@@ -44,7 +44,8 @@ func waitForSignalHandlers() error {
 		return os.NewSyscallError("rt_sigprocmask", err)
 	}
 	// A thread that has taken the signal cannot make this call before its handler has ended the process.
-	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_GETPID, 0, 0, 0); errno != 0 {
+	// Go does not support the call in a build with cgo.
+	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_GETPID, 0, 0, 0); errno != 0 && errno != syscall.ENOTSUP {
 		return os.NewSyscallError("getpid on all threads", errno)
 	}
 	return nil
