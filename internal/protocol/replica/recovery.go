@@ -35,6 +35,8 @@ type recovery struct {
 	earlierStale quorum.Slots
 	// followsDisruption means that the process may have been resumed from a memory snapshot.
 	followsDisruption bool
+	// lastReport is that of an active process which its group's lost history has made recover.
+	lastReport wire.Progress
 	attempt
 }
 

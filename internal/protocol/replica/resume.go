@@ -140,8 +140,7 @@ func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	if query := &r.resume.reconnection; m.ID == query.id && !m.KnownStale {
 		query.answered |= bitset.Only(h.Layout.Slot(from.Node))
 	}
-	current := wire.Progress{Incarnation: h.Vector[h.Slot], Position: r.reporter.reportedEnd}
-	observed := r.getObserved(h.ID)
+	current, observed := r.getLastReport(), r.getObserved(h.ID)
 	if !current.IsBefore(observed) {
 		return
 	}
@@ -149,8 +148,16 @@ func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 		if observed.Incarnation != current.Incarnation {
 			r.markOwnStartStale()
 		}
-		r.stopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", observed, current))
+		r.stopAfterForgottenReport(current)
 	}
+}
+
+func (r *Replica) getLastReport() wire.Progress {
+	return wire.Progress{Incarnation: r.host.Vector[r.host.Slot], Position: r.reporter.reportedEnd}
+}
+
+func (r *Replica) stopAfterForgottenReport(remembered wire.Progress) {
+	r.stopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", r.getObserved(r.host.ID), remembered))
 }
 
 // confirmLostSuccessor counts m, and reports whether the group has forgotten successor, a

@@ -295,7 +295,8 @@ func TestWritesDoNotHideMemorySnapshot(t *testing.T) {
 func TestResumedGroupHoldsUntilRestore(t *testing.T) {
 	for name, restarts := range map[string]bool{"same incarnations": false, "earlier incarnations": true} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, 3, 2, func(s *scenario) {
+			// In about one seed of four, the last owner first learns that its peers have lost the group's history.
+			runScenarioSeeds(t, 3, 2, 30, func(s *scenario) {
 				owners, x := s.getOwners(1), s.moveToGroup(certificateX, 1)
 				snapshots := s.takeIdleSnapshots(owners...)
 				for _, n := range owners {

@@ -47,8 +47,12 @@ func buildPruneUpdate(round uint64) *registry.Update {
 
 // runScenario runs script on a settled mesh, once for each of a few seeds.
 func runScenario(t *testing.T, replicas, groupCount int, script func(*scenario)) {
+	runScenarioSeeds(t, replicas, groupCount, scenarioSeedCount, script)
+}
+
+func runScenarioSeeds(t *testing.T, replicas, groupCount int, seedCount uint64, script func(*scenario)) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+scenarioSeedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
 		s := &scenario{newMesh(meshConfig{replicas: replicas, groupCount: groupCount}, rand.New(rand.NewPCG(seed, 0)), nil), t}
 		if *isReplay {
 			s.trace = os.Stdout
