@@ -42,6 +42,9 @@ func newLoadCommand(global *globalOptions) *cobra.Command {
 			if err == nil && isAudited {
 				err = run.SendAudit(command.Context())
 			}
+			if err == nil {
+				run.RecordSeals(command.Context())
+			}
 			if err := errors.Join(err, run.Close()); err != nil {
 				return err
 			}

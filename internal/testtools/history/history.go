@@ -37,8 +37,8 @@ type History struct {
 	Population
 	Listings []Listing
 	Outages  []Outage
-	// Seals is complete if RecordsSeals is set. Otherwise an operator may have run
-	// a restore that the history does not know.
+	// Seals is complete if RecordsSeals is set. Otherwise the registry was not read, and an
+	// operator may have run a restore that the history does not know.
 	Seals        []Seal `json:",omitempty"`
 	RecordsSeals bool   `json:",omitempty"`
 	Usage        []NodeUsage
