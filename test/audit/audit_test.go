@@ -27,7 +27,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 	command := exec.CommandContext(t.Context(), "node", "audit.mjs",
 		"--binary", meshtest.GetExecutable(t), "--output", filepath.Join(t.TempDir(), "audit"),
-		"--seed", "1", "--duration", "4", "--nodes", "10", "--rate", "60", "--spray", "300")
+		"--seed", "1", "--duration", "6", "--nodes", "10", "--rate", "100", "--spray", "300")
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.CombinedOutput()
 	t.Logf("%s\n%s", command, output)

@@ -116,26 +116,24 @@ export class Operator {
   async restoreGroup(group) {
     const nodes = group.slice(0, this.random.drawInteger(3, 5));
     await this.#backUpDisks(nodes);
-    await this.#exportAndRestore(nodes, []);
+    await this.#rollBackAndRestore(nodes, []);
   }
 
   async restoreMesh() {
     await this.#backUpDisks(this.mesh.nodes);
-    await this.#exportAndRestore(this.mesh.nodes, ['--all']);
+    await this.#rollBackAndRestore(this.mesh.nodes, ['--all']);
   }
 
-  // A proof that is in no surviving log and no export is lost by design, so clients wait from the export to the rollback.
-  async #exportAndRestore(nodes, options) {
+  // No evidence is exported. Only a stored proof must survive, so clients wait until none is pending.
+  async #rollBackAndRestore(nodes, options) {
     const { mesh } = this;
-    const evidencePath = `${mesh.directory}/evidence.json`;
     await mesh.runWhileClientsWait(async () => {
       await this.workload.waitForStoredEvidence();
-      await mesh.runCommand(['evidence', 'export', '--output', evidencePath]);
       await this.#rollBackDisks(nodes);
     });
     await removeDisks(nodes, '.latest');
     const confirmation = this.#replacedIds.size > 0 ? ['--confirm-stopped', [...this.#replacedIds].join()] : [];
-    const command = ['restore', '--json', '--evidence', evidencePath, ...options, ...confirmation];
+    const command = ['restore', '--json', ...options, ...confirmation];
     await this.workload.runWithConflicts(async () => {
       await sleep(ROLLBACK_HOLD_MS);
       await waitUntil('restore --dry-run to name a group', () => mesh.runCommand([...command, '--dry-run']).then(({ stdout }) => JSON.parse(stdout).groups?.length > 0, () => false));

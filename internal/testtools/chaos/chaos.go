@@ -62,7 +62,7 @@ func (c *Config) getLoadConfig(stageIndex int) loadgen.Config {
 	load := loadgen.DefaultConfig()
 	load.Rate, load.Duration, load.Seed = c.Rate, c.Duration/time.Duration(c.countStages()), c.Seed+uint64(stageIndex)<<32
 	load.WarmUp, load.Timeout = 0, load.Duration+progressTimeout
-	load.ClientCount, load.CommitteeCount, load.SignerCount, load.StripeCount = 10, 100, 100, 2
+	load.ClientCount, load.CommitteeCount, load.SignerCount, load.StripeCount = 10, 100, 1000, 2
 	load.ConflictRate, load.MaxConflictGap, load.EquivocatorCommitteeCount = 8, 3*time.Second, 2
 	load.RecheckShare, load.DirectShare = 0.1, 0.5
 	// One stage in three has its certificates coordinated by an owner.
@@ -123,6 +123,7 @@ func runInDirectory(ctx context.Context, config *Config, directory string, baseP
 	i := &injector{
 		cluster: mesh, operator: operator{config.Executable, directory}, config: config, report: newReport(config.Seed),
 		start: time.Now(), random: rand.New(rand.NewPCG(config.Seed, ^uint64(0))),
+		complicationRandom:   rand.New(rand.NewPCG(config.Seed, 0)),
 		foreignMeshDirectory: foreignMesh.Directory, replacedNodes: make(map[topology.NodeID]bool),
 	}
 	err = i.runStages(ctx)

@@ -79,7 +79,7 @@ var faultKinds = []faultKind{
 	oldDisk,
 	newDiskLoss("old disk without an anchor", func(_ *injector, n *node, _ string) error { return n.installNode(n.getMachine(), n.backupDirectory) }),
 	newDiskLoss("empty disk", func(_ *injector, _ *node, data string) error { return os.RemoveAll(data) }),
-	newDiskLoss("corrupt disk", func(i *injector, _ *node, data string) error { return corruptDirectory(data, i.random) }),
+	newDiskLoss("corrupt disk", func(i *injector, _ *node, data string) error { return CorruptDirectory(data, i.random) }),
 	swappedDisks,
 	foreignDisk,
 	duplicatedNode,

@@ -48,6 +48,8 @@ type injector struct {
 	config *Config
 	report *Report
 	random *rand.Rand
+	// complicationRandom draws the faults that accompany a rollback, so that they do not shift the other choices.
+	complicationRandom *rand.Rand
 	// start is the origin of the fault log and of every stage's history.
 	start  time.Time
 	stages []*stage

@@ -121,9 +121,9 @@ func replaceDirectory(target, source string) error {
 	return meshdirectory.ReplaceDirectory(target, source)
 }
 
-// corruptDirectory deletes or truncates a random file, flips one of its bits, or
+// CorruptDirectory deletes or truncates a random file, flips one of its bits, or
 // zeroes up to 4 KiB of it.
-func corruptDirectory(directory string, random *rand.Rand) error {
+func CorruptDirectory(directory string, random *rand.Rand) error {
 	entries, _ := os.ReadDir(directory)
 	entries = slices.DeleteFunc(entries, fs.DirEntry.IsDir)
 	if len(entries) == 0 {

@@ -34,6 +34,9 @@ const (
 	situationRevertedSnapshot   Situation = "memory snapshots that resumed after a later copy had recovered"
 	situationHold               Situation = "rollbacks that were held and asked for a restore"
 	situationInterruptedRestore Situation = "restores that were killed and run again"
+	situationOldAdminRestore    Situation = "restores from an older admin directory"
+	situationDamagedSnapshot    Situation = "rolled-back disks that were damaged too"
+	situationStrayInRollback    Situation = "stray copies on a disk that a rollback replaced"
 	situationSealed             Situation = "timed requests refused because of a seal or a prune"
 	situationRollback           Situation = "conflicts sent after an owner lost its disk since the first answer"
 	situationRace               Situation = "conflicts sent before the first digest was answered"
@@ -47,7 +50,7 @@ const (
 
 var situations = []Situation{
 	situationOverlap, situationStaleRecovery, situationExit, situationRevertedSnapshot, situationHold, situationInterruptedRestore, situationSealed,
-	situationRollback, situationRace,
+	situationOldAdminRestore, situationDamagedSnapshot, situationStrayInRollback, situationRollback, situationRace,
 	situationNoMajority, situationIsolatedClient, situationIsolated, situationPendingEvidence, situationQuarantine, situationQuorumLost,
 }
 

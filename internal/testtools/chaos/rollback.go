@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -53,7 +52,7 @@ func (i *injector) takeSnapshots() (err error) {
 	for _, n := range i.nodes {
 		err = errors.Join(err, n.getMachine().copyDisk(n.snapshotDirectory))
 	}
-	return err
+	return errors.Join(err, i.backUpAdminDirectory())
 }
 
 func (i *injector) chooseRollbackTargets(scope scope) (targets []*node, groups []topology.GroupID) {
@@ -71,35 +70,47 @@ func (i *injector) chooseRollbackTargets(scope scope) (targets []*node, groups [
 	return targets, []topology.GroupID{group}
 }
 
-// rollBackAndRestore needs a mesh that is ready and has no open request. The
-// exported evidence then has every proof that a client has seen as stored, so the
-// checker can require all of it after the restore.
+// rollBackAndRestore needs a mesh that is ready and has no open request. The checker requires
+// every proof that a client has seen as stored after the restore.
 func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) error {
-	evidencePath := filepath.Join(i.directory, fmt.Sprintf("evidence-%d.json", len(i.stages)))
-	exported, err := i.runCommand(ctx, "", "evidence", "export")
-	if err != nil {
-		return &progressError{err}
+	targets, groups := i.chooseRollbackTargets(kind.scope)
+	// Nothing remembers a later state when every machine has lost its anchor too. The operator
+	// must then export the evidence, and keep the clients away until the restore has finished.
+	isDetectable := kind.keepsAnchors || len(targets) < len(i.nodes)
+	var options []string
+	if !isDetectable {
+		evidencePath := filepath.Join(i.directory, fmt.Sprintf("evidence-%d.json", len(i.stages)))
+		if _, err := i.runCommand(ctx, "", "evidence", "export", "--output", evidencePath); err != nil {
+			return &progressError{err}
+		}
+		options = []string{"--evidence", evidencePath}
 	}
-	if err := errors.Join(os.WriteFile(evidencePath, exported, 0o600), loadgen.SleepUntil(ctx, time.Now().Add(witnessDelay))); err != nil {
+	if err := loadgen.SleepUntil(ctx, time.Now().Add(witnessDelay)); err != nil {
 		return err
 	}
-	targets, groups := i.chooseRollbackTargets(kind.scope)
 	fault := i.logFault(&faultKind{name: kind.name, scope: kind.scope}, targets, 0)
 	defer func() { fault.EndMs = time.Since(i.start).Milliseconds() }()
-	// Nothing remembers a later state when every machine has lost its anchor too. The
-	// operator must then keep the clients away until the restore has finished.
-	isDetectable := kind.keepsAnchors || len(targets) < len(i.nodes)
+	defer func() {
+		for _, n := range targets {
+			n.getSpareMachine().killProcess()
+		}
+	}()
+	if isDetectable && !kind.isUndone {
+		if err := i.rollBackAdminDirectory(); err != nil {
+			return err
+		}
+	}
 	if err := i.applyAction(newRollbackAction(kind, processRules{mustNotRecover: isDetectable}), fault); err != nil {
 		return err
 	}
 	if !isDetectable {
-		return i.restoreGroups(ctx, groups, evidencePath)
+		return i.restoreGroups(ctx, groups, options)
 	}
 
 	holdStart := time.Since(i.start)
 	requests := startTask(ctx, func(ctx context.Context) error { return i.sendWithListings(ctx, i.getStage().SendAudit) })
 	i.report.addViolation(RuleProgress, i.waitUntilRestoreIsRequested(ctx, targets, groups))
-	err = errors.Join(loadgen.SleepUntil(ctx, time.Now().Add(holdDuration)), i.inspectProcesses())
+	err := errors.Join(loadgen.SleepUntil(ctx, time.Now().Add(holdDuration)), i.inspectProcesses())
 	for _, n := range targets {
 		n.getMachine().process.rules = processRules{}
 	}
@@ -109,7 +120,7 @@ func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) er
 	if err == nil && kind.isUndone {
 		err = i.applyAction(applyToEach(undoRollback), fault)
 	} else if err == nil {
-		err = i.restoreGroups(ctx, groups, evidencePath)
+		err = i.restoreGroups(ctx, groups, options)
 	}
 	<-requests.done // Every request ends at its own deadline.
 	return errors.Join(err, requests.awaitResult(0))
@@ -130,7 +141,8 @@ func newRollbackAction(kind rollbackKind, rules processRules) faultAction {
 	start := applyToEach(func(i *injector, n *node) error { return i.startMachine(n.getMachine(), rules) })
 	return func(i *injector, fault *Fault) error {
 		// The backups that this takes are later than the restored state, and may come back as old disks.
-		return errors.Join(applyToEach(killAndBackUp)(i, fault), installSnapshot(i, fault), start(i, fault))
+		return errors.Join(applyToEach(killAndBackUp)(i, fault), applyToEach(startLatestStray)(i, fault),
+			installSnapshot(i, fault), applyToEach(damageSnapshot)(i, fault), start(i, fault))
 	}
 }
 
@@ -175,9 +187,9 @@ func (i *injector) listRestoreArguments() []string {
 
 // restoreGroups starts as soon as the preconditions hold. It kills half of the first
 // attempts at a random time, and any other attempt must succeed.
-func (i *injector) restoreGroups(ctx context.Context, groups []topology.GroupID, evidencePath string) error {
+func (i *injector) restoreGroups(ctx context.Context, groups []topology.GroupID, options []string) error {
 	groupList := strings.ReplaceAll(strings.Trim(fmt.Sprint(groups), "[]"), " ", ",")
-	arguments := append(i.listRestoreArguments(), "--group", groupList, "--evidence", evidencePath)
+	arguments := slices.Concat(i.listRestoreArguments(), []string{"--group", groupList}, options)
 	preconditionCtx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	if err := i.retryCommand(preconditionCtx, "", append(arguments, "--dry-run")...); err != nil {

@@ -198,18 +198,22 @@ func (g *faultGenerator) corruptDisk(p *process) {
 
 // damageDisk leaves a salvage that knows which records it has lost.
 func (g *faultGenerator) damageDisk(p *process) {
-	g.replaceDisk(p.node, p.disk.damageRecords(func(next *logRecord) bool {
-		return g.drawBool(0.3) && (next.Key.Space < host.FirstMetadataSpace || g.drawBool(0.05))
-	}), corruptDisk)
+	g.replaceDisk(p.node, g.drawDamage(p.disk.image), corruptDisk)
 }
 
-func (g *faultGenerator) drawSalvage(content image) image {
-	salvaged, lossRate := content, drawElement(g.random, 0.1, 0.5)
-	if g.drawBool(0.5) {
+func (m *mesh) drawDamage(content image) image {
+	return content.damageRecords(func(next *logRecord) bool {
+		return m.drawBool(0.3) && (next.Key.Space < host.FirstMetadataSpace || m.drawBool(0.05))
+	})
+}
+
+func (m *mesh) drawSalvage(content image) image {
+	salvaged, lossRate := content, drawElement(m.random, 0.1, 0.5)
+	if m.drawBool(0.5) {
 		salvaged.pruned = nil // Only the salvages of earlier releases kept the ranges.
 	}
 	salvaged.origin, salvaged.damage = storage.OriginSalvaged, nil
-	salvaged.records = slices.DeleteFunc(slices.Clone(salvaged.records), func(logRecord) bool { return g.drawBool(lossRate) })
+	salvaged.records = slices.DeleteFunc(slices.Clone(salvaged.records), func(logRecord) bool { return m.drawBool(lossRate) })
 	return salvaged
 }
 

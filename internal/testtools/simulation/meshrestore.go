@@ -30,6 +30,8 @@ type restoreHistory struct {
 	ordered map[*disk]*process
 	// isForkExpected turns the comparison of the nodes' logs off.
 	isForkExpected bool
+	// combinesFaults adds damaged disks and stray copies to each rollback.
+	combinesFaults bool
 	// isRolledBack lasts from a rollback of the whole mesh to its restore.
 	isRolledBack bool
 }
@@ -54,7 +56,13 @@ func (m *mesh) runMeshRestore() {
 	if m.drawBool(0.7) {
 		m.acceptInNewEpoch(m.drawGroup())
 	}
+	if backup.damagedSurvivor == nil {
+		for group := range topology.GroupID(m.getGroupCount()) {
+			m.damageBackups(backup.disks[m.layout.Owner(group, 0):][:m.layout.Replicas])
+		}
+	}
 	abandoned := m.rollBackMesh(backup, m.nodes...)
+	m.startRestoreStrays(m.nodes, abandoned)
 	update := m.orderRestores(m.getGroupCount())
 	if duration := drawElement(m.random, 0, 200*time.Millisecond); duration > 0 {
 		update.Rollback.NextEpochID = m.checker.log.EpochCount() + skippedEpochIDCount

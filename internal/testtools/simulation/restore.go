@@ -27,10 +27,13 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	}
 	lost := m.acceptInNewEpoch(group)
 	m.runFor(witnessDelay)
+	m.damageBackups(backups)
+	latest := m.listCurrentDisks()
 	for slot, owner := range owners {
 		owner.replaceDisk(backups[slot])
 		owner.start()
 	}
+	m.startRestoreStrays(owners, latest)
 	m.runFor(witnessDelay)
 	m.runUntil(func() error {
 		for _, owner := range owners {
@@ -45,6 +48,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	})
 
 	restore := registry.Restore{ID: m.restores.chooseID(), Group: group}
+	m.startRestoreStrays(owners, latest)
 	m.orderRestore(restore)
 	if m.drawBool(0.5) {
 		// The order must outlive the processes that received it.

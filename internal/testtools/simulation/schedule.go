@@ -86,6 +86,12 @@ func (m *mesh) runSchedule() {
 		}
 		return
 	}
+	w.runRestoreAndFaults()
+}
+
+// runRestoreAndFaults restores a group or the mesh, and repeats the faults.
+func (w *workload) runRestoreAndFaults() {
+	m := w.mesh
 	if m.getGroupCount() > 1 && m.drawBool(0.5) {
 		m.runRestore(topology.GroupID(m.random.IntN(m.getGroupCount())))
 	} else {

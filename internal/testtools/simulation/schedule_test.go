@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"flag"
+	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -22,19 +23,36 @@ var (
 )
 
 func TestRandomSchedules(t *testing.T) {
-	if *isReplay {
-		if err := RunSchedule(*firstSeed, os.Stdout).Err; err != nil {
-			t.Fatal(err)
-		}
+	reachedCounts := runSchedules(t, RunSchedule, *scheduleCount)
+	if t.Failed() || *isReplay {
 		return
 	}
+	for situation, count := range reachedCounts {
+		t.Logf("%8d schedules: %s", count, Situation(situation))
+		if count == 0 && *scheduleCount >= quickScheduleCount {
+			t.Errorf("no schedule reached: %s", Situation(situation))
+		}
+	}
+}
+
+func TestRestoresWithDamageAndStrayCopies(t *testing.T) {
+	runSchedules(t, RunRestoreSchedule, (*scheduleCount+7)/8)
+}
+
+// runSchedules returns the number of schedules that reached each situation.
+func runSchedules(t *testing.T, run func(uint64, io.Writer) Outcome, seedCount uint64) (reachedCounts [situationCount]int) {
+	if *isReplay {
+		if err := run(*firstSeed, os.Stdout).Err; err != nil {
+			t.Fatal(err)
+		}
+		return reachedCounts
+	}
 	var (
-		workers       sync.WaitGroup
-		startedCount  atomic.Uint64
-		mutex         sync.Mutex
-		reachedCounts [situationCount]int
-		failureCount  int
-		eventCount    uint64
+		workers      sync.WaitGroup
+		startedCount atomic.Uint64
+		mutex        sync.Mutex
+		failureCount int
+		eventCount   uint64
 	)
 	addOutcome := func(seed uint64, outcome Outcome) {
 		mutex.Lock()
@@ -53,21 +71,16 @@ func TestRandomSchedules(t *testing.T) {
 	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for count := startedCount.Add(1); count <= *scheduleCount; count = startedCount.Add(1) {
+			for count := startedCount.Add(1); count <= seedCount; count = startedCount.Add(1) {
 				seed := *firstSeed + count - 1
-				addOutcome(seed, RunSchedule(seed, nil))
+				addOutcome(seed, run(seed, nil))
 			}
 		})
 	}
 	workers.Wait()
 
-	t.Logf("%d of %d schedules failed, %d events", failureCount, *scheduleCount, eventCount)
-	for situation, count := range reachedCounts {
-		t.Logf("%8d schedules: %s", count, Situation(situation))
-		if count == 0 && failureCount == 0 && *scheduleCount >= quickScheduleCount {
-			t.Errorf("no schedule reached: %s", Situation(situation))
-		}
-	}
+	t.Logf("%d of %d schedules failed, %d events", failureCount, seedCount, eventCount)
+	return reachedCounts
 }
 
 func TestSeedDeterminesEveryEvent(t *testing.T) {

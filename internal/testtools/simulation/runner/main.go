@@ -26,7 +26,7 @@ import (
 
 var (
 	firstSeed     = flag.Uint64("seed", 1, "the seed of the first random schedule")
-	scheduleCount = flag.Uint64("schedules", 3000, "the number of random schedules, per mutant if -mutants is set")
+	scheduleCount = flag.Uint64("schedules", 5000, "the number of random schedules, per mutant if -mutants is set")
 	isMutating    = flag.Bool("mutants", false, "require a violation from each mutant")
 	mutantFilter  = flag.String("only", "", "with -mutants, run the mutants whose name contains this text")
 
