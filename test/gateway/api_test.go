@@ -19,6 +19,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -95,6 +96,16 @@ func TestStreamAnswersEveryRequestAfterItIsClosed(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 5)
 	committee := mesh.RegisterCommittee("eur")
 	conn := dialGateway(t, startGateway(t, mesh))
+	// A busy machine may cause holds, so streams are repeated until one has none.
+	meshtest.WaitUntil(t, func() error {
+		if holdCount := sendAndCloseStream(t, conn, committee); holdCount > 0 {
+			return fmt.Errorf("%d requests were held, expected an acceptance for each", holdCount)
+		}
+		return nil
+	})
+}
+
+func sendAndCloseStream(t *testing.T, conn *grpc.ClientConn, committee *demo.Committee) (holdCount int) {
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 	stream, err := conn.NewStream(meshtest.NewContext(t), description, qcmeshv1connect.VerifierServiceVerifyStreamProcedure)
 	meshtest.RequireNoError(t, err)
@@ -115,12 +126,15 @@ func TestStreamAnswersEveryRequestAfterItIsClosed(t *testing.T) {
 		switch {
 		case response.RequestId == 0:
 			meshtest.RequireEqual(t, "code without a certificate", response.GetError().GetCode(), "invalid_argument")
-		case response.GetResponse().GetVerdict() != qcmeshv1.Verdict_VERDICT_HOLD: // a busy machine may cause a hold
+		case response.GetResponse().GetVerdict() == qcmeshv1.Verdict_VERDICT_HOLD:
+			holdCount++
+		default:
 			meshtest.RequireEqual(t, "verdict", response.GetResponse().GetVerdict(), qcmeshv1.Verdict_VERDICT_ACCEPT)
 		}
 	}
 	meshtest.RequireEqual(t, "answered request count", len(answered), requestCount)
 	meshtest.RequireEqual(t, "end of the stream", stream.RecvMsg(new(qcmeshv1.VerifyStreamResponse)), io.EOF)
+	return holdCount
 }
 
 func TestErrorsEqualThoseOfAVerifier(t *testing.T) {

@@ -133,7 +133,7 @@ func TestLostKeyIsReplacedWhileTheMeshWaitsForARestore(t *testing.T) {
 		return err
 	})
 	meshtest.RequireNoError(t, os.Remove(getAdminPath(mesh, "authority-key.pem")))
-	mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", recoveryPath, "--timeout", "2s").RequireText("a restore")
+	mesh.RequireTimeoutText("a restore", "authority", "rotate", "--recovery-key", recoveryPath, "--timeout", "2s")
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 	requireOldKeyRejected(t, oldCopy, 0)

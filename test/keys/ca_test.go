@@ -93,7 +93,7 @@ func TestLostCAKeyIsReplacedUnderLoad(t *testing.T) {
 	meshtest.RequireNoError(t, os.WriteFile(remotePath, oldTrust, 0o600)) // as on a host that the file has not reached
 	mesh.KillNodes(9)
 	mesh.StartNodes(9)
-	mesh.RunCommand(exitError, "ca", "activate", "--timeout", "1s").RequireText("every node must run with the new ca.pem")
+	mesh.RequireTimeoutText("every node must run with the new ca.pem", "ca", "activate", "--timeout", "1s")
 	mesh.RunCommand(exitSuccess, "ca", "add")
 	mesh.RunCommand(exitSuccess, "ca", "activate")
 	mesh.RunCommand(exitSuccess, "ca", "activate")

@@ -23,8 +23,16 @@ func quarantineSharedMembers(t *testing.T, mesh *meshtest.Mesh, committee *demo.
 	mesh.RequireConflictRefused(committee, round)
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		if count := observer.FetchStatus(t.Context()).StoredEvidenceCount; count != 3 {
-			return fmt.Errorf("storedEvidenceCount is %d, expected 3", count)
+		status := observer.FetchStatus(t.Context())
+		if status.StoredEvidenceCount != 3 {
+			return fmt.Errorf("storedEvidenceCount is %d, expected 3", status.StoredEvidenceCount)
+		}
+		for _, group := range status.Groups {
+			for _, node := range group.Nodes {
+				if node.Ready && node.StoredEvidenceCount != 3 {
+					return fmt.Errorf("storedEvidenceCount of %s is %d, expected 3", node.ID, node.StoredEvidenceCount)
+				}
+			}
 		}
 		return nil
 	})

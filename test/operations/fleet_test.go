@@ -25,12 +25,13 @@ func startCommitteeLoad(t *testing.T, mesh *meshtest.Mesh, name string) *committ
 	t.Helper()
 	committee, load := mesh.RegisterCommittee(name), &committeeLoad{}
 	verifier, _ := mesh.OpenClient()
-	ctx := meshtest.NewContext(t)
-	running, stop := context.WithCancel(ctx)
+	running, stop := context.WithCancel(t.Context())
 	var group errgroup.Group
 	group.Go(func() error {
 		for round := uint64(0); running.Err() == nil; round = load.acceptedCount.Add(1) {
+			ctx, cancel := context.WithTimeout(t.Context(), meshtest.Timeout)
 			result, err := verifier.Verify(ctx, meshtest.SignFirst(committee, round))
+			cancel()
 			if err != nil {
 				return err
 			}

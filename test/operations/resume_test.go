@@ -22,6 +22,8 @@ func TestProcessBehindItsAnchorRecoversWithoutARestart(t *testing.T) {
 	mesh := meshtest.StartMesh(t, 5)
 	committee, process := mesh.RegisterCommittee("eur"), mesh.GetProcess(2)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	// After its mark the node has no anchor write left, which could overwrite the one below.
+	mesh.WaitForMarks(meshtest.SignFirst(committee, 1))
 	config, err := config.Load(mesh.Directory, 2)
 	meshtest.RequireNoError(t, err)
 
@@ -35,7 +37,11 @@ func TestProcessBehindItsAnchorRecoversWithoutARestart(t *testing.T) {
 	progress.Position += 1 << 20
 	meshtest.RequireNoError(t, errors.Join(err, later.Write(progress), later.Close()))
 	content, err = os.ReadFile(laterPath)
-	meshtest.RequireNoError(t, errors.Join(err, os.WriteFile(config.GetAnchorPath(), content, 0o600)))
+	meshtest.RequireNoError(t, err)
+	file, err := os.OpenFile(config.GetAnchorPath(), os.O_WRONLY, 0) // The node has mapped it, so it must not be truncated.
+	meshtest.RequireNoError(t, err)
+	_, err = file.Write(content)
+	meshtest.RequireNoError(t, errors.Join(err, file.Close()))
 	process.Signal(syscall.SIGCONT)
 
 	meshtest.WaitUntil(t, func() error {

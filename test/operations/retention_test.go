@@ -150,7 +150,7 @@ func TestPruneExportsEveryAcceptanceOrPrunesNothing(t *testing.T) {
 	meshtest.RequireEqual(t, "content of the key file", readText(t, keyPath), key)
 	exportDirectory := t.TempDir()
 	mesh.KillNodes(5, 6, 7)
-	mesh.RunCommand(exitError, "registry", "prune", "--older-than=0", "--export-directory", exportDirectory, "--timeout=3s").RequireText("owners of group 1")
+	mesh.RequireTimeoutText("owners of group 1", "registry", "prune", "--older-than=0", "--export-directory", exportDirectory, "--timeout=3s")
 	mesh.StartNodes(5, 6, 7)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 

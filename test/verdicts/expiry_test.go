@@ -78,6 +78,8 @@ func TestCertificatesExpireOnOpenConnectionsUnlessRenewed(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
+	mesh.RequireReason(signed, certificate.ReasonQuorumMet) // No call within shortValidity then waits for a first commit.
+	mesh.WaitForMarks(signed)
 	expiring, renewing := newExpiringClient(t, mesh), newExpiringClient(t, mesh)
 	expiringCalls, renewingCalls := expiring.openCalls(t, signed), renewing.openCalls(t, signed)
 	stream, err := expiring.openService(t, true).VerifyStream(t.Context())

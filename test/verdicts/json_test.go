@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -23,7 +22,6 @@ import (
 
 const (
 	maxRequestBytes = 64 << 10
-	holdTimeout     = 2 * time.Second
 )
 
 type jsonObject = map[string]any
@@ -164,13 +162,11 @@ func TestUnknownCommitteeHoldsAndStoresNothing(t *testing.T) {
 	mesh.requireHold(9, meshtest.SignFirst(committee, 1), certificate.ReasonUnknownCommittee)
 }
 
-// requireTimelyHold checks the API's bound on a request without a deadline.
-func (m *testMesh) requireTimelyHold(node topology.NodeID, signed *certificate.Certificate) {
+// requireNoMajority checks the answer to a request without a deadline. Package isolation, which runs alone, checks its latency.
+func (m *testMesh) requireNoMajority(node topology.NodeID, signed *certificate.Certificate) {
 	m.t.Helper()
-	m.postJSON(node, "GetStatus", "{}") // the bound excludes the TLS handshake
-	body, start := formatRequest(m.t, buildRequest(signed)), time.Now()
-	response := m.postJSON(node, "Verify", body)
-	if elapsed := time.Since(start); response["verdict"] != "VERDICT_HOLD" || response["reason"] != "REASON_NO_MAJORITY" || elapsed > holdTimeout {
-		m.t.Fatalf("response of %s after %s is %v, expected REASON_NO_MAJORITY within %s", node, elapsed, response, holdTimeout)
+	response := m.postJSON(node, "Verify", formatRequest(m.t, buildRequest(signed)))
+	if response["verdict"] != "VERDICT_HOLD" || response["reason"] != "REASON_NO_MAJORITY" {
+		m.t.Fatalf("response of %s is %v, expected REASON_NO_MAJORITY", node, response)
 	}
 }

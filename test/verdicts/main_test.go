@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -83,12 +84,19 @@ func requireResult(t *testing.T, result *certificate.Result, reason certificate.
 	}
 }
 
-// requireHold checks node's first answer.
+// slowCallDuration is the shortest time after which a node gives up on a majority that runs.
+const slowCallDuration = time.Second
+
+// requireHold checks node's first answer, apart from those for which a slow machine made it give up.
 func (m *testMesh) requireHold(node topology.NodeID, signed *certificate.Certificate, reason certificate.Reason) {
 	m.t.Helper()
 	var result *certificate.Result
 	meshtest.WaitUntil(m.t, func() (err error) {
+		start := time.Now()
 		result, err = m.client.VerifyAt(m.t.Context(), m.endpoints[node], signed)
+		if err == nil && result.Reason != reason && result.Reason == certificate.ReasonNoMajority && time.Since(start) >= slowCallDuration {
+			return fmt.Errorf("reason is %s after %v, expected %s", result.Reason, time.Since(start), reason)
+		}
 		return err
 	})
 	if result.Verdict != certificate.VerdictHold || result.Reason != reason || result.RetryAfter <= 0 {

@@ -48,7 +48,7 @@ func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
 
 	mesh.KillNodes(1, 2)
 	for _, node := range []topology.NodeID{3, 9} { // an owner, and a verifier that forwards
-		mesh.requireTimelyHold(node, accepted)
+		mesh.requireNoMajority(node, accepted)
 	}
 	_, err := mesh.getService(3).GetRecord(t.Context(), &qcmeshv1.GetRecordRequest{Committee: "eur", Epoch: 1, Round: accepted.Round})
 	requireCode(t, err, connect.CodeUnavailable, "")

@@ -114,7 +114,7 @@ func checkSameNames(t *testing.T, actual, expected *Relations, memberCount int) 
 }
 
 func TestRelationsMatchNaiveAncestorsAfterEachLateEdge(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			shape := familyShape{familyCount: 4, depth: 1 + random.IntN(30), width: 2 + random.IntN(100), rootCount: 1 + random.IntN(30), bridgeLength: 1 + random.IntN(2)}
@@ -200,7 +200,7 @@ func BenchmarkWideFamilies(b *testing.B) {
 
 func TestMembersWithManyRootsMatchNaiveAncestors(t *testing.T) {
 	const rootCount = 120
-	for seed := range uint64(60) {
+	for seed := range uint64(300) {
 		random, graph := rand.New(rand.NewPCG(seed, 0)), new(Graph)
 		roots, members := addNodes(graph, rootCount), addNodes(graph, 6)
 		for index, member := range members {

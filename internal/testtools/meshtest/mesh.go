@@ -2,8 +2,10 @@ package meshtest
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -78,6 +80,21 @@ func ListOwners(groups ...topology.GroupID) []topology.NodeID {
 func (m *Mesh) RunCommand(expectedStatus int, arguments ...string) Output {
 	m.t.Helper()
 	return RunCommand(m.t, expectedStatus, append([]string{"--directory", m.Directory}, arguments...)...)
+}
+
+// RequireTimeoutText runs a command whose short --timeout must end it at the step that text names.
+// Each run must fail. It is repeated if the timeout ended an earlier step.
+func (m *Mesh) RequireTimeoutText(text string, arguments ...string) {
+	m.t.Helper()
+	const exitError = 2
+	WaitUntil(m.t, func() error {
+		output := m.RunCommand(exitError, arguments...)
+		if !strings.Contains(output.Stderr, text) && strings.Contains(output.Stderr, context.DeadlineExceeded.Error()) {
+			return fmt.Errorf("the command printed %q, expected %q", output.Stderr, text)
+		}
+		output.RequireText(text)
+		return nil
+	})
 }
 
 // OpenClient returns a new client, and the API endpoints in node order.

@@ -1,0 +1,40 @@
+# Fault tests that were weakened, or kept faults apart
+
+**Found by** models that reviewed the tests and their history.
+
+## Restores with other faults
+
+Chaos and the audit exported the evidence before every restore, which hid that a restore lost proofs. No random test damaged a backup, or ran stray copies or an older `admin/` during a restore.
+
+| Test | Now |
+|---|---|
+| Chaos | Exports only before a rollback of all whole machines. It damages snapshots, starts stray copies on the replaced disks and rolls `admin/` back, from a second random stream. |
+| Audit | Exports nothing. |
+| `TestRestoresWithDamageAndStrayCopies` | New simulator schedules, so that the existing seeds keep their events. The simulator has no `admin/`, so only a minority of a group's backups lose registry entries. |
+| `test/sequences` | Random operator commands on real processes, with damaged disks, old journals and no export. |
+
+## Workloads
+
+These have their earlier sizes again: lineage seeds (300 and 30), signature cases (20,000), chaos signers (1,000), the runner's schedules (5,000) and the audit (6 s at 100 a second).
+The gateway's stream test passed if every verdict was a hold, and now needs a stream without any.
+
+Three relaxations stay, because each follows a deliberate change of the product:
+
+- `republishAddressBook` runs `topology activate` after the faults. Without it and the next item, 439 of 4,000 schedules made no progress: see [the open issue](node-misses-move-of-all-peers.md).
+- A service that learns a group size below three gets only group 0 as seeds, because it [needs a majority of them](client-group-size.md).
+- `capacity_test.go` no longer tests an adaptive hard limit, which the product has lost. It tests the fixed one.
+
+`hasOnlyRecords` lets a node set a store aside only if the simulator itself knows that the disk is from an abandoned log and has records without their entry.
+
+## Timing
+
+| Test | Change |
+|---|---|
+| The 2 s bound on a hold | Moved to `test/isolation`, which runs alone. Its margin is 500 ms. |
+| `requireHold`, and the open call at a shutdown | Repeated only after `no_majority` that took at least a second. A quick wrong hold still fails. |
+| Commands with a short `--timeout` | Repeated only if the timeout ended an earlier step. Each run must fail. |
+| Evidence, the anchor of a paused node, certificate expiry | Wait for every node's proofs or marks first. |
+| The load of the fleet tests | One timeout per call. |
+| `sealed_then_accepted.sh` | Runs five of its 25 trials at once. |
+
+Still bounded by wall time: the five seconds of the expiring certificates, single runs of `status`, `restore` and `exposure`, and evidence streams, which end after one slow read.
