@@ -7,8 +7,10 @@
 **Fix.** The node allocates a file, `RESERVE`, and deletes it at `ENOSPC`. Until twice that space is free it takes no records, which would use the space up.
 It stays active meanwhile: the disks of a group fill together, and a prune's barrier needs an active majority.
 
-**What remains.** Another writer on the volume, a recovery with much to copy, or hours of the node's own metadata can take the released space. A file system without `fallocate` gets no reserve.
+A tester, a model, found that a sparse copy of the file reserved nothing, so the node counts its allocated blocks.
+
+**What remains.** A prune rewrites the index, so it fails if the index exceeds the reserve and what the prune frees (seen once, with 126 MiB). Another writer on the volume, a recovery with much to copy, or hours of the node's own metadata can take the released space. A file system without `fallocate` gets no reserve.
 
 **Cost.** 2 to 66 MiB per node. A node without a reserve is not ready unless twice that is free.
 
-**Test.** `TestNodeStartsAndPrunesOnAFullDisk`.
+**Test.** `TestNodeStartsAndPrunesOnAFullDisk`, `TestSparseReserveIsAllocated`, `storage/copied_reserve_is_sparse.py`.

@@ -6,8 +6,10 @@
 
 **Cause.** Peers copy a mark with its writer's time, so taking the lowest age among the owners compared one clock with itself.
 
-**Fix.** An owner dates marks, and measures their ages, by its group's clocks. The median raises a time that is a second behind, and only all peers together lower one that is
+**Fix.** An owner dates marks by its group's clocks. The median raises a time that is a second behind, and only all peers together lower one that is
 a minute ahead, because an early time is the harmful one. A fence's reply has the sender's clock, so every active owner has samples.
+
+The first version also measured ages by that time. A tester, a model, then had an epoch pruned seconds after its use by stepping three clocks ahead. An age now counts from the earlier of the two times.
 
 Stamping a copy with the copier's time was rejected: each refill would restart the age of every epoch.
 
@@ -15,4 +17,4 @@ Stamping a copy with the copier's time was rejected: each refill would restart t
 
 **Cost.** One field in a peer message.
 
-**Tests.** `TestMarkOfAnOwnerWithAWrongClockHasTheGroupsTime`, `TestOneWrongClockChangesNoRecheckTime`.
+**Tests.** `TestMarkOfAnOwnerWithAWrongClockHasTheGroupsTime`, `TestOneWrongClockChangesNoRecheckTime`, `TestPeersClocksRaiseNoAge`, `storage/majority_clock_prunes_early.py`.

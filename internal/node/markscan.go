@@ -63,7 +63,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
 			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
-			done(&markScan{v.ID, v.Store, end, v.Replica.GetGroupTime(), newSelector(v.Registry)}, nil)
+			done(&markScan{v.ID, v.Store, end, v.Replica.GetAgeReferenceTime(), newSelector(v.Registry)}, nil)
 		})
 	})
 	if err != nil {

@@ -65,3 +65,20 @@ func TestNodeStartsAndPrunesOnAFullDisk(t *testing.T) {
 	mesh.waitForStatus(2, true, "")
 	mesh.requireDecision(2, meshtest.SignFirst(kept, 2), certificate.ReasonQuorumMet, 7)
 }
+
+func TestSparseReserveIsAllocated(t *testing.T) {
+	t.Parallel()
+	const reserveBytes, blockBytes = 2 << 20, 512
+	mesh := meshtest.StartMesh(t, 5)
+	mesh.KillNodes(0)
+	path := filepath.Join(config.GetDataDirectory(mesh.Directory, 0), "RESERVE")
+	meshtest.RequireNoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, reserveBytes)))
+	mesh.StartNodes(0)
+	meshtest.WaitUntil(t, func() error {
+		var stat syscall.Stat_t
+		if err := syscall.Stat(path, &stat); err != nil || stat.Blocks*blockBytes < reserveBytes {
+			return errors.Join(err, fmt.Errorf("%s has %d allocated bytes, expected %d", path, stat.Blocks*blockBytes, reserveBytes))
+		}
+		return nil
+	})
+}

@@ -81,8 +81,8 @@ func (l *Loop) resizeReserve(store *committingStore) {
 		return // The store reports a directory that is gone.
 	}
 	var size int64
-	if info, err := os.Stat(path); err == nil {
-		size = info.Size()
+	if stat := new(unix.Stat_t); unix.Stat(path, stat) == nil {
+		size = min(stat.Size, stat.Blocks*unix.S_BLKSIZE) // A copy of the file may be sparse.
 	}
 	target := min(minReserveBytes+int64(store.GetStats().DiskBytes)/reserveStepBytes*reserveStepBytes, maxReserveBytes)
 	// As much must remain free, or the reserve would be taken back from the prune that needs it.

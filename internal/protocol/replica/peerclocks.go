@@ -50,6 +50,12 @@ func (p *peerClocks) correctTime(now time.Time) time.Time {
 	return now
 }
 
-// GetGroupTime returns the time by which this owner dates and measures marks. Its peers
+// GetGroupTime returns the time by which this owner dates marks. Its peers
 // copy a mark with its time, so one from a wrong clock could never be corrected.
 func (r *Replica) GetGroupTime() time.Time { return r.rechecks.clocks.correctTime(r.host.Now) }
+
+// GetAgeReferenceTime returns the time from which this owner measures the ages of marks. Too late a time
+// lets retention prune early, so the peers' clocks can only lower it.
+func (r *Replica) GetAgeReferenceTime() time.Time {
+	return slices.MinFunc([]time.Time{r.host.Now, r.GetGroupTime()}, time.Time.Compare)
+}
