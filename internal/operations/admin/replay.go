@@ -34,6 +34,8 @@ type replayer struct {
 	// replayedCount counts the entries that had a new fact, and pruneCount their prunes.
 	replayedCount, pruneCount int
 	warnings                  []string
+	// replayedEpochs has the epochs that the entries have registered.
+	replayedEpochs []EpochName
 }
 
 func (a *Admin) newMeshReplayer(ctx context.Context, state *registry.State) *replayer {
@@ -104,6 +106,9 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 				}
 				r.replayedCount++
 				r.pruneCount += len(update.Prunes)
+				for _, committee := range update.Committees {
+					r.replayedEpochs = append(r.replayedEpochs, EpochName{committee.Name, committee.Epoch})
+				}
 			}
 		}
 		if len(skipped) == len(paths) {
@@ -185,26 +190,42 @@ func (r *replayer) replayLost(index *journalIndex, markers []confirmation) ([]sk
 	if err != nil {
 		return nil, err
 	}
+	// An earlier restore's replay is no second registration. It comes last, so that its seal hides no warning.
+	var replayed [][]registry.Committee
 	for _, path := range confirmedPaths {
 		_, lost, err := r.admin.readJournalEntry(path)
 		if err != nil {
 			return nil, err
 		}
-		for committees := range slices.Chunk(lost.Committees, reuseSealBatchSize) {
-			update := r.state.BuildReuseSeal(committees)
-			if len(update.Seals) == 0 {
-				continue
-			}
-			for _, seal := range update.Seals {
-				r.warnings = append(r.warnings, fmt.Sprintf("sealing committee %q epoch %d, which was registered both before and after a rollback; "+
-					"reconcile its releases, and register a new epoch", seal.Committee, seal.Epoch))
-			}
-			if err := r.apply(update); err != nil {
-				return nil, err
-			}
+		if slices.ContainsFunc(lost.Committees, func(committee registry.Committee) bool { return committee.Restored }) {
+			replayed = append(replayed, lost.Committees)
+		} else if err := r.sealReusedEpochs(lost.Committees, "was registered both before and after a rollback"); err != nil {
+			return nil, err
+		}
+	}
+	for _, committees := range replayed {
+		if err := r.sealReusedEpochs(committees, "an earlier restore has sealed too"); err != nil {
+			return nil, err
 		}
 	}
 	return r.replayEntries(paths)
+}
+
+// sealReusedEpochs seals those of epochs that the log has. cause completes the warning about each.
+func (r *replayer) sealReusedEpochs(epochs []registry.Committee, cause string) error {
+	for committees := range slices.Chunk(epochs, reuseSealBatchSize) {
+		update := r.state.BuildReuseSeal(committees)
+		if len(update.Seals) == 0 {
+			continue
+		}
+		for _, seal := range update.Seals {
+			r.warnings = append(r.warnings, fmt.Sprintf("sealing committee %q epoch %d, which %s; reconcile its releases, and register a new epoch", seal.Committee, seal.Epoch, cause))
+		}
+		if err := r.apply(update); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkConsistent fails if update gives an ID, a key or an epoch another definition than state has. No log can hold both.

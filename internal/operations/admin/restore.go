@@ -234,7 +234,7 @@ func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result
 	for _, order := range orders {
 		result.addSealedEpochs(slices.DeleteFunc(order.Plan.SealedEpochs, func(name EpochName) bool {
 			epoch := state.FindEpoch(name.Committee, name.Epoch)
-			return epoch == nil || !epoch.IsRestored()
+			return epoch == nil || !epoch.IsRestored() && !isCompacted(epoch)
 		}))
 	}
 	if options.Report != nil {

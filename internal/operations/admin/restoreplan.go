@@ -171,6 +171,12 @@ func (r *restoreRun) sealEpochs(order *orderRecord, skipped []skippedEntry) erro
 			sealed = append(sealed, name)
 		}
 	}
+	// A replayed prune compacts its epoch in the mesh, but not in the plan's log, which has no barriers.
+	for _, name := range slices.AppendSeq(slices.Clone(r.replayedEpochs), maps.Keys(r.open)) {
+		if isCompacted(state.FindEpoch(name.Committee, name.Epoch)) {
+			sealed = append(sealed, name)
+		}
+	}
 	result.SealedEpochCount = len(sealed)
 	for _, committee := range state.ListCommittees() {
 		if epoch := state.FindEpoch(committee, slices.Max(state.ListEpochNumbers(committee))); epoch.IsRestored() {
@@ -180,6 +186,10 @@ func (r *restoreRun) sealEpochs(order *orderRecord, skipped []skippedEntry) erro
 	result.addSealedEpochs(sealed)
 	result.ReplayedUpdateCount, result.ReplayedPruneCount, result.Warnings = r.replayedCount, r.pruneCount, r.warnings
 	return nil
+}
+
+func isCompacted(epoch *registry.Epoch) bool {
+	return epoch != nil && epoch.ID == registry.CompactedEpochID
 }
 
 func (r *restoreRun) addSkipped(skipped []skippedEntry) {

@@ -2,6 +2,7 @@ package registryfile
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -24,6 +25,20 @@ func listWarnings(state *registry.State, graph *lineage.Graph, committees []regi
 		if change := compareWeights(state, graph, committee); change.WeightAfter < change.Threshold {
 			warnings = append(warnings, fmt.Sprintf("%s cannot reach its threshold of %d: its %d members have a weight of at most %d, because %s",
 				title, change.Threshold, change.MemberCount, change.WeightAfter, change.describeCauses()))
+		}
+	}
+	return warnings
+}
+
+// listRestoredEpochs omits an epoch with a successor in state or in committees, since a file may keep its earlier lines.
+func listRestoredEpochs(state *registry.State, committees []registry.Committee) (warnings []string) {
+	highest := map[string]uint64{}
+	for _, committee := range committees {
+		highest[committee.Name] = max(highest[committee.Name], committee.Epoch)
+	}
+	for _, name := range slices.Sorted(maps.Keys(highest)) {
+		if epoch := state.FindEpoch(name, highest[name]); epoch != nil && epoch.IsRestored() && !state.HasSuccessor(name, epoch.Number) {
+			warnings = append(warnings, fmt.Sprintf("committee %q epoch %d stays sealed by a restore, and accepts no certificate; register a new epoch", name, epoch.Number))
 		}
 	}
 	return warnings
