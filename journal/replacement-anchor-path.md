@@ -8,6 +8,7 @@
 
 While no node runs, nothing that the command can read has a setting that is only on the hosts (`topology/replacement_drops_unknown_anchor_path.py`). It cannot refuse, because most meshes
 have no such setting and must be repairable then. Both commands name the setting instead (`TestOfflineChangesNameTheAnchorPath`).
+`TestKnownIssueOfflineReplacementLacksTheHostsAnchorPath` is the expected failure.
 
 **Cost.** A damaged `config.json` must be repaired or deleted first.
 

@@ -9,8 +9,10 @@ That condition keeps a copy that has replaced a majority from stopping the group
 
 At first, a replacement from the current `admin/` could then get a lower generation than such a revocation, and never join. A change now exceeds every generation that a node reports.
 
-**Limit.** The exchange takes two round trips after the first gossip of each start. Two books of one version are not exchanged; [skipped versions](diverged-address-books.md) make that rare.
+**Limit.** The exchange takes two round trips after the first gossip of each start. Until then the node is like any that [a revocation has not reached](revocation-windows.md).
 
-**Cost.** One more message for each rejected book. No format changes.
+**Two books of one version** were exchanged only in a recovery, so running nodes admitted a key that their peers had revoked. Gossip now has a hash of the book's content.
 
-**Tests.** `TestNodeFromAnOutdatedCopyLearnsRevocations`, `TestNodeTakesTheRevocationsOfADivergentBook`.
+**Cost.** One more message for each rejected book, and 8 bytes per gossip message in `qcmesh-peer/6`.
+
+**Tests.** `TestNodeFromAnOutdatedCopyLearnsRevocations`, `TestNodeTakesTheRevocationsOfADivergentBook`, `TestRunningNodesExchangeTheRevocationsOfTwoBooksOfOneVersion`.

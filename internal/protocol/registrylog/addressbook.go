@@ -2,10 +2,13 @@ package registrylog
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -22,6 +25,8 @@ type addressBook struct {
 	book    *topology.AddressBook
 	message wire.AddressBook
 	chain   authority.Chain
+	// hash covers the content, so it does not depend on the signed format.
+	hash uint64
 }
 
 func (l *Log) loadAddressBook(initial authority.Signed) {
@@ -56,7 +61,8 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 	if !topology.IsSameGeneration(book.Version, l.addressBook.book.Version) {
 		l.peerRevocations.keys = nil // A rotation may reinstate keys.
 	}
-	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}, authority.GetChain(signed)}
+	hash := sha256.Sum256(codec.Append(nil, book))
+	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}, authority.GetChain(signed), binary.LittleEndian.Uint64(hash[:])}
 	return true, nil
 }
 

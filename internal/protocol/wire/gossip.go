@@ -13,6 +13,8 @@ type Gossip struct {
 	AddressBookVersion uint64
 	// UnixMilli is the sender's clock.
 	UnixMilli uint64
+	// AddressBookHash tells two books of one version apart.
+	AddressBookHash uint64
 }
 
 func (*Gossip) Kind() Kind { return kindGossip }
@@ -21,6 +23,7 @@ func (m *Gossip) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	codec.Uint(c, &m.AddressBookVersion)
 	codec.Uint(c, &m.UnixMilli)
+	codec.Uint64(c, &m.AddressBookHash)
 }
 
 // LogPull asks for the registry log from StartIndex on.

@@ -97,7 +97,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/6 6f6e7d132870f1d11cd4abf44e2e7bee"
+	const expected = "qcmesh-peer/6 e160ef471b91fae3c16b8e2656c1649b"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // rollBackToTestedBackup accepts certificateX after a backup, runs test on a copy of
@@ -122,5 +123,21 @@ func TestInterruptedStartsDoNotHideARollback(t *testing.T) {
 		s.runFor(longWait)
 		s.requireKnownStale(s.nodes)
 		s.restoreGroup(0)
+	})
+}
+
+// Without a list of stops, as in an earlier release, only the history can reveal the test boots.
+func TestKnownIssueBackupThatAnEarlierReleaseBootedOftenPassesTheAnchor(t *testing.T) {
+	runExpectedFailure(t, meshConfig{replicas: 3, groupCount: 1}, "the anchor", func(s *scenario) {
+		s.rollBackToTestedBackup(func() {
+			for range 10 {
+				s.restartGroup(0)
+			}
+			s.crashAllNodes()
+			for _, n := range s.nodes {
+				n.current.image = n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceReplica, Round: 4} })
+			}
+		})
+		s.requireKnownStale(s.nodes)
 	})
 }

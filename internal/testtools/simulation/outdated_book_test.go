@@ -76,3 +76,23 @@ func TestNewerBookOfAnUnverifiedLinkIsForgotten(t *testing.T) {
 		}
 	})
 }
+
+// Two copies of the admin directory have each published a book on one side of a partition.
+func TestRunningNodesExchangeTheRevocationsOfTwoBooksOfOneVersion(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		other := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
+		partition := s.dropPackets(hasType[*wire.AddressBook])
+		s.nodes[4].crash()
+		s.installAddressBook(meshAuthority.Sign(&other), s.nodes[:2]...)
+		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[2:4]...)
+		s.runFor(longWait)
+		s.network.removeFilter(partition)
+		s.runFor(10 * longWait)
+		for _, n := range s.nodes[:4] {
+			if p := n.getProcess(); !p.verifier.Log.GetKeys(4).IsRevoked(0) {
+				reportViolation("revocation", "%s still admits the key that its peers' book revokes", p)
+			}
+		}
+		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
+	})
+}

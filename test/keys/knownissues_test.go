@@ -1,0 +1,69 @@
+package keys
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+// expectKnownIssue marks an expected failure: the test fails once its bug no longer shows.
+func expectKnownIssue(t *testing.T, isShown bool) {
+	t.Helper()
+	if !isShown {
+		t.Error("the bug no longer shows; remove this known issue from README.md, and invert its test")
+	}
+}
+
+// The lost copy replaces twice, so the result does not depend on the hour changing between the commands.
+func TestKnownIssueOfflineReplacementsFromTwoCopiesRevokeTheWrongKey(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	lost, current := backup{t: t, directory: copyAdminDirectory(t, mesh)}, backup{t: t, directory: mesh.Directory}
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	for _, operator := range []backup{lost, lost, current} {
+		operator.runCommand(exitSuccess, "topology", "replace", "node-3")
+	}
+	expectKnownIssue(t, !current.readKeys(3).IsRevoked(lost.readKeys(3).MinGeneration))
+}
+
+func TestKnownIssueRotationLosesARevocationThatNoAnsweringNodeHas(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old, lost := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	lost.runCommand(exitSuccess, "topology", "replace", "node-4")
+	require.Equal(t, "revocation of node-4", lost.readKeys(4).IsRevoked(0), true)
+	mesh.StartNodes(meshtest.ListOwners(0)...)
+	old.rotateAuthority(exitSuccess, "--yes")
+	expectKnownIssue(t, !old.readKeys(4).IsRevoked(0))
+}
+
+func TestKnownIssueTopologyChangeAdoptsAThiefsAddressBook(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	owner, thief := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	thief.runCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.KillNodes(4)
+	owner.runCommand(exitSuccess, "topology", "replace", "node-4")
+	owner.rotateAuthority(exitSuccess, "--yes")
+	rotated, err := meshdirectory.LoadMesh(owner.directory)
+	require.NoError(t, err)
+	expectKnownIssue(t, len(rotated.AddressBook.Nodes) == 10 && !rotated.AddressBook.GetKeys(5).IsRevoked(0))
+}
+
+func TestKnownIssueOfflineReplacementLacksTheHostsAnchorPath(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	operator := backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	path := filepath.Join(config.GetNodeDirectory(mesh.Directory, 4), config.SettingsFile)
+	writeFile(t, path, []byte(strings.Replace(string(readFile(t, path)), "{", `{"anchorPath": "host-anchor.bin",`, 1)))
+	operator.runCommand(exitSuccess, "topology", "replace", "node-4")
+	settings := readFile(t, filepath.Join(config.GetNodeDirectory(operator.directory, 4), config.SettingsFile))
+	expectKnownIssue(t, !strings.Contains(string(settings), "host-anchor.bin"))
+}
