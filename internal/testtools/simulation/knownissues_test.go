@@ -79,6 +79,10 @@ func TestKnownIssueNodeAdmitsARevokedKeyUntilTheBookArrives(t *testing.T) {
 
 func TestKnownIssueEarlierEndorserChangesTheTimeOfAMark(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
+		clockBase := s.nodes[0].getProcess().clockBase.Add(4 * maxClockOffset)
+		for _, n := range s.nodes {
+			n.getProcess().clockBase = clockBase
+		}
 		s.runFor(10 * longWait) // The owners learn each other's clocks.
 		partition := s.isolateNodes(s.nodes[4])
 		s.expectVerdict(s.nodes[4].getProcess().submit(certificateX), certificate.VerdictHold)
