@@ -13,10 +13,14 @@ Chaos and the audit exported the evidence before every restore, which hid that a
 | `TestRestoresWithDamageAndStrayCopies` | New simulator schedules, so that the existing seeds keep their events. The simulator has no `admin/`, so only a minority of a group's backups lose registry entries. |
 | `test/sequences` | Random operator commands on real processes, with damaged disks, old journals and no export. |
 
+One of 10,000 such schedules failed (seed 2393 at the time). A salvage lost a void mark, so the older live mark returned, and the repair did not notice because fingerprints omit void marks.
+After the restore no owner disputes marks, so one kept listing that digest for the sealed key.
+
 ## Workloads
 
 These have their earlier sizes again: lineage seeds (300 and 30), signature cases (20,000), chaos signers (1,000), the runner's schedules (5,000) and the audit (6 s at 100 a second).
 The gateway's stream test passed if every verdict was a hold, and now needs a stream without any.
+The tests of io_uring and of interrupted commands skipped when the kernel refused a call. With `CI` set they now fail.
 
 Three relaxations stay, because each follows a deliberate change of the product:
 

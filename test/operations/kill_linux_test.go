@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // syscallEntry is the start of the kernel's struct ptrace_syscall_info.
@@ -50,7 +51,7 @@ func runUntilFileOperation(t *testing.T, operationIndex int, arguments ...string
 	process, err := os.StartProcess(executable, append([]string{executable}, arguments...),
 		&os.ProcAttr{Files: []*os.File{null, null, null}, Sys: &syscall.SysProcAttr{Ptrace: true, Setpgid: true}})
 	if errors.Is(err, syscall.EPERM) {
-		t.Skip("ptrace is not permitted")
+		require.Available(t, os.NewSyscallError("ptrace", err))
 	}
 	meshtest.RequireNoError(t, err)
 	defer process.Release() //nolint:errcheck // Wait4 has reaped the process.

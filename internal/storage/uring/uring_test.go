@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func openRingAndFile(t *testing.T, accessMode int) (*Ring, *os.File) {
@@ -21,9 +23,7 @@ func openRingAndFile(t *testing.T, accessMode int) (*Ring, *os.File) {
 	}
 	t.Cleanup(func() { file.Close() })
 	ring, err := New()
-	if err != nil {
-		t.Skipf("io_uring is unavailable: %v", err)
-	}
+	require.Available(t, err)
 	t.Cleanup(func() {
 		if err := ring.Close(); err != nil {
 			t.Error(err)
@@ -122,11 +122,9 @@ func denySystemCall(t *testing.T, number uint32) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		t.Skipf("PR_SET_NO_NEW_PRIVS is unavailable: %v", err)
-	}
+	require.Available(t, os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)))
 	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
-		t.Skipf("seccomp is unavailable: %v", errno)
+		require.Available(t, os.NewSyscallError("seccomp", errno))
 	}
 }
 

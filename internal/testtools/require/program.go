@@ -11,6 +11,12 @@ import (
 func Program(t testing.TB, name string) {
 	t.Helper()
 	_, err := exec.LookPath(name)
+	Available(t, err)
+}
+
+// Available is Program for err, the error of a feature that a machine may lack.
+func Available(t testing.TB, err error) {
+	t.Helper()
 	if err != nil && os.Getenv("CI") == "" {
 		t.Skip(err)
 	}
