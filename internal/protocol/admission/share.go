@@ -47,11 +47,11 @@ var resources = [resourceCount]struct {
 	// A lone identity's share exceeds the windows of all its streams.
 	UnreadBodies: {"unread_body_bytes", "bytes of unread request bodies", 144 << 20, 0},
 	// Connections have a pool of their own, so that an admitted one can make a call.
-	ConnectionMemory: {"connection_bytes", "bytes of connection buffers", 320 << 20, 96 << 20},
+	ConnectionMemory: {"connection_bytes", "bytes of connection buffers", 256 << 20, 96 << 20},
 }
 
 // memoryBudgetBytes bounds the pools of memoryWeights together. Their capacities sum to more, so that each can use what the others leave.
-const memoryBudgetBytes = 448 << 20
+const memoryBudgetBytes = 384 << 20
 
 // memoryWeights converts a resource to resident bytes. Only unread bodies are counted without the garbage collector's headroom.
 var memoryWeights = [resourceCount]int64{Memory: 1, ConnectionMemory: 1, UnreadBodies: 2}
