@@ -42,3 +42,8 @@ Three relaxations stay, because each follows a deliberate change of the product:
 | `sealed_then_accepted.sh` | Runs five of its 25 trials at once. |
 
 Still bounded by wall time: the five seconds of the expiring certificates, single runs of `status`, `restore` and `exposure`, and evidence streams, which end after one slow read.
+
+## Runs
+
+The sequences passed seeds 1 to 100, and every scenario passed seeds 20001 to 20402. Two of 16 chaos seeds and two of 6 audits missed their 60 s limit on progress around a restore,
+in pairs at the same moment, at load averages of 400 to 700 on 32 cores. All four passed when repeated with more CPU, where the audit's restore of the mesh took 1.5 s instead of 39 to 60 s.
