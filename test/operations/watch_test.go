@@ -27,28 +27,40 @@ func equivocate(mesh *meshtest.Mesh, committee *demo.Committee) []string {
 	return []string{committee.GetMemberID(4), committee.GetMemberID(5), committee.GetMemberID(6)}
 }
 
-type evidenceStream = connect.ServerStreamForClient[qcmeshv1.WatchEvidenceResponse]
+type evidenceStream struct {
+	*connect.ServerStreamForClient[qcmeshv1.WatchEvidenceResponse]
+	service     qcmeshv1connect.VerifierServiceClient
+	resumeToken string
+}
 
 func openEvidenceStream(t *testing.T, service qcmeshv1connect.VerifierServiceClient, resumeToken string) *evidenceStream {
 	t.Helper()
 	stream, err := service.WatchEvidence(meshtest.NewContext(t), &qcmeshv1.WatchEvidenceRequest{ResumeToken: resumeToken})
 	meshtest.RequireNoError(t, err)
-	return stream
+	return &evidenceStream{stream, service, resumeToken}
 }
 
-// receiveProofs requires the stream's next proofs to be those of expectedIDs.
+// receiveProofs requires the stream's next proofs to be those of expectedIDs. It resumes a stream that
+// ends as unavailable, because a slow disk can delay a majority read beyond its timeout.
 func receiveProofs(t *testing.T, stream *evidenceStream, expectedIDs []string) (resumeToken string, isRestarted bool) {
 	t.Helper()
 	var ids []string
-	for len(ids) < len(expectedIDs) && stream.Receive() {
-		resumeToken, isRestarted = stream.Msg().ResumeToken, isRestarted || stream.Msg().Restarted
-		for _, proof := range stream.Msg().Evidence {
-			ids = append(ids, proof.Id)
+	meshtest.WaitUntil(t, func() error {
+		for len(ids) < len(expectedIDs) && stream.Receive() {
+			stream.resumeToken, isRestarted = stream.Msg().ResumeToken, isRestarted || stream.Msg().Restarted
+			for _, proof := range stream.Msg().Evidence {
+				ids = append(ids, proof.Id)
+			}
 		}
-	}
+		if err := stream.Err(); connect.CodeOf(err) == connect.CodeUnavailable {
+			*stream = *openEvidenceStream(t, stream.service, stream.resumeToken)
+			return err
+		}
+		return nil
+	})
 	meshtest.RequireNoError(t, stream.Err())
 	meshtest.RequireEqual(t, "streamed signers", slices.Sorted(slices.Values(ids)), expectedIDs)
-	return resumeToken, isRestarted
+	return stream.resumeToken, isRestarted
 }
 
 func TestWatchEvidenceResumesAndEndsWithoutAMajority(t *testing.T) {

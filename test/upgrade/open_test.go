@@ -149,7 +149,11 @@ func TestReleasedJournalRestoresAMeshThatLostEveryDisk(t *testing.T) {
 			meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
 		}
 		mesh.startAndWaitUntilRestorable()
-		mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("3 committees need a new epoch")
+		expected := "3 committees need a new epoch"
+		if mesh.release != firstRelease { // The fixture also has chf, which is pruned on a retired group.
+			expected = "4 committees need a new epoch"
+		}
+		mesh.RunCommand(exitSuccess, "restore", "--all").RequireText(expected)
 		result := mesh.RequireReason(mesh.readCertificate("eur", eurRounds.count-1, "conflict"), certificate.ReasonSealed)
 		meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
 		mesh.RunCommand(exitSuccess, "lineage", "gbp/0", "gbp/1").RequireText("gbp/image")
