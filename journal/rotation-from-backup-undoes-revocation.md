@@ -16,6 +16,6 @@ rotation, so that one node with a stolen key's book cannot block changes.
 A rotation now needs answers from a majority of a group. Otherwise it changes nothing or, with `--reinstate`, revokes every node that neither answers nor is named.
 A rule in the nodes was rejected: if they kept revocations across a rotation, a thief could sign new ones faster than the operator reinstates them. Test: `TestOfflineRotationKeepsOnlyReinstatedKeys`.
 
-**Limit.** A revocation that no answering node has received is still lost.
+Later finds changed [which nodes must answer](rotation-with-unaware-majority.md) and [what `--reinstate` may omit](rotation-revokes-majority.md).
 
 **Test.** `TestBackupWithAHigherVersionKeepsRevocationsInARotation`.

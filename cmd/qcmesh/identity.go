@@ -34,7 +34,7 @@ func newIssueCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue NAME --output DIRECTORY",
 		Short: "Write a client directory for a new identity",
-		Long:  "Write a client directory for a new identity. The name administrator/NAME gets the administrator role,\nand auditor/NAME the read-only auditor role.",
+		Long:  "Write a client directory for a new identity. The name administrator/NAME gets the administrator role,\nand auditor/NAME the read-only auditor role. It contacts no node, so use the current admin directory.",
 		Args:  cobra.ExactArgs(1),
 	}
 	outputDirectory := command.Flags().String("output", "", "`directory` for ca.pem, cert.pem, key.pem and config.json")

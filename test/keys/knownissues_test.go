@@ -19,18 +19,6 @@ func expectKnownIssue(t *testing.T, isShown bool) {
 	}
 }
 
-// The lost copy replaces twice, so the result does not depend on the hour changing between the commands.
-func TestKnownIssueOfflineReplacementsFromTwoCopiesRevokeTheWrongKey(t *testing.T) {
-	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
-	lost, current := backup{t: t, directory: copyAdminDirectory(t, mesh)}, backup{t: t, directory: mesh.Directory}
-	mesh.KillNodes(meshtest.ListOwners(0)...)
-	for _, operator := range []backup{lost, lost, current} {
-		operator.runCommand(exitSuccess, "topology", "replace", "node-3")
-	}
-	expectKnownIssue(t, !current.readKeys(3).IsRevoked(lost.readKeys(3).MinGeneration))
-}
-
 func TestKnownIssueRotationLosesARevocationThatNoAnsweringNodeHas(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)

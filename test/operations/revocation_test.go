@@ -65,7 +65,10 @@ func TestRevocationNeedsNoRegistryGroupAndSurvivesOldDisks(t *testing.T) {
 	verifier, endpoints := mesh.OpenClient()
 	response, err := verifier.Service(endpoints[8]).GetTopology(t.Context(), &qcmeshv1.GetTopologyRequest{})
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "minKeyGeneration at the rolled-back node", response.Nodes[9].MinKeyGeneration, 2)
+	loaded, err := meshdirectory.LoadMesh(mesh.Directory)
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "revocation of the first key", loaded.AddressBook.GetKeys(9).IsRevoked(0), true)
+	meshtest.RequireEqual(t, "minKeyGeneration at the rolled-back node", response.Nodes[9].MinKeyGeneration, uint64(loaded.AddressBook.GetKeys(9).MinGeneration))
 
 	// A renewed certificate is for the same key.
 	mesh.RunCommand(exitSuccess, "identity", "renew", config.GetNodeDirectory(oldMachine, 9))

@@ -82,12 +82,14 @@ func TestReceiptsOutliveRenewalPruningReplacementAndTheMesh(t *testing.T) {
 	laterCertificatePath := meshtest.WriteFile(t, "certificate.json", formatCertificate(meshtest.SignFirst(committee, 10)))
 	mesh.RunCommand(exitSuccess, "verify", laterCertificatePath, "--receipt", laterPath, "--timeout", meshtest.Timeout.String())
 	mesh.StopAll()
+	loaded, err := meshdirectory.LoadMesh(mesh.Directory)
+	meshtest.RequireNoError(t, err)
 
 	caPath := meshtest.WriteFile(t, "ca.pem", readFile(t, getCAPath(mesh)))
 	windowsPath := meshtest.WriteFile(t, "windows.json", "\uFEFF"+strings.ReplaceAll(saved, "\n", "\r\n"))
 	meshtest.RunCommand(t, exitSuccess, "receipt", "verify", receiptPath, responsePath, windowsPath, laterPath, "--ca", caPath).RequireText(
 		`valid: mesh "local" accepted committee "eur" epoch 1 round 1 Head digest `+signed.HeadDigest.String(), "Requested by client",
-		"3 of 5 owners: node-2 (key generation 2), node-3, node-4", signed.Signatures[6].PublicKey.String())
+		fmt.Sprintf("3 of 5 owners: node-2 (key generation %d), node-3, node-4", loaded.AddressBook.GetKeys(2).MinGeneration), signed.Signatures[6].PublicKey.String())
 
 	tamperedPath := meshtest.WriteFile(t, "tampered.json", strings.Replace(saved, `"round": "1"`, `"round": "2"`, 1))
 	for _, invalidPath := range []string{tamperedPath, certificatePath, meshtest.WriteFile(t, "truncated.json", saved[:len(saved)/2]), "missing.json"} {

@@ -1,11 +1,36 @@
 package topology
 
-import "github.com/wilhaven/qcmesh/internal/base/codec"
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+)
 
 // KeyGeneration orders the TLS keys of one node ID, and is written into their
-// certificates. A node's first key has generation 0. A replacement's key has the
-// version of the address book that introduced it. Renewal keeps the generation.
+// certificates. A node's first key has generation 0. A replacement's key has one
+// above every known key and GetClockGeneration. Renewal keeps the generation.
 type KeyGeneration uint64
+
+const (
+	// KeyGenerationInterval is the time in which GetClockGeneration rises by 1.
+	KeyGenerationInterval = 500 * time.Millisecond
+	// maxClockGeneration is reached in 2081, and leaves room below RetiredGeneration for the versions.
+	maxClockGeneration = 3_500_000_000
+)
+
+// GetClockGeneration orders the keys from copies of the admin directory that know nothing
+// of each other. It returns 0 for a time outside its range.
+func GetClockGeneration(now time.Time) KeyGeneration {
+	if count := now.Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / KeyGenerationInterval; count > 0 && count < maxClockGeneration {
+		return KeyGeneration(count)
+	}
+	return 0
+}
+
+// GetMaxKeyGeneration returns the highest generation that a command gives to a key up to that address book version.
+func GetMaxKeyGeneration(version uint64) KeyGeneration {
+	return maxClockGeneration + KeyGeneration(version)
+}
 
 // KeyState says which of a node's TLS keys are revoked. It names a minimum and
 // not the current key, so a holder of an old address book accepts a replacement.

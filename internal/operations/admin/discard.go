@@ -8,6 +8,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // rotationPlan says what a rotation keeps of the address books that it discards. Such a book may be
@@ -40,14 +42,20 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 		return nil, err
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
-	if !a.isMeshVisible(statuses) {
+	if !a.isMeshVisible(statuses) && !a.isMeshVisible(a.omitInactiveGroups(ctx, statuses)) {
 		if err := a.revokeUnconfirmedKeys(ctx, plan, statuses, options); err != nil {
 			return nil, err
 		}
 	}
 	books, err := a.fetchDiscardedBooks(ctx, statuses, options.DiscardNewerAddressBook)
-	if err != nil || len(books) == 0 {
-		return plan, err
+	if err != nil {
+		return nil, err
+	}
+	if reported := a.buildReportedBook(statuses, &plan.book, books); reported != nil {
+		books = append([]*topology.AddressBook{reported}, books...)
+	}
+	if len(books) == 0 {
+		return plan, nil
 	}
 	discarded := joinAddressBooks(books)
 	// Without the registry, any group may have records.
@@ -94,24 +102,59 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 	return plan, ctx.Err()
 }
 
-// revokeUnconfirmedKeys revokes the nodes that neither answer nor are reinstated. Nodes let a later generation drop
-// revocations, so the rotation would otherwise undo those that this copy of the admin directory lacks.
+// omitInactiveGroups omits the groups that the registry has not activated. They may be a thief's, and may never run.
+func (a *Admin) omitInactiveGroups(ctx context.Context, statuses []statusReply) []statusReply {
+	if !slices.Contains(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), topology.RegistryGroup) {
+		return statuses
+	}
+	state, err := a.fetchState(ctx)
+	if err != nil {
+		return statuses
+	}
+	return slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return int(a.layout.Group(status.node)) >= state.GroupCount() })
+}
+
+// revokeUnconfirmedKeys revokes the nodes that are not reinstated. Nodes let a later generation drop revocations, so the
+// rotation would otherwise undo those that this copy of the admin directory lacks. A node that answers may have missed its own.
 func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, statuses []statusReply, options RotationOptions) error {
+	const advice = "start the nodes, which need not become ready, or name in --reinstate every node whose newest key from this admin directory was neither stolen nor revoked"
 	if len(options.ReinstatedNodes) == 0 {
-		return errors.New("no majority of a group answers, so the rotation could undo a revocation that this admin directory lacks; " +
-			"start the nodes, which need not become ready, or name in --reinstate every node of which no key was ever stolen or revoked")
+		return errors.New("no majority of a group answers, so the rotation could undo a revocation that this admin directory lacks; " + advice)
 	}
 	var revoked []topology.NodeID
+	reported := a.joinReportedGenerations(statuses)
+	generation := max(meshdirectory.WaitForNextClockGeneration(), topology.KeyGeneration(topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1)))
 	for _, status := range statuses {
-		if keys := &plan.book.Nodes[status.node].Keys; status.err != nil && !errors.Is(status.err, errRetired) && !slices.Contains(options.ReinstatedNodes, status.node) {
-			*keys = topology.KeyState{MinGeneration: topology.KeyGeneration(topology.GetFirstVersion(len(a.mesh.Authority.Chain) + 1)), AwaitsReplacement: true, MayStillRun: true}
+		if keys := &plan.book.Nodes[status.node].Keys; !errors.Is(status.err, errRetired) && !slices.Contains(options.ReinstatedNodes, status.node) {
+			*keys = topology.KeyState{MinGeneration: max(generation, keys.MinGeneration+1, reported[status.node]+1), AwaitsReplacement: true, MayStillRun: true}
 			revoked = append(revoked, status.node)
 		}
 	}
 	if len(revoked) == 0 {
 		return nil
 	}
-	return options.Confirm(ctx, fmt.Sprintf("the rotation revokes %v, which do not answer and are not in --reinstate", revoked))
+	for _, node := range revoked {
+		group := a.layout.Group(node)
+		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() {
+			return fmt.Errorf("the rotation would revoke %v, and leave group %d without a majority; %s; first replace a node whose key was stolen", revoked, group, advice)
+		}
+	}
+	return options.Confirm(ctx, fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked))
+}
+
+// buildReportedBook returns book with the revocations that nodes have taken from a divergent book, or nil if there are none beyond known.
+func (a *Admin) buildReportedBook(statuses []statusReply, book *topology.AddressBook, known []*topology.AddressBook) *topology.AddressBook {
+	reported, discarded := &topology.AddressBook{Version: a.mesh.AddressBook.Version, Nodes: slices.Clone(book.Nodes)}, joinAddressBooks(known)
+	for node, generation := range a.joinReportedGenerations(statuses) {
+		// Generation 1 is a revocation in the registry log, which a rotation does not undo.
+		if int(node) < len(book.Nodes) && generation > max(book.GetKeys(node).MinGeneration, discarded.GetKeys(node).MinGeneration, 1) {
+			reported.Nodes[node].Keys = topology.KeyState{MinGeneration: generation}
+		}
+	}
+	if slices.Equal(reported.Nodes, book.Nodes) {
+		return nil
+	}
+	return reported
 }
 
 // joinAddressBooks returns the newest address of each node in books, with its highest revocation.
@@ -142,7 +185,7 @@ func (p *rotationPlan) keepRevocations(discarded *topology.AddressBook, reinstat
 	for _, id := range nodes {
 		keys := discarded.GetKeys(id)
 		// A higher generation, as in a retirement of a group that is in use, would also revoke later replacements.
-		keys.MinGeneration, keys.MayStillRun = min(keys.MinGeneration, topology.KeyGeneration(discarded.Version)), true
+		keys.MinGeneration, keys.MayStillRun = min(keys.MinGeneration, topology.GetMaxKeyGeneration(discarded.Version)), true
 		p.book.Nodes[id].Keys = keys
 	}
 	return nodes

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -65,22 +64,19 @@ func hasUnknownRevocation(book *topology.AddressBook, status *qcmeshv1.GetStatus
 	})
 }
 
-// findForeignVersion returns the highest version that another copy of the admin directory may have given to a key.
-// Nodes also report the revocations of a divergent book whose own nodes no longer answer.
-func (a *Admin) findForeignVersion(statuses []statusReply) uint64 {
-	version := a.mesh.AddressBook.Version
-	limit := topology.GetSkipLimit(version)
-	if !a.isMeshVisible(statuses) {
-		version = topology.SkipUnknownVersions(version, time.Now())
-	}
+// joinReportedGenerations returns the highest minimum key generation that statuses have for each node. They include the
+// revocations of a divergent book whose own nodes no longer answer. One that no command can have made is ignored.
+func (a *Admin) joinReportedGenerations(statuses []statusReply) map[topology.NodeID]topology.KeyGeneration {
+	generations, limit := map[topology.NodeID]topology.KeyGeneration{}, topology.GetMaxKeyGeneration(a.mesh.AddressBook.Version)
 	for _, status := range statuses {
 		for _, revocation := range status.response.GetKeyRevocations() {
-			if revocation.MinKeyGeneration <= limit {
-				version = max(version, revocation.MinKeyGeneration)
+			generation := topology.KeyGeneration(revocation.MinKeyGeneration)
+			if node, err := topology.ParseNodeID(revocation.NodeId); err == nil && generation <= limit {
+				generations[node] = max(generations[node], generation)
 			}
 		}
 	}
-	return version
+	return generations
 }
 
 // mergeAddressBooks adds the nodes' unknown revocations and groups to the admin directory's book, if
@@ -94,7 +90,7 @@ func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (
 	for _, book := range books {
 		outdated := a.newOutdatedError(book.node, book.Version)
 		switch {
-		case book.Version <= merged.Version && merged.Includes(book.AddressBook):
+		case (book.Version < merged.Version || isMerged && book.Version == merged.Version) && merged.Includes(book.AddressBook):
 			continue
 		case !topology.IsSameGeneration(book.Version, merged.Version) && book.Version < merged.Version:
 			return false, fmt.Errorf("%w; to complete this copy's rotation instead, run `qcmesh authority rotate --discard-address-book`", outdated)

@@ -41,6 +41,8 @@ func (o *Observer) learnRevocations(ctx context.Context, replicas int, needsMajo
 	for _, id := range o.listNodes() {
 		survey.endpoints = append(survey.endpoints, o.addresses[id].API)
 	}
+	ctx, cancel := o.startTimeout(ctx)
+	defer cancel()
 	if err := o.waitUntil(ctx, func() error {
 		survey.askEndpoints(ctx)
 		nodeCount, majority := survey.countNodes()
@@ -72,7 +74,7 @@ func (s *revocationSurvey) countNodes() (nodeCount, majority int) {
 
 // askEndpoints asks each endpoint that has not answered yet, until enough nodes have.
 func (s *revocationSurvey) askEndpoints(ctx context.Context) {
-	ctx, cancel := s.observer.startTimeout(ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The second pass has the addresses that the first has learned. A liar could name new ones forever.
 	for pass, askedCount := 0, 0; pass < 2 && ctx.Err() == nil; pass++ {

@@ -109,10 +109,13 @@ func (a *Admin) adoptAddressBook(ctx context.Context) ([]statusReply, error) {
 	return statuses, err
 }
 
-// isMeshVisible reports whether a majority of any group has answered. Otherwise a command
-// cannot tell whether the admin directory is out of date.
+// isMeshVisible reports whether a majority of every unretired group has answered, and so
+// a node with each change that has reached a majority of any group.
 func (a *Admin) isMeshVisible(statuses []statusReply) bool {
-	return len(a.listGroupsWithMajority(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status != nil })) > 0
+	answering := a.listGroupsWithMajority(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status != nil })
+	return !slices.ContainsFunc(statuses, func(status statusReply) bool {
+		return !errors.Is(status.err, errRetired) && !slices.Contains(answering, a.layout.Group(status.node))
+	})
 }
 
 // withVolatileAddressBook returns a copy of a that adopts and merges address books only in memory.

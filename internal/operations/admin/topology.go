@@ -206,7 +206,7 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
-	a.mesh.ForeignVersion = a.findForeignVersion(statuses)
+	a.mesh.ReportedGenerations = a.joinReportedGenerations(statuses)
 	ids, err := change(statuses)
 	if err != nil {
 		return nil, err
@@ -242,6 +242,7 @@ func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, erro
 	if isMerged {
 		return a.fetchStatusesForChange(ctx)
 	}
+	a.mesh.IsAddressBookCurrent = a.isMeshVisible(statuses)
 	return statuses, cmp.Or(err, adoptionErr, ctx.Err())
 }
 

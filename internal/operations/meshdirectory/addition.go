@@ -116,7 +116,7 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 		}
 		// Their keys have the names of the new nodes.
 		for _, id := range m.ListNodes()[requested.FirstNode:] {
-			m.revokeKeys(id).MayStillRun = false
+			m.revokeKeys(id, topology.KeyGeneration(m.AddressBook.Version)).MayStillRun = false
 		}
 	}
 	for _, id := range m.ListNodes()[requested.FirstNode:] {

@@ -186,7 +186,7 @@ func (m *Mesh) isAuthorityKeyFile(path string) bool {
 // beginGeneration writes the first address book of signer's generation, and makes signer the authority.
 func (m *Mesh) beginGeneration(signer authority.Signer, nodes []topology.Address) error {
 	return m.changeAddressBookAs(signer, func() error {
-		m.AddressBook.Nodes = nodes
+		m.AddressBook.Nodes, m.IsAddressBookCurrent = nodes, true
 		return nil
 	})
 }

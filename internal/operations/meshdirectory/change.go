@@ -54,7 +54,7 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 			return err
 		}
 		m.AddressBook.Nodes[id] = address
-		m.revokeKeys(id)
+		m.revokeKeys(id, m.chooseKeyGeneration(id))
 		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
 			return err
 		}
@@ -110,8 +110,7 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 	if err != nil {
 		return err
 	}
-	usedVersion = max(usedVersion, m.ForeignVersion)
-	m.Authority = signer
+	m.Authority, m.interruptedVersionCount = signer, usedVersion-previous.Version
 	m.AddressBook = topology.AddressBook{Version: max(usedVersion+1, topology.GetFirstVersion(len(signer.Chain))), Nodes: slices.Clone(previous.Nodes)}
 	if err := change(); err != nil {
 		m.AddressBook = previous

@@ -25,9 +25,13 @@ type Mesh struct {
 	AddressBook topology.AddressBook
 	// IsReadOnly keeps an adopted or merged address book out of the directory.
 	IsReadOnly bool
-	// ForeignVersion is an address book version that another copy of the admin directory may have used. A change exceeds it.
-	ForeignVersion uint64
-	settings       config.MeshSettings
+	// IsAddressBookCurrent is set if the nodes have confirmed that AddressBook lacks none of their revocations, or a rotation overrides them.
+	IsAddressBookCurrent bool
+	// ReportedGenerations has the minimum key generations that nodes enforce. A revocation exceeds them.
+	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
+	// interruptedVersionCount is the number of versions that the current change skips, because interrupted commands have reserved them.
+	interruptedVersionCount uint64
+	settings                config.MeshSettings
 }
 
 // LoadMesh reads the admin directory of meshDirectory.

@@ -45,8 +45,8 @@ func (m *Mesh) findUsedVersion(current *topology.AddressBook) (uint64, error) {
 	return maxVersion, err
 }
 
-// reserveVersion precedes the writing of a node's directory. A key's generation is the book's
-// version, so the run after an interrupted one needs a higher version to revoke that one's keys.
+// reserveVersion precedes the writing of a node's directory. A key's generation rises with the book's
+// version, so the run after an interrupted one takes a higher version to revoke that one's keys.
 func (m *Mesh) reserveVersion() error {
 	if err := m.CA.CheckIssuable(); err != nil {
 		return err

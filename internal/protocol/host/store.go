@@ -57,7 +57,7 @@ const (
 
 // formatVersion covers the key spaces and the encoding of every stored value. Version 2 adds
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
-// Version 3 adds the signer sets of marks, the table of disputes, the list of lost records and SpaceStatements.
+// Version 3 adds the signer sets of marks, the table of disputes, the list of lost records, peers' revocations and SpaceStatements.
 const formatVersion format = 3
 
 type format uint32

@@ -1,17 +1,44 @@
 package registrylog
 
 import (
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// peerRevocations has the revocations of peers' address books that diverge from this node's, until a command merges the
-// books. They are not stored, because each recovery exchanges the books again.
+var peerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 1}
+
+// peerRevocations has the revocations of peers' address books that diverge from this node's, until a
+// rotation. They are stored, because the nodes that have those books may never return.
 type peerRevocations struct {
-	keys        map[topology.NodeID]topology.KeyState
+	// keys is indexed by NodeID.
+	keys []topology.KeyState
+	// version is that of the node's own book at the last change.
+	version     uint64
 	changeCount int
+}
+
+func (r *peerRevocations) Code(c *codec.Coder) {
+	codec.Uint(c, &r.version)
+	codec.Slice(c, &r.keys, (*topology.KeyState).Code)
+}
+
+func (r *peerRevocations) getKeys(node topology.NodeID) topology.KeyState {
+	if int(node) >= len(r.keys) {
+		return topology.KeyState{}
+	}
+	return r.keys[node]
+}
+
+// loadPeerRevocations must follow loadAddressBook.
+func (l *Log) loadPeerRevocations() {
+	var stored peerRevocations
+	if l.host.Load(peerRevocationsKey, &stored) && topology.IsSameGeneration(stored.version, l.addressBook.book.Version) {
+		l.peerRevocations = stored
+	}
 }
 
 // joinPeerRevocations ignores a book that no command could merge with this node's.
@@ -24,14 +51,17 @@ func (l *Log) joinPeerRevocations(signed authority.Signed) {
 	if _, err := own.Merge(l.host.Layout, book); err != nil {
 		return
 	}
+	previousCount := joined.changeCount
 	for _, node := range own.ListMissingRevocations(book) {
-		if keys := book.GetKeys(node); keys.MinGeneration > joined.keys[node].MinGeneration {
-			if joined.keys == nil {
-				joined.keys = make(map[topology.NodeID]topology.KeyState)
-			}
+		if keys := book.GetKeys(node); keys.MinGeneration > joined.getKeys(node).MinGeneration {
+			joined.keys = append(joined.keys, make([]topology.KeyState, max(0, int(node)+1-len(joined.keys)))...)
 			joined.keys[node] = keys
 			joined.changeCount++
 		}
+	}
+	if joined.changeCount != previousCount {
+		joined.version = own.Version
+		l.host.Put(peerRevocationsKey, 0, joined)
 	}
 }
 
@@ -43,7 +73,7 @@ func (l *Log) CountPeerRevocations() int { return l.peerRevocations.changeCount 
 // release issued, all of generation 0, and so no later replacement.
 func (l *Log) GetKeys(node topology.NodeID) topology.KeyState {
 	keys := l.addressBook.book.GetKeys(node)
-	if joined := l.peerRevocations.keys[node]; joined.MinGeneration > keys.MinGeneration {
+	if joined := l.peerRevocations.getKeys(node); joined.MinGeneration > keys.MinGeneration {
 		keys = joined
 	}
 	if keys.MinGeneration == 0 && l.host.Registry.IsNodeRevoked(node) {

@@ -64,7 +64,8 @@ func New(h *host.Host, initialBook authority.Signed) *Log {
 	l.loadSnapshot()
 	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)
-	l.loadAddressBook(initialBook)
+	l.loadAddressBook(l.chooseInitialBook(initialBook))
+	l.loadPeerRevocations()
 	l.loadProofs()
 	l.loadSalvageState()
 	l.loadRestoreState()
@@ -84,6 +85,7 @@ func (l *Log) FinishLoading(inherited []certificate.Evidence) {
 	}
 	l.savePlacements()
 	l.saveSalvageState()
+	l.saveConfiguredGroups()
 	l.adoptProofs(inherited)
 }
 
@@ -106,7 +108,9 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 	case *wire.Proofs:
 		l.handleProofs(from, m)
 	case *wire.AddressBook:
-		l.handleAddressBook(from, m)
+		if !l.dropsActiveGroup(m.Signed, l.addressBook.book) {
+			l.handleAddressBook(from, m)
+		}
 	case *wire.Proposal:
 		l.handleProposal(from, m)
 	case *wire.ProposalReply:

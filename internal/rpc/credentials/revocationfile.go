@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 
 	"github.com/wilhaven/qcmesh/internal/base/jsonfile"
@@ -24,12 +25,13 @@ type revokedNodes struct {
 	MinKeyGenerations map[string]topology.KeyGeneration `json:"minKeyGenerations"`
 }
 
-// FormatRevokedNodes returns the content of a RevokedNodesFile, or nil if addresses revoke no key.
-func FormatRevokedNodes(addresses []topology.Address) ([]byte, error) {
+// FormatRevokedNodes returns the content of a RevokedNodesFile with the revocations of addresses and known, or nil if there are none.
+func FormatRevokedNodes(addresses []topology.Address, known map[string]topology.KeyGeneration) ([]byte, error) {
 	file := revokedNodes{revokedNodesFormatVersion, map[string]topology.KeyGeneration{}}
+	maps.Copy(file.MinKeyGenerations, known)
 	for index, address := range addresses {
-		if address.Keys.MinGeneration > 0 {
-			file.MinKeyGenerations[topology.NodeID(index).String()] = address.Keys.MinGeneration
+		if name := topology.NodeID(index).String(); address.Keys.MinGeneration > known[name] {
+			file.MinKeyGenerations[name] = address.Keys.MinGeneration
 		}
 	}
 	if len(file.MinKeyGenerations) == 0 {
@@ -41,10 +43,22 @@ func FormatRevokedNodes(addresses []topology.Address) ([]byte, error) {
 
 // ApplyRevokedNodes returns config with the restrictions of the RevokedNodesFile in directory, if there is one.
 func ApplyRevokedNodes(config *tls.Config, directory string) (*tls.Config, error) {
+	minGenerations, err := ReadRevokedNodes(directory)
+	if err != nil {
+		return nil, err
+	}
+	if minGenerations == nil {
+		return config, nil
+	}
+	return (&NodeRevocations{minGenerations: minGenerations}).RestrictConfig(config), nil
+}
+
+// ReadRevokedNodes returns the minimum key generations in the RevokedNodesFile of directory, or nil if there is no such file.
+func ReadRevokedNodes(directory string) (map[string]topology.KeyGeneration, error) {
 	var file revokedNodes
 	path := filepath.Join(directory, RevokedNodesFile)
 	if err := jsonfile.Read(path, &file); errors.Is(err, fs.ErrNotExist) {
-		return config, nil
+		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -56,5 +70,5 @@ func ApplyRevokedNodes(config *tls.Config, directory string) (*tls.Config, error
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return (&NodeRevocations{minGenerations: file.MinKeyGenerations}).RestrictConfig(config), nil
+	return file.MinKeyGenerations, nil
 }
