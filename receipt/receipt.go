@@ -1,6 +1,6 @@
 // Package receipt checks receipts offline, and reads and writes them as JSON. A
 // receipt proves that a majority of a key's owners saved an acceptance. The check
-// needs only the mesh's CA, and no verifier or clock.
+// needs only the mesh's CA certificates, and no verifier or clock.
 //
 //	checker, err := receipt.LoadChecker("ca.pem")
 //	saved, err := receipt.ReadFile("receipt.json")
@@ -73,7 +73,7 @@ func LoadChecker(caPath string) (*Checker, error) {
 
 // Check returns nil if every vote of r is authentic, and the votes are from a majority
 // of one group of this mesh, answer one request and do not fence one another. It then
-// vouches for all fields of r.
+// vouches that those nodes signed all fields of r; see docs/receipts.md for what that proves.
 func (c *Checker) Check(r *certificate.Receipt) error {
 	switch {
 	case r == nil || len(r.Votes) == 0:

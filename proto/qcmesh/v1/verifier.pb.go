@@ -217,7 +217,7 @@ type EvidenceState int32
 const (
 	EvidenceState_EVIDENCE_STATE_UNSPECIFIED EvidenceState = 0
 	EvidenceState_EVIDENCE_STATE_PENDING     EvidenceState = 1
-	// No request that starts from now on counts the signer, at any verifier.
+	// No request that starts from now on is accepted with this signer counted.
 	EvidenceState_EVIDENCE_STATE_STORED EvidenceState = 2
 )
 
@@ -2068,7 +2068,7 @@ type GetTopologyResponse struct {
 	// next_placement_offset.
 	EpochCount uint32 `protobuf:"varint,7,opt,name=epoch_count,json=epochCount,proto3" json:"epoch_count,omitempty"`
 	// The groups that `qcmesh topology retire` has removed. Their nodes are listed
-	// with the endpoints and sites of group 0, which answers for their keys.
+	// with the endpoints and sites of group 0, which refuses their keys as sealed.
 	RetiredGroups []uint32 `protobuf:"varint,20,rep,packed,name=retired_groups,json=retiredGroups,proto3" json:"retired_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
