@@ -12,7 +12,7 @@ verifiers until gossip arrives. A mark's time and client can differ between read
 A read now has a majority save the stamp that it returns, as a read of a replicated register does, and anti-entropy spreads that one. No later read names a later endorsement, whichever owners are down or refilled.
 The stamp is separate from an owner's own, because retention and `evidence exposure` must still find the latest. Copying the earliest stamp of every record would rewrite nearly all of them.
 A read that first reaches an owner with an earlier endorsement still changes the answer. Only hiding that endorsement, or failing all reads while one owner is down, would avoid that.
-An owner with a full disk saves nothing, so that reads still work.
+Only owners that have saved the stamp count: see [read-stamp-saved-by-one-owner.md](read-stamp-saved-by-one-owner.md).
 
 **Not fixable: the weight in a compacted epoch.** A group that is cut off while a fact becomes stored cannot know that fact. Its answer can reflect it only in one of these ways, and each breaks a promise
 for a number that decides nothing, since the refusal is `SEALED` with any weight. Without a partition, the window is one round of gossip.

@@ -12,8 +12,7 @@ the last active incarnation, since an abandoned one says nothing about its succe
 
 **What remains.** Let A and B have a mark, D and E refuse it, and C return with an empty disk. Either A and B lagged, or A, B and C accepted it before the refusing fact. All five disks can be equal in both cases,
 so the digest must be listed, and `possiblyAcceptedDigests` is defined that way. The same holds for a disk from before the refusing fact, or from the middle of a recovery.
-The code is more conservative than that in two cases: a disk that is known stale, and an epoch with a further entry that C first gets in its recovery, if the refusing fact is a seal, or is a parent and the lineage has grown too.
-The registry keeps no earlier state of those.
+The code is more conservative than that for a disk that is known stale, and beyond the bounds in [copy-in-recovery-keeps-mark.md](copy-in-recovery-keeps-mark.md) and [later-entry-keeps-mark.md](later-entry-keeps-mark.md).
 With one lagging owner of five, two such owners are needed before the others have made the mark void.
 
 **Cost.** Stored values have format 3. A dispute writes about 50 bytes twice, and is repeated until it is decided instead of for 10 minutes.

@@ -202,3 +202,12 @@ func (r *Record) VoidMark(digest certificate.Digest, sets []bitset.Set) bool {
 	}
 	return true
 }
+
+// JoinVoidMarks joins the void marks of other as marks that are not void, and reports whether the record changed.
+func (r *Record) JoinVoidMarks(other *Record) (isChanged bool) {
+	for _, mark := range other.VoidMarks {
+		mark.IsVoid = false
+		isChanged = r.joinMark(&mark, other.ListSignerSets(&mark)) || isChanged
+	}
+	return isChanged
+}

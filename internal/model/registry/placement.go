@@ -66,6 +66,17 @@ func (s *State) listUndrainedGroups(limit int) topology.Stripes {
 	return groups
 }
 
+// GetPlacementVersion returns a value that increases whenever a key may have changed its group. Only the keys of compacted epochs do.
+func (s *State) GetPlacementVersion() uint64 {
+	version := s.compactedEpoch.Version
+	for id := range s.groups {
+		if version++; s.groups[id].isDrained {
+			version++
+		}
+	}
+	return version
+}
+
 // mixBits is the SplitMix64 finalizer.
 func mixBits(value uint64) uint64 {
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9

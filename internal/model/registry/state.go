@@ -64,6 +64,8 @@ type State struct {
 	unknownEpochs unknownEpochs
 	rollback      rollbackHistory
 	suspension    suspensionState
+	// earlierSeals is nil unless seals are tracked. It has, by ID, the sealed rounds that changed epochs had before.
+	earlierSeals map[uint32]roundPrefix
 
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence
@@ -167,10 +169,15 @@ func (s *State) Resolve(epoch *Epoch) *lineage.Relations {
 
 func (s *State) cacheRelations(epoch *Epoch) {
 	var nodes [certificate.MaxMembers]lineage.Node
+	epoch.relations = s.graph.Relate(s.appendMemberNodes(nodes[:0], epoch))
+}
+
+func (s *State) appendMemberNodes(nodes []lineage.Node, epoch *Epoch) []lineage.Node {
 	for index := range epoch.Members {
-		nodes[index], _ = s.graph.FindNode(epoch.Members[index].ID)
+		node, _ := s.graph.FindNode(epoch.Members[index].ID)
+		nodes = append(nodes, node)
 	}
-	epoch.relations = s.graph.Relate(nodes[:len(epoch.Members)])
+	return nodes
 }
 
 // Lineage returns the lineage graph.

@@ -99,4 +99,6 @@ const (
 	maxCachedStatementsPerKey = 128
 	// statementLogLength certificates take about as many statements as a generation, and bound the reads of a start.
 	statementLogLength = 1 << 13
+	// maxLocatedKeysPerTick and maxTransferCertificateCount bound the time that a transfer takes from other requests.
+	maxLocatedKeysPerTick, maxTransferCertificateCount = 1024, 64
 )

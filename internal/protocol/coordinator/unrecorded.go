@@ -19,7 +19,9 @@ type cachedStatement struct {
 // pruned or beyond the quota, and those of registered signers outside the epoch. It keeps two generations.
 type statementCache struct {
 	current, previous map[certificate.Key][]cachedStatement
-	currentCount      int
+	// currentKeys and previousKeys have the keys in the order of their addition, including removed ones.
+	currentKeys, previousKeys []certificate.Key
+	currentCount              int
 }
 
 // findOrAdd returns the statement that the signer of added has for key, after adding that one if there is none.
@@ -31,16 +33,46 @@ func (s *statementCache) findOrAdd(key certificate.Key, added cachedStatement) *
 		}
 	}
 	if s.current == nil || s.currentCount == statementsPerGeneration {
-		*s = statementCache{current: make(map[certificate.Key][]cachedStatement), previous: s.current}
+		*s = statementCache{current: make(map[certificate.Key][]cachedStatement), previous: s.current, previousKeys: s.currentKeys}
 	}
 	index := len(s.current[key])
 	if index == maxCachedStatementsPerKey {
 		return nil
 	}
 	key.Committee = strings.Clone(key.Committee)
+	if index == 0 {
+		s.currentKeys = append(s.currentKeys, key)
+	}
 	s.current[key] = append(s.current[key], added)
 	s.currentCount++
 	return &s.current[key][index]
+}
+
+// listCertificates returns the statements for key, grouped by digest.
+func (s *statementCache) listCertificates(key certificate.Key) (listed []certificate.Certificate) {
+	for _, cached := range slices.Concat(s.previous[key], s.current[key]) {
+		index := slices.IndexFunc(listed, func(signed certificate.Certificate) bool {
+			return signed.HeadDigest == cached.HeadDigest && len(signed.Signatures) < certificate.MaxMembers
+		})
+		if index < 0 {
+			index, listed = len(listed), append(listed, certificate.Certificate{Key: key, HeadDigest: cached.HeadDigest})
+		}
+		listed[index].Signatures = append(listed[index].Signatures, certificate.Signature{PublicKey: cached.signer, Signature: cached.Signature})
+	}
+	return listed
+}
+
+func (s *statementCache) removeStatements(signed *certificate.Certificate) {
+	for _, generation := range [...]map[certificate.Key][]cachedStatement{s.current, s.previous} {
+		remaining := slices.DeleteFunc(generation[signed.Key], func(cached cachedStatement) bool {
+			return cached.HeadDigest == signed.HeadDigest && slices.Contains(signed.Signatures, certificate.Signature{PublicKey: cached.signer, Signature: cached.Signature})
+		})
+		if len(remaining) == 0 {
+			delete(generation, signed.Key)
+		} else {
+			generation[signed.Key] = remaining
+		}
+	}
 }
 
 // findOutsiders returns the signatures of registered signers without evidence that are no members of the epoch.
@@ -100,4 +132,5 @@ func (c *Coordinator) compareUnrecorded(unrecorded []certificate.Certificate) {
 	if len(saved.Signatures) > 0 {
 		c.saveStatements(&saved)
 	}
+	c.queueIfMoved(signed.Key) // The key may have moved while its request was open.
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
-	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -42,41 +41,10 @@ func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, sets []bitset.S
 	})
 }
 
-// wasRefused is isRefused for the state in which the last active incarnation left this disk. The disk may lack that
-// incarnation's last writes, but those endorse nothing that it already refused. What a recovery copies gives no such proof.
-func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.Set, conflicting bitset.Set) bool {
-	state, active := r.host.Registry, &r.activeRegistry
-	if epoch.Version <= active.size {
-		return r.isRefused(epoch, round, sets, conflicting)
-	}
-	// The epoch has changed since, so only the facts that are known to be older count.
-	relations := new(lineage.Relations)
-	if state.Lineage().EdgeCount() == active.edgeCount {
-		relations = state.Resolve(epoch)
-	}
-	for index := range epoch.Accused.All() {
-		if !slices.Contains(state.ListEvidence()[active.evidenceCount:], state.FindEvidence(epoch.Members[index].PublicKey)) {
-			conflicting |= bitset.Only(index)
-		}
-	}
-	return !slices.ContainsFunc(sets, func(members bitset.Set) bool {
-		return relations.SelectIndependent(members&^conflicting).Count() >= epoch.Threshold
-	})
-}
-
-// registryPrefix describes an earlier state of the registry log.
-type registryPrefix struct {
-	size                     uint64
-	evidenceCount, edgeCount int
-}
-
-func getRegistryPrefix(state *registry.State) registryPrefix {
-	return registryPrefix{state.Size(), len(state.ListEvidence()), state.Lineage().EdgeCount()}
-}
-
 // joinAndDispute joins copied into stored, and reports whether stored must be written. It disputes
 // the marks that this owner would refuse and has not endorsed, and those that are void in copied.
 func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored, copied *record.Record) bool {
+	r.retainLastActiveSigners(key, stored)
 	if epoch.MayLackHistory(key.Round) || !r.host.Active && r.state.KnownStale && len(copied.VoidMarks) == 0 {
 		return stored.Join(copied)
 	}
@@ -94,7 +62,7 @@ func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored,
 			// The mark is void here. A write makes the peer fetch this record, and dispute its mark. Two records
 			// with void marks would rewrite each other without end.
 			isChanged = isChanged || len(copied.VoidMarks) == 0
-		} else if sets := stored.ListSignerSets(mark); !r.isDisputed(key, stored, mark) && r.mayDispute(epoch, key, sets, stored, other.Members) {
+		} else if sets := stored.ListSignerSets(mark); !r.isDisputed(key, stored, mark) && r.mayDispute(epoch, key, sets, stored, other) {
 			r.addDispute(disputeKey{key, mark.Digest}, sets, r.state.Progress.Incarnation)
 		}
 	}
@@ -109,18 +77,18 @@ func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored,
 }
 
 // mayDispute reports whether this owner, which has just copied a mark with sets into stored, cannot have endorsed it.
-// otherSigners are the members that stored had with another digest before that.
-func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bitset.Set, stored *record.Record, otherSigners bitset.Set) bool {
+// other has the mark's digest, and the members that stored had with another digest before that.
+func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bitset.Set, stored *record.Record, other record.StatementSet) bool {
 	if r.host.Active {
 		return r.IsServing() && r.isRefused(epoch, key.Round, sets, stored.GetConflicting())
 	}
-	if r.activeRegistry.size == 0 {
+	if r.lastActive.size == 0 {
 		return false
 	}
 	if r.host.Store.MayHaveChanged(key, r.state.Progress.Position) {
-		otherSigners = 0
+		other.Members = (&record.Record{Sets: r.lastActive.signers[key]}).GetOtherSigners(other.Digest)
 	}
-	return r.wasRefused(epoch, key.Round, sets, otherSigners)
+	return r.wasRefused(epoch, key.Round, sets, other.Members)
 }
 
 // renewDisputes runs at the end of a recovery. What the disk's last active incarnation has not endorsed, the new one has not

@@ -69,7 +69,7 @@ func (r *Replica) restartRecovery() {
 	h, s := r.host, &r.state
 	if !s.Recovering {
 		s.Recovering, s.Progress.Position = true, h.Store.GetEnd()
-		r.activeRegistry = getRegistryPrefix(h.Registry)
+		r.captureLastActive()
 	}
 	h.Active, r.recovery, r.addressCheck = false, recovery{}, addressCheck{}
 	r.startAttempt()
@@ -186,6 +186,7 @@ func (r *Replica) activate() {
 	h, s := r.host, &r.state
 	r.recoverHistory()
 	r.renewDisputes()
+	r.releaseLastActive()
 	r.recordColdStart()
 	r.log.ConfirmLog()
 	r.finishRefill()

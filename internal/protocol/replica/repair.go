@@ -126,6 +126,10 @@ func (r *Replica) repairRecord(lost storage.Summary, received []wire.StoredRecor
 		return false
 	}
 	r.joinCopiedRecord(lost.Key, r.loadRecord(lost.Key), &copied)
+	// A fingerprint omits void marks. The lost record may have had them in place of marks that this
+	// node's cursors have passed in other logs, so it takes them as marks, and proves them void again.
+	stored := r.loadRecord(lost.Key)
+	r.saveRecord(h.FindEpoch(lost.Key), lost.Key, stored, stored.JoinVoidMarks(&copied))
 	return true
 }
 

@@ -93,7 +93,7 @@ type Read struct {
 	Dependency
 	ID  RequestID
 	Key locator.Key
-	// Reported has marks that the reader is about to return. The owner saves only Mark.Reported, for marks that it has.
+	// Reported has marks that the reader is about to return. The owner saves only Mark.Reported, and replies only if it has those marks.
 	Reported []record.Mark
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 // readMarks returns the marks of scenarioKey that a read at owner finds.
@@ -58,5 +59,25 @@ func TestMarkOfAReadOutlivesItsOwner(t *testing.T) {
 			n.restartFrom(emptyImage)
 			s.waitUntilSettled()
 		}
+	})
+}
+
+func TestReadCountsNoOwnerThatLacksTheMark(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		copies := s.dropPackets(hasType[*wire.FetchReply])
+		s.endorseAt(certificateX, s.nodes[:3]...)
+		s.isolateNodes(s.nodes[:2]...)
+		p := s.nodes[2].getProcess()
+		p.runEvent(func() {
+			p.verifier.Coordinator.ReadRecord(scenarioKey, func(_ *coordinator.RecordView, err error) {
+				if err == nil {
+					reportViolation("reads", "a read returned a stamp that only one owner can have saved")
+				}
+			})
+		})
+		s.runFor(2 * coordinator.RequestTimeout)
+		s.network.removeFilter(copies)
+		s.runFor(10 * longWait)
+		s.readMarks(s.nodes[2])
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -93,5 +94,22 @@ func TestRecoveryCopiesARecordThatNoRepairBrings(t *testing.T) {
 		if len(s.checker.loadDurableRecord(n.current, scenarioKey).Marks) == 0 {
 			reportViolation("durability", "the node is active without the record that it lost")
 		}
+	})
+}
+
+// Node-4 has a mark that is void at the others when a restore ends its dispute.
+func TestRepairFromARecordWithAVoidMarkLeavesEqualRecords(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		late := s.lagBehindQuarantine(s.nodes[4])
+		s.endorseAt(late, s.nodes[4])
+		s.dropPackets(hasType[*wire.ReadReply], matchReceiver(s.nodes[4]))
+		s.network.removeFilter(s.network.filters[0])
+		s.runFor(4 * longWait)
+		s.applyAtFirstOwner(&registry.Update{Restores: []registry.Restore{{ID: 1}}})
+		s.nodes[4].crash()
+		s.nodes[0].crash()
+		s.nodes[0].damageRound(late.key.Round)
+		s.nodes[0].start()
+		s.waitForRecovery(s.nodes[0])
 	})
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 func TestConflictOnAKeyWithoutARecordBecomesEvidence(t *testing.T) {
@@ -57,6 +59,34 @@ func TestConflictWithoutARecordBecomesEvidenceAfterAColdStart(t *testing.T) {
 				s.restartGroup(0)
 				s.requireReason(s.nodes[1].getProcess().submit(certificateY), certificate.ReasonSealed)
 				s.expectQuarantined(certificateX.valid & certificateY.valid)
+			})
+		})
+	}
+}
+
+func TestConflictOnAKeyThatChangesItsGroupBecomesEvidence(t *testing.T) {
+	drain := &registry.Update{Drains: []topology.GroupID{1}}
+	for name, moveKey := range map[string]func(*scenario){
+		"drain": func(s *scenario) { s.applyUpdate(drain) },
+		"lost transfer and cold start": func(s *scenario) {
+			loss := s.dropPackets(hasType[*wire.Statements])
+			s.applyUpdate(drain)
+			s.runFor(longWait)
+			s.restartGroup(1)
+			s.runFor(longWait)
+			s.network.removeFilter(loss)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 2, func(s *scenario) {
+				s.applyUpdate(buildPruneUpdate(registry.AllRounds))
+				s.runFor(longWait)
+				first, second := s.moveToGroup(certificateX, 1), s.moveToGroup(certificateY, 1)
+				s.requireReason(s.drawProcess(1).submit(first), certificate.ReasonSealed)
+				moveKey(s)
+				s.requireReason(s.drawProcess(0).submit(second), certificate.ReasonSealed)
+				s.runFor(longWait)
+				s.expectQuarantined(first.valid & second.valid)
 			})
 		})
 	}

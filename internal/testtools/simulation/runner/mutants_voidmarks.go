@@ -12,10 +12,16 @@ func init() {
 			{"model/record/mark.go", "coversSets(r.ListSignerSets(&r.VoidMarks[index]), sets)", "true"},
 		}},
 		mutant{"void: a dispute on grounds that a recovery has copied", []edit{
-			{"protocol/replica/dispute.go", "epoch.Version <= active.size", "true"},
+			{"protocol/replica/lastactive.go", "epoch.Version <= active.size", "true"},
 		}},
 		mutant{"void: a dispute on evidence that a recovery has copied", []edit{
-			{"protocol/replica/dispute.go", "[active.evidenceCount:]", "[:0]"},
+			{"protocol/replica/lastactive.go", "[active.evidenceCount:]", "[:0]"},
+		}},
+		mutant{"void: a dispute on a seal that a recovery has copied", []edit{
+			{"protocol/replica/lastactive.go", "state.WasSealed(epoch, round)", "epoch.IsSealed(round)"},
+		}},
+		mutant{"void: a dispute on parents that a recovery has copied", []edit{
+			{"model/lineage/edgeprefix.go", "int(next) <= edgeCount", "true"},
 		}},
 		mutant{"void: a dispute of an abandoned disk", []edit{
 			{"protocol/replica/dispute.go", "r.state.KnownStale || len(known) < 2 ||", "false &&"},

@@ -1,0 +1,123 @@
+package coordinator
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// transferState moves statements from the statementCache to the group that now owns their key, which
+// gets any conflicting statement. A key moves when its epoch is compacted, and then with each added or drained group.
+type transferState struct {
+	// placementVersion is the registry's when unchecked was filled, or 0 after a start.
+	placementVersion uint64
+	// unchecked has the cached keys that have not been located since.
+	unchecked []certificate.Key
+	transfers []*transfer
+}
+
+// transfer has the keys that wait for one group, and the open request to it, if there is one.
+type transfer struct {
+	group    topology.GroupID
+	keys     []certificate.Key
+	request  *wire.Statements
+	answered quorum.Slots
+	nextSend time.Time
+}
+
+func (c *Coordinator) driveTransfers() {
+	h, s := c.host, &c.transferState
+	if !c.replica.IsServing() || h.Registry.GroupCount() == 1 {
+		return
+	}
+	if version := h.Registry.GetPlacementVersion(); version != s.placementVersion {
+		*s = transferState{placementVersion: version, unchecked: slices.Concat(c.statements.previousKeys, c.statements.currentKeys)}
+	}
+	count := min(len(s.unchecked), maxLocatedKeysPerTick)
+	for _, key := range s.unchecked[:count] {
+		c.queueIfMoved(key)
+	}
+	if s.unchecked = s.unchecked[count:]; len(s.unchecked) == 0 {
+		s.unchecked = nil
+	}
+	for _, t := range s.transfers {
+		c.advanceTransfer(t)
+	}
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool { return t.request == nil })
+}
+
+func (c *Coordinator) queueIfMoved(key certificate.Key) {
+	s, epoch := &c.transferState, c.host.Registry.FindEpoch(key.Committee, key.Epoch)
+	if epoch == nil {
+		return
+	}
+	group := epoch.Stripes.Locate(key)
+	if group == c.host.Group {
+		return
+	}
+	index := slices.IndexFunc(s.transfers, func(t *transfer) bool { return t.group == group })
+	if index < 0 {
+		index, s.transfers = len(s.transfers), append(s.transfers, &transfer{group: group})
+	}
+	if t := s.transfers[index]; len(t.keys) < 2*statementsPerGeneration {
+		key.Committee = strings.Clone(key.Committee)
+		t.keys = append(t.keys, key)
+	}
+}
+
+// advanceTransfer starts or repeats a request. It leaves t without one only if no key waits.
+func (c *Coordinator) advanceTransfer(t *transfer) {
+	h := c.host
+	if t.request == nil {
+		var certificates []certificate.Certificate
+		for ; len(t.keys) > 0 && len(certificates) < maxTransferCertificateCount; t.keys = t.keys[1:] {
+			certificates = append(certificates, c.statements.listCertificates(t.keys[0])...)
+		}
+		if len(certificates) == 0 {
+			return
+		}
+		t.request = &wire.Statements{Dependency: h.DependOn(h.Registry.Size()), ID: h.NewRequestID(), Certificates: certificates}
+		t.answered, t.nextSend = 0, h.Now
+	}
+	if h.IsDue(t.nextSend) {
+		t.nextSend = h.Now.Add(resendInterval)
+		h.Broadcast(t.group, t.answered, t.request)
+	}
+}
+
+func (c *Coordinator) handleStatements(from host.Peer, m *wire.Statements) {
+	if !c.replica.IsServing() {
+		return
+	}
+	for index := range m.Certificates {
+		c.compareUnrecorded(m.Certificates[index : index+1])
+	}
+	c.host.SendWhenDurable(from, &wire.StatementsReply{ID: m.ID})
+}
+
+// handleStatementsReply removes the statements that a majority has, unless their keys may have moved again.
+func (c *Coordinator) handleStatementsReply(from host.Peer, m *wire.StatementsReply) {
+	h, s := c.host, &c.transferState
+	index := slices.IndexFunc(s.transfers, func(t *transfer) bool {
+		return t.group == h.Layout.Group(from.Node) && t.request != nil && t.request.ID == m.ID
+	})
+	if index < 0 || s.placementVersion != h.Registry.GetPlacementVersion() {
+		return
+	}
+	t := s.transfers[index]
+	if t.answered |= bitset.Only(h.Layout.Slot(from.Node)); t.answered.Count() < h.Layout.Majority() {
+		return
+	}
+	for position := range t.request.Certificates {
+		c.statements.removeStatements(&t.request.Certificates[position])
+	}
+	t.request = nil
+	c.advanceTransfer(t)
+}

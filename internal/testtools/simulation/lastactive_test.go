@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+func buildSealUpdate(round uint64) *registry.Update {
+	return &registry.Update{Seals: buildPruneUpdate(round).Seals}
+}
+
+// applyAtFirstOwner waits only for a majority, unlike applyUpdate.
+func (s *scenario) applyAtFirstOwner(update *registry.Update) {
+	result := s.nodes[0].getProcess().proposeUpdate(update)
+	s.runUntil(func() error { return *result })
+	s.runFor(longWait)
+}
+
+func TestEarlierCopyOfARecordKeepsNoMinorityMark(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		partition := s.isolateNodes(s.nodes[3:]...)
+		s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonQuorumMet)
+		s.endorseAt(certificateY, s.nodes[3:]...)
+		s.nodes[2].crash()
+		s.dropPackets(hasType[*wire.FetchReply], matchSender(s.nodes[3:]...), matchReceiver(s.nodes[:2]...))
+		s.network.removeFilter(partition)
+		further := certificateX
+		further.valid = selectSigners(1, 11)
+		s.endorseAt(further, s.nodes[:2]...)
+		// The recovery copies the further signers first, and the minority's mark afterwards.
+		laterCopies := s.dropPackets(hasType[*wire.ScanReply], matchSender(s.nodes[3:]...), matchReceiver(s.nodes[2]))
+		s.nodes[2].start()
+		s.runFor(shortWait)
+		s.network.removeFilter(laterCopies)
+		s.waitForRecovery(s.nodes[2])
+		s.waitUntilVoid(certificateY)
+		s.requireMarkEverywhere(certificateX, true)
+	})
+}
+
+func TestFurtherEntryDuringARestartKeepsNoMinorityMark(t *testing.T) {
+	for name, updates := range map[string][2]*registry.Update{
+		"seal":   {buildSealUpdate(scenarioKey.Round), buildSealUpdate(scenarioKey.Round + 1)},
+		"parent": {buildParentUpdate("image", certificateX.valid), buildParentUpdate("vendor", selectSigners(10, 11))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				partition := s.isolateNodes(s.nodes[3:]...)
+				s.applyAtFirstOwner(updates[0])
+				s.endorseAt(certificateX, s.nodes[3:]...)
+				s.nodes[2].crash()
+				s.network.removeFilter(partition)
+				s.applyAtFirstOwner(updates[1])
+				s.waitUntilVoid(certificateX)
+			})
+		})
+	}
+}
+
+// One endorser returns to an image with the earlier entry, which does not refuse the acceptance. Two owners first see it after the later entry.
+func TestEntryAfterAnImageVoidsNoAcceptance(t *testing.T) {
+	for name, updates := range map[string][2]*registry.Update{
+		"seal":   {buildSealUpdate(scenarioKey.Round - 1), buildSealUpdate(scenarioKey.Round)},
+		"parent": {buildParentUpdate("vendor", selectSigners(10, 11)), buildParentUpdate("image", certificateX.valid)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				s.applyAtFirstOwner(updates[0])
+				s.dropPackets(hasType[*wire.Report], matchSender(s.nodes[2]))
+				s.dropPackets(hasType[*wire.FetchReply], matchReceiver(s.nodes[3:]...))
+				backup := s.listCurrentDisks()[2]
+				client := s.addServiceWithoutLookups(5)
+				client.addCut(cut{nodes: s.nodes[3:]})
+				s.requireReason(client.submitOnceToFirstGroup(certificateX), certificate.ReasonQuorumMet)
+				s.applyAtFirstOwner(updates[1])
+				s.nodes[2].restartFrom(backup)
+				s.waitForRecovery(s.nodes[2])
+				s.requireMarkEverywhere(certificateX, true)
+			})
+		})
+	}
+}
