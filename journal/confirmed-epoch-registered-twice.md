@@ -12,6 +12,7 @@ A committee whose known numbers are higher adds the time to its highest. Restore
 
 **What remains.** The state after the rollback equals that of a mesh which never had the epoch, so no rule can tell a small number that was used from one that was not. Signers that cannot
 skip numbers need `--assume-unused-epochs`, which does nothing else. If the rollback also erased a restore, the clock must not return to within 100 ms of that one's time.
+Three more ways to a used number were found later: [a future restore ID](unused-epoch-named-twice.md), [a resumed restore](resumed-restore-names-used-epoch.md) and [an overlapping apply](apply-spans-restore.md).
 
 **Cost.** After a restore of group 0, a script must take the number from `unusedEpoch` or pass the flag. `--dry-run` fails as the real run would.
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -16,8 +17,12 @@ func (s *server) ApplyUpdate(ctx context.Context, request *qcmeshv1.ApplyUpdateR
 	if err := s.saveReceivedUpdate(request.SignedUpdate); err != nil {
 		s.logger.Warn("cannot save a received registry update outside the data directory", "error", err)
 	}
+	maxRestoreID := uint64(math.MaxUint64)
+	if request.MaxRestoreId != nil {
+		maxRestoreID = *request.MaxRestoreId
+	}
 	return callLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ApplyUpdateResponse, error)) {
-		v.Log.ApplyUpdate(request.SignedUpdate, func(err error) { done(new(qcmeshv1.ApplyUpdateResponse), markRejection(err)) })
+		v.Log.ApplyUpdateUnlessRestored(request.SignedUpdate, maxRestoreID, func(err error) { done(new(qcmeshv1.ApplyUpdateResponse), markRejection(err)) })
 	})
 }
 

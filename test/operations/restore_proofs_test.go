@@ -1,13 +1,16 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -74,5 +77,40 @@ func TestJournalKeepsProofsThroughARollbackOfWholeMachines(t *testing.T) {
 			}
 			requireQuarantineInNextEpoch(t, mesh, committee)
 		})
+	}
+}
+
+// An earlier release confirmed updates without saving the proofs before them.
+func TestReadsCopyProofsFromBeforeTheLastConfirmation(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	quarantineSharedMembers(t, mesh, mesh.RegisterCommittee("eur"), 1)
+	mesh.RegisterCommittee("usd")
+	for _, path := range listJournalFiles(t, mesh, "*.proofs") {
+		meshtest.RequireNoError(t, os.Remove(path))
+	}
+	meshtest.WaitUntil(t, func() error { return mesh.OpenAdmin().CopyRecentUpdates(t.Context()) })
+	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal", "*.proofs"))
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "count of proof files", len(paths), 1)
+}
+
+func TestReadsWarnThatTheLogLacksAProofOfTheJournal(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	committee := mesh.RegisterCommittee("eur")
+	rollBack := mesh.BackUpDisks(owners...)
+	quarantineSharedMembers(t, mesh, committee, 1)
+	meshtest.WaitUntil(t, func() error { return mesh.OpenAdmin().CopyRecentUpdates(t.Context()) })
+	removeAnchors(t, mesh, owners...)
+	removeReceivedFiles(t, mesh)
+	rollBack()
+	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
+	var warnings string
+	operator := mesh.OpenAdmin()
+	operator.ReportProgress = func(format string, arguments ...any) { warnings += fmt.Sprintf(format, arguments...) }
+	meshtest.WaitUntil(t, func() error { return operator.CopyRecentUpdates(t.Context()) })
+	if expected := "lacks the proofs against 3 signers"; !strings.Contains(warnings, expected) {
+		t.Fatalf("the warnings are %q, expected %q", warnings, expected)
 	}
 }

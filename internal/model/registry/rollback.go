@@ -137,11 +137,14 @@ func (h *rollbackHistory) appendCompactedRanges(ranges []PrunedRange, first, end
 	return ranges
 }
 
+// IsUpdateResolved reports whether the facts of a lost update have been repeated.
+func (s *State) IsUpdateResolved(hash UpdateHash) bool {
+	return slices.Contains(s.rollback.resolvedUpdates, hash)
+}
+
 // ListUnresolvedUpdates returns, sorted, the lost updates that are not resolved.
 func (s *State) ListUnresolvedUpdates() []UpdateHash {
-	hashes := slices.DeleteFunc(slices.Clone(s.rollback.lostUpdates), func(hash UpdateHash) bool {
-		return slices.Contains(s.rollback.resolvedUpdates, hash)
-	})
+	hashes := slices.DeleteFunc(slices.Clone(s.rollback.lostUpdates), s.IsUpdateResolved)
 	slices.SortFunc(hashes, func(a, b UpdateHash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes)
 }

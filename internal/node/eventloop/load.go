@@ -80,7 +80,7 @@ func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, erro
 	cryptorand.Read(seed[:])
 	loaded.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
-			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle, Archive: l.Archive,
+			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle, Archive: reserveReleasingArchive{l},
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
 		},
 		Coordinator:       l.Coordinator,

@@ -15,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/signature"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -32,7 +33,9 @@ func (c verdictChannel) Respond(result *certificate.Result) { c <- result.Verdic
 
 func (c verdictChannel) Redirect(topology.GroupID, time.Time) { c <- 0 }
 
-func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
+// startSingleNode returns once the loop serves. The context ends with the test.
+func startSingleNode(t *testing.T, archive host.Archive) (context.Context, *Loop, *meshdirectory.Mesh) {
+	t.Helper()
 	directory := t.TempDir()
 	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: meshdirectory.DefaultMesh, BasePort: 7000}))
 	mesh, err := meshdirectory.LoadMesh(directory)
@@ -41,24 +44,29 @@ func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 
 	// A single node has no peers, so the loop opens no connection.
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	loop, err := New(ctx, Config{Node: node, FileSystem: storage.OSFS{}, Archive: discardingArchive{}, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), 20*time.Second)
+	t.Cleanup(cancel)
+	loop, err := New(ctx, Config{Node: node, FileSystem: storage.OSFS{}, Archive: archive, Logger: slog.New(slog.DiscardHandler), Coordinator: coordinator.Config{Signatures: slowSignatures{}, WorkerCount: 2}})
 	meshtest.RequireNoError(t, err)
 	stopped := make(chan error)
 	go func() { stopped <- loop.Run(ctx) }()
-	defer func() {
+	t.Cleanup(func() {
 		cancel()
 		meshtest.RequireNoError(t, <-stopped)
 		loop.Close()
-	}()
+	})
 
 	for isServing := false; !isServing; {
 		isServing, err = Call(ctx, loop, func(v *protocol.Verifier, done func(bool, error)) { done(v.Replica.IsServing(), nil) })
 		meshtest.RequireNoError(t, err)
 	}
+	return ctx, loop, mesh
+}
+
+func TestFailedVerifierAnswersItsRequestsBeforeItIsReplaced(t *testing.T) {
+	ctx, loop, mesh := startSingleNode(t, discardingArchive{})
 	committee := demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
-	_, err = Call(ctx, loop, func(v *protocol.Verifier, done func(any, error)) {
+	_, err := Call(ctx, loop, func(v *protocol.Verifier, done func(any, error)) {
 		v.Log.ApplyUpdate(mesh.Authority.Sign(committee.BuildUpdate()), func(err error) { done(nil, err) })
 	})
 	meshtest.RequireNoError(t, err)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 )
 
 const (
@@ -55,6 +57,18 @@ func (l *Loop) releaseReserve(cause error) {
 	if err := ReleaseReserve(l.Node.DataDirectory, cause); err != nil {
 		l.Logger.Error("cannot release the reserved disk space", "error", err)
 	}
+}
+
+// reserveReleasingArchive frees the reserve when the loop's archive finds the disk full. By default
+// both share a volume, and no prune is chosen until a majority has archived it.
+type reserveReleasingArchive struct{ loop *Loop }
+
+func (a reserveReleasingArchive) SaveEntry(entry *registry.Entry) error {
+	err := a.loop.Archive.SaveEntry(entry)
+	if err != nil {
+		a.loop.releaseReserve(err)
+	}
+	return err
 }
 
 // checkReserveIfDue runs resizeReserve off the loop, and tells the verifier of the last result.

@@ -49,8 +49,9 @@ func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0); err != nil || order.ID != futureID+registry.MinRestoreInterval || order.MinIncarnation != futureID+registry.MinRestoreIDStep {
-		t.Fatalf("order is %+v with error %v, expected ID %d and incarnations above %d", order, err, futureID+registry.MinRestoreInterval, futureID+registry.MinRestoreIDStep)
+	const minID, minIncarnation = futureID + registry.MinRestoreInterval, futureID + registry.MinRestoreIDStep
+	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0); err != nil || order.ID < minID || order.ID >= minID+clockStepPeriod || order.MinIncarnation != max(order.ID, minIncarnation) {
+		t.Fatalf("order is %+v with error %v, expected an ID within clockStepPeriod of %d and incarnations above %d", order, err, minID, minIncarnation)
 	}
 	if err := os.Truncate(journal[0].path, 70); err != nil {
 		t.Fatal(err)

@@ -11,6 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // journalProofs is the evidence in the journal. After a rollback of whole machines, it may be the only copy.
@@ -46,6 +48,19 @@ func (j *journalIndex) readProofs() (*journalProofs, error) {
 func (p *journalProofs) hasSigner(proof certificate.Evidence) bool {
 	_, isSaved := p.restoreIDs[proof.PublicKey]
 	return isSaved
+}
+
+// hasSameSigners reports whether p accuses exactly the signers of messages.
+func (p *journalProofs) hasSameSigners(messages []*qcmeshv1.Evidence) bool {
+	signers := map[certificate.PublicKey]bool{}
+	for _, message := range messages {
+		proof, err := apiconvert.EvidenceFromProto(message)
+		if err != nil || !p.hasSigner(*proof) {
+			return false
+		}
+		signers[proof.PublicKey] = true
+	}
+	return len(signers) == len(p.restoreIDs)
 }
 
 // copyMissingProofs adds to the journal the proofs of the signers that only state accuses.

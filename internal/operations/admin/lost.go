@@ -92,7 +92,7 @@ func (s skippedEntry) getSiblingPath(suffix string) string {
 
 // isBlocking reports whether verdicts may lack a fact of the entry. A drain has an update of its own, and affects none.
 func (s skippedEntry) isBlocking() bool {
-	return len(s.update.Drains) == 0 && !atomicfile.IsPresent(s.getSiblingPath(resolvedSuffix))
+	return len(s.update.Drains) == 0 && !s.isResolvedInLog && !atomicfile.IsPresent(s.getSiblingPath(resolvedSuffix))
 }
 
 // writeFacts saves the entry as a registry file, from which the operator can repeat its facts.

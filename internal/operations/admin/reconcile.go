@@ -132,7 +132,7 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 }
 
 // CopyRecentUpdates completes the journal for a command that does not read the registry. It reads the
-// whole registry only if the log has an update or an unsaved proof after the last confirmation, or contradicts that.
+// whole registry only if the log has an update after the last confirmation, contradicts that, or accuses other signers than the journal.
 func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 	index, err := a.readJournalIndex()
 	if err != nil {
@@ -153,8 +153,11 @@ func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if isUnchangedSince(start, page, saved) {
-		return nil
+	if isUnchangedSince(start, page) {
+		// A confirmation says nothing about proofs: earlier releases saved none, and a .proofs file may have been moved away.
+		if listed, err := a.FetchEvidence(ctx); err == nil && saved.hasSameSigners(listed.Evidence) {
+			return nil
+		}
 	}
 	if _, err := a.FetchRegistry(ctx); err != nil {
 		return fmt.Errorf("the journal lacks recent updates: %w", err)
@@ -162,11 +165,11 @@ func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 	return nil
 }
 
-// isUnchangedSince reports whether page leads from checkpoint to the end of the log, without an update or a proof that saved lacks.
-func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistryLogResponse, saved *journalProofs) bool {
+// isUnchangedSince reports whether page leads from checkpoint to the end of the log, without an update.
+func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistryLogResponse) bool {
 	for _, encoded := range page.Entries {
 		var entry registry.Entry
-		if codec.Decode(encoded, &entry) != nil || len(entry.Updates) > 0 || len(slices.DeleteFunc(entry.Evidence, saved.hasSigner)) > 0 {
+		if codec.Decode(encoded, &entry) != nil || len(entry.Updates) > 0 {
 			return false
 		}
 		checkpoint = checkpoint.Extend(encoded)

@@ -151,7 +151,11 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 		if err := a.appendJournal(state.Size(), index, signed); err != nil {
 			return nil, fmt.Errorf("write the authority's journal: %w", err)
 		}
-		if err := a.sendUpdate(ctx, signed); err != nil {
+		request := &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed}
+		if len(part.Committees) > 0 { // The review's verdict on epoch numbers holds only until the next restore.
+			request.MaxRestoreId = new(state.GetRestoreID(topology.RegistryGroup))
+		}
+		if err := a.sendUpdateRequest(ctx, request); err != nil {
 			return nil, fmt.Errorf("update part %d of %d is not confirmed (it is safe to run the command again): %w", index+1, len(parts), err)
 		}
 		if len(parts) > 1 {
@@ -201,7 +205,10 @@ func (a *Admin) fetchRegistryForUpdate(ctx context.Context, update *registry.Upd
 }
 
 func (a *Admin) sendUpdate(ctx context.Context, signed authority.Signed) error {
-	request := &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed}
+	return a.sendUpdateRequest(ctx, &qcmeshv1.ApplyUpdateRequest{SignedUpdate: signed})
+}
+
+func (a *Admin) sendUpdateRequest(ctx context.Context, request *qcmeshv1.ApplyUpdateRequest) error {
 	_, err := callAny(ctx, &a.Observer, a.listOwners(topology.RegistryGroup), nodeClient.ApplyUpdate, request)
 	return err
 }

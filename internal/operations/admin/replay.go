@@ -21,6 +21,8 @@ type skippedEntry struct {
 	hash   registry.UpdateHash
 	update *registry.Update
 	err    error
+	// isResolvedInLog means that some copy of the admin directory has recorded the repetition of the entry's facts.
+	isResolvedInLog bool
 }
 
 func (s skippedEntry) describe() string { return fmt.Sprintf("skipped %s: %v", s.path, s.err) }
@@ -96,7 +98,7 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 			update = buildReplay(r.state, *update)
 			status, err := r.state.CheckUpdate(update)
 			if err != nil {
-				skipped = append(skipped, skippedEntry{path, entry.hash, update, err})
+				skipped = append(skipped, skippedEntry{path, entry.hash, update, err, r.state.IsUpdateResolved(entry.hash)})
 				if err := r.replayRevocations(update); err != nil {
 					return nil, fmt.Errorf("replay the revocations of %s: %w", path, err)
 				}

@@ -78,7 +78,16 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	}
 	groups, err := a.selectRestoreGroups(statuses, options)
 	if errors.Is(err, errNoGroupWaits) && !options.DryRun {
-		return a.resumeRestore(ctx, options)
+		order, state, err := a.findResumableOrder(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if !order.needsRepetition(time.Now()) {
+			return a.resumeRestore(ctx, order, state, options)
+		}
+		a.ReportProgress("Repeating the interrupted restore %d of groups %v.", order.ID, order.Plan.Groups)
+		options.Groups = order.Plan.Groups
+		return a.Restore(ctx, options)
 	}
 	if err != nil {
 		return nil, err
@@ -190,20 +199,25 @@ func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []
 	return a.finishRestore(ctx, state, &run.result, options)
 }
 
-// resumeRestore completes a restore that was interrupted after its seal had entered the log.
-func (a *Admin) resumeRestore(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
+// findResumableOrder returns the restore that was interrupted after its seal had entered the log, and that log.
+func (a *Admin) findResumableOrder(ctx context.Context) (*orderRecord, *registry.State, error) {
 	orders, err := a.readUnfinishedOrders()
 	if err != nil || len(orders) == 0 {
-		return nil, cmp.Or(err, errNoGroupWaits)
+		return nil, nil, cmp.Or(err, errNoGroupWaits)
 	}
 	state, err := a.fetchState(ctx)
 	order := orders[len(orders)-1]
 	if err != nil || state.GetRestoreID(order.Plan.Groups[0]) != order.ID {
-		return nil, cmp.Or(err, errNoGroupWaits)
+		return nil, nil, cmp.Or(err, errNoGroupWaits)
 	}
 	if err := order.checkResumable(state, time.Now()); err != nil {
-		return nil, fmt.Errorf("%w; %w", errNoGroupWaits, err)
+		return nil, nil, fmt.Errorf("%w; %w", errNoGroupWaits, err)
 	}
+	return order, state, nil
+}
+
+// resumeRestore completes a result of findResumableOrder.
+func (a *Admin) resumeRestore(ctx context.Context, order *orderRecord, state *registry.State, options RestoreOptions) (*RestoreResult, error) {
 	a.ReportProgress("Finishing the interrupted restore %d. This seals nothing more; after a later rollback, use --group or --all.", order.ID)
 	if err := a.ImportEvidence(ctx, listNewProofs(state, options.Evidence)); err != nil {
 		return nil, err

@@ -27,6 +27,8 @@ const (
 	minSkippedEpochIDs = 1 << 20
 	// epochIDClockStart is 2025-01-01 in Unix seconds.
 	epochIDClockStart = 1_735_689_600
+	// clockStepPeriod, 4.9 hours in nanoseconds, bounds the step that the clock adds to a restore ID which is ahead of it.
+	clockStepPeriod = 1 << 44
 )
 
 // orderRecord is the journal's record of a restore, from before its first order is sent.
@@ -92,11 +94,31 @@ func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error
 	return nil
 }
 
-// chooseNextEpochID returns an ID above those of the epochs that the rollback has erased from state. The ID also
-// counts the seconds of the order's time, which puts it above those that followed an erased restore.
+// needsRepetition reports whether the rerun of this restore, whose seal is in the log, must be a new restore. A rollback may
+// have erased an earlier rerun and the use of its unused epoch. The age of an ID that is ahead of now is unknown.
+func (o *orderRecord) needsRepetition(now time.Time) bool {
+	return o.Plan.MayLackEpochs || o.ID > uint64(max(now.UnixNano(), 0))
+}
+
+// chooseNextEpochID returns an ID above those of the epochs that the rollback has erased from state. The ID grows by one for
+// each second since state's last restore, which puts it above those that followed an erased restore of the same backup.
 func (o *orderRecord) chooseNextEpochID(state *registry.State) uint32 {
-	seconds := min(max(o.ID/uint64(time.Second), epochIDClockStart)-epochIDClockStart, math.MaxInt32)
-	return uint32(min(max(uint64(state.EpochCount())+minSkippedEpochIDs, seconds), uint64(registry.MaxNextEpochID)))
+	seconds := countEpochIDSeconds(o.ID)
+	elapsedSeconds := seconds - min(seconds, countEpochIDSeconds(state.GetRestoreID(topology.RegistryGroup)))
+	return uint32(min(max(uint64(state.EpochCount())+minSkippedEpochIDs+elapsedSeconds, seconds), uint64(registry.MaxNextEpochID)))
+}
+
+func countEpochIDSeconds(restoreID uint64) uint64 {
+	return min(max(restoreID/uint64(time.Second), epochIDClockStart)-epochIDClockStart, math.MaxInt32)
+}
+
+// chooseRestoreID exceeds knownID, and always depends on now: two restores of one backup have the same knownID, and must name different epochs.
+func chooseRestoreID(knownID uint64, now time.Time) uint64 {
+	clock := uint64(max(now.UnixNano(), 0))
+	if knownID > clock {
+		return knownID + registry.MinRestoreInterval + clock%clockStepPeriod
+	}
+	return max(knownID+registry.MinRestoreInterval, clock)
 }
 
 // chooseOrder exceeds every restore ID in the journal, in the log and at the owners, even if the clock has gone
@@ -128,10 +150,10 @@ func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners 
 		}
 		id, incarnation = max(id, saved.RestoreId), max(incarnation, saved.MinIncarnation)
 	}
-	if incarnation = max(id, incarnation); incarnation > math.MaxUint64-2*registry.MinRestoreIDStep {
+	if incarnation = max(id, incarnation); incarnation > math.MaxUint64-2*registry.MinRestoreIDStep-clockStepPeriod {
 		return nil, fmt.Errorf("a node or the journal has the restore ID or incarnation %d, which leaves no room for a higher one", incarnation)
 	}
-	id = max(id+registry.MinRestoreInterval, uint64(max(time.Now().UnixNano(), 0)))
+	id = chooseRestoreID(id, time.Now())
 	return &orderRecord{FormatVersion: orderFormatVersion, ID: id, MinIncarnation: max(id, incarnation+registry.MinRestoreIDStep)}, nil
 }
 

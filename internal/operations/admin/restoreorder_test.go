@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -28,4 +29,28 @@ func TestOnlyARecentRestoreIsResumed(t *testing.T) {
 	order := &orderRecord{ID: uint64(start.UnixNano()), Plan: RestoreResult{Groups: []topology.GroupID{0}}}
 	require.NoError(t, order.checkResumable(state, start.Add(maxResumptionAge)))
 	require.ErrorContains(t, order.checkResumable(state, start.Add(maxResumptionAge+time.Second)), "older than")
+}
+
+func TestTwoRestoresOfOneBackupChooseDistantIDs(t *testing.T) {
+	const epochCount = 100
+	now := time.Unix(1_800_000_000, 0)
+	for name, offset := range map[string]time.Duration{"past": -time.Hour, "future": time.Hour} {
+		knownID := uint64(now.Add(offset).UnixNano())
+		log := registrytest.NewLog(t, 1)
+		log.Apply(&registry.Update{Restores: []registry.Restore{{ID: knownID}}, Rollback: registry.RollbackFacts{NextEpochID: (&orderRecord{ID: knownID}).chooseNextEpochID(log.State)}})
+		erased, later := &orderRecord{ID: chooseRestoreID(knownID, now)}, &orderRecord{ID: chooseRestoreID(knownID, now.Add(epochCount*time.Second))}
+		if erased.ID <= knownID || later.ID < erased.ID+registry.MinRestoreInterval {
+			t.Errorf("%s: the restore IDs are %d and %d, expected them to increase from %d", name, erased.ID, later.ID, knownID)
+		}
+		if first, second := erased.chooseNextEpochID(log.State), later.chooseNextEpochID(log.State); second < first+epochCount {
+			t.Errorf("%s: the next epoch IDs are %d and %d, expected a distance of %d", name, first, second, epochCount)
+		}
+	}
+}
+
+func TestRestoreWithAFutureIDIsRepeated(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	order := &orderRecord{ID: uint64(start.UnixNano())}
+	require.Equal(t, "repetition after the ID's time", order.needsRepetition(start.Add(time.Second)), false)
+	require.Equal(t, "repetition before the ID's time", order.needsRepetition(start.Add(-time.Second)), true)
 }

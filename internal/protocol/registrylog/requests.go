@@ -2,12 +2,14 @@ package registrylog
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
@@ -24,6 +26,8 @@ type waiter struct {
 	newUpdate authority.Signed
 	// hasRollbackFacts is that of an entry with newUpdate.
 	hasRollbackFacts bool
+	// maxRestoreID is the highest restore ID of the registry group after which newUpdate may be proposed.
+	maxRestoreID uint64
 }
 
 func (l *Log) addWaiter(w *waiter) {
@@ -78,9 +82,17 @@ func (l *Log) FailWaiters() {
 // findNewUpdate returns a waiter that has an update to propose, or nil.
 func (l *Log) findNewUpdate() *waiter {
 	for _, w := range l.waiters {
-		if w.newUpdate != nil {
+		// A restore's entry may have arrived since the last poll.
+		if w.newUpdate != nil && l.checkNoLaterRestore(w.maxRestoreID) == nil {
 			return w
 		}
+	}
+	return nil
+}
+
+func (l *Log) checkNoLaterRestore(maxRestoreID uint64) error {
+	if id := l.host.Registry.GetRestoreID(topology.RegistryGroup); id > maxRestoreID {
+		return fmt.Errorf("the update was checked before restore %d of group %d, so its epochs may have been in use before a rollback", id, topology.RegistryGroup)
 	}
 	return nil
 }
@@ -88,6 +100,12 @@ func (l *Log) findNewUpdate() *waiter {
 // ApplyUpdate proposes a signed update and calls done once it is stored. An
 // error that does not wrap host.ErrUnavailable means that it is invalid.
 func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
+	l.ApplyUpdateUnlessRestored(signed, math.MaxUint64, done)
+}
+
+// ApplyUpdateUnlessRestored is ApplyUpdate that fails if the update would follow a restore of the registry group above
+// maxRestoreID. A value is proposed for one index, whose whole prefix the proposer has, so no restore can come between.
+func (l *Log) ApplyUpdateUnlessRestored(signed authority.Signed, maxRestoreID uint64, done func(error)) {
 	update := new(registry.Update)
 	if len(signed) > maxSignedUpdateBytes {
 		done(fmt.Errorf("signedUpdate has %d bytes, at most %d are allowed", len(signed), maxSignedUpdateBytes))
@@ -109,7 +127,7 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		return
 	}
 	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
-	w.hasRollbackFacts = update.IsExtended()
+	w.hasRollbackFacts, w.maxRestoreID = update.IsExtended(), maxRestoreID
 	w.poll = func() (bool, error) {
 		// A rotation may arrive while the update waits.
 		if err := chain.CheckExtends(l.GetAuthorityChain()); err != nil {
@@ -122,6 +140,9 @@ func (l *Log) ApplyUpdate(signed authority.Signed, done func(error)) {
 		}
 		w.newUpdate = nil
 		if status == registry.UpdateNew {
+			if err := l.checkNoLaterRestore(maxRestoreID); err != nil {
+				return false, err
+			}
 			w.newUpdate = signed
 		}
 		return status == registry.UpdateStored, err

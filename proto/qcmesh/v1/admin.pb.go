@@ -22,8 +22,10 @@ const (
 )
 
 type ApplyUpdateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SignedUpdate  []byte                 `protobuf:"bytes,1,opt,name=signed_update,json=signedUpdate,proto3" json:"signed_update,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SignedUpdate []byte                 `protobuf:"bytes,1,opt,name=signed_update,json=signedUpdate,proto3" json:"signed_update,omitempty"`
+	// If set, new facts are rejected once group 0 has a restore with a higher ID.
+	MaxRestoreId  *uint64 `protobuf:"varint,2,opt,name=max_restore_id,json=maxRestoreId,proto3,oneof" json:"max_restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (x *ApplyUpdateRequest) GetSignedUpdate() []byte {
 		return x.SignedUpdate
 	}
 	return nil
+}
+
+func (x *ApplyUpdateRequest) GetMaxRestoreId() uint64 {
+	if x != nil && x.MaxRestoreId != nil {
+		return *x.MaxRestoreId
+	}
+	return 0
 }
 
 type ApplyUpdateResponse struct {
@@ -1413,9 +1422,11 @@ var File_qcmesh_v1_admin_proto protoreflect.FileDescriptor
 
 const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15qcmesh/v1/admin.proto\x12\tqcmesh.v1\x1a\x18qcmesh/v1/verifier.proto\"9\n" +
+	"\x15qcmesh/v1/admin.proto\x12\tqcmesh.v1\x1a\x18qcmesh/v1/verifier.proto\"w\n" +
 	"\x12ApplyUpdateRequest\x12#\n" +
-	"\rsigned_update\x18\x01 \x01(\fR\fsignedUpdate\"\x15\n" +
+	"\rsigned_update\x18\x01 \x01(\fR\fsignedUpdate\x12)\n" +
+	"\x0emax_restore_id\x18\x02 \x01(\x04H\x00R\fmaxRestoreId\x88\x01\x01B\x11\n" +
+	"\x0f_max_restore_id\"\x15\n" +
 	"\x13ApplyUpdateResponse\"Z\n" +
 	"\x1aListReceivedUpdatesRequest\x12\x1d\n" +
 	"\n" +
@@ -1617,6 +1628,7 @@ func file_qcmesh_v1_admin_proto_init() {
 		return
 	}
 	file_qcmesh_v1_verifier_proto_init()
+	file_qcmesh_v1_admin_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

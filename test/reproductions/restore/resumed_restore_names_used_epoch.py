@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+# A restore fails after its seal. Machines and admin/ are backed up, the rerun names an epoch, and it goes into use. Within the hour everything returns
+# to that backup, and a plain `restore` runs. Expected: no second digest in the epoch that it names. CONTROL=1 passes --all.
+from open.scenario_support import *
+
+
+def run_test(work_directory):
+    mesh, signers = start_mesh(work_directory)
+    with open("/dev/full", "w") as output:
+        subprocess.run([QCMESH, "restore", "--all", "--json", "--directory", mesh.directory], stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.DEVNULL)
+    save_stopped_machines(mesh, NODES, "image")
+    replace_tree(f"{mesh.directory}/admin", f"{work_directory}/admin")
+
+    def restore_and_register(*arguments):
+        epoch = int(json.loads(mesh.run_command("restore", "--json", *arguments).stdout)["unusedEpoch"])
+        mesh.run_command("registry", "apply", "-", input_text=json.dumps(build_epoch_line("eur", epoch, signers)))
+        return epoch
+
+    accept_first_digest(mesh, signers, epoch=(epoch := restore_and_register()))
+    replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
+    restart_from_machines(mesh, NODES, "image")
+    mesh.wait_until_ready(NODES)
+    restore_and_register(*["--all"] * IS_CONTROL)
+    return check_second_digest(mesh, signers, epoch=epoch)
+
+
+run_scenario(run_test)
