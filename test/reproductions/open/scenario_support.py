@@ -80,11 +80,3 @@ def mount_small_volume(mesh, node):
 
 def fill_volume(volume):
     subprocess.run(["dd", "if=/dev/zero", f"of={volume}/filler", "bs=4096", "count=8192"], capture_output=True)
-
-
-def build_release(work_directory, commit):
-    """Builds the command of an earlier commit from the Git history in QCMESH_SOURCE, and returns its path."""
-    os.mkdir(source := f"{work_directory}/release")
-    subprocess.run(["tar", "-x", "-C", source], check=True, input=subprocess.check_output(["git", "-C", os.environ["QCMESH_SOURCE"], "archive", commit]))
-    subprocess.run(["go", "build", "-C", source, "-trimpath", "-o", "qcmesh", "./cmd/qcmesh"], check=True, env={**os.environ, "CGO_ENABLED": "0"})
-    return f"{source}/qcmesh"

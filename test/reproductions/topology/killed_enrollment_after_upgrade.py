@@ -5,14 +5,6 @@ import harness
 from harness import *
 
 
-def build_release(work_directory, commit):
-    source = f"{work_directory}/source"
-    os.mkdir(source)
-    subprocess.run(["tar", "-x", "-C", source], check=True, input=subprocess.check_output(["git", "-C", os.environ["QCMESH_SOURCE"], "archive", commit]))
-    subprocess.run(["go", "build", "-C", source, "-o", "qcmesh", "./cmd/qcmesh"], check=True, env={**os.environ, "CGO_ENABLED": "0"})
-    return f"{source}/qcmesh"
-
-
 def check_enrollment(work_directory):
     if os.environ.get("CONTROL") != "1":
         harness.QCMESH = build_release(work_directory, os.environ.get("COMMIT", "bbf142f"))
