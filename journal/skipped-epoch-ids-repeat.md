@@ -10,4 +10,4 @@
 
 **What remains.** IDs have 32 bits, so they cannot be random. They can still meet if the erased history registered more epochs than seconds passed between the two restores, or by chance: after two erased restores, or with a restore ID ahead of the clock. The check of signatures then sets the stores aside, and the group holds.
 
-**Test.** `TestTwoRestoresOfOneBackupChooseDistantIDs`.
+**Tests.** `TestTwoRestoresOfOneBackupChooseDistantIDs`, `TestKnownIssueRestoreReusesTheIDsOfABurstOfErasedEpochs`.

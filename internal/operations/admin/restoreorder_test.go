@@ -54,3 +54,12 @@ func TestRestoreWithAFutureIDIsRepeated(t *testing.T) {
 	require.Equal(t, "repetition after the ID's time", order.needsRepetition(start.Add(time.Second)), false)
 	require.Equal(t, "repetition before the ID's time", order.needsRepetition(start.Add(-time.Second)), true)
 }
+
+func TestKnownIssueRestoreReusesTheIDsOfABurstOfErasedEpochs(t *testing.T) {
+	const erasedEpochCount = 1000
+	start, state := time.Unix(1_800_000_000, 0), registry.NewState(registry.Genesis{GroupCount: 1})
+	erased, later := &orderRecord{ID: uint64(start.UnixNano())}, &orderRecord{ID: uint64(start.Add(time.Minute).UnixNano())}
+	if first, second := erased.chooseNextEpochID(state), later.chooseNextEpochID(state); second >= first+erasedEpochCount {
+		t.Errorf("the next epoch IDs are %d and %d; remove this known issue from README.md, and invert its test", first, second)
+	}
+}
