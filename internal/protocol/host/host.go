@@ -30,7 +30,7 @@ var ErrSuperseded = errors.New("another copy of this node has superseded this pr
 
 // ErrObsoleteDisk stops a node whose registry log was abandoned by a restore. The
 // caller sets the store aside and starts the node again from an empty one.
-var ErrObsoleteDisk = errors.New("the data directory has registry entries that a later restore abandoned")
+var ErrObsoleteDisk = errors.New("the data directory has registry entries that the mesh has abandoned or never chose")
 
 // Peer is the source or destination of a message.
 type Peer struct {

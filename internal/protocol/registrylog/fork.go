@@ -24,13 +24,22 @@ type forkState struct {
 	suspected      error
 	suspectedUntil time.Time
 	suspectedNode  topology.NodeID
-	// laterRestores has the recovering nodes whose logs differ and have a later restore, until their logs match.
-	laterRestores map[topology.NodeID]error
+	// laterRestores has the recovering nodes whose logs differ and have a later restore, until their logs match or they stop.
+	laterRestores map[topology.NodeID]laterRestore
 	// requiredRestoreID has made this node's last store obsolete. It applies until requiredUntil.
 	requiredRestoreID uint64
 	requiredUntil     time.Time
 	// reported has the nodes whose forks are already in the process log.
 	reported map[topology.NodeID]bool
+}
+
+type laterRestore struct {
+	err    error
+	expiry time.Time
+}
+
+func (l *Log) expireLaterRestores() {
+	maps.DeleteFunc(l.fork.laterRestores, func(_ topology.NodeID, shown laterRestore) bool { return l.host.IsDue(shown.expiry) })
 }
 
 // GetSplitView returns an error if this node must hold because another node
@@ -40,7 +49,7 @@ func (l *Log) GetSplitView() error {
 	case l.splitView != nil:
 		return l.splitView
 	case l.MayBeAbandoned():
-		return l.fork.laterRestores[slices.Min(slices.Collect(maps.Keys(l.fork.laterRestores)))]
+		return l.fork.laterRestores[slices.Min(slices.Collect(maps.Keys(l.fork.laterRestores)))].err
 	case !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil):
 		return l.fork.suspected
 	}
@@ -99,9 +108,10 @@ func (l *Log) handleFork(from host.Peer, m *wire.Fork) {
 func (l *Log) handleLaterRestore(sender topology.NodeID, m *wire.Fork, cause error) {
 	layout, f, isActive := l.host.Layout, &l.fork, m.Active
 	if f.laterRestores == nil {
-		f.laterRestores = make(map[topology.NodeID]error)
+		f.laterRestores = make(map[topology.NodeID]laterRestore)
 	}
-	f.laterRestores[sender] = fmt.Errorf("split view: %w; if that restore was rehearsed or abandoned, empty the data directory of %s, and otherwise this node's", cause, sender)
+	err := fmt.Errorf("split view: %w; if that restore was rehearsed or abandoned, empty the data directory of %s, and otherwise this node's", cause, sender)
+	f.laterRestores[sender] = laterRestore{err, l.host.Now.Add(laterRestoreTimeout)}
 	senderCount := 0
 	for node := range f.laterRestores {
 		if layout.Group(node) == layout.Group(sender) {

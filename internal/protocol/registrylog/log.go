@@ -44,6 +44,7 @@ type Log struct {
 	unlisted              unlistedNodes
 	fork                  forkState
 	restore               restoreState
+	source                sourceState
 	proofs                proofPool
 	sync                  syncState
 	waiters               []*waiter
@@ -171,6 +172,7 @@ func (l *Log) pruneStore() {
 // Tick handles timeouts and periodic work.
 func (l *Log) Tick() {
 	l.tickGossip()
+	l.expireLaterRestores()
 	l.resendProofs()
 	l.driveBarriers()
 	l.expireWaiters()

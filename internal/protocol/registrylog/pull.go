@@ -22,6 +22,9 @@ func (l *Log) Observe(from host.Peer, checkpoint *registry.Checkpoint) bool {
 		l.recordHolder(from.Node, local.Size)
 		return true
 	}
+	if l.isSourceRefused(from.Node) {
+		return false
+	}
 	if h.IsDue(l.gossip.pullDeadline) {
 		l.gossip.pullDeadline = h.Now.Add(pullTimeout + l.gossip.pullBackoff)
 		l.gossip.pullBackoff = min(pullTimeout+2*l.gossip.pullBackoff, maxPullBackoff)
@@ -69,6 +72,7 @@ func (l *Log) describeEntries(start uint64, entries [][]byte) *wire.LogEntries {
 	return &wire.LogEntries{
 		Start: state.CheckpointAt(start), Entries: entries, Latest: state.Checkpoint(),
 		RestoreID: max(l.getRegistryRestoreID(), state.GetRestoreID(l.host.Group)), IsConfirmed: l.isLogConfirmed(),
+		IsUnchecked: l.isLogUnchecked(),
 	}
 }
 
@@ -98,7 +102,7 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 	for offset, entry := range m.Entries {
 		switch index := m.Start.Size + uint64(offset); {
 		case index == state.Size():
-			if index == size && !l.admitEntries(from, m, m.Entries[offset:]) {
+			if index == size && (!l.admitSource(from, m) || !l.admitEntries(from, m, m.Entries[offset:])) {
 				return
 			}
 			l.appendEntry(entry)
@@ -109,6 +113,9 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 	}
 	if state.Size() > size && state.Checkpoint() == m.Latest {
 		l.appendSuccessors()
+	}
+	if state.Size() > size && !m.IsUnchecked {
+		l.source.checkedSize = state.Size()
 	}
 	if state.Size() > size {
 		// Repeated pulls may still occupy the link, so the next one keeps a part of the backoff.

@@ -35,6 +35,11 @@ const (
 	// requiredRestoreTimeout lets a heartbeat reach every peer with an abandoned log. The
 	// requirement then ends, because another rollback may have erased that restore.
 	requiredRestoreTimeout = 20 * heartbeatInterval
+	// laterRestoreTimeout ends the hold for a node with a later restore once that node has stopped.
+	// It exceeds the time between two heartbeats from one node to another.
+	laterRestoreTimeout = 20 * heartbeatInterval
+	// refusedSourceTimeout separates the pulls from a node whose log is unchecked.
+	refusedSourceTimeout = 250 * time.Millisecond
 	// pullTimeout is how long a node waits for one pull before it may ask another peer.
 	// It doubles with each unanswered pull, until it has grown by maxPullBackoff.
 	pullTimeout    = 100 * time.Millisecond

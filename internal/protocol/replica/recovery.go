@@ -37,6 +37,8 @@ type recovery struct {
 	followsDisruption bool
 	// lastReport is that of an active process which its group's lost history has made recover.
 	lastReport wire.Progress
+	// hasPeerReports means that a peer's reports have been compared with the disk.
+	hasPeerReports bool
 	attempt
 }
 
@@ -50,6 +52,10 @@ type attempt struct {
 	witnesses    witnessAnswers
 	// overtaken has the peers that renewReservations has asked.
 	overtaken quorum.Slots
+	// abandonedStale has the peers with known-stale disks whose replies isAbandoned has dropped.
+	abandonedStale quorum.Slots
+	// uncheckedLogDeadline ends the wait of rejectUncheckedLog.
+	uncheckedLogDeadline time.Time
 
 	// requiredCount is how many of the peers must be copied.
 	requiredCount int
@@ -113,6 +119,7 @@ func (r *Replica) detectStaleDisk() {
 func (r *Replica) driveRecovery() {
 	h, s, a := r.host, &r.state, &r.recovery
 	r.detectStaleDisk()
+	r.log.ObserveRecovery(a.hasPeerReports && !s.KnownStale, r.needsRestore())
 	if s.KnownStale && a.peerReportsDeadline.IsZero() {
 		a.peerReportsDeadline = h.Now.Add(reconnectionQueryTimeout)
 	}
@@ -125,7 +132,7 @@ func (r *Replica) driveRecovery() {
 	if !a.isFencing {
 		r.renewReservations()
 		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
-		if a.isFencing = a.isFencing && r.endRepairWait(); a.isFencing {
+		if a.isFencing = a.isFencing && r.endRepairWait() && !r.rejectUncheckedLog(); a.isFencing {
 			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)
 		}
 	}

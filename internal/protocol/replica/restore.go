@@ -64,10 +64,10 @@ func (r *Replica) buildLogHead(receiver topology.GroupID) wire.LogHead {
 // isAbandoned reports whether a log has forked from this node's before the group's last restore. Its disk may have
 // reports of incarnations that the restore did not know and does not exceed, which would mark every intact disk as stale.
 // The reply then counts as lost, until its sender has set that disk aside. A recovering node treats a log with a
-// later restore in the same way until it has that log, because the restore may be a rehearsed one.
-func (r *Replica) isAbandoned(head wire.LogHead) bool {
+// later restore in the same way until it has that log, because the restore may be a rehearsed one. So does an active node, if that disk is known stale.
+func (r *Replica) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
 	state, size := r.host.Registry, head.Checkpoint.Size
 	restoreID := state.GetRestoreID(r.host.Group)
 	isPrefix := size <= state.Size() && state.CheckpointAt(size) == head.Checkpoint
-	return !isPrefix && (head.RestoreID < restoreID || head.RestoreID > restoreID && !r.host.Active)
+	return !isPrefix && (head.RestoreID < restoreID || head.RestoreID > restoreID && (isKnownStale || !r.host.Active))
 }

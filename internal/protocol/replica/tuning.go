@@ -74,6 +74,8 @@ const (
 	// address book but not in the registry log. That group may never have run, or this
 	// disk may be older than its activation.
 	addedGroupTimeout = time.Second
+	// uncheckedLogTimeout lets the peers learn a registry entry that was chosen just before this node's disk became stale.
+	uncheckedLogTimeout = 2 * time.Second
 	// maxHistoryLength bounds the remembered cold starts of a group, and the earlier incarnations
 	// of a node. A report still counts if it arrives within that many starts.
 	maxHistoryLength = 8

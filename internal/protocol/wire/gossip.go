@@ -44,6 +44,8 @@ type LogEntries struct {
 	RestoreID uint64
 	// IsConfirmed means that the sender is an active owner of the registry group, which continues its log.
 	IsConfirmed bool
+	// IsUnchecked means that the sender's log may be that of a backup which was booted in isolation.
+	IsUnchecked bool
 }
 
 func (*LogEntries) Kind() Kind { return kindLogEntries }
@@ -54,6 +56,7 @@ func (m *LogEntries) Code(c *codec.Coder) {
 	m.Latest.Code(c)
 	codec.Uint(c, &m.RestoreID)
 	c.Bool(&m.IsConfirmed)
+	c.Bool(&m.IsUnchecked)
 }
 
 // Proofs spreads evidence that is not in the registry log yet.

@@ -206,7 +206,9 @@ func (m *mesh) hasAbandonedEntries(content *image) bool {
 func (m *mesh) checkObsoleteDisk(p *process) {
 	hasOnlyRecords := p.disk.hasOrphans(p.verifier.Registry) && strings.Contains(p.verifier.Err().Error(), "salvaged records")
 	m.markIf(obsoleteRecords, hasOnlyRecords)
-	if !hasOnlyRecords && (m.restores.lastID == 0 || !m.hasAbandonedLog(p) || p.activationEnd != 0 && !p.isAwaitingSeals()) {
+	// A stale disk may be the only one whose log has a chosen entry that the acceptors still hold.
+	isUnchecked := p.activationEnd == 0 && p.verifier.Replica.GetStatus().KnownStale && strings.Contains(p.verifier.Err().Error(), "no intact peer")
+	if !hasOnlyRecords && !isUnchecked && (m.restores.lastID == 0 || !m.hasAbandonedLog(p) || p.activationEnd != 0 && !p.isAwaitingSeals()) {
 		reportViolation("restore", "%s set a good disk aside: %v", p, p.verifier.Err())
 	}
 	m.mark(obsoleteDisk)

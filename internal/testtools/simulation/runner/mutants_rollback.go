@@ -15,6 +15,7 @@ func init() {
 		mutant{"rollback: an anchor that a start ignores", []edit{{anchor, "r.observeOwnProgress(r.anchor.highest)", ""}}},
 		mutant{"rollback: a booted backup that passes the anchor", []edit{{anchor, "r.hasDivergedFrom(r.anchor.highest)", "false"}}},
 		mutant{"rollback: an anchor that the disk's stops do not cover", []edit{{anchor, "!r.stops.coversProgress(anchored)", "false"}}},
+		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked ||", "if true ||"}}},
 		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
 		mutant{"restore: one unchecked disk outranks the others", []edit{{"protocol/registrylog/fork.go", "isActive || senderCount >", "true || senderCount >"}}},
 		mutant{"rollback: an anchor written after the acknowledgements", []edit{
@@ -41,7 +42,7 @@ func init() {
 		}},
 		mutant{"history: restored cold starts are sent", []edit{
 			{history, "slices.DeleteFunc(slices.Clone(history.ColdStarts), r.isRestored)", "history.ColdStarts"},
-			{"protocol/replica/restore.go", " || head.RestoreID > restoreID && !r.host.Active", ""},
+			{"protocol/replica/restore.go", " || head.RestoreID > restoreID && (isKnownStale || !r.host.Active)", ""},
 		}},
 		mutant{"restore: asked for during a plain restart", []edit{{"protocol/replica/status.go", "case !r.isStaleMajorityConfirmed():", "case false:"}}},
 		mutant{"recovery: only the first page of proofs", []edit{{"protocol/replica/proofpages.go", "end < len(list.proofs)", "false"}}},
