@@ -2,7 +2,9 @@ package operations
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -115,4 +117,31 @@ func TestAuditorsExposureIsIncompleteAfterARollbackPastItsLastRun(t *testing.T) 
 	}
 	lost.restoreAndRegisterAgain()
 	meshtest.RequireEqual(t, "rolledBack after the restore", isRolledBack(exitSuccess), false)
+}
+
+func TestAuditorsExposureStaysIncompleteUntilEveryGroupIsRestored(t *testing.T) {
+	t.Parallel()
+	mesh, directory := meshtest.StartMesh(t, 10), t.TempDir()
+	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(directory, "client"))
+	runExposure := func(expectedStatus int) meshtest.Output {
+		return meshtest.RunCommand(t, expectedStatus, "--directory", directory, "evidence", "exposure", "--all")
+	}
+	runExposure(exitSuccess)
+	path := filepath.Join(directory, "client", "seen-log.json")
+	content, err := os.ReadFile(path)
+	meshtest.RequireNoError(t, err)
+	var seen map[string]any
+	meshtest.RequireNoError(t, json.Unmarshal(content, &seen))
+	seen["size"] = "1000" // as after a run that saw entries which a rollback has lost
+	content, err = json.Marshal(seen)
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireNoError(t, os.WriteFile(path, content, 0o600))
+
+	mesh.RunCommand(exitSuccess, "restore", "--group", "0", "--yes")
+	meshtest.RequireEqual(t, "the output names the file", strings.Contains(runExposure(exitHold).Stderr, path), true)
+	mesh.RunCommand(exitSuccess, "restore", "--group", "1", "--yes")
+	runExposure(exitSuccess)
+	info, err := os.Stat(path)
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "the file's permissions", info.Mode().Perm(), 0o644)
 }

@@ -25,33 +25,57 @@ type marker struct {
 	path       string
 	progress   wire.Progress
 	nextRename time.Time
+	// loaded has the values of all markers at the start, and lowerPaths the files of all but the highest.
+	loaded     []wire.Progress
+	lowerPaths []string
 }
 
 func (f *File) getMarkerPrefix() string {
 	return fmt.Sprintf("%s.%x-%d.", f.path, f.owner.GenesisHash[:4], f.owner.Node)
 }
 
-// loadMarkers raises highest to the markers, and deletes all but the highest. If the anchor was deleted, it deletes all.
-func (f *File) loadMarkers(hasAnchor bool) {
-	f.marker.isLoaded = true
+// loadMarkers raises highest to the markers. If the anchor was deleted, it deletes them.
+// stored is the value in the anchor. If that is behind the highest marker, the other markers came with an older copy
+// of the file. Otherwise a booted backup may have brought the highest one, so the others stay until the disk has been compared with them.
+func (f *File) loadMarkers(hasAnchor bool, stored wire.Progress) {
+	m := &f.marker
+	m.isLoaded = true
 	directory, prefix := filepath.Split(f.getMarkerPrefix())
 	entries, err := os.ReadDir(filepath.Clean(directory))
+	f.logMarkerError(err)
 	for _, entry := range entries {
 		suffix, isMarker := strings.CutPrefix(entry.Name(), prefix)
 		var progress wire.Progress
 		if _, err := fmt.Sscanf(suffix, markerSuffixFormat, &progress.Incarnation, &progress.Position); !isMarker || err != nil {
 			continue
 		}
-		obsoletePath := directory + entry.Name()
-		if hasAnchor && f.marker.progress.IsBefore(progress) {
-			obsoletePath, f.marker.path, f.marker.progress = f.marker.path, obsoletePath, progress
+		lowerPath := directory + entry.Name()
+		if hasAnchor && m.progress.IsBefore(progress) {
+			lowerPath, m.path, m.progress = m.path, lowerPath, progress
 		}
-		if obsoletePath != "" {
-			err = errors.Join(err, os.Remove(obsoletePath))
+		if lowerPath != "" {
+			m.lowerPaths = append(m.lowerPaths, lowerPath)
 		}
+		m.loaded = append(m.loaded, progress)
 	}
-	f.highest = f.highest.Join(f.marker.progress)
-	f.logMarkerError(err)
+	if !hasAnchor || stored.IsBefore(m.progress) {
+		f.deleteLowerMarkers()
+	}
+	f.highest = f.highest.Join(m.progress)
+}
+
+func (f *File) deleteLowerMarkers() {
+	for _, path := range f.marker.lowerPaths {
+		f.logMarkerError(os.Remove(path))
+	}
+	f.marker.lowerPaths, f.marker.loaded = nil, nil
+}
+
+// ListMarkers returns the values of the markers that Open has kept, until a Write raises the anchor.
+func (f *File) ListMarkers() []wire.Progress {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	return f.marker.loaded
 }
 
 // raiseMarker renames the marker for a new incarnation at once, and otherwise once per markerInterval.

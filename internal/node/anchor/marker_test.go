@@ -3,6 +3,7 @@ package anchor
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -67,4 +68,22 @@ func TestMarkerOutlivesAnUnreadableOrDamagedAnchor(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, name+": position in the file", readPosition(t, content), expected.Position)
 	}
+}
+
+func TestMarkerBelowABootedBackupsLastsUntilTheAnchorRises(t *testing.T) {
+	path, lost, booted := filepath.Join(t.TempDir(), "anchor"), wire.Progress{Incarnation: 7, Position: 20}, wire.Progress{Incarnation: 9, Position: 5}
+	file := openFile(t, path)
+	require.NoError(t, file.Write(lost))
+	lostPath := file.marker.path
+	require.NoError(t, file.Write(booted))
+	require.NoError(t, file.Close())
+	require.NoError(t, os.WriteFile(lostPath, nil, 0o600))
+
+	require.Equal(t, "progress", reopenAndRead(t, path), booted)
+	file = openFile(t, path)
+	require.Equal(t, "the lower marker is listed", slices.Contains(file.ListMarkers(), lost), true)
+	require.NoError(t, file.Write(wire.Progress{Incarnation: 10}))
+	require.Equal(t, "marker count", len(file.ListMarkers()), 0)
+	_, err := os.Stat(lostPath)
+	require.Equal(t, "the lower marker is deleted", os.IsNotExist(err), true)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -116,19 +117,25 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 		if err != nil {
 			return meshRestore{}, 0, err
 		}
-		lowestID := entry.restoreID
-		for group := range topology.GroupID(update.GroupCount) {
-			// This copy's address book may predate the retirement of a group that has nothing left to lose.
-			isUnused := state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0 && group != topology.RegistryGroup
-			if !isUnused && !a.mesh.AddressBook.IsRetired(a.layout, group) {
-				lowestID = min(lowestID, state.GetRestoreID(group))
-			}
-		}
+		lowestID := min(entry.restoreID, a.findLowestRestoreID(state, int(update.GroupCount)))
 		if lowestID > id && slices.Contains(update.Restores, registry.Restore{ID: entry.restoreID, Group: topology.RegistryGroup}) {
 			restore, id = meshRestore{buildConfirmation(state, logged), !update.Rollback.IsEmpty()}, lowestID
 		}
 	}
 	return restore, id, nil
+}
+
+// findLowestRestoreID returns the ID since which each of the first groupCount groups has been restored, unless it is out of use.
+func (a *Admin) findLowestRestoreID(state *registry.State, groupCount int) uint64 {
+	lowestID := uint64(math.MaxUint64)
+	for group := range topology.GroupID(groupCount) {
+		// This copy's address book may predate the retirement of a group that has nothing left to lose.
+		isUnused := state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0 && group != topology.RegistryGroup
+		if !isUnused && !a.mesh.AddressBook.IsRetired(a.layout, group) {
+			lowestID = min(lowestID, state.GetRestoreID(group))
+		}
+	}
+	return lowestID
 }
 
 // CopyRecentUpdates completes the journal for a command that does not read the registry. It reads the

@@ -10,7 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/jsonfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -22,8 +21,9 @@ type seenLog struct {
 	GenesisHash   []byte `json:"genesisHash"`
 	Size          uint64 `json:"size,string"`
 	Head          []byte `json:"head"`
-	// RestoreID is that log's last restore of the registry group.
-	RestoreID uint64 `json:"restoreId,string"`
+	// RestoreID is that log's last restore of any group.
+	RestoreID  uint64 `json:"restoreId,string"`
+	GroupCount int    `json:"groupCount"`
 }
 
 func (a *Admin) getSeenLogPath() string {
@@ -39,22 +39,29 @@ func (a *Admin) readSeenLog() (seen seenLog, err error) {
 	if err = jsonfile.Read(path, &seen); err == nil && seen.FormatVersion != seenLogFormatVersion {
 		err = fmt.Errorf("%s has format version %d, this release reads version %d", path, seen.FormatVersion, seenLogFormatVersion)
 	}
-	return seen, err
+	if err != nil {
+		return seen, fmt.Errorf("%w; remove %s to continue without the check for a rollback since the last run", err, path)
+	}
+	return seen, nil
 }
 
-// advanceSeenLog saves the log of state, unless that lacks seen and has no later restore. It reports whether state is such a successor.
+// advanceSeenLog saves the log of state, unless that lacks seen and a later restore of each group. It reports whether state is such a successor.
 func (a *Admin) advanceSeenLog(seen seenLog, state *registry.State) (isSuccessor bool) {
 	getHead := func(size uint64) []byte {
 		checkpoint := state.CheckpointAt(size)
 		return checkpoint.Head[:]
 	}
-	current := seenLog{seenLogFormatVersion, getHead(0), state.Size(), getHead(state.Size()), state.GetRestoreID(topology.RegistryGroup)}
+	current := seenLog{seenLogFormatVersion, getHead(0), state.Size(), getHead(state.Size()), state.GetHighestRestoreID(), state.GroupCount()}
 	isPrefix := seen.Size <= state.Size() && bytes.Equal(seen.Head, getHead(seen.Size))
-	if bytes.Equal(seen.GenesisHash, current.GenesisHash) && !isPrefix && current.RestoreID <= seen.RestoreID {
+	isRestored := a.findLowestRestoreID(state, max(1, min(seen.GroupCount, state.GroupCount()))) > seen.RestoreID
+	if bytes.Equal(seen.GenesisHash, current.GenesisHash) && !isPrefix && !isRestored {
+		a.ReportProgress("The registry log lacks the checkpoint in %s. If the last run read a rehearsal's copy of the mesh, remove that file.", a.getSeenLogPath())
 		return false
 	}
 	content, err := json.Marshal(current)
-	if err := cmp.Or(err, atomicfile.WriteDurably(a.getSeenLogPath(), content)); err != nil {
+	// The file has no secret, and the directory's owner must be able to read it after a run as root.
+	path := a.getSeenLogPath()
+	if err := cmp.Or(err, atomicfile.Write(path, content, 0o644), atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
 		a.ReportProgress("A later run cannot notice a rollback of the mesh: %v", err)
 	}
 	return true

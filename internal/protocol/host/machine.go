@@ -17,11 +17,14 @@ var ErrResumed = errors.New("the process was resumed from a memory snapshot")
 const MaxPauseDuration = 2 * time.Second
 
 // Machine is what a node can learn about a rollback from outside its store. All its
-// methods but WriteAnchor run for every batch of events, so they may not need a system call.
+// methods but WriteAnchor and ListMarkers run for every batch of events, so they may not need a system call.
 type Machine interface {
 	// ReadAnchor returns the last value of WriteAnchor, also of an earlier process.
 	// On a new or rolled-back machine it returns an earlier value, or zero.
 	ReadAnchor() (wire.Progress, error)
+	// ListMarkers returns values that the anchor once had, and that a copy of another anchor did not overwrite.
+	// Only a release with a list of stops writes them. It runs only at a start.
+	ListMarkers() []wire.Progress
 	// WriteAnchor makes progress durable. It runs off the event loop.
 	WriteAnchor(progress wire.Progress) error
 	// GetGeneration returns a value that changes when the machine is resumed from a

@@ -83,6 +83,8 @@ const (
 	maxReportCount = maxHistoryLength + 1
 	// maxIncarnationCount bounds the remembered incarnations of an owner, which include its failed attempts.
 	maxIncarnationCount = 4 * maxHistoryLength
+	// maxEarlierStartCount bounds the cold starts before the history against which a client can still check its votes.
+	maxEarlierStartCount = 256
 	// maxStopCount bounds a disk's list of its own incarnations. An anchor that is older makes the disk known stale.
 	maxStopCount = 256
 )

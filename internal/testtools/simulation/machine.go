@@ -11,6 +11,8 @@ type machine struct {
 	// anchors has every value that the anchor had, oldest first.
 	anchors                      []wire.Progress
 	generation, disruptionMarker uint64
+	// markers are set by a scenario, and last until the next write of the anchor.
+	markers []wire.Progress
 }
 
 func (m *machine) getAnchor() wire.Progress {
@@ -22,11 +24,13 @@ func (m *machine) getAnchor() wire.Progress {
 
 func (m *machine) ReadAnchor() (wire.Progress, error) { return m.getAnchor(), nil }
 
+func (m *machine) ListMarkers() []wire.Progress { return m.markers }
+
 func (m *machine) WriteAnchor(progress wire.Progress) error {
 	if progress.IsBefore(m.getAnchor()) {
 		reportViolation("the anchor", "lowered from %+v to %+v", m.getAnchor(), progress)
 	}
-	m.anchors = append(m.anchors, progress)
+	m.anchors, m.markers = append(m.anchors, progress), nil
 	return nil
 }
 
