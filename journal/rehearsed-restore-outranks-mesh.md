@@ -13,6 +13,6 @@ It also drops their answers, so their incarnations mark no disk as stale. Once t
 The nodes cannot choose themselves. The disks are the same as if that restore were real and four nodes had returned to abandoned disks, where following the majority would forget acceptances.
 
 **Cost.** If three disks of a group are abandoned ones and no other group runs, they now wait for the operator instead of setting themselves aside. That group needs a restore in any case.
-An active group still takes such a disk's higher incarnations for its [lost state](undetectable-rollbacks.md#holds-that-must-stay).
+This fix assumed a fork, and that three senders are three disks; [a later one](rehearsal-extends-real-log.md) covers the other cases.
 
 **Test.** `TestRehearsedRestoreOnOneDiskSetsNoStoreAside`.

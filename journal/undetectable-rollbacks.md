@@ -1,7 +1,16 @@
-# Rollbacks that no protocol can notice
+# Rollbacks that the mesh does not notice
 
 Models that tested the documented limits found these cases, and another tried to close them. Each argument gives two histories in which every node that takes part has the same
 state and gets the same messages. A node must then act alike in both. If one history obliges it to decide and the other to hold, no fix exists.
+
+"Must decide" comes from the promises of availability, so the rows differ in strength:
+
+| Case | Status |
+|---|---|
+| All machines, before witnesses, the cold start, and the holds below | Impossible for the nodes, short of never starting unattended. |
+| An unwitnessed period | A trade-off. A witness's sync in each decision would close it, and stop a group whose witnesses are down. Only a lease was built. |
+| A memory snapshot under 2 s old | A trade-off. Four of five votes would close it, and stop a group with two nodes down. Not built. |
+| An older memory snapshot with reverted clocks | Not impossible, and not fixed: see [the peers' clocks](#the-peers-clocks). |
 
 | Test in `open/` | History in which the mesh must decide | History with a second digest |
 |---|---|---|
@@ -13,7 +22,7 @@ state and gets the same messages. A node must then act alike in both. If one his
 
 The last row is the reverse case: the mesh holds, because to decide would break P1 inside the fault model. Anchors do not help, since images include them, and reports do not, since they follow the acknowledgement.
 
-Only memory outside the rolled-back machines separates the histories. That is an `anchorPath` on another volume, a hypervisor's signal, or a [running client](rollback-alarm-cleared.md).
+Apart from clocks, only memory outside the rolled-back machines separates the histories. That is an `anchorPath` on another volume, a hypervisor's signal, or a [running client](rollback-alarm-cleared.md).
 
 ## Making the second history impossible
 
@@ -28,6 +37,18 @@ Only memory outside the rolled-back machines separates the histories. That is an
   They require that a group decides while its witnesses are down. With the lease, the loss of three nodes stops two groups, and the loss of group 0 stops the last one.
 
 So it was not kept.
+
+## The peers' clocks
+
+A model that reviewed this page found that the two histories of a memory snapshot do not have the same messages. The reverted machine's clocks lag its peers' by the snapshot's age, and gossip has
+the sender's time. The harmless twin is a pause with frozen clocks, which already counts as a restart if it exceeds 2 s. So the argument holds only for younger snapshots.
+
+Two uses of that were considered, and neither was built:
+
+- **The node recovers when its peers' clocks jump ahead.** That is safe, but no guarantee: a direct vote needs no message from a peer, so a client can collect it first, or while the node hears no peer.
+  It would help only where the node reaches peers that lack its later reports. Delayed gossip, or a step of two peers' clocks, would restart the whole group.
+- **A vote has its owner's time, and the client rejects votes that are over 2 s apart.** That acts before the vote counts. But decisions would then depend on synchronized clocks,
+  which no promise requires today: one wrong clock and two stopped nodes would stop the group.
 
 ## Holds that must stay
 
