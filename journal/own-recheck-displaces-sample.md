@@ -6,6 +6,6 @@
 
 **Cause.** The audit checked only four samples, and a re-check is sampled like a new acceptance.
 
-**Fix.** The audit also checks the [owners' positions](rollback-alarm-cleared.md#another-clients-re-check), which cover every verdict of the client whatever the samples are.
+**Fix.** The audit also checks the [owners' positions](rollback-alarm-cleared.md#another-clients-re-check), which cover every verdict of the client whatever the samples are, [for a bounded number of cold starts](audit-forgets-cold-starts.md).
 
 **Tests.** That script, and `TestAnotherClientsRecheckDoesNotHideARollback`, in which all samples are confirmed too.

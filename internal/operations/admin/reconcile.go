@@ -117,7 +117,7 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 		if err != nil {
 			return meshRestore{}, 0, err
 		}
-		lowestID := min(entry.restoreID, a.findLowestRestoreID(state, int(update.GroupCount)))
+		lowestID := min(entry.restoreID, a.findLowestRestoreID(state, update.GroupCount))
 		if lowestID > id && slices.Contains(update.Restores, registry.Restore{ID: entry.restoreID, Group: topology.RegistryGroup}) {
 			restore, id = meshRestore{buildConfirmation(state, logged), !update.Rollback.IsEmpty()}, lowestID
 		}
