@@ -12,6 +12,7 @@ sets its store aside, so it never becomes active with that log. An active node d
 
 **Cost.** One more field in `LogEntries`. A known-stale disk that alone has learned the last chosen entry delays a cold start by 2 s, and is refilled whole; the simulator's rule against setting a good disk aside permits that case.
 A node with a rehearsed restore on its disk waits, and blocks its group's cold start, until the operator empties it.
+If group 0 does not know itself stale and only known-stale disks have the longest log, `restore` fails and names the sizes, until those disks are emptied.
 
 **Limit.** With a stale majority, the longest log must be continued, or stored evidence would be lost. A rehearsal's log that extends the real one looks like the latest surviving disk
 (`TestKnownIssueRestoreContinuesARehearsalsLog`, an expected failure). Telling them apart by the anchors was not attempted. A rehearsal's disk that neither its anchor nor the first peer's reports show to be stale also counts as checked.

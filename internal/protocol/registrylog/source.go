@@ -30,15 +30,20 @@ func (l *Log) ObserveRecovery(isDiskChecked, needsRestore bool) {
 	l.source.isDiskChecked, l.source.needsRestore = isDiskChecked, needsRestore
 }
 
+// awaitsRegistryRestore reports whether the registry group must continue the longest log. `restore` waits until every node has that log.
+func (l *Log) awaitsRegistryRestore() bool {
+	return l.host.Group == topology.RegistryGroup && !l.host.Active && l.source.needsRestore
+}
+
 func (l *Log) isLogUnchecked() bool {
-	return !l.host.Active && !l.source.isDiskChecked && l.source.checkedSize < l.host.Registry.Size()
+	return !l.host.Active && !l.source.isDiskChecked && !l.awaitsRegistryRestore() && l.source.checkedSize < l.host.Registry.Size()
 }
 
 // admitSource reports whether this node may append entries of the log that m is from.
 func (l *Log) admitSource(from host.Peer, m *wire.LogEntries) bool {
 	h, s := l.host, &l.source
-	isRestoring := s.needsRestore || l.restore.orderID > h.Registry.GetRestoreID(h.Group)
-	if !m.IsUnchecked || l.isRestorePending() || h.Group == topology.RegistryGroup && !h.Active && isRestoring {
+	hasRegistryOrder := h.Group == topology.RegistryGroup && !h.Active && l.restore.orderID > h.Registry.GetRestoreID(h.Group)
+	if !m.IsUnchecked || l.isRestorePending() || l.awaitsRegistryRestore() || hasRegistryOrder {
 		return true
 	}
 	if s.refusedUntil == nil {
