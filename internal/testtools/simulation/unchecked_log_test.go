@@ -1,0 +1,179 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+// rehearseOnBackup returns the disks of a backup on which rehearse has run. The real group then starts more often than that copy.
+func (s *scenario) rehearseOnBackup(rehearse func()) []image {
+	rehearsed := s.bootBackup(rehearse)
+	s.waitUntilSettled()
+	for range 3 {
+		for group := range len(s.nodes) / s.layout.Replicas {
+			s.restartGroup(s.nodes[group*s.layout.Replicas].group)
+		}
+	}
+	return rehearsed
+}
+
+// The real log does not change after the backup, so the rehearsal's log extends it without a fork.
+func TestMeshTakesNoRegistryEntryFromABootedBackup(t *testing.T) {
+	for _, id := range []int{4, 7} {
+		for _, isColdStart := range []bool{false, true} {
+			t.Run(fmt.Sprint("node ", id, ", cold start ", isColdStart), func(t *testing.T) {
+				runScenario(t, 5, 2, func(s *scenario) {
+					rehearsed := s.rehearseOnBackup(func() { s.acceptInNewEpoch(0) })
+					expectedSize := s.checker.log.Size()
+					s.nodes[id].replaceData(rehearsed[id])
+					for _, n := range s.nodes {
+						if isColdStart || n == s.nodes[id] {
+							n.restartProcess()
+						}
+					}
+					s.runFor(5 * longWait)
+					s.waitUntilSettled()
+					for _, n := range s.nodes {
+						s.expectLogSize(n, expectedSize)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestRehearsedRestoreOnOneDiskStopsNoActiveGroup(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		rehearsed := s.rehearseOnBackup(func() { s.applyUpdate(s.orderRestores(1)) })
+		expectedSize := s.checker.log.Size()
+		s.nodes[4].replaceData(rehearsed[4])
+		s.nodes[4].start()
+		s.runFor(5 * longWait)
+		for _, n := range s.nodes[:4] {
+			if s.expectLogSize(n, expectedSize); n.findVoter() == nil {
+				reportViolation("restore", "%s stopped voting for one rehearsed disk", n.id)
+			}
+		}
+		s.nodes[4].restartFrom(emptyImage)
+	})
+}
+
+func TestStoppedWitnessWithARehearsedRestoreBlocksNoColdStart(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		rehearsed, witness := s.rehearseOnBackup(func() { s.applyUpdate(s.orderRestores(2)) }), s.nodes[7]
+		s.acceptInNewEpoch(0)
+		for _, n := range s.nodes {
+			n.crash()
+		}
+		witness.replaceData(rehearsed[witness.id])
+		for _, n := range append(s.nodes[:4:4], witness) {
+			n.start()
+		}
+		s.runFor(5 * longWait)
+		witness.crash()
+		for _, n := range s.nodes[4:] {
+			if n != witness {
+				n.start()
+			}
+		}
+		s.runFor(25 * time.Second)
+		for _, n := range s.nodes[:5] {
+			if n.findVoter() == nil {
+				reportViolation("cold start", "%s waits for %s", n.id, n.getProcess().verifier.Replica.GetStatus().WaitingFor)
+			}
+		}
+		witness.restartFrom(emptyImage)
+	})
+}
+
+// rollBackKeepingMarkers returns every disk to a backup that was booted twice. Only the markers of the real machines survive.
+func (s *scenario) rollBackKeepingMarkers(editImage func(image) image) {
+	backup, earlierChecker := s.backUpMesh(), s.checker.clone()
+	s.decideAll(certificateX)
+	var markers []wire.Progress
+	for _, n := range s.nodes {
+		markers = append(markers, n.current.machine.getAnchor())
+	}
+	*s.checker = *earlierChecker
+	s.rollBackMesh(backup, s.nodes...)
+	s.restartGroup(0)
+	s.crashAllNodes()
+	for index, n := range s.nodes {
+		n.current.image, n.current.machine.markers = editImage(n.current.image), markers[index:index+1]
+		n.current = nil
+	}
+	s.runFor(longWait)
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.runFor(longWait)
+}
+
+func TestMarkersRevealABootedBackup(t *testing.T) {
+	for name, editImage := range map[string]func(image) image{
+		"with its anchors": func(content image) image { return content },
+		"from a release without history and stops": func(content image) image {
+			return content.removeRecords(func(key storage.Key) bool {
+				return key.Space == host.SpaceReplica && (key.Round == 1 || key.Round == 4)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				s.rollBackKeepingMarkers(editImage)
+				s.requireKnownStale(s.nodes)
+				s.restoreGroup(0)
+			})
+		})
+	}
+}
+
+// requireAuditFailure restarts the group restartCount times, and requires that its first start still refutes a later vote.
+func (s *scenario) requireAuditFailure(restartCount int) {
+	var voted clientwire.GroupProgress
+	for slot, n := range s.nodes {
+		voted[slot] = topology.Progress{Incarnation: uint64(n.incarnation), Position: math.MaxUint32}
+	}
+	for range restartCount {
+		s.restartGroup(0)
+	}
+	for _, p := range listProcesses(s.nodes) {
+		if !p.verifier.Replica.HasStartedBehind(voted[:]) {
+			reportViolation("the client's audit", "%s has forgotten the first of %d cold starts", p, restartCount)
+		}
+	}
+}
+
+func TestClientsAuditOutlastsTheHistoryOfColdStarts(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) { s.requireAuditFailure(20) })
+}
+
+func TestKnownIssueClientsAuditForgetsAnOldColdStart(t *testing.T) {
+	runExpectedFailure(t, meshConfig{replicas: 3, groupCount: 1}, "the client's audit", func(s *scenario) { s.requireAuditFailure(270) })
+}
+
+// With more than two stale disks, the registry group continues the longest log.
+func TestKnownIssueRestoreContinuesARehearsalsLog(t *testing.T) {
+	runExpectedFailure(t, meshConfig{replicas: 5, groupCount: 1}, "log agreement", func(s *scenario) {
+		rehearsed := s.rehearseOnBackup(func() { s.acceptInNewEpoch(0) })
+		s.crashAllNodes()
+		for index, content := range []image{rehearsed[0], emptyImage, emptyImage} {
+			s.nodes[index].replaceData(content)
+		}
+		for _, n := range s.nodes {
+			n.start()
+		}
+		s.runFor(5 * longWait)
+		if size := s.nodes[4].getProcess().verifier.Registry.Size(); size == s.restores.abandonedLog.Size() {
+			reportViolation("log agreement", "an intact node has all %d entries of the rehearsal", size)
+		}
+	})
+}
