@@ -43,6 +43,25 @@ func TestRecheckAsFirstCallDoesNotHideARollback(t *testing.T) {
 	})
 }
 
+// Without the owners' positions, only the remembered acceptances reveal the rollback.
+func TestRememberedAcceptanceRevealsRollbackWithoutVoteEnds(t *testing.T) {
+	for name, isRecheckFirst := range map[string]bool{"conflict first": false, "re-check first": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				for _, n := range s.nodes {
+					n.omitsVoteEnd = true
+				}
+				client := s.addConnectedService(serviceConfig{})
+				conflict, remembered := s.loseAcceptances(client)
+				if isRecheckFirst {
+					s.requireAlarm(client, remembered)
+				}
+				s.requireAlarm(client, conflict)
+			})
+		})
+	}
+}
+
 func TestRecheckAfterRestartsNeedsOnlyAMajority(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		client := s.addConnectedService(serviceConfig{})

@@ -201,6 +201,9 @@ func (s session) Send(message clientwire.Message) {
 	if vote, isVote := message.(*clientwire.Vote); isVote && c.server.activationEnd == 0 && !c.server.hasBeenActive {
 		reportViolation("P5", "%s sent %+v before it recovered", c.server, vote)
 	}
+	if vote, isVote := message.(*clientwire.Vote); isVote && c.node.omitsVoteEnd {
+		vote.HasEnd = false
+	}
 	c.sendReply(c.service.mesh.liars.alter(c, message))
 }
 

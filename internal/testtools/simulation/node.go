@@ -39,6 +39,8 @@ type node struct {
 	backups []image
 	// routes has one bit per sending node: the copy that the address leads it to.
 	routes uint64
+	// omitsVoteEnd makes the votes those of the previous release, which have no log position.
+	omitsVoteEnd bool
 }
 
 func (n *node) addDisk(content image) *disk {

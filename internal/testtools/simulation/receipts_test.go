@@ -65,6 +65,19 @@ func TestReceiptRequestHoldsWithoutAMajorityOfSignatures(t *testing.T) {
 	})
 }
 
+// The other owners confirm the endorsement, so only its own disk delays the first owner's vote.
+func TestOwnerSendsNoSignedVoteWhileItsSyncIsBlocked(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client, blocked := s.addConnectedService(serviceConfig{asksForReceipts: true}), s.nodes[0]
+		client.signedVotes, blocked.getProcess().store.isSyncBlocked = nil, true
+		s.requireReason(client.submitOnce(s.moveToUnusedRound(certificateX)), certificate.ReasonQuorumMet)
+		s.runFor(longWait)
+		if slices.ContainsFunc(client.signedVotes, func(signed *signedVote) bool { return int(signed.Vote.Node) == int(blocked.id) }) {
+			reportViolation("receipts", "%s sent a signed vote for an endorsement that its disk lacks", blocked.id)
+		}
+	})
+}
+
 // The late request repeats the early one's ID, as a dishonest client can. It then lacks only the isolated owner's vote.
 func TestVotesFromBothSidesOfAQuarantineFormNoReceipt(t *testing.T) {
 	for _, delay := range []time.Duration{0, time.Minute} {
