@@ -65,13 +65,15 @@ func (c *Caller) Serve(next http.Handler, w http.ResponseWriter, r *http.Request
 	if !c.acquireOrReject(w, r, resource, 1) {
 		return
 	}
-	defer c.Release(resource, 1)
 	headerBytes, headerMemoryBytes := measureHeaders(r)
 	memoryBytes += headerMemoryBytes + getChunkMemory(r)
-	if !c.acquireOrReject(w, r, admission.Memory, memoryBytes) {
+	if !c.Acquire(admission.Memory, memoryBytes) {
+		c.Release(resource, 1) // A stream without Memory must not keep its discount on the memory budget.
+		c.reject(w, r, admission.Memory)
 		return
 	}
 	defer c.Release(admission.Memory, memoryBytes)
+	defer c.Release(resource, 1)
 	defer flushResponse(w, r)
 	if !checkHeaders(w, headerBytes) {
 		return

@@ -128,3 +128,17 @@ func TestPoolsShareOneMemoryBudget(t *testing.T) {
 		t.Errorf("the identities hold %d bytes, expected %d", totalBytes, memoryBudgetBytes)
 	}
 }
+
+func TestIdleStreamsAtTheirLimitLeaveMemoryForCalls(t *testing.T) {
+	const connectionBytes, streamBytes, callBytes, callCount = 80 << 10, 98 << 10, 32 << 10, 100
+	p := NewPolicy(Config{})
+	for index := range resources[Streams].capacity {
+		a := p.GetAccount(fmt.Sprint("client-", index))
+		if !a.Acquire(ConnectionMemory, connectionBytes) || !a.Acquire(Streams, 1) || !a.Acquire(Memory, streamBytes) {
+			t.Fatalf("stream %d was denied, expected room for %d", index, resources[Streams].capacity)
+		}
+	}
+	if a := p.GetAccount("caller"); !a.Acquire(ConnectionMemory, callCount*connectionBytes) || !a.Acquire(Memory, callCount*callBytes) {
+		t.Errorf("%d connections with a call each were denied beside the streams", callCount)
+	}
+}

@@ -53,6 +53,10 @@ var resources = [resourceCount]struct {
 // memoryBudgetBytes bounds the pools of memoryWeights together. Their capacities sum to more, so that each can use what the others leave.
 const memoryBudgetBytes = 384 << 20
 
+// streamDiscountBytes is the part of a stream's Memory that memoryBudgetBytes omits: buffers that an idle stream does not
+// touch. With it, the capacity of Streams, with a connection each, leaves room for calls.
+const streamDiscountBytes = 64 << 10
+
 // memoryWeights converts a resource to resident bytes. Only unread bodies are counted without the garbage collector's headroom.
 var memoryWeights = [resourceCount]int64{Memory: 1, ConnectionMemory: 1, UnreadBodies: 2}
 
@@ -103,7 +107,7 @@ func (s *poolSet) getLimit(resource Resource) int64 {
 	if memoryWeights[resource] == 0 {
 		return s[resource].capacity
 	}
-	freeBytes := int64(memoryBudgetBytes)
+	freeBytes := memoryBudgetBytes + streamDiscountBytes*s[Streams].used.Load()
 	for _, other := range [...]Resource{Memory, ConnectionMemory, UnreadBodies} {
 		if other != resource {
 			freeBytes -= memoryWeights[other] * s[other].used.Load()
