@@ -6,7 +6,7 @@
 
 **Cause.** The node truncated the file at the first error. It also deleted the marker of an unreadable or damaged anchor, although that had the value.
 
-**Fix.** It reads once more, and then zeroes the file. Only a deleted or empty anchor discards its marker.
+**Fix.** It reads once more, and then zeroes the file. Only a deleted anchor discards its marker.
 
 **Cost.** None.
 

@@ -55,6 +55,7 @@ func TestMarkerOutlivesAnUnreadableOrDamagedAnchor(t *testing.T) {
 	t.Cleanup(func() { readAt = original })
 	for name, damage := range map[string]func(path string){
 		"unreadable": func(string) { readAt = func(*os.File, []byte, int64) (int, error) { return 0, syscall.EIO } },
+		"empty":      func(path string) { require.NoError(t, os.Truncate(path, 0)) },
 		"zeroed":     func(path string) { require.NoError(t, os.WriteFile(path, make([]byte, fileSize), 0o600)) },
 	} {
 		path := filepath.Join(t.TempDir(), "anchor")
