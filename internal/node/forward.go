@@ -17,8 +17,9 @@ import (
 type forwarder struct {
 	*router.Router
 	directory *collector.Directory
-	// addressBook is the last one that directory got. It is owned by the event loop.
-	addressBook *topology.AddressBook
+	// addressBook and peerRevocationCount are the last that directory got. They are owned by the event loop.
+	addressBook         *topology.AddressBook
+	peerRevocationCount int
 }
 
 func (s *server) newForwarder() *forwarder {
@@ -33,9 +34,10 @@ func (s *server) newForwarder() *forwarder {
 // so no request takes a further hop.
 func (v *verification) Redirect(group topology.GroupID, arrival time.Time) {
 	s, f := v.server, v.server.forwarder
-	if book := s.loop.GetAddressBook(); book != f.addressBook {
-		f.addressBook = book
-		f.directory.SetNodes(book.Version, voter.ListNodes(book, 0, len(book.Nodes)))
+	log := s.loop.GetVerifier().Log
+	if book := log.GetAddressBook(); book != f.addressBook || log.CountPeerRevocations() != f.peerRevocationCount {
+		f.addressBook, f.peerRevocationCount = book, log.CountPeerRevocations()
+		f.directory.SetNodes(book.Version, voter.ListKnownNodes(log, 0, len(book.Nodes)))
 	}
 	account := s.policy.GetAccount(v.Client)
 	if !account.Acquire(admission.Forwards, 1) {

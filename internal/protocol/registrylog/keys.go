@@ -1,6 +1,8 @@
 package registrylog
 
 import (
+	"bytes"
+
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -62,20 +64,30 @@ func (l *Log) joinPeerRevocations(signed authority.Signed) {
 	if joined.changeCount != previousCount {
 		joined.version = own.Version
 		l.host.Put(peerRevocationsKey, 0, joined)
+		l.sendToNeighbors(&wire.AddressBook{Signed: bytes.Clone(signed)}) // A client may read the nodes from any of them.
 	}
 }
 
 // CountPeerRevocations returns a number that grows when GetKeys changes because of a peer's divergent address book.
 func (l *Log) CountPeerRevocations() int { return l.peerRevocations.changeCount }
 
+// HasPeerRevocations reports whether a peer's divergent address book has added a revocation since the last rotation.
+func (l *Log) HasPeerRevocations() bool { return len(l.peerRevocations.keys) > 0 }
+
+// GetBookKeys returns which keys of node are revoked by this node's address book or a peer's.
+func (l *Log) GetBookKeys(node topology.NodeID) topology.KeyState {
+	keys := l.addressBook.book.GetKeys(node)
+	if joined := l.peerRevocations.getKeys(node); joined.MinGeneration > keys.MinGeneration {
+		return joined
+	}
+	return keys
+}
+
 // GetKeys returns which keys of node are revoked. The first release revoked a
 // node by name in the registry log. Such an entry covers the keys which that
 // release issued, all of generation 0, and so no later replacement.
 func (l *Log) GetKeys(node topology.NodeID) topology.KeyState {
-	keys := l.addressBook.book.GetKeys(node)
-	if joined := l.peerRevocations.getKeys(node); joined.MinGeneration > keys.MinGeneration {
-		keys = joined
-	}
+	keys := l.GetBookKeys(node)
 	if keys.MinGeneration == 0 && l.host.Registry.IsNodeRevoked(node) {
 		return topology.KeyState{MinGeneration: 1, AwaitsReplacement: true, MayStillRun: true}
 	}

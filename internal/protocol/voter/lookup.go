@@ -9,6 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 )
 
 // maxPageStripes and maxPagePlacements bound a page of placements to about 50 KB, and
@@ -58,7 +59,7 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 		reply, layout := v.newLookupReply(m), v.host.Layout
 		reply.Placements = []clientwire.Placement{getPlacement(epoch)}
 		first := int(layout.Owner(epoch.Stripes.Locate(m.Key), 0))
-		reply.Nodes = ListNodes(v.log.GetAddressBook(), first, first+layout.Replicas)
+		reply.Nodes = ListKnownNodes(v.log, first, first+layout.Replicas)
 		session.Send(reply)
 	})
 }
@@ -72,8 +73,9 @@ func (v *Voter) newLookupReply(m *clientwire.Lookup) *clientwire.LookupReply {
 
 func (v *Voter) buildPage(m *clientwire.Lookup) *clientwire.LookupReply {
 	reply, book := v.newLookupReply(m), v.log.GetAddressBook()
-	if book.Version > m.AddressBookVersion {
-		reply.Nodes = ListNodes(book, 0, len(book.Nodes))
+	// A peer's revocation does not raise the version.
+	if book.Version > m.AddressBookVersion || book.Version == m.AddressBookVersion && v.log.HasPeerRevocations() {
+		reply.Nodes = ListKnownNodes(v.log, 0, len(book.Nodes))
 	}
 	reply.NextEpochID = reply.EpochCount
 	stripeCount := 0
@@ -98,6 +100,15 @@ func ListNodes(book *topology.AddressBook, first, end int) []clientwire.Node {
 	for id := first; id < min(end, len(book.Nodes)); id++ {
 		address := &book.Nodes[id]
 		nodes = append(nodes, clientwire.Node{ID: topology.NodeID(id), Endpoint: address.API, MinKeyGeneration: address.Keys.MinGeneration})
+	}
+	return nodes
+}
+
+// ListKnownNodes is ListNodes for the address book of log, with the revocations that log has from peers' books.
+func ListKnownNodes(log *registrylog.Log, first, end int) []clientwire.Node {
+	nodes := ListNodes(log.GetAddressBook(), first, end)
+	for index := range nodes {
+		nodes[index].MinKeyGeneration = log.GetBookKeys(nodes[index].ID).MinGeneration
 	}
 	return nodes
 }

@@ -96,3 +96,30 @@ func TestRunningNodesExchangeTheRevocationsOfTwoBooksOfOneVersion(t *testing.T) 
 		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
 	})
 }
+
+// The nodes that answer have the revocation only from their peers' book.
+func TestClientsLearnTheRevocationsOfAnotherBookOfOneVersion(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		other := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
+		partition := s.dropPackets(hasType[*wire.AddressBook])
+		s.nodes[4].crash()
+		s.installAddressBook(meshAuthority.Sign(&other), s.nodes[:3]...)
+		refreshClient := func(client *service) {
+			client.addCut(cut{nodes: s.nodes[3:]})
+			client.runEvent(func() { client.collector.Refresh(func(error) {}) })
+			s.runFor(longWait)
+		}
+		running := s.addService(serviceConfig{seeds: s.nodes[:3]})
+		refreshClient(running)
+		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[3])
+		s.network.removeFilter(partition)
+		s.runFor(10 * longWait)
+		for _, client := range []*service{running, s.addService(serviceConfig{seeds: s.nodes[:3]})} {
+			refreshClient(client)
+			if client.directory.CheckKey(4, 0) == nil {
+				reportViolation("revocation", "%s admits the key that all its seeds know to be revoked", client)
+			}
+		}
+		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
+	})
+}

@@ -180,7 +180,7 @@ func (p *process) forward(c *call, group topology.GroupID, arrival time.Time) {
 		p.forwarder.host, p.forwarder.clockBase = p, p.clockBase
 	}
 	f, book := p.forwarder, p.verifier.Log.GetAddressBook()
-	f.directory.SetNodes(book.Version, voter.ListNodes(book, 0, len(book.Nodes)))
+	f.directory.SetNodes(book.Version, voter.ListKnownNodes(p.verifier.Log, 0, len(book.Nodes)))
 	c.decider = f
 	deadline := arrival.Add(collector.AttemptTimeout)
 	if deadline.Before(f.getTime()) {
