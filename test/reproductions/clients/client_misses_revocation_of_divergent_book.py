@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """During a partition, one copy of admin/ revokes node-4 at node-0 and node-1, and another revokes node-9 at the others, so two address books
-have one version. The partition ends, except for node-4. Node-2 and node-3 then report both revocations. Node-0 and node-1 stop.
+diverge. The partition ends, except for node-4. Node-2 and node-3 then report both revocations. Node-0 and node-1 stop.
 Expected (SEC-09, P2): a Go client holds, as node-2 does. CONTROL=1 omits the second copy's revocation."""
 from client_support import *
 
