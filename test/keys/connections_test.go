@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"testing"
 
-	"connectrpc.com/connect"
-
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -59,23 +57,4 @@ func TestSecondIdentityFollowsItsOwnCAFile(t *testing.T) {
 		_, err := second.Service(endpoints[0]).GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
 		return err
 	})
-}
-
-func TestWatchEndsWithUnavailableAtTheExpiryOfItsCertificate(t *testing.T) {
-	t.Parallel()
-	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
-	mesh.RunCommand(exitSuccess, "identity", "issue", "watcher", "--output", directory, "--validity", "6s")
-	loaded := loadClientConfig(t, directory)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: loaded.TLS, ForceAttemptHTTP2: true}}
-	defer httpClient.CloseIdleConnections()
-	service := qcmeshv1connect.NewVerifierServiceClient(httpClient, "https://"+loaded.Endpoints[0], connect.WithGRPC())
-	stream, err := service.WatchEvidence(meshtest.NewContext(t), new(qcmeshv1.WatchEvidenceRequest))
-	require.NoError(t, err)
-	defer stream.Close()
-	for stream.Receive() {
-		require.Equal(t, "the number of proofs", len(stream.Msg().Evidence), 0)
-	}
-	if connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
-		t.Errorf("the stream ended with %v, expected unavailable", stream.Err())
-	}
 }

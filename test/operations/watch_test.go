@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -40,24 +41,28 @@ func openEvidenceStream(t *testing.T, service qcmeshv1connect.VerifierServiceCli
 	return &evidenceStream{stream, service, resumeToken}
 }
 
-// receiveProofs requires the stream's next proofs to be those of expectedIDs. It resumes a stream that
-// ends as unavailable, because a slow disk can delay a majority read beyond its timeout.
+func isMajorityTimeout(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "timed out waiting for a majority of the registry group")
+}
+
+// receiveProofs requires the stream's next proofs to be those of expectedIDs. It resumes the stream
+// at most once, because a slow disk can delay a majority read beyond its timeout.
 func receiveProofs(t *testing.T, stream *evidenceStream, expectedIDs []string) (resumeToken string, isRestarted bool) {
 	t.Helper()
 	var ids []string
-	meshtest.WaitUntil(t, func() error {
+	receive := func() {
 		for len(ids) < len(expectedIDs) && stream.Receive() {
 			stream.resumeToken, isRestarted = stream.Msg().ResumeToken, isRestarted || stream.Msg().Restarted
 			for _, proof := range stream.Msg().Evidence {
 				ids = append(ids, proof.Id)
 			}
 		}
-		if err := stream.Err(); connect.CodeOf(err) == connect.CodeUnavailable {
-			*stream = *openEvidenceStream(t, stream.service, stream.resumeToken)
-			return err
-		}
-		return nil
-	})
+	}
+	receive()
+	if isMajorityTimeout(stream.Err()) {
+		*stream = *openEvidenceStream(t, stream.service, stream.resumeToken)
+		receive()
+	}
 	meshtest.RequireNoError(t, stream.Err())
 	meshtest.RequireEqual(t, "streamed signers", slices.Sorted(slices.Values(ids)), expectedIDs)
 	return stream.resumeToken, isRestarted

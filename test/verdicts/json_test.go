@@ -153,13 +153,13 @@ func TestUnknownCommitteeHoldsAndStoresNothing(t *testing.T) {
 	mesh := startMesh(t, 10)
 	committee := demo.NewCommittee("local", "eur")
 	for _, node := range []topology.NodeID{0, 9} {
-		mesh.requireHold(node, meshtest.SignConflict(committee, 1), certificate.ReasonUnknownCommittee)
+		mesh.waitForHold(node, meshtest.SignConflict(committee, 1), certificate.ReasonUnknownCommittee)
 	}
 	meshtest.RequireEqual(t, "code", mesh.postJSON(9, "GetRecord", `{"committee": "eur", "epoch": 1}`)["code"], "not_found")
 	mesh.ApplyUpdate(committee.BuildUpdate())
 	mesh.requireDecision(9, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 	committee.Epoch++
-	mesh.requireHold(9, meshtest.SignFirst(committee, 1), certificate.ReasonUnknownCommittee)
+	mesh.waitForHold(9, meshtest.SignFirst(committee, 1), certificate.ReasonUnknownCommittee)
 }
 
 // requireNoMajority checks the answer to a request without a deadline. Package isolation, which runs alone, checks its latency.

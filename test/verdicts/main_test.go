@@ -84,21 +84,35 @@ func requireResult(t *testing.T, result *certificate.Result, reason certificate.
 	}
 }
 
-// slowCallDuration is the shortest time after which a node gives up on a majority that runs.
-const slowCallDuration = time.Second
-
-// requireHold checks node's first answer, apart from those for which a slow machine made it give up.
+// requireHold checks node's first answer.
 func (m *testMesh) requireHold(node topology.NodeID, signed *certificate.Certificate, reason certificate.Reason) {
+	m.t.Helper()
+	var result *certificate.Result
+	meshtest.WaitUntil(m.t, func() (err error) {
+		result, err = m.client.VerifyAt(m.t.Context(), m.endpoints[node], signed)
+		return err
+	})
+	m.requireHoldResult(node, result, reason)
+}
+
+// waitForHold checks node's first answer other than a slow no_majority, which a loaded machine can cause.
+// Package isolation, which runs alone, checks the very first answer in each of these cases.
+func (m *testMesh) waitForHold(node topology.NodeID, signed *certificate.Certificate, reason certificate.Reason) {
 	m.t.Helper()
 	var result *certificate.Result
 	meshtest.WaitUntil(m.t, func() (err error) {
 		start := time.Now()
 		result, err = m.client.VerifyAt(m.t.Context(), m.endpoints[node], signed)
-		if err == nil && result.Reason != reason && result.Reason == certificate.ReasonNoMajority && time.Since(start) >= slowCallDuration {
+		if err == nil && result.Reason == certificate.ReasonNoMajority && time.Since(start) >= time.Second {
 			return fmt.Errorf("reason is %s after %v, expected %s", result.Reason, time.Since(start), reason)
 		}
 		return err
 	})
+	m.requireHoldResult(node, result, reason)
+}
+
+func (m *testMesh) requireHoldResult(node topology.NodeID, result *certificate.Result, reason certificate.Reason) {
+	m.t.Helper()
 	if result.Verdict != certificate.VerdictHold || result.Reason != reason || result.RetryAfter <= 0 {
 		m.t.Fatalf("result of %s is %+v, expected hold (%s) with a retry delay", node, result, reason)
 	}

@@ -83,7 +83,7 @@ func TestOtherGroupsDecideAndExcludeEquivocatorsWithoutTheRegistryGroup(t *testi
 		})
 	}
 	mesh.RequireReason(unanimous, certificate.ReasonQuorumMet)
-	mesh.requireHold(10, meshtest.SignFirst(other, otherRound), certificate.ReasonEvidencePending)
+	mesh.waitForHold(10, meshtest.SignFirst(other, otherRound), certificate.ReasonEvidencePending)
 
 	mesh.StartNodes(meshtest.ListOwners(0)...)
 	mesh.waitForQuarantine(listSharedIDs(committee))

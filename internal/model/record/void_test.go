@@ -43,6 +43,20 @@ func TestMarkIsVoidOnlyIfEachEndorsementWasProvedVoid(t *testing.T) {
 	}
 }
 
+func TestVoidMarkStaysVoidUnlessOtherMembersEndorseIt(t *testing.T) {
+	var stored Record
+	var digest certificate.Digest
+	stored.JoinMark(&Mark{Members: 0b011})
+	require.Equal(t, "the result of VoidMark", stored.VoidMark(digest, []bitset.Set{0b011}), true)
+	for _, members := range []bitset.Set{0b011, 0b001} {
+		require.Equal(t, "the change by JoinMark of covered members", stored.JoinMark(&Mark{Members: members}), false)
+		require.Equal(t, "the change by Join of covered members", stored.Join(&Record{Marks: []Mark{{Members: members}}}), false)
+		require.Equal(t, "the mark is absent", stored.FindMark(digest) == nil, true)
+	}
+	require.Equal(t, "the change by JoinMark of other members", stored.JoinMark(&Mark{Members: 0b110}), true)
+	require.Equal(t, "the mark is present", stored.FindMark(digest) != nil, true)
+}
+
 func TestJoinIgnoresVoidMarks(t *testing.T) {
 	stored := Record{Marks: []Mark{{Members: 0b11}}}
 	require.Equal(t, "the reported change", stored.Join(&Record{VoidMarks: []Mark{{Members: 0b11, IsVoid: true}}}), false)

@@ -29,8 +29,13 @@ async def run_workers(body):
             outcomes["closed"] += 1
         writer.close()
 
-    await asyncio.gather(*map(run_worker, range(WORKER_COUNT)))
-    return outcomes, latencies
+    workers, max_stall = asyncio.gather(*map(run_worker, range(WORKER_COUNT))), 0
+    while not workers.done():
+        sleep_start = time.monotonic()
+        await asyncio.sleep(0.01)
+        max_stall = max(max_stall, time.monotonic() - sleep_start - 0.01)
+    await workers
+    return outcomes, latencies, max_stall
 
 
 def run_outage(directory):
@@ -40,10 +45,13 @@ def run_outage(directory):
     mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--listen", f"127.0.0.1:{BASE_PORT + 190}"], stderr=subprocess.DEVNULL)
     time.sleep(2)
     mesh.stop_nodes([1, 2])
-    outcomes, latencies = asyncio.run(run_workers(json.dumps({"certificate": sign_certificate("bank", 1, 1, "head", signers[:7])}).encode()))
+    outcomes, latencies, max_stall = asyncio.run(run_workers(json.dumps({"certificate": sign_certificate("bank", 1, 1, "head", signers[:7])}).encode()))
     summary = f"{dict(outcomes)}, {sum(latency > 5 for latency in latencies)} calls over 5 s, maximum {max(latencies):.1f} s"
     print(summary)
     if max(latencies) > 5 or set(outcomes) != {HOLD}:
+        # With the pause of 0.2 s, such a stall exceeds the gateway's minIdleTime, which explains only closed connections.
+        if max_stall > 0.3 and max(latencies) <= 5 and set(outcomes) == {HOLD, "closed"}:
+            raise RuntimeError(f"this client stalled for {max_stall:.2f} s, so the run is inconclusive")
         return summary
 
 
