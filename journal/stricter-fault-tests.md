@@ -35,13 +35,17 @@ Three relaxations stay, because each follows a deliberate change of the product:
 | Test | Change |
 |---|---|
 | The 2 s bound on a hold | Moved to `test/isolation`, which runs alone. Its margin is 500 ms. |
-| `requireHold`, and the open call at a shutdown | Repeated only after `no_majority` that took at least a second. A quick wrong hold still fails. |
+| The first answer of a hold, the open call at a shutdown, and the end of a watch at its certificate's expiry | One attempt, in `test/isolation`. `test/verdicts` repeats three holds after `no_majority` that took at least a second. |
+| Evidence streams | Resumed at most once for each expected batch, and only after a timeout of the majority read. |
 | Commands with a short `--timeout` | Repeated only if the timeout ended an earlier step. Each run must fail. |
 | Evidence, the anchor of a paused node, certificate expiry | Wait for every node's proofs or marks first. |
 | The load of the fleet tests | One timeout per call. |
 | `sealed_then_accepted.sh` | Runs five of its 25 trials at once. |
 
-Still bounded by wall time: the five seconds of the expiring certificates, single runs of `status`, `restore` and `exposure`, and evidence streams, which end after one slow read.
+Still bounded by wall time: the five seconds of the expiring certificates, single runs of `status`, `restore` and `exposure`, and evidence streams, which fail after two slow reads.
+
+A second model found that unbounded repeats had hidden a shutdown that drops peer messages, and a stream that ends after each page. No test noticed a `watchExpiryMargin` of an hour,
+and no unit test a void mark that returns or the loss of either rule of `replica/history.go` on an isolated copy's reports and restored cold starts. Each of these six mutations now fails a test.
 
 ## Runs
 
