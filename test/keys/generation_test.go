@@ -131,3 +131,36 @@ func TestOutdatedCopyKeepsTheRevocationsOfTheClientDirectory(t *testing.T) {
 		require.Equal(t, "node-4 in "+content, strings.Contains(content, "node-4"), true)
 	}
 }
+
+func TestRotationOfALostKeyMayRevokeAMajority(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	old := takeBackup(t, mesh)
+	mesh.KillNodes(7, 8, 9)
+	require.NoError(t, os.RemoveAll(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
+	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6").RequireText("group 1 without a majority")
+	require.Equal(t, "revocation of node-9", old.readKeys(9).AwaitsReplacement, true)
+}
+
+func TestDamagedRevocationFileBlocksNoReplacement(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	path := filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), credentials.RevokedNodesFile)
+	writeFile(t, path, nil)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	require.Equal(t, "node-4 in "+path, strings.Contains(string(readFile(t, path)), "node-4"), true)
+}
+
+func TestReinstatementRevokesNoRunningNode(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := takeBackup(t, mesh)
+	for _, node := range []string{"node-0", "node-1", "node-2"} {
+		mesh.RunCommand(exitSuccess, "identity", "revoke", node, "--force", "--yes")
+	}
+	mesh.KillNodes(0, 1, 2)
+	before := old.readAddressBook()
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--reinstate", "node-0,node-1,node-2").RequireText("omits the running nodes [node-3 node-4]")
+	require.Equal(t, "address book", old.readAddressBook(), before)
+}

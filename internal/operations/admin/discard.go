@@ -41,15 +41,18 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 	if err := checkAdmitted(statuses); err != nil {
 		return nil, err
 	}
-	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
-	if !a.isMeshVisible(statuses) && !a.isMeshVisible(a.omitInactiveGroups(ctx, statuses)) {
-		if err := a.revokeUnconfirmedKeys(ctx, plan, statuses, options); err != nil {
-			return nil, err
-		}
-	}
 	books, err := a.fetchDiscardedBooks(ctx, statuses, options.DiscardNewerAddressBook)
 	if err != nil {
 		return nil, err
+	}
+	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
+	if !a.isMeshVisible(statuses) && !a.isMeshVisible(a.omitInactiveGroups(ctx, statuses)) {
+		if err := a.checkReinstatedNodes(statuses, books, options.ReinstatedNodes); err != nil {
+			return nil, err
+		}
+		if err := a.revokeUnconfirmedKeys(ctx, plan, statuses, options); err != nil {
+			return nil, err
+		}
 	}
 	if reported := a.buildReportedBook(statuses, &plan.book, books); reported != nil {
 		books = append([]*topology.AddressBook{reported}, books...)
@@ -97,7 +100,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 	}
 	if revoked := plan.keepRevocations(discarded, options.ReinstatedNodes); len(revoked) > 0 {
 		return plan, options.Confirm(ctx, fmt.Sprintf("the keys that the discarded address book revokes for %v stay revoked; "+
-			"--reinstate names the nodes that only a thief revoked", revoked))
+			"add the nodes that only a thief revoked to --reinstate", revoked))
 	}
 	return plan, ctx.Err()
 }
@@ -112,6 +115,30 @@ func (a *Admin) omitInactiveGroups(ctx context.Context, statuses []statusReply) 
 		return statuses
 	}
 	return slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return int(a.layout.Group(status.node)) >= state.GroupCount() })
+}
+
+// checkReinstatedNodes rejects a list that only undoes discarded revocations, if the rotation would revoke a node that answers.
+// Keeping that node's key instead is unsafe, because only the stopped majority may have its revocation.
+func (a *Admin) checkReinstatedNodes(statuses []statusReply, books []*topology.AddressBook, reinstated []topology.NodeID) error {
+	own := &topology.AddressBook{Nodes: a.addresses}
+	if reported := a.buildReportedBook(statuses, own, books); reported != nil {
+		books = append([]*topology.AddressBook{reported}, books...)
+	}
+	revoked := own.ListMissingRevocations(joinAddressBooks(books))
+	if len(reinstated) == 0 || slices.ContainsFunc(reinstated, func(node topology.NodeID) bool { return !slices.Contains(revoked, node) }) {
+		return nil
+	}
+	var omitted []topology.NodeID
+	for _, status := range statuses {
+		if status.err == nil && !slices.Contains(revoked, status.node) {
+			omitted = append(omitted, status.node)
+		}
+	}
+	if len(omitted) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no majority of a group answers, so --reinstate must name every node whose key stays valid, and not only those that a thief revoked; "+
+		"it omits the running nodes %v: add those whose keys were neither stolen nor revoked, and stop the others", omitted)
 }
 
 // revokeUnconfirmedKeys revokes the nodes that are not reinstated. Nodes let a later generation drop revocations, so the
@@ -133,13 +160,18 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, s
 	if len(revoked) == 0 {
 		return nil
 	}
+	question := fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked)
 	for _, node := range revoked {
 		group := a.layout.Group(node)
 		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() {
+			// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
+			if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
+				return options.Confirm(ctx, fmt.Sprintf("%s, and leaves group %d without a majority until you replace them and restore it", question, group))
+			}
 			return fmt.Errorf("the rotation would revoke %v, and leave group %d without a majority; %s; first replace a node whose key was stolen", revoked, group, advice)
 		}
 	}
-	return options.Confirm(ctx, fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked))
+	return options.Confirm(ctx, question)
 }
 
 // buildReportedBook returns book with the revocations that nodes have taken from a divergent book, or nil if there are none beyond known.

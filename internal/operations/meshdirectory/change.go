@@ -45,7 +45,7 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 	if err != nil {
 		return err
 	}
-	return m.changeAddressBook(func() error {
+	err = m.changeAddressBook(func() error {
 		address, err := m.chooseReplacementAddress(m.AddressBook.Nodes[id], host)
 		if err != nil {
 			return err
@@ -54,13 +54,20 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 			return err
 		}
 		m.AddressBook.Nodes[id] = address
-		m.revokeKeys(id, m.chooseKeyGeneration(id))
+		generation := m.revokeKeys(id, m.chooseKeyGeneration(id)).MinGeneration
+		if err := atomicfile.WriteDurably(m.getPendingGenerationPath(id), fmt.Append(nil, uint64(generation))); err != nil {
+			return err
+		}
 		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
 			return err
 		}
 		// A formatted disk would claim that the node never acknowledged a record.
 		return m.writeNode(id, anchorPath)
 	})
+	if err != nil {
+		return err
+	}
+	return os.Remove(m.getPendingGenerationPath(id))
 }
 
 func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {

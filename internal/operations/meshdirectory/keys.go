@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -29,8 +30,23 @@ func (m *Mesh) revokeKeys(id topology.NodeID, generation topology.KeyGeneration)
 
 // chooseKeyGeneration exceeds the known keys of node id, those of interrupted commands and, by the clock, those from other copies of the admin directory.
 func (m *Mesh) chooseKeyGeneration(id topology.NodeID) topology.KeyGeneration {
-	known := max(m.AddressBook.GetKeys(id).MinGeneration, m.ReportedGenerations[id]) + topology.KeyGeneration(m.interruptedVersionCount)
+	known := max(m.AddressBook.GetKeys(id).MinGeneration, m.ReportedGenerations[id], m.readPendingGeneration(id)) + topology.KeyGeneration(m.interruptedVersionCount)
 	return max(known+1, topology.KeyGeneration(m.AddressBook.Version), WaitForNextClockGeneration())
+}
+
+// getPendingGenerationPath names the file that holds a replacement's key generation until the address book has it.
+func (m *Mesh) getPendingGenerationPath(id topology.NodeID) string {
+	return filepath.Join(GetAdminDirectory(m.Directory), id.String()+"-key-generation.pending")
+}
+
+// readPendingGeneration returns the key generation of an interrupted replacement of node id, or 0.
+func (m *Mesh) readPendingGeneration(id topology.NodeID) topology.KeyGeneration {
+	content, _ := os.ReadFile(m.getPendingGenerationPath(id))
+	generation, err := strconv.ParseUint(string(content), 10, 32)
+	if err != nil {
+		return 0
+	}
+	return topology.KeyGeneration(generation)
 }
 
 // WaitForNextClockGeneration returns a generation above those that earlier commands have taken from the clock.
@@ -56,12 +72,14 @@ func (m *Mesh) ConfirmStopped(ids []topology.NodeID) error {
 func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
 	path := filepath.Join(clientDirectory, credentials.RevokedNodesFile)
 	var known map[string]topology.KeyGeneration
-	var readErr error
 	if !m.IsAddressBookCurrent {
-		known, readErr = credentials.ReadRevokedNodes(GetClientDirectory(m.Directory))
+		// Damaged content has no revocations to keep, and must not block a new one.
+		var err error
+		if known, err = credentials.ReadRevokedNodes(GetClientDirectory(m.Directory)); errors.As(err, new(*fs.PathError)) {
+			return err
+		}
 	}
 	content, err := credentials.FormatRevokedNodes(m.AddressBook.Nodes, known)
-	err = errors.Join(readErr, err)
 	if err != nil {
 		return err
 	}

@@ -88,3 +88,10 @@ func TestExistingRecoveryKeyIsSynced(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "synced names", synced, []string{filepath.Base(path), filepath.Base(filepath.Dir(path))})
 }
+
+func TestRevocationExceedsAnInterruptedReplacementsGeneration(t *testing.T) {
+	mesh := &Mesh{Directory: t.TempDir()}
+	require.NoError(t, os.Mkdir(GetAdminDirectory(mesh.Directory), 0o700))
+	require.NoError(t, os.WriteFile(mesh.getPendingGenerationPath(1), []byte("3400000000"), 0o600))
+	require.Equal(t, "key generation", uint64(mesh.chooseKeyGeneration(1)), 3400000001)
+}
