@@ -10,3 +10,6 @@ None of the older rules is redundant: that majority need not include the signer,
 **Fix.** Scenarios in which only the older rule applies. The mutants are unchanged.
 
 **Tests.** `TestOwnerSendsNoSignedVoteWhileItsSyncIsBlocked` fails with the first mutant, and `TestRememberedAcceptanceRevealsRollbackWithoutVoteEnds` with each of the others.
+
+**A mutant that did not end.** With "compaction: a cached epoch does not follow the log", the owners of seed 147 kept copying records from each other. Each event got slower as their logs grew,
+and the run was stopped after four minutes. A log of 10,000 records is now a violation of progress. Without a mutant, no log of the scenarios or of 400 schedules reaches 4,000.

@@ -29,6 +29,8 @@ const (
 	pollInterval    = 10 * time.Millisecond
 	// maxEventCount ends a livelock in which simulated time barely advances.
 	maxEventCount = 2_000_000
+	// maxRecordCount ends a livelock that writes records, which slow every later event.
+	maxRecordCount = 10_000
 )
 
 // violation is the panic value that ends a run.

@@ -182,6 +182,9 @@ func (s *store) getRecentRecords() []logRecord {
 
 func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.Position {
 	s.process.mesh.checker.marks.checkWrite(s.process, key, value)
+	if len(s.records) >= maxRecordCount {
+		reportViolation("progress", "%s has written more than %d records", s.process, maxRecordCount)
+	}
 	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value)})
 	s.end += storage.Position(recordHeaderSize + len(value))
 	clear(s.buffer)
