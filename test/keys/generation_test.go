@@ -164,3 +164,29 @@ func TestReinstatementRevokesNoRunningNode(t *testing.T) {
 	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--reinstate", "node-0,node-1,node-2").RequireText("omits the running nodes [node-3 node-4]")
 	require.Equal(t, "address book", old.readAddressBook(), before)
 }
+
+func TestDivergentRevocationBlocksAnEnrollment(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(4)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	mesh.StartNodes(4)
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	old.replaceNode(mesh, 3)
+	mesh.StartNodes(meshtest.ListOwners(0)...)
+	operator, endpoints := mesh.OpenClient()
+	meshtest.WaitUntil(t, func() error {
+		status, err := operator.Service(endpoints[0]).GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
+		if err == nil && !slices.ContainsFunc(status.KeyRevocations, func(r *qcmeshv1.KeyRevocation) bool { return r.NodeId == "node-3" }) {
+			return fmt.Errorf("node-0 has the revocations %v, expected one of node-3", status.KeyRevocations)
+		}
+		return err
+	})
+	mesh.KillNodes(3)
+	require.NoError(t, os.RemoveAll(config.GetNodeDirectory(mesh.Directory, 3)))
+	enrollment := []string{"authority", "enroll", "--recovery-key", filepath.Join(t.TempDir(), "recovery.pem")}
+	mesh.RunCommand(exitError, enrollment...).RequireText("revocations of [node-3]")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-3", "--yes")
+	mesh.RunCommand(exitSuccess, enrollment...)
+}
