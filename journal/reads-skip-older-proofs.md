@@ -11,3 +11,5 @@
 **Cost.** One more majority read of all proofs for `status`, `record`, `evidence list` and `evidence export`.
 
 **Test.** `TestReadsCopyProofsFromBeforeTheLastConfirmation`.
+
+**Regression.** A tester, a model, found with `restore/status_waits_during_restore.py` that `status` waited between a restore's order and its seal, when no node lists evidence. That call now shares the 2 s timeout, after which the whole registry is read. It has no Go test.

@@ -11,3 +11,8 @@
 **Cost.** That rerun takes as long as a restore, and needs the same nodes.
 
 **Tests.** `TestRerunOfARestoreNamesANewUnusedEpoch`, `TestRestoreWithAFutureIDIsRepeated`.
+
+**Regressions.** A tester, a model, found two.
+
+- `restore/twice_killed_restore_cannot_rerun.py`: a repetition that was killed before its seal left an order that hid the sealed one, so every plain `restore` failed. `findSealedOrder` now skips such orders if they name the same groups. Test: `TestInterruptedRepetitionDoesNotHideTheSealedOrder`.
+- `restore/rerun_drops_reuse_warning.py`: the repetition did not name an epoch that had been registered twice, because the first run had sealed it. A result now has the warnings of all unfinished orders. Test: `TestRerunOfARestoreReportsTheInterruptedRunsWarnings`.

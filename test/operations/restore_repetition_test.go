@@ -37,6 +37,22 @@ func TestRerunOfARestoreNamesANewUnusedEpoch(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "registry", "apply", writeRegistryFile(t, committee.BuildUpdate()))
 }
 
+func TestRerunOfARestoreReportsTheInterruptedRunsWarnings(t *testing.T) {
+	t.Parallel()
+	const warning = "an epoch was registered twice"
+	mesh := meshtest.StartMesh(t, 5)
+	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{
+		AllGroups: true,
+		Review: func(plan *admin.RestoreResult) error {
+			plan.Warnings = append(plan.Warnings, warning)
+			return nil
+		},
+		Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe },
+	})
+	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
+	mesh.RunCommand(exitSuccess, "restore").RequireText(warning)
+}
+
 func TestEpochThatWasReviewedBeforeARestoreIsRejected(t *testing.T) {
 	t.Parallel()
 	mesh, committee := meshtest.StartMesh(t, 5), demo.NewCommittee(meshdirectory.DefaultMesh, "eur")

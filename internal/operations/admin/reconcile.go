@@ -162,7 +162,8 @@ func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 	}
 	if isUnchangedSince(start, page) {
 		// A confirmation says nothing about proofs: earlier releases saved none, and a .proofs file may have been moved away.
-		if listed, err := a.FetchEvidence(ctx); err == nil && saved.hasSameSigners(listed.Evidence) {
+		// Between a restore's order and its seal, nodes serve the log but list no evidence, so this call shares the timeout.
+		if listed, err := a.FetchEvidence(timeout); err == nil && saved.hasSameSigners(listed.Evidence) {
 			return nil
 		}
 	}

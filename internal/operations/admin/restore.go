@@ -206,9 +206,12 @@ func (a *Admin) findResumableOrder(ctx context.Context) (*orderRecord, *registry
 		return nil, nil, cmp.Or(err, errNoGroupWaits)
 	}
 	state, err := a.fetchState(ctx)
-	order := orders[len(orders)-1]
-	if err != nil || state.GetRestoreID(order.Plan.Groups[0]) != order.ID {
-		return nil, nil, cmp.Or(err, errNoGroupWaits)
+	if err != nil {
+		return nil, nil, err
+	}
+	order := findSealedOrder(orders, state, time.Now())
+	if order == nil {
+		return nil, nil, errNoGroupWaits
 	}
 	if err := order.checkResumable(state, time.Now()); err != nil {
 		return nil, nil, fmt.Errorf("%w; %w", errNoGroupWaits, err)
@@ -250,6 +253,10 @@ func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result
 			epoch := state.FindEpoch(name.Committee, name.Epoch)
 			return epoch == nil || !epoch.IsRestored() && !isCompacted(epoch)
 		}))
+		// A run does not warn again about an epoch that an interrupted run has sealed.
+		result.Warnings = append(result.Warnings, slices.DeleteFunc(order.Plan.Warnings, func(warning string) bool {
+			return slices.Contains(result.Warnings, warning)
+		})...)
 	}
 	if options.Report != nil {
 		if err := options.Report(result); err != nil {

@@ -81,6 +81,21 @@ func (o *orderRecord) listRestores() []registry.Restore {
 	return restores
 }
 
+// findSealedOrder returns the last of the unfinished orders if its seal is in state. If the last ones are
+// repetitions that were interrupted before their seals, it returns the order that they repeat. Otherwise it returns nil.
+func findSealedOrder(orders []*orderRecord, state *registry.State, now time.Time) *orderRecord {
+	last := orders[len(orders)-1]
+	for _, order := range slices.Backward(orders) {
+		if order != last && (!order.needsRepetition(now) || !slices.Equal(order.Plan.Groups, last.Plan.Groups)) {
+			break
+		}
+		if state.GetRestoreID(order.Plan.Groups[0]) == order.ID {
+			return order
+		}
+	}
+	return nil
+}
+
 // checkResumable fails if a report of this restore, whose seal is in state, could pass for that of a new one.
 func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error {
 	for _, group := range o.Plan.Groups {

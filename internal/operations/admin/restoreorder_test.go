@@ -55,6 +55,16 @@ func TestRestoreWithAFutureIDIsRepeated(t *testing.T) {
 	require.Equal(t, "repetition before the ID's time", order.needsRepetition(start.Add(-time.Second)), true)
 }
 
+func TestInterruptedRepetitionDoesNotHideTheSealedOrder(t *testing.T) {
+	now, log := time.Unix(1_800_000_000, 0), registrytest.NewLog(t, 2)
+	plan := RestoreResult{Groups: []topology.GroupID{0}, MayLackEpochs: true}
+	sealed, repetition := &orderRecord{ID: 1, Plan: plan}, &orderRecord{ID: 2, Plan: plan}
+	otherGroups := &orderRecord{ID: 2, Plan: RestoreResult{Groups: []topology.GroupID{0, 1}, MayLackEpochs: true}}
+	log.Apply(&registry.Update{Restores: sealed.listRestores()})
+	require.Equal(t, "order before a repetition", findSealedOrder([]*orderRecord{sealed, repetition}, log.State, now), sealed)
+	require.Equal(t, "order before a restore of other groups", findSealedOrder([]*orderRecord{sealed, otherGroups}, log.State, now), nil)
+}
+
 func TestKnownIssueRestoreReusesTheIDsOfABurstOfErasedEpochs(t *testing.T) {
 	const erasedEpochCount = 1000
 	start, state := time.Unix(1_800_000_000, 0), registry.NewState(registry.Genesis{GroupCount: 1})
