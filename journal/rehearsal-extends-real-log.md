@@ -17,4 +17,9 @@ If group 0 does not know itself stale and only known-stale disks have the longes
 **Limit.** With a stale majority, the longest log must be continued, or stored evidence would be lost. A rehearsal's log that extends the real one looks like the latest surviving disk
 (`TestKnownIssueRestoreContinuesARehearsalsLog`, an expected failure). Telling them apart by the anchors was not attempted. A rehearsal's disk that neither its anchor nor the first peer's reports show to be stale also counts as checked.
 
+**Regression.** A model that tested this fix found that a second restore deadlocked (`restore/second_restore_with_empty_nodes_hangs.py`). Newly installed nodes dropped the backups' replies
+for their later restore, so they never learned that they were stale, and refused the unchecked log. `detectEmptiedDisk` now marks such a disk without joining the reports (`TestSecondRestoreWithEmptyMachines`).
+`restore` still fails if most of group 0 has older images that do not know themselves stale (`open/older_images_block_second_restore.py`, `open/late_newer_backup_blocks_restore.py`).
+To the nodes, those look like intact disks beside a rehearsal's. A fix needs an order from the operator before `restore` waits for the log, and was not attempted.
+
 **Tests.** `TestMeshTakesNoRegistryEntryFromABootedBackup`, `TestRehearsedRestoreOnOneDiskStopsNoActiveGroup`.

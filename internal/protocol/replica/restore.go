@@ -71,3 +71,17 @@ func (r *Replica) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
 	isPrefix := size <= state.Size() && state.CheckpointAt(size) == head.Checkpoint
 	return !isPrefix && (head.RestoreID < restoreID || head.RestoreID > restoreID && (isKnownStale || !r.host.Active))
 }
+
+// detectEmptiedDisk marks an empty disk as stale if observations, from a reply that isAbandoned drops, have a report of this node.
+// The report's value may be a rehearsal's, so it is not joined, but a disk that was never active is behind every report.
+// The sender's unchecked log spreads only once a majority of the registry group knows itself stale.
+func (r *Replica) detectEmptiedDisk(observations []wire.Observation) {
+	h, s := r.host, &r.state
+	isEmpty := s.Recovering && s.Progress == wire.Progress{} && h.Registry.Size() == 0
+	isReported := func(o wire.Observation) bool { return o.Node == h.ID && s.Progress.IsBefore(o.Progress) }
+	if isEmpty && !s.KnownStale && slices.ContainsFunc(observations, isReported) {
+		h.Logger.Warn("the disk is stale: it is empty, but another node has a report of this node")
+		s.KnownStale = true
+		r.saveState()
+	}
+}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,6 +93,36 @@ func TestStoppedWitnessWithARehearsedRestoreBlocksNoColdStart(t *testing.T) {
 		}
 		witness.restartFrom(emptyImage)
 	})
+}
+
+// The new machines have the formatted stores of an installation. As in `qcmesh restore`, the orders wait until every node has the longest log.
+func TestSecondRestoreWithEmptyMachines(t *testing.T) {
+	for _, kept := range [][]topology.NodeID{{0}, {0, 1}, {5, 6, 7, 8, 9}} {
+		t.Run(fmt.Sprint("backups of ", kept), func(t *testing.T) {
+			groupCount := int(kept[0])/5 + 1
+			runScenario(t, 5, groupCount, func(s *scenario) {
+				s.applyUpdate(s.orderRestores(groupCount))
+				s.waitUntilSettled()
+				backup := s.backUpMesh()
+				s.restartGroup(s.nodes[kept[0]].group)
+				s.crashAllNodes()
+				for _, n := range s.nodes {
+					if slices.Contains(kept, n.id) {
+						n.replaceData(backup.disks[n.id])
+					} else {
+						n.replaceDisk(image{origin: storage.OriginFormatted})
+					}
+				}
+				s.runFor(witnessDelay)
+				for _, n := range s.nodes {
+					n.start()
+				}
+				s.runFor(longWait)
+				s.runUntil(s.checker.checkLogsEqual)
+				s.applyUpdate(s.orderRestores(groupCount))
+			})
+		})
+	}
 }
 
 // rollBackKeepingMarkers returns every disk to a backup that was booted twice. Only the markers of the real machines survive.
