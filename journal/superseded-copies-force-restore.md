@@ -10,3 +10,5 @@ and marks its disk in the recorded starts as stale. The other superseded copy an
 **Not fixed.** Ignoring the empty node's answer was considered and not built: a resumed node with two emptied peers would then never stop, and its group would wait without asking for a restore.
 
 **Test.** `TestKnownIssueSupersededCopiesAndAnEmptyDiskForceARestore`, an expected failure.
+
+Seed 2081534 at 8540b81 also ends in a request for a restore. It is not traced, so its cause may be another.
