@@ -8,7 +8,8 @@
 
 **Cost.** While books differ, each page has all nodes. No format changes.
 
-**Limit.** A vote has only the version, so a client that has read the same or a higher one learns the revocation at its next refresh, about once a minute, from a node that has it
-(`TestKnownIssueRunningClientLearnsARevocationOfTheSameVersionLate`). Closing that window needs a new field in votes, which was not attempted for lack of time.
+**Running clients.** A vote has only the version, so a client that had read the same or a higher one learned the revocation up to a minute late. An owner now sends its group's
+nodes ahead of a vote, if they have a revocation that it has not sent on that connection. The frame is a lookup reply with ID 0, which earlier clients ignore.
+It costs one frame per connection and revocation, and five comparisons per vote.
 
-**Test.** `TestClientsLearnTheRevocationsOfAnotherBookOfOneVersion`.
+**Tests.** `TestClientsLearnTheRevocationsOfAnotherBookOfOneVersion`, `TestRunningClientLearnsARevocationOfTheSameVersionWithAVote`.

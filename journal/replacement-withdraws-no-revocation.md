@@ -1,7 +1,9 @@
-# A replacement withdraws no false revocation
+# A replacement withdraws no false revocation (open)
 
-**Found** by a tester, a model, with `open/replacement_withdraws_no_revocation.py`.
+**Found** by a tester, a model, with `open/replacement_withdraws_no_revocation.py`. The manual promised that withdrawal.
 
-**Cause.** `report.supersedes` requires a book version of at least the key generation, which now comes from the clock. Its test and the simulator still use the version as the generation.
+**Cause.** The rule compared a book's version with a key generation, which now comes from the clock, so it never applied.
 
-**Open.** No fix was attempted, for lack of time. Removing the comparison could let a replacement with an old book withdraw a true revocation.
+**Why no fix is safe.** The script's revocation is signed by the authority, from another copy of `admin/`. Let that copy be the right one, and the client sees the same bytes as in
+[a withdrawal of a true revocation](client-withdraws-true-revocation.md): one node reports it, and that node's successor has a book without it. The client must hold in both cases.
+The rule and the promise are removed. The procedure for a compromised verifier restarts the clients.

@@ -51,7 +51,7 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	s.connections.AddConnection(&api.TrackedConnection{Conn: conn, Leaf: state.PeerCertificates[0], Account: framed.account, MaxIdle: api.MaxIdleConnections, Close: framed.conn.Close})
 	s.clientConnectionCount.Add(1)
 	if state.NegotiatedProtocol == clientwire.VoteProtocol {
-		framed.conn.Serve(ctx, conn, voteSession{framed})
+		framed.conn.Serve(ctx, conn, newVoteSession(framed))
 	} else {
 		framed.conn.Serve(ctx, conn, &verifySession{framedConnection: framed})
 	}

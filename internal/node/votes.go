@@ -6,6 +6,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
@@ -17,7 +18,16 @@ type voteCoders struct {
 
 // voteSession serves one connection of the vote protocol. It implements
 // transport.Handler and voter.Session.
-type voteSession struct{ *framedConnection }
+type voteSession struct {
+	*framedConnection
+	sentRevocations *voter.SentRevocations
+}
+
+func newVoteSession(framed *framedConnection) voteSession {
+	return voteSession{framed, new(voter.SentRevocations)}
+}
+
+func (s voteSession) GetSentRevocations() *voter.SentRevocations { return s.sentRevocations }
 
 func (s voteSession) HandleFrame(payload []byte) error {
 	v := s.server.loop.GetVerifier()

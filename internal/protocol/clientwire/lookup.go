@@ -48,6 +48,10 @@ type Placement struct {
 	Stripes   topology.Stripes
 }
 
+// AnnouncementID is the ID of a LookupReply that answers no request. It has the nodes of the sender's group, and
+// precedes a vote whose sender knows of a revocation there that it has not yet sent on this connection.
+const AnnouncementID RequestID = 0
+
 // LookupReply answers a Lookup.
 type LookupReply struct {
 	ID                 RequestID

@@ -60,7 +60,7 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 func (d *Directory) joinReply(l *lookup, link *Link, reply *clientwire.LookupReply) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.joinNodes(report{link.Node, link.keyGeneration, reply.AddressBookVersion, l.followsFailure}, reply.Nodes)
+	d.joinNodes(report{link.Node, link, reply.AddressBookVersion, l.followsFailure}, reply.Nodes)
 	for _, placement := range reply.Placements {
 		d.addPlacement(placement)
 	}
@@ -73,6 +73,13 @@ func (d *Directory) joinReply(l *lookup, link *Link, reply *clientwire.LookupRep
 	} else if reply.AddressBookVersion < d.addressBookVersion {
 		d.addressBookVersion = 0 // A false version would hide every later address book.
 	}
+}
+
+// joinAnnouncement adds the nodes that link has sent ahead of a vote.
+func (d *Directory) joinAnnouncement(link *Link, announcement *clientwire.LookupReply) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.joinNodes(report{reporter: link.Node, link: link, addressBookVersion: announcement.AddressBookVersion}, announcement.Nodes)
 }
 
 func (d *Directory) addPlacement(added clientwire.Placement) {

@@ -14,19 +14,18 @@ const unnamedReporter = ^topology.NodeID(0)
 // report is the origin of a list of nodes. Any one verifier's report may be false.
 type report struct {
 	reporter topology.NodeID
-	// keyGeneration is that of the reporter's TLS key.
-	keyGeneration      topology.KeyGeneration
+	// link is nil for unnamedReporter.
+	link               *Link
 	addressBookVersion uint64
 	// followsFailure means that the known addresses have led to no majority.
 	followsFailure bool
 }
 
-// supersedes reports whether r, if its reporter is honest, has every revocation that the same
-// reporter had in earlier. A node that starts from an old disk reports a lower version.
+// supersedes reports whether r, if its reporter is honest, has every revocation that the same reporter had in
+// earlier. That holds only within one connection: a later start or a replacement may have a divergent address book.
 func (r report) supersedes(earlier report) bool {
 	isLater := r.addressBookVersion >= earlier.addressBookVersion && topology.IsSameGeneration(r.addressBookVersion, earlier.addressBookVersion)
-	isReplacement := r.keyGeneration > earlier.keyGeneration && r.addressBookVersion >= uint64(r.keyGeneration)
-	return r.reporter != unnamedReporter && (isLater || isReplacement)
+	return r.link != nil && r.link == earlier.link && isLater
 }
 
 type revocationReport struct {

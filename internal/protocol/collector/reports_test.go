@@ -102,16 +102,18 @@ func TestFalseVersionHidesNoRevocation(t *testing.T) {
 }
 
 func TestOnlyItsReporterWithdrawsARevocation(t *testing.T) {
-	revoking := report{reporter: 1, addressBookVersion: 5}
+	link := new(Link)
+	revoking := report{reporter: 1, link: link, addressBookVersion: 5}
 	for name, test := range map[string]struct {
 		later    report
 		expected topology.KeyGeneration
 	}{
-		"another node":       {report{reporter: 2, addressBookVersion: 9, followsFailure: true}, 5},
-		"an old disk":        {report{reporter: 1, addressBookVersion: 4, followsFailure: true}, 5},
-		"a later authority":  {report{reporter: 1, addressBookVersion: topology.GetFirstVersion(1)}, 5},
+		"another node":       {report{reporter: 2, link: new(Link), addressBookVersion: 9, followsFailure: true}, 5},
+		"an old disk":        {report{reporter: 1, link: link, addressBookVersion: 4, followsFailure: true}, 5},
+		"a later authority":  {report{reporter: 1, link: link, addressBookVersion: topology.GetFirstVersion(1)}, 5},
 		"the same reporter":  {revoking, 0},
-		"its node's new key": {report{reporter: 1, keyGeneration: 3, addressBookVersion: 3}, 0},
+		"its next start":     {report{reporter: 1, link: new(Link), addressBookVersion: 5}, 5},
+		"its node's new key": {report{reporter: 1, link: &Link{keyGeneration: 3}, addressBookVersion: 6}, 5},
 	} {
 		var node knownNode
 		node.joinNode(revoking, clientwire.Node{Endpoint: "new", MinKeyGeneration: 5})

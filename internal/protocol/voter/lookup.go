@@ -48,7 +48,7 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 	if m.Key.Committee == "" {
 		page := v.buildPage(m)
 		account.ChargeAlways(v.host.Now, admission.CostShed+time.Duration(len(page.Nodes)+len(page.Placements))*costPerPageEntry)
-		session.Send(page)
+		sendLookupReply(session, page)
 		return
 	}
 	v.coordinator.FindEpoch(account, m.Key, coordinator.RequestTimeout, func(epoch *registry.Epoch, failure certificate.Reason) {
@@ -60,7 +60,7 @@ func (v *Voter) handleLookup(session Session, m *clientwire.Lookup) {
 		reply.Placements = []clientwire.Placement{getPlacement(epoch)}
 		first := int(layout.Owner(epoch.Stripes.Locate(m.Key), 0))
 		reply.Nodes = ListKnownNodes(v.log, first, first+layout.Replicas)
-		session.Send(reply)
+		sendLookupReply(session, reply)
 	})
 }
 

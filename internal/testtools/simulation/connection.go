@@ -9,6 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 )
 
 var errConnectionReset = errors.New("connection reset")
@@ -25,6 +26,7 @@ type connection struct {
 	toServer, toClient stream
 	isClosed           bool
 	coder              codec.Coder
+	sentRevocations    voter.SentRevocations
 }
 
 // stream is one direction of a connection.
@@ -190,6 +192,8 @@ func (c *connection) coordinate(p *process, id clientwire.RequestID, submitted s
 
 // session is the verifier's end of a connection. It implements voter.Session.
 type session struct{ connection *connection }
+
+func (s session) GetSentRevocations() *voter.SentRevocations { return &s.connection.sentRevocations }
 
 func (session) Authorize(string) (string, error) { return "client", nil }
 

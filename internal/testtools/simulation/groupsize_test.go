@@ -113,6 +113,8 @@ func TestRefusalForAnUncheckedGroupSizeListsTheMarksOfAMajority(t *testing.T) {
 // voteRecorder is a voter.Session that keeps the reason of each vote.
 type voteRecorder []certificate.Reason
 
+func (*voteRecorder) GetSentRevocations() *voter.SentRevocations { return new(voter.SentRevocations) }
+
 func (*voteRecorder) Authorize(string) (string, error) { return "client", nil }
 
 func (r *voteRecorder) Send(message clientwire.Message) {

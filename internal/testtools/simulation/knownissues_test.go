@@ -1,12 +1,10 @@
 package simulation
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -128,24 +126,5 @@ func TestKnownIssueSupersededCopiesAndAnEmptyDiskForceARestore(t *testing.T) {
 				reportViolation("restore", "%s waits for %s, although only one disk was lost", n.id, status.WaitingFor)
 			}
 		}
-	})
-}
-
-func TestKnownIssueRunningClientLearnsARevocationOfTheSameVersionLate(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		other := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
-		partition := s.dropPackets(hasType[*wire.AddressBook])
-		s.nodes[4].crash()
-		s.installAddressBook(meshAuthority.Sign(&other), s.nodes[:3]...)
-		client := s.addService(serviceConfig{seeds: s.nodes[:3]})
-		client.addCut(cut{nodes: s.nodes[3:]})
-		client.runEvent(func() { client.collector.Refresh(func(error) {}) })
-		s.runFor(longWait)
-		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[3])
-		s.network.removeFilter(partition)
-		s.runFor(2 * longWait)
-		s.expectVerdict(client.submit(certificateX), certificate.VerdictAccept)
-		expectKnownIssue(s.nodes[0].getProcess().verifier.Log.GetKeys(4).IsRevoked(0) && client.directory.CheckKey(4, 0) == nil)
-		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -119,6 +120,27 @@ func TestClientsLearnTheRevocationsOfAnotherBookOfOneVersion(t *testing.T) {
 			if client.directory.CheckKey(4, 0) == nil {
 				reportViolation("revocation", "%s admits the key that all its seeds know to be revoked", client)
 			}
+		}
+		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
+	})
+}
+
+func TestRunningClientLearnsARevocationOfTheSameVersionWithAVote(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		other := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
+		partition := s.dropPackets(hasType[*wire.AddressBook])
+		s.nodes[4].crash()
+		s.installAddressBook(meshAuthority.Sign(&other), s.nodes[:3]...)
+		client := s.addService(serviceConfig{seeds: s.nodes[:3]})
+		client.addCut(cut{nodes: s.nodes[3:]})
+		client.runEvent(func() { client.collector.Refresh(func(error) {}) })
+		s.runFor(longWait)
+		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[3])
+		s.network.removeFilter(partition)
+		s.runFor(2 * longWait)
+		s.expectVerdict(client.submit(certificateX), certificate.VerdictAccept)
+		if client.directory.CheckKey(4, 0) == nil {
+			reportViolation("revocation", "%s admits the key that its voters know to be revoked", client)
 		}
 		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
 	})
