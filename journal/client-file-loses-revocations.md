@@ -6,6 +6,9 @@
 
 **Fix.** Unless the running mesh has confirmed that book, or a rotation has written it, the entries of `client/revoked-nodes.json` stay, and go to new identities too.
 
-**Limit.** `identity issue` contacts no node, so that it can replace a lost administrator. Without a newer `client/` it lacks the revocation (`open/outdated_admin_issues_no_revocation.py`).
+Without a newer `client/`, a new identity still lacked the revocation (`topology/outdated_admin_issues_no_revocation.py`). `identity issue` now adds those of the nodes' signed books,
+which no liar can forge. It must still work offline and replace a lost administrator, and then has only the local files.
 
-**Test.** `TestOutdatedCopyKeepsTheRevocationsOfTheClientDirectory`.
+**Cost.** Five connections per `identity issue`, and up to 2 s if nodes hang.
+
+**Tests.** `TestOutdatedCopyKeepsTheRevocationsOfTheClientDirectory`, `TestOutdatedCopyIssuesTheRevocationsOfTheMesh`.

@@ -34,14 +34,14 @@ func newIssueCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue NAME --output DIRECTORY",
 		Short: "Write a client directory for a new identity",
-		Long:  "Write a client directory for a new identity. The name administrator/NAME gets the administrator role,\nand auditor/NAME the read-only auditor role. It contacts no node, so use the current admin directory.",
+		Long:  "Write a client directory for a new identity. The name administrator/NAME gets the administrator role,\nand auditor/NAME the read-only auditor role. It needs no running node, but then use the current admin directory.",
 		Args:  cobra.ExactArgs(1),
 	}
 	outputDirectory := command.Flags().String("output", "", "`directory` for ca.pem, cert.pem, key.pem and config.json")
 	validity := addValidityFlag(command)
 	requireFlags(command, "output")
-	return global.bindAdminWith(admin.OpenOffline, command, func(_ context.Context, mesh *admin.Admin, arguments []string) error {
-		issued, err := mesh.IssueIdentity(arguments[0], *outputDirectory, *validity)
+	return global.bindAdminWith(admin.OpenOffline, command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
+		issued, err := mesh.IssueIdentity(ctx, arguments[0], *outputDirectory, *validity)
 		if err != nil {
 			return err
 		}

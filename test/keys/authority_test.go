@@ -177,3 +177,15 @@ func TestRotationOfTheRecoveryKeyRunsAgain(t *testing.T) {
 	mesh.RunCommand(exitSuccess, arguments...)
 	mesh.RunCommand(exitSuccess, arguments...).RequireText("Generation: 3")
 }
+
+func TestEnrollmentNeedsAMajorityOfEveryGroup(t *testing.T) {
+	t.Parallel()
+	mesh, path := meshtest.StartMesh(t, 10), filepath.Join(t.TempDir(), "recovery.pem")
+	mesh.KillNodes(7, 8, 9)
+	mesh.RunCommand(exitError, "authority", "enroll", "--recovery-key", path).RequireText("could undo a revocation")
+	meshtest.RequireNoError(t, mesh.Start(7))
+	meshtest.WaitUntil(t, func() error {
+		_, err := mesh.OpenAdmin().EnrollRecoveryKey(t.Context(), path)
+		return err
+	})
+}

@@ -58,6 +58,10 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 		if enrolled, err = a.fetchLoggedChain(ctx, statuses); err != nil {
 			return nil, err
 		}
+		// An interrupted enrollment must finish, because the log has disabled the key that could replace nodes.
+		if len(enrolled) == 0 && !a.areActiveGroupsVisible(ctx, statuses) {
+			return nil, errors.New("no majority of a group answers, so the enrollment could undo a revocation that this admin directory lacks; start the nodes")
+		}
 	}
 	if len(enrolled) > 0 {
 		expected := enrolled[len(enrolled)-1].RecoveryKey

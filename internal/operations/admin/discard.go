@@ -46,7 +46,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 		return nil, err
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
-	if !a.isMeshVisible(statuses) && !a.isMeshVisible(a.omitInactiveGroups(ctx, statuses)) {
+	if !a.areActiveGroupsVisible(ctx, statuses) {
 		if err := a.checkReinstatedNodes(statuses, books, options.ReinstatedNodes); err != nil {
 			return nil, err
 		}
@@ -103,6 +103,11 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 			"add the nodes that only a thief revoked to --reinstate", revoked))
 	}
 	return plan, ctx.Err()
+}
+
+// areActiveGroupsVisible is isMeshVisible for the groups that the registry has activated.
+func (a *Admin) areActiveGroupsVisible(ctx context.Context, statuses []statusReply) bool {
+	return a.isMeshVisible(statuses) || a.isMeshVisible(a.omitInactiveGroups(ctx, statuses))
 }
 
 // omitInactiveGroups omits the groups that the registry has not activated. They may be a thief's, and may never run.

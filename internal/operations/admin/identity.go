@@ -21,8 +21,8 @@ type IssuedIdentity struct {
 	RequestPath string `json:"requestPath,omitempty"`
 }
 
-// IssueIdentity writes a client directory for name. It contacts no node.
-func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*IssuedIdentity, error) {
+// IssueIdentity writes a client directory for name. It needs no running node.
+func (a *Admin) IssueIdentity(ctx context.Context, name, directory string, validity time.Duration) (*IssuedIdentity, error) {
 	if credentials.FromName(name).Role == credentials.RoleNode {
 		return nil, fmt.Errorf("identity name %q is reserved for a node; use `qcmesh topology add` or `qcmesh topology replace`", name)
 	}
@@ -34,7 +34,7 @@ func (a *Admin) IssueIdentity(name, directory string, validity time.Duration) (*
 		return nil, fmt.Errorf("identity name %q is revoked permanently; choose another name", name)
 	}
 	mesh := *a.mesh
-	mesh.CA = mesh.CA.WithValidity(validity)
+	mesh.CA, mesh.FetchedBooks = mesh.CA.WithValidity(validity), a.fetchSignedBooks(ctx)
 	if err := mesh.IssueClient(directory, name); err != nil {
 		return nil, err
 	}

@@ -206,7 +206,6 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
-	a.mesh.ReportedGenerations = a.joinReportedGenerations(statuses)
 	ids, err := change(statuses)
 	if err != nil {
 		return nil, err
@@ -242,7 +241,7 @@ func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, erro
 	if isMerged {
 		return a.fetchStatusesForChange(ctx)
 	}
-	a.mesh.IsAddressBookCurrent = a.isMeshVisible(statuses)
+	a.mesh.IsAddressBookCurrent, a.mesh.ReportedGenerations = a.isMeshVisible(statuses), a.joinReportedGenerations(statuses)
 	return statuses, cmp.Or(err, adoptionErr, ctx.Err())
 }
 
@@ -298,10 +297,14 @@ func (a *Admin) installAddressBook(ctx context.Context) []reply[qcmeshv1.Install
 // ActivateGroups waits until the added groups are ready, then lets new committee
 // epochs use them, and returns them.
 func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) {
-	if _, err := a.fetchStatusesForChange(ctx); err != nil {
+	statuses, err := a.fetchStatusesForChange(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if _, err := a.publishAddressBook(ctx); err != nil {
+		return nil, err
+	}
+	if err := a.dropAbandonedRevocations(statuses); err != nil {
 		return nil, err
 	}
 	state, err := a.fetchRegistryForGroups(ctx)

@@ -67,17 +67,49 @@ func (m *Mesh) ConfirmStopped(ids []topology.NodeID) error {
 	})
 }
 
-// writeRevokedNodes removes the file if the address book revokes no key, as after a reinstatement.
-// A book that may be a backup's also keeps the revocations in the mesh's client directory.
+// UpdateClientRevocations writes the revocations of the mesh's client directory again, if it has any.
+func (m *Mesh) UpdateClientRevocations() error {
+	directory := GetClientDirectory(m.Directory)
+	if !atomicfile.IsPresent(filepath.Join(directory, credentials.RevokedNodesFile)) {
+		return nil
+	}
+	return m.writeRevokedNodes(directory)
+}
+
+// listRevocationsBeyondBook returns those of FetchedBooks and of the mesh's client directory.
+// If the address book is current, it keeps of the latter only what nodes report.
+func (m *Mesh) listRevocationsBeyondBook() (map[string]topology.KeyGeneration, error) {
+	// Damaged content has no revocations to keep, and must not block a new one.
+	listed, err := credentials.ReadRevokedNodes(GetClientDirectory(m.Directory))
+	if errors.As(err, new(*fs.PathError)) && !m.IsAddressBookCurrent {
+		return nil, err
+	}
+	known := map[string]topology.KeyGeneration{}
+	raise := func(name string, generation topology.KeyGeneration) {
+		if generation > known[name] {
+			known[name] = generation
+		}
+	}
+	for name, generation := range listed {
+		if id, _ := topology.ParseNodeID(name); m.IsAddressBookCurrent {
+			generation = min(generation, m.ReportedGenerations[id])
+		}
+		raise(name, generation)
+	}
+	for _, book := range m.FetchedBooks {
+		for index, address := range book.Nodes {
+			raise(topology.NodeID(index).String(), address.Keys.MinGeneration)
+		}
+	}
+	return known, nil
+}
+
+// writeRevokedNodes removes the file if no key is revoked, as after a reinstatement.
 func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
 	path := filepath.Join(clientDirectory, credentials.RevokedNodesFile)
-	var known map[string]topology.KeyGeneration
-	if !m.IsAddressBookCurrent {
-		// Damaged content has no revocations to keep, and must not block a new one.
-		var err error
-		if known, err = credentials.ReadRevokedNodes(GetClientDirectory(m.Directory)); errors.As(err, new(*fs.PathError)) {
-			return err
-		}
+	known, err := m.listRevocationsBeyondBook()
+	if err != nil {
+		return err
 	}
 	content, err := credentials.FormatRevokedNodes(m.AddressBook.Nodes, known)
 	if err != nil {

@@ -29,6 +29,8 @@ type Mesh struct {
 	IsAddressBookCurrent bool
 	// ReportedGenerations has the minimum key generations that nodes enforce. A revocation exceeds them.
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
+	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
+	FetchedBooks []*topology.AddressBook
 	// interruptedVersionCount is the number of versions that the current change skips, because interrupted commands have reserved them.
 	interruptedVersionCount uint64
 	settings                config.MeshSettings

@@ -1,0 +1,44 @@
+package keys
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+// isRevokedInNewIdentity issues an identity, and reports whether its revoked-nodes.json names node.
+func (b backup) isRevokedInNewIdentity(node string) bool {
+	directory := b.t.TempDir()
+	b.runCommand(exitSuccess, "identity", "issue", "bank/payments", "--output", directory)
+	revoked, err := credentials.ReadRevokedNodes(directory)
+	require.NoError(b.t, err)
+	return revoked[node] > 0
+}
+
+func TestOutdatedCopyIssuesTheRevocationsOfTheMesh(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(4)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	require.Equal(t, "revocation of node-4", old.isRevokedInNewIdentity("node-4"), true)
+}
+
+func TestActivationDropsAnAbandonedRevocationOnceAllNodesAnswer(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	current := backup{t: t, directory: mesh.Directory}
+	path := filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), credentials.RevokedNodesFile)
+	require.NoError(t, os.WriteFile(path, []byte(`{"formatVersion": 1, "minKeyGenerations": {"node-2": 7}}`), 0o600))
+	mesh.KillNodes(4)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	require.Equal(t, "revocation of node-2 while node-4 is down", current.isRevokedInNewIdentity("node-2"), true)
+	mesh.StartNodes(4)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	require.Equal(t, "revocation of node-2", current.isRevokedInNewIdentity("node-2"), false)
+}
