@@ -23,7 +23,7 @@ func removeAnchors(t *testing.T, mesh *meshtest.Mesh, ids ...topology.NodeID) {
 	t.Helper()
 	mesh.KillNodes(ids...)
 	for _, id := range ids {
-		meshtest.RequireNoError(t, os.Remove(getAnchorPath(mesh, id)))
+		mesh.RemoveAnchor(id)
 	}
 }
 

@@ -59,7 +59,7 @@ func (o *operator) rollBackDisks(ids []topology.NodeID) {
 			meshtest.RequireNoError(o.t, chaos.CorruptDirectory(config.GetDataDirectory(o.mesh.Directory, id), rand.New(rand.NewPCG(o.random.Uint64(), 0))))
 		}
 		if !keepsAnchors {
-			meshtest.RequireNoError(o.t, os.Remove(filepath.Join(config.GetNodeDirectory(o.mesh.Directory, id), "anchor.bin")))
+			o.mesh.RemoveAnchor(id)
 		}
 	}
 	o.t.Logf("  nodes %v get backups %v, keepsAnchors is %t", ids, backupIndexes, keepsAnchors)

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -25,7 +27,7 @@ type marker struct {
 	path       string
 	progress   wire.Progress
 	nextRename time.Time
-	// loaded has the values of all markers at the start, and lowerPaths the files of all but the highest.
+	// loaded has the values of the markers that this process has found or retained, and lowerPaths the files of all but the highest.
 	loaded     []wire.Progress
 	lowerPaths []string
 }
@@ -34,10 +36,18 @@ func (f *File) getMarkerPrefix() string {
 	return fmt.Sprintf("%s.%x-%d.", f.path, f.owner.GenesisHash[:4], f.owner.Node)
 }
 
-// loadMarkers raises highest to the markers. If the anchor was deleted, it deletes them.
-// stored is the value in the anchor. If that is behind the highest marker, the other markers came with an older copy
-// of the file. Otherwise a booted backup may have brought the highest one, so the others stay until the disk has been compared with them.
-func (f *File) loadMarkers(hasAnchor bool, stored wire.Progress) {
+func (f *File) getMarkerPath(progress wire.Progress) string {
+	return f.getMarkerPrefix() + fmt.Sprintf(markerSuffixFormat, progress.Incarnation, progress.Position)
+}
+
+func parseProgress(text string) (progress wire.Progress, isValid bool) {
+	_, err := fmt.Sscanf(text, markerSuffixFormat, &progress.Incarnation, &progress.Position)
+	return progress, err == nil
+}
+
+// loadMarkers raises highest to the markers. A booted backup may have brought the highest
+// one, so the others, and stored, the value in the anchor, stay until the disk covers them.
+func (f *File) loadMarkers(stored wire.Progress) {
 	m := &f.marker
 	m.isLoaded = true
 	directory, prefix := filepath.Split(f.getMarkerPrefix())
@@ -45,12 +55,12 @@ func (f *File) loadMarkers(hasAnchor bool, stored wire.Progress) {
 	f.logMarkerError(err)
 	for _, entry := range entries {
 		suffix, isMarker := strings.CutPrefix(entry.Name(), prefix)
-		var progress wire.Progress
-		if _, err := fmt.Sscanf(suffix, markerSuffixFormat, &progress.Incarnation, &progress.Position); !isMarker || err != nil {
+		progress, isValid := parseProgress(suffix)
+		if !isMarker || !isValid {
 			continue
 		}
 		lowerPath := directory + entry.Name()
-		if hasAnchor && m.progress.IsBefore(progress) {
+		if m.progress.IsBefore(progress) {
 			lowerPath, m.path, m.progress = m.path, lowerPath, progress
 		}
 		if lowerPath != "" {
@@ -58,10 +68,22 @@ func (f *File) loadMarkers(hasAnchor bool, stored wire.Progress) {
 		}
 		m.loaded = append(m.loaded, progress)
 	}
-	if !hasAnchor || stored.IsBefore(m.progress) {
-		f.deleteLowerMarkers()
-	}
 	f.highest = f.highest.Join(m.progress)
+	f.retainDisplacedValue(stored, f.highest)
+}
+
+// retainDisplacedValue gives value a marker of its own if successor, which this process has not
+// written, has a later incarnation. Only the disk can tell whether successor continues value.
+func (f *File) retainDisplacedValue(value, successor wire.Progress) {
+	m, path := &f.marker, f.getMarkerPath(value)
+	if value.Incarnation == 0 || value.Incarnation >= successor.Incarnation || slices.Contains(m.lowerPaths, path) {
+		return
+	}
+	if m.path == path {
+		m.path = ""
+	}
+	m.lowerPaths, m.loaded = append(m.lowerPaths, path), append(m.loaded, value)
+	f.logMarkerError(errors.Join(os.WriteFile(path, nil, 0o600), atomicfile.SyncDirectory(filepath.Dir(path))))
 }
 
 func (f *File) deleteLowerMarkers() {
@@ -71,7 +93,7 @@ func (f *File) deleteLowerMarkers() {
 	f.marker.lowerPaths, f.marker.loaded = nil, nil
 }
 
-// ListMarkers returns the values of the markers that Open has kept, until a Write raises the anchor.
+// ListMarkers returns the values of the markers that Open has found or retained, until a Write raises the anchor.
 func (f *File) ListMarkers() []wire.Progress {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
@@ -84,7 +106,7 @@ func (f *File) raiseMarker() {
 	if !m.progress.IsBefore(f.highest) || m.progress.Incarnation == f.highest.Incarnation && now.Before(m.nextRename) {
 		return
 	}
-	path := f.getMarkerPrefix() + fmt.Sprintf(markerSuffixFormat, f.highest.Incarnation, f.highest.Position)
+	path := f.getMarkerPath(f.highest)
 	err := os.Rename(m.path, path)
 	if errors.Is(err, os.ErrNotExist) {
 		err = os.WriteFile(path, nil, 0o600)

@@ -1,6 +1,7 @@
 package anchor
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -40,12 +41,15 @@ func TestOlderCopyOfTheDirectoryDoesNotLowerTheAnchor(t *testing.T) {
 			require.NoError(t, os.Rename(filepath.Join(backup, entry.Name()), filepath.Join(directory, entry.Name())))
 		}
 		require.Equal(t, "progress", reopenAndRead(t, path), latest)
-		entries, err = os.ReadDir(directory)
+		file = openFile(t, path)
+		require.NoError(t, file.Write(wire.Progress{Incarnation: 9}))
+		require.NoError(t, file.Close())
+		markers, err := filepath.Glob(path + ".*.[0-9]*")
 		require.NoError(t, err)
-		require.Equal(t, "file count", len(entries), 2)
+		require.Equal(t, "marker count", len(markers), 1)
 
-		require.NoError(t, os.Remove(path))
-		require.Equal(t, "progress after the anchor's deletion", reopenAndRead(t, path), wire.Progress{})
+		require.NoError(t, errors.Join(os.Remove(path), os.Remove(markers[0])))
+		require.Equal(t, "progress after the deletion of both", reopenAndRead(t, path), wire.Progress{})
 		require.Equal(t, "progress at the next start", reopenAndRead(t, path), wire.Progress{})
 	}
 }
@@ -55,6 +59,7 @@ func TestMarkerOutlivesAnUnreadableOrDamagedAnchor(t *testing.T) {
 	t.Cleanup(func() { readAt = original })
 	for name, damage := range map[string]func(path string){
 		"unreadable": func(string) { readAt = func(*os.File, []byte, int64) (int, error) { return 0, syscall.EIO } },
+		"deleted":    func(path string) { require.NoError(t, os.Remove(path)) },
 		"empty":      func(path string) { require.NoError(t, os.Truncate(path, 0)) },
 		"zeroed":     func(path string) { require.NoError(t, os.WriteFile(path, make([]byte, fileSize), 0o600)) },
 	} {
@@ -87,4 +92,29 @@ func TestMarkerBelowABootedBackupsLastsUntilTheAnchorRises(t *testing.T) {
 	require.Equal(t, "marker count", len(file.ListMarkers()), 0)
 	_, err := os.Stat(lostPath)
 	require.Equal(t, "the lower marker is deleted", os.IsNotExist(err), true)
+}
+
+func TestAnchorOutlivesABootedBackupsMarker(t *testing.T) {
+	path, lost, booted := filepath.Join(t.TempDir(), "anchor"), wire.Progress{Incarnation: 7, Position: 20}, wire.Progress{Incarnation: 9, Position: 5}
+	file := openFile(t, path)
+	require.NoError(t, file.Write(wire.Progress{Incarnation: 7, Position: 10}))
+	file.marker.nextRename = time.Now().Add(time.Hour)
+	require.NoError(t, file.Write(lost))
+	require.NoError(t, file.Close())
+	require.NoError(t, os.WriteFile(file.getMarkerPath(booted), nil, 0o600))
+
+	for range 2 {
+		file = openFile(t, path)
+		require.Equal(t, "the anchor's value is listed", slices.Contains(file.ListMarkers(), lost), true)
+		require.NoError(t, file.Close())
+	}
+}
+
+func TestValueOutlivesABootedBackupsAnchorInAnOpenFile(t *testing.T) {
+	path, lost, booted := filepath.Join(t.TempDir(), "anchor"), wire.Progress{Incarnation: 7, Position: 20}, wire.Progress{Incarnation: 9, Position: 5}
+	file := openFile(t, path)
+	require.NoError(t, file.Write(lost))
+	require.NoError(t, os.WriteFile(path, slices.Repeat(encodeRecord(file.owner, booted), copyCount), 0o600))
+	require.NoError(t, file.Close())
+	require.Equal(t, "the overwritten value is listed", slices.Contains(openFile(t, path).ListMarkers(), lost), true)
 }

@@ -16,15 +16,20 @@ var ErrResumed = errors.New("the process was resumed from a memory snapshot")
 // disruption marker changes. It is below the time to save and revert a machine, and above a stall under load.
 const MaxPauseDuration = 2 * time.Second
 
+// MaxStopCount bounds the incarnations that a disk and an anchor each list. An anchor that is older makes the disk known stale.
+const MaxStopCount = 256
+
 // Machine is what a node can learn about a rollback from outside its store. All its
-// methods but WriteAnchor and ListMarkers run for every batch of events, so they may not need a system call.
+// methods but WriteAnchor and the two lists run for every batch of events, so they may not need a system call.
 type Machine interface {
 	// ReadAnchor returns the last value of WriteAnchor, also of an earlier process.
 	// On a new or rolled-back machine it returns an earlier value, or zero.
 	ReadAnchor() (wire.Progress, error)
 	// ListMarkers returns values that the anchor once had, and that a copy of another anchor did not overwrite.
-	// Only a release with a list of stops writes them. It runs only at a start.
+	// It runs only at a start.
 	ListMarkers() []wire.Progress
+	// ListEarlierAnchors returns the anchor's last value in each earlier incarnation, and may omit any. It runs only at a start.
+	ListEarlierAnchors() []wire.Progress
 	// WriteAnchor makes progress durable. It runs off the event loop.
 	WriteAnchor(progress wire.Progress) error
 	// GetGeneration returns a value that changes when the machine is resumed from a

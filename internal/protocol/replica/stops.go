@@ -15,30 +15,28 @@ var stopsKey = storage.Key{Space: host.SpaceReplica, Round: 4}
 
 // stopList says how far each earlier incarnation got on this disk, and so which anchors the disk covers.
 // It is never joined with a peer's, because the peers of a backup that is booted in isolation are copies too.
+// The random half of an incarnation identifies it. Its counter proves nothing, because such a copy counts alike.
 type stopList struct {
-	// base is covered with everything before it. It is the disk's progress when the list
-	// began, or the highest known one when a recovery last repaired the disk as a stale one.
-	base wire.Progress
-	// ends has the last maxStopCount incarnations, oldest first.
+	// ends has the last host.MaxStopCount incarnations that ran on this disk, or whose writes a recovery has copied to it.
 	ends []wire.Progress
 }
 
 func (s *stopList) Code(c *codec.Coder) {
 	codeVersion(c, stopsVersion)
-	s.base.Code(c)
+	new(wire.Progress).Code(c) // unused: earlier releases covered everything before it
 	codec.Slice(c, &s.ends, (*wire.Progress).Code)
 }
 
 // addEnd keeps the first end of an incarnation, because a start that fails also extends the log.
 func (s *stopList) addEnd(end wire.Progress) {
 	if count := len(s.ends); count == 0 || s.ends[count-1].Incarnation != end.Incarnation {
-		s.ends = append(s.ends[max(0, count-maxStopCount+1):], end)
+		s.ends = append(s.ends[max(0, count-host.MaxStopCount+1):], end)
 	}
 }
 
-// coversProgress is false for an incarnation that has left the list.
+// coversProgress is false for an incarnation that has left the list, or that precedes the list.
 func (s *stopList) coversProgress(progress wire.Progress) bool {
-	return !s.base.IsBefore(progress) || slices.ContainsFunc(s.ends, func(end wire.Progress) bool {
+	return progress.Incarnation == 0 || slices.ContainsFunc(s.ends, func(end wire.Progress) bool {
 		return end.Incarnation == progress.Incarnation && end.Position >= progress.Position
 	})
 }
@@ -55,9 +53,7 @@ func SaveStop(h *host.Host) {
 			stored.Progress.Position = damage.End
 		}
 	}
-	if !h.Load(stopsKey, &stops) {
-		stops.base = stored.Progress
-	}
+	h.Load(stopsKey, &stops)
 	stops.addEnd(stored.Progress)
 	h.PutUnreported(stopsKey, 0, &stops)
 }
@@ -75,7 +71,8 @@ func (r *Replica) saveStops() {
 	s := &r.stops
 	s.addEnd(r.state.Progress)
 	if r.state.KnownStale {
-		s.base = s.base.Join(r.getObserved(r.host.ID))
+		known := []wire.Progress{r.anchor.highest, r.getObserved(r.host.ID)}
+		s.ends = wire.MergeEnds(host.MaxStopCount, slices.Concat(s.ends, r.anchor.earlierValues, known))
 	}
 	r.host.PutUnreported(stopsKey, 0, s)
 }

@@ -85,6 +85,4 @@ const (
 	maxIncarnationCount = 4 * maxHistoryLength
 	// maxEarlierStartCount bounds the cold starts before the history against which a client can still check its votes.
 	maxEarlierStartCount = 256
-	// maxStopCount bounds a disk's list of its own incarnations. An anchor that is older makes the disk known stale.
-	maxStopCount = 256
 )

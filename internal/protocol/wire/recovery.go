@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -18,8 +19,22 @@ type Progress struct {
 }
 
 // IsBefore orders progress values of one node.
-func (p Progress) IsBefore(other Progress) bool {
-	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Position, other.Position)) < 0
+func (p Progress) IsBefore(other Progress) bool { return compareProgress(p, other) < 0 }
+
+func compareProgress(first, second Progress) int {
+	return cmp.Or(cmp.Compare(first.Incarnation, second.Incarnation), cmp.Compare(first.Position, second.Position))
+}
+
+// MergeEnds returns the highest of values for each of their maxCount latest incarnations, in ascending order. It overwrites values.
+func MergeEnds(maxCount int, values []Progress) []Progress {
+	slices.SortFunc(values, compareProgress)
+	ends := values[:0]
+	for index, value := range values {
+		if value.Incarnation != 0 && (index+1 == len(values) || values[index+1].Incarnation != value.Incarnation) {
+			ends = append(ends, value)
+		}
+	}
+	return ends[max(0, len(ends)-maxCount):]
 }
 
 // Join returns the later of p and other.

@@ -183,6 +183,17 @@ func (m *Mesh) KillNodes(ids ...topology.NodeID) {
 	}
 }
 
+// RemoveAnchor deletes the anchor of a stopped node and its markers, as the loss of its machine would.
+func (m *Mesh) RemoveAnchor(id topology.NodeID) {
+	m.t.Helper()
+	path := filepath.Join(config.GetNodeDirectory(m.Directory, id), "anchor.bin")
+	markers, err := filepath.Glob(path + ".*-*")
+	RequireNoError(m.t, err)
+	for _, file := range append(markers, path) {
+		RequireNoError(m.t, os.Remove(file))
+	}
+}
+
 // StartNodes starts stopped nodes and waits until they are ready.
 func (m *Mesh) StartNodes(ids ...topology.NodeID) {
 	m.t.Helper()

@@ -126,18 +126,77 @@ func TestInterruptedStartsDoNotHideARollback(t *testing.T) {
 	})
 }
 
-// Without a list of stops, as in an earlier release, only the history can reveal the test boots.
-func TestKnownIssueBackupThatAnEarlierReleaseBootedOftenPassesTheAnchor(t *testing.T) {
-	runExpectedFailure(t, meshConfig{replicas: 3, groupCount: 1}, "the anchor", func(s *scenario) {
+// An earlier release has no list of stops, and the history is too short for these boots.
+func TestAnchorsRevealRollbackToBackupThatAnEarlierReleaseBootedOften(t *testing.T) {
+	for name, laterBootCount := range map[string]int{"only": 0, "before this release": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				s.rollBackToTestedBackup(func() {
+					for range 10 {
+						s.restartGroup(0)
+					}
+					s.crashAllNodes()
+					for _, n := range s.nodes {
+						n.current.image = n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceReplica, Round: 4} })
+					}
+					for range laterBootCount {
+						s.restartGroup(0)
+					}
+				})
+				s.requireKnownStale(s.nodes)
+				s.restoreGroup(0)
+			})
+		})
+	}
+}
+
+func TestAnchorsRevealRollbackToBackupThatWasRefilledInItsTest(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
 		s.rollBackToTestedBackup(func() {
-			for range 10 {
-				s.restartGroup(0)
-			}
-			s.crashAllNodes()
+			s.restartGroup(0)
 			for _, n := range s.nodes {
-				n.current.image = n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceReplica, Round: 4} })
+				n.replaceData(emptyImage)
+				n.start()
+				s.waitUntilSettled()
 			}
 		})
 		s.requireKnownStale(s.nodes)
+		s.restoreGroup(0)
+	})
+}
+
+func TestAnchorsRevealRollbackToBackupFromARestoreDrill(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.rollBackToTestedBackup(func() {
+			backup := s.backUpMesh()
+			backup.keepsAnchors = true
+			s.restartGroup(0)
+			s.rollBackMesh(backup, s.nodes...)
+			s.restoreGroup(0)
+		})
+		s.requireKnownStale(s.nodes)
+		s.restoreGroup(0)
+	})
+}
+
+func TestOldAnchorsOfRefilledDisksNeedNoRestore(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		var anchorCounts []int
+		for _, n := range s.nodes {
+			anchorCounts = append(anchorCounts, len(n.current.machine.anchors))
+		}
+		s.restartGroup(0)
+		for _, n := range s.nodes {
+			n.replaceData(emptyImage)
+			n.start()
+			s.waitUntilSettled()
+		}
+		for index, n := range s.nodes {
+			n.crash()
+			n.current.machine.revertAnchor(anchorCounts[index])
+		}
+		s.restartGroup(0)
+		s.expectRefusalOfY(s.nodes[0].getProcess())
 	})
 }

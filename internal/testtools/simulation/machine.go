@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -25,6 +26,10 @@ func (m *machine) getAnchor() wire.Progress {
 func (m *machine) ReadAnchor() (wire.Progress, error) { return m.getAnchor(), nil }
 
 func (m *machine) ListMarkers() []wire.Progress { return m.markers }
+
+func (m *machine) ListEarlierAnchors() []wire.Progress {
+	return wire.MergeEnds(host.MaxStopCount, slices.Clone(m.anchors))
+}
 
 func (m *machine) WriteAnchor(progress wire.Progress) error {
 	if progress.IsBefore(m.getAnchor()) {

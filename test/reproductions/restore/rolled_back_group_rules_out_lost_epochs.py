@@ -2,6 +2,8 @@
 # Whole machines and admin/ return from one backup, older than epoch 2; three nodes of group 0 start without data/ and anchor.
 # The operator runs the plain `restore` that `status` asks for, and registers the next epoch, which is 2 again.
 # Expected: that needs --yes. CONTROL=1 runs `restore --all`.
+import glob
+
 from harness import *
 
 
@@ -19,7 +21,8 @@ def check_epoch_reuse(work_directory):
     shutil.copytree(f"{work_directory}/backup", mesh.directory)
     for node in range(3):
         mesh.replace_data(node, None)
-        os.remove(f"{mesh.directory}/nodes/node-{node}/anchor.bin")
+        for path in glob.glob(f"{mesh.directory}/nodes/node-{node}/anchor.bin*"):
+            os.remove(path)
     mesh.start_nodes(nodes)
     if not wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in range(5)), 30):
         raise RuntimeError("setup: group 0 does not wait for a restore")
