@@ -10,6 +10,6 @@
 
 **Cost.** An intact disk becomes known stale if a marker from over 256 starts ago is put back, or if its first start with this release is interrupted while its anchor is from an earlier incarnation.
 
-**Limit.** The second rule needs a marker, so the real machine must have run this release.
+[A later fix](drilled-backup-passes-anchor.md) extends the second rule to anchors without a marker.
 
 **Tests.** `TestMarkersRevealABootedBackup`, `TestMarkerBelowABootedBackupsLastsUntilTheAnchorRises`.

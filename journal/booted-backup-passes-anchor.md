@@ -14,7 +14,6 @@ stopped, and must cover its anchor. An incarnation that has left the list is not
 
 **Cost.** An anchor that is put back after more than 256 starts, without its marker, makes an intact disk known stale. Each start and recovery writes up to 4 KiB more.
 
-**Limit.** The list begins at a disk's first start with this release, so for earlier test boots only the history or a [marker](booted-backup-outranks-marker.md) can tell
-(`TestKnownIssueBackupThatAnEarlierReleaseBootedOftenPassesTheAnchor`, an expected failure). The same holds for a disk that was refilled after its test boots.
+**Third fix.** A backup that an earlier release had booted, or that was refilled after its test boots, still passed: see [the drill](drilled-backup-passes-anchor.md).
 
 **Tests.** `TestAnchorsRevealRollbackToBootedBackup`, `TestAnchorsRevealRollbackToOftenBootedBackup`, `TestAnchorsRevealRollbackToBackupThatWasRestoredInItsTest`, `TestOldAnchorsOfIntactDisksNeedNoRestore`.

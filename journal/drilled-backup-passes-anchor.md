@@ -1,13 +1,19 @@
-# A backup passes the anchors after a restore drill (open)
+# A backup passed the anchors after a restore drill
 
-**Found** by a testing model. A backup is booted twice, rolled back and restored in isolation. It later replaces every `data/`, and a key gets a second digest.
+**Found** by a testing model, with `storage/drilled_backup_passes_anchor.py`. A backup was booted twice, rolled back and restored in isolation. It later replaced every `data/`, and a key got a second digest.
 
-**Cause.** The recovery of a stale disk covers every incarnation below the drill's anchor, and so the real mesh's too.
+**Cause.** The [list of stops](booted-backup-passes-anchor.md) had a base, and covered everything below it by order. The recovery of a stale disk raised the base to the drill's anchor, and so above the real mesh's incarnations.
+A list that began after an earlier release's test boots had such a base too.
 
-**Attempt.** `saveStops` added only the incarnations of the anchor, the markers and the reports to the [list of stops](booted-backup-passes-anchor.md), and left its base. The script then passed,
-but 2 of the 50 schedules of `TestRestoresWithDamageAndStrayCopies` asked for another restore, so the change was undone. Those schedules can put old anchors back, and require progress without a restore.
-The drill and the real mesh number their incarnations alike, so an old anchor of a repaired incarnation looks like the real mesh's.
+**First attempt.** `saveStops` added only the incarnations of the anchor, the markers and the reports. 2 of the 50 schedules of `TestRestoresWithDamageAndStrayCopies` then asked for another restore,
+because they put back an anchor that is older than the one which the repair saw. It was undone.
 
-**Left to try.** A random ID per incarnation in the anchor, with the anchor's earlier IDs copied to the list at a repair. That changes both formats.
+**Fix.** The base is gone: a stop covers only its own incarnation, which its random half identifies. A file beside the anchor lists where the anchor's earlier incarnations ended, and a stale disk's recovery
+copies that list to the stops. A drill's list has only the drill's incarnations, and an old anchor of the real machine is in the real list. The list is not synced, because its loss can only cause a hold.
+The comparison with the group's history, which skipped disks that were known stale in a test boot, is no longer needed and was removed.
 
-**Test.** `open/drilled_backup_passes_anchor.py`, expected to fail.
+**Cost.** One file of up to 8 KiB, written at each start. A disk of a884166 is known stale at its first start with this release if its anchor names an earlier incarnation than the disk does.
+That release does not sync the anchor, so a power loss within about 30 s of its last start can cause this. One more start of that release raises the anchor.
+
+**Tests.** `TestAnchorsRevealRollbackToBackupFromARestoreDrill` and `TestAnchorsRevealRollbackToBackupThatAnEarlierReleaseBootedOften` failed before the fix.
+`TestOldAnchorsOfRefilledDisksNeedNoRestore` and `TestAnchorListsTheLastValueOfEachEarlierIncarnation` check the list.

@@ -14,6 +14,9 @@ func init() {
 		mutant{"identity: adoption without the records' group", []edit{{adoption, "Locate(key); group != h.Group", "Locate(key); false"}}},
 		mutant{"rollback: an anchor that a start ignores", []edit{{anchor, "r.observeOwnProgress(r.anchor.highest)", ""}}},
 		mutant{"rollback: a booted backup that passes the anchor", []edit{{anchor, "r.hasDivergedFrom(r.anchor.highest)", "false"}}},
+		mutant{"rollback: a stop covers earlier incarnations", []edit{
+			{"protocol/replica/stops.go", "end.Incarnation == progress.Incarnation && end.Position >= progress.Position", "!end.IsBefore(progress)"},
+		}},
 		mutant{"rollback: an anchor that the disk's stops do not cover", []edit{{anchor, "!r.stops.coversProgress(anchored)", "false"}}},
 		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked ||", "if true ||"}}},
 		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
