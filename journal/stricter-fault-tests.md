@@ -52,5 +52,7 @@ and no unit test a void mark that returns or the loss of either rule of `replica
 The sequences passed seeds 1 to 100, and every scenario passed seeds 20001 to 20402. Two of 16 chaos seeds and two of 6 audits missed their 60 s limit on progress around a restore,
 in pairs at the same moment, at load averages of 400 to 700 on 32 cores. All four passed when repeated with more CPU, where the audit's restore of the mesh took 1.5 s instead of 39 to 60 s.
 
-**Still weaker than it can be.** The simulator's `checkObsoleteDisk` trusts the node's own `KnownStale` flag when a stale disk with extra entries is set aside. It should also require
-`isStale()` and a log longer than the intact owners'. A tester, a model, saw both hold in all 12 exemptions.
+## A store that is set aside
+
+`checkObsoleteDisk` trusted the node's own `KnownStale` flag when a stale disk with extra entries was set aside. It now also requires `isStale()`,
+and that no intact owner's disk has the last entry. 10,000 schedules pass, and a mutant that sets aside a disk with a peer's log fails.

@@ -63,6 +63,13 @@ func (r *Replica) recordIncarnation(slot int, incarnation quorum.Incarnation) {
 	}
 }
 
+// recordFence records an incarnation that has sent a fence to this process.
+func (r *Replica) recordFence(slot int, incarnation quorum.Incarnation) {
+	r.recordIncarnation(slot, incarnation)
+	received := &r.history.receivedFences[slot]
+	*received = mergeIncarnations(*received, []quorum.Incarnation{incarnation})
+}
+
 // lacksIncarnation reports whether known reaches back to before incarnation, and does not have it.
 func lacksIncarnation(known []quorum.Incarnation, incarnation quorum.Incarnation) bool {
 	index, isFound := slices.BinarySearch(known, incarnation)
@@ -118,7 +125,7 @@ func (r *Replica) recoverHistory() {
 		}
 	}
 	for slot, incarnations := range joined.Incarnations {
-		s.Incarnations[slot] = mergeIncarnations(s.Incarnations[slot], incarnations)
+		s.Incarnations[slot] = mergeIncarnations(s.Incarnations[slot], slices.Concat(incarnations, s.receivedFences[slot]))
 	}
 	r.recordIncarnation(h.Slot, a.incarnation)
 	if r.state.KnownStale && len(a.histories) > 0 {

@@ -24,6 +24,8 @@ type resumeDetector struct {
 	// successorQuery counts the peers that have not fenced this node's incarnation.
 	successor      quorum.Incarnation
 	successorQuery openQuery
+	// highestFence is the highest incarnation of this node that an active peer has shown in its vector.
+	highestFence quorum.Incarnation
 }
 
 type openQuery struct {
@@ -140,12 +142,16 @@ func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	if query := &r.resume.reconnection; m.ID == query.id && !m.KnownStale {
 		query.answered |= bitset.Only(h.Layout.Slot(from.Node))
 	}
+	if !m.History.IsUnchecked {
+		r.resume.highestFence = max(r.resume.highestFence, m.Fenced)
+	}
 	current, observed := r.getLastReport(), r.getObserved(h.ID)
 	if !current.IsBefore(observed) {
 		return
 	}
 	if observed.Incarnation == current.Incarnation || r.confirmLostSuccessor(observed.Incarnation, from, m) {
-		if observed.Incarnation != current.Incarnation {
+		// A group that has the successor's fence has not forgotten it. The answers without it were then those of superseded copies.
+		if observed.Incarnation > max(current.Incarnation, r.resume.highestFence) {
 			r.markOwnStartStale()
 		}
 		r.stopAfterForgottenReport(current)

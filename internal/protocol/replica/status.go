@@ -50,7 +50,7 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	case r.getResumedPeers() != 0 && !r.isStaleMajorityConfirmed():
 		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them", false
 	case lacksWitnesses:
-		return fmt.Sprintf("answers from %d witnesses whose disks are not stale, or from all (none from %s)",
+		return fmt.Sprintf("answers from %d witnesses whose disks are not stale or new, or from all (none from %s)",
 			h.Layout.Majority(), r.listOwners(witnessGroup, ^answered.all)), false
 	case !r.isStaleMajorityConfirmed():
 		return "the latest reports of its peers", false

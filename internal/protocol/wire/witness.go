@@ -31,7 +31,7 @@ type WitnessReply struct {
 	GroupCount uint32
 	// Fenced is the receiver's element of the sender's vector, if both are in one group.
 	Fenced quorum.Incarnation
-	// KnownStale means that the sender's disk may have lost reports.
+	// KnownStale means that the sender's disk may lack reports: it is known stale, or was never active.
 	KnownStale bool
 	// History has only Reports, unless both nodes are in one group.
 	History History

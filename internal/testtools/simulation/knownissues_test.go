@@ -1,10 +1,10 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -95,36 +95,14 @@ func TestKnownIssueEarlierEndorserChangesTheTimeOfAMark(t *testing.T) {
 	})
 }
 
-// Two superseded copies take a node that has lost its fences for proof that the group has forgotten their successors.
+// Only witnesses tell the two superseded copies of their successors, as after a rollback of the whole group.
 func TestKnownIssueSupersededCopiesAndAnEmptyDiskForceARestore(t *testing.T) {
-	runExpectedFailure(t, meshConfig{replicas: 3, groupCount: 1}, "restore", func(s *scenario) {
-		superseded := []*process{s.nodes[0].getProcess(), s.nodes[1].getProcess()}
-		s.dropPackets(hasType[*wire.Superseded])
-		answers := s.dropPackets(func(p *packet) bool {
+	runExpectedFailure(t, meshConfig{replicas: 3, groupCount: 2}, "restore", func(s *scenario) {
+		incarnations := []quorum.Incarnation{s.nodes[0].incarnation, s.nodes[1].incarnation}
+		s.dropPackets(matchReceiver(s.nodes[:2]...), func(p *packet) bool {
 			reply, isReply := p.message.(*wire.WitnessReply)
-			return isReply && reply.ID != 0
+			return isReply && reply.Fenced > incarnations[p.to.Node]
 		})
-		for _, n := range s.nodes[:2] {
-			successor := n.duplicate(n.current.image)
-			s.runUntil(func() error {
-				if !successor.hasRecovered {
-					return errUnanswered
-				}
-				return nil
-			})
-		}
-		s.runFor(longWait)
-		s.nodes[0].routes, s.nodes[1].routes = 0, 0
-		s.runFor(5 * longWait)
-		s.dropPackets(hasType[*wire.ReserveReply], func(p *packet) bool { return p.from != superseded[0] })
-		s.nodes[2].restartFrom(emptyImage)
-		s.runFor(5 * longWait)
-		s.network.removeFilter(answers)
-		s.runFor(10 * longWait)
-		for _, n := range s.nodes {
-			if status := n.getProcess().verifier.Replica.GetStatus(); strings.Contains(status.WaitingFor, "when the group started") {
-				reportViolation("restore", "%s waits for %s, although only one disk was lost", n.id, status.WaitingFor)
-			}
-		}
+		s.runSupersededMajority()
 	})
 }

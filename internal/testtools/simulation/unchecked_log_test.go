@@ -97,7 +97,7 @@ func TestStoppedWitnessWithARehearsedRestoreBlocksNoColdStart(t *testing.T) {
 
 // The new machines have the formatted stores of an installation. As in `qcmesh restore`, the orders wait until every node has the longest log.
 func TestSecondRestoreWithEmptyMachines(t *testing.T) {
-	for _, kept := range [][]topology.NodeID{{0}, {0, 1}, {5, 6, 7, 8, 9}} {
+	for _, kept := range [][]topology.NodeID{{0}, {0, 1}, {5, 6}, {5, 6, 7, 8, 9}} {
 		t.Run(fmt.Sprint("backups of ", kept), func(t *testing.T) {
 			groupCount := int(kept[0])/5 + 1
 			runScenario(t, 5, groupCount, func(s *scenario) {
@@ -123,6 +123,29 @@ func TestSecondRestoreWithEmptyMachines(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Three newly installed witnesses have no reports, so they cannot show that group 0 is new too.
+func TestNewlyInstalledWitnessesStartNoGroup(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		s.decideAll(s.moveToGroup(certificateX, 0))
+		s.runFor(witnessDelay)
+		s.crashAllNodes()
+		s.runFor(witnessDelay)
+		for _, n := range slices.Concat(s.nodes[:5], s.nodes[7:]) {
+			n.restartFrom(image{origin: storage.OriginFormatted})
+		}
+		s.runFor(5 * longWait)
+		for _, n := range s.nodes[:5] {
+			if n.findVoter() != nil {
+				reportViolation("P5", "%s is active on a new disk, although two witnesses with its reports have not answered", n.id)
+			}
+		}
+		s.startAllNodes()
+		s.runFor(longWait)
+		s.runUntil(s.checker.checkLogsEqual)
+		s.applyUpdate(s.orderRestores(2))
+	})
 }
 
 // rollBackKeepingMarkers returns every disk to a backup that was booted twice. Only the markers of the real machines survive.

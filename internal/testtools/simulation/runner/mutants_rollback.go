@@ -70,7 +70,13 @@ func init() {
 	)
 	progressMutants = append(progressMutants,
 		mutant{"history: a stale disk keeps unconfirmed reports", []edit{{history, "r.state.KnownStale && len(a.histories) > 0", "false"}}},
-		mutant{"history: fences are not recorded", []edit{{"protocol/replica/reserve.go", "r.recordIncarnation(slot, m.Incarnation)", ""}}},
+		mutant{"history: fences are not recorded", []edit{{"protocol/replica/reserve.go", "r.recordFence(slot, m.Incarnation)", ""}}},
+		mutant{"history: a stale disk is set aside although an intact peer has its entries", []edit{
+			{"protocol/registrylog/source.go", "Size() > intactSize", "Size() >= max(intactSize, 1)"},
+		}},
+		mutant{"history: a relayed fence is saved lazily", []edit{{"protocol/replica/reserve.go", "if r.history.isUnsaved {", "if false {"}}},
+		mutant{"history: a replaced history loses fences", []edit{{history, "slices.Concat(incarnations, s.receivedFences[slot])", "incarnations"}}},
+		mutant{"rollback: a witness that was never active counts", []edit{{witnessQuery, " || r.state.Progress.Incarnation == 0", ""}}},
 		mutant{"restore: an abandoned order on a stale disk", []edit{{"protocol/replica/replica.go", "s.RestoreID = 0", ""}}},
 		mutant{"snapshot: cursors into reused positions", []edit{{resume, "r.state.Boots = true, nil", "r.state.Boots = true, r.state.Boots"}}},
 		mutant{"snapshot: a pause marks the disk as stale", []edit{{resume, "r.recovery.followsDisruption = true", "r.state.KnownStale = true"}}},
