@@ -6,9 +6,6 @@
 
 **Fix.** Generations [come from the clock](key-generations-from-two-copies.md). Nodes store the revocations of a divergent book until the next rotation, which keeps those that they report.
 
-**Limit.** Nodes do not pass these revocations on, so one that never met the backup's node lacks them until a merge (`open/replacement_misses_unmerged_revocation.py`).
-Commands do not copy reports into the book without a question, because one liar could then revoke any node. Forwarding the signed book was not attempted.
-
 **Cost.** One more stored value, in store format 3.
 
 **Test.** `TestDivergentRevocationSurvivesARestartAndARotation`.

@@ -13,6 +13,9 @@ At first, a replacement from the current `admin/` could then get a lower generat
 
 **Two books of one version** were exchanged only in a recovery, so running nodes admitted a key that their peers had revoked. Gossip now has a hash of the book's content.
 
+**A book whose nodes are gone** (`topology/replacement_misses_unmerged_revocation.py`). Nodes kept only its revocations, which they could not prove to a later replacement. They now store the signed book too,
+and send it to each peer whose gossip has another hash. Only the keys in which that book is ahead count toward the majority. Test: `TestNodePassesOnADivergentBookAfterItsRestart`.
+
 **Cost.** One more message for each rejected book, and 8 bytes per gossip message in `qcmesh-peer/6`.
 
 **Tests.** `TestNodeFromAnOutdatedCopyLearnsRevocations`, `TestNodeTakesTheRevocationsOfADivergentBook`, `TestRunningNodesExchangeTheRevocationsOfTwoBooksOfOneVersion`.

@@ -7,6 +7,6 @@
 **Fix.** A node rejects such a book from its configuration or a peer if it lacks a group that the registry has activated. A repeated rotation then keeps the group.
 A command's own request is exempt: it has read the running mesh, and a thief could otherwise block rotations by activating groups.
 
-**Limit.** The old key stays valid until that repetition (`open/rotation_without_group_keeps_old_key.py`). The offline command cannot know the group, and already exits 2.
+The old key at first [stayed valid](rejected-rotation-keeps-old-key.md) until that repetition.
 
 **Test.** `TestOfflineRotationDropsNoActiveGroup`.

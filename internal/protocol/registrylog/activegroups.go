@@ -6,35 +6,46 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// dropsActiveGroup reports whether signed is from a later authority generation than current, and lacks one of its groups that
-// the registry has activated. Only a rotation that has not seen the mesh writes such a book, with which no node could become ready.
-func (l *Log) dropsActiveGroup(signed authority.Signed, current *topology.AddressBook) bool {
+// breaksGroups reports whether signed is from a later authority generation than current, and lacks one of its groups that the registry has
+// activated, or has one that was rightly retired. Only a rotation that has not seen the mesh writes such a book, with which no node could become ready.
+func (l *Log) breaksGroups(signed authority.Signed, current *topology.AddressBook) bool {
 	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, nil, signed)
-	activeCount := min(len(current.Nodes), l.host.Registry.GroupCount()*l.host.Layout.Replicas)
-	if err != nil || book.Version < current.Version || topology.IsSameGeneration(book.Version, current.Version) || len(book.Nodes) >= activeCount {
+	if err != nil || book.Version < current.Version || topology.IsSameGeneration(book.Version, current.Version) {
 		return false
 	}
-	l.host.Logger.Error("rejected an address book that lacks an active group; the previous authority key stays valid until `qcmesh authority rotate --discard-address-book`",
-		"version", book.Version, "nodeCount", len(book.Nodes), "expectedNodeCount", activeCount)
-	return true
+	layout, state := l.host.Layout, l.host.Registry
+	for group := range topology.GroupID(min(len(current.Nodes)/layout.Replicas, state.GroupCount())) {
+		isRetired := current.IsRetired(layout, group) && state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0
+		if int(layout.Owner(group, 0)) >= len(book.Nodes) || isRetired && !book.IsRetired(layout, group) {
+			return true
+		}
+	}
+	return false
 }
 
-// chooseInitialBook returns the stored book if the configured one drops an active group.
+// chooseInitialBook returns the stored book if the configured one breaks its groups.
 func (l *Log) chooseInitialBook(configured authority.Signed) authority.Signed {
-	if signed, book := l.readStoredBook(); book != nil && l.dropsActiveGroup(configured, book) {
+	if signed, book := l.readStoredBook(); book != nil && l.breaksGroups(configured, book) {
 		return signed
 	}
 	return configured
 }
 
-// saveConfiguredGroups stores the address book if only the configuration has one of its added groups.
-func (l *Log) saveConfiguredGroups() {
-	storedCount := l.host.Genesis.GroupCount * l.host.Layout.Replicas
-	if _, book := l.readStoredBook(); book != nil {
-		storedCount = len(book.Nodes)
+// saveConfiguredBook stores the address book if only the configuration has one of its added groups or revocations.
+func (l *Log) saveConfiguredBook() {
+	own := l.addressBook.book
+	_, stored := l.readStoredBook()
+	if stored == nil {
+		stored = &topology.AddressBook{Nodes: make([]topology.Address, l.host.Genesis.GroupCount*l.host.Layout.Replicas)}
 	}
-	if len(l.addressBook.book.Nodes) > storedCount {
+	if len(own.Nodes) > len(stored.Nodes) || len(stored.ListMissingRevocations(own)) > 0 {
+		if l.HasPeerRevocations() { // Some may be from the stored book.
+			l.host.PutUnreported(peerRevocationsKey, 0, &l.peerRevocations)
+		}
 		l.host.PutUnreported(addressBookKey, 0, &l.addressBook.message)
+	}
+	if len(l.unadopted.messages) > 0 {
+		l.host.PutUnreported(unadoptedBooksKey, 0, &l.unadopted)
 	}
 }
 

@@ -58,9 +58,6 @@ func (l *Log) adoptAddressBook(signed authority.Signed) (isNewer bool, err error
 		// machine must not fence its replacement when it boots again.
 		l.host.Fail(fmt.Errorf("%s has moved to %s: %w", l.host.ID, book.Nodes[id].Peer, host.ErrSuperseded))
 	}
-	if !topology.IsSameGeneration(book.Version, l.addressBook.book.Version) {
-		l.peerRevocations.keys = nil // A rotation may reinstate keys.
-	}
 	hash := sha256.Sum256(codec.Append(nil, book))
 	l.addressBook = addressBook{book, wire.AddressBook{Signed: bytes.Clone(signed)}, authority.GetChain(signed), binary.LittleEndian.Uint64(hash[:])}
 	return true, nil
@@ -86,11 +83,14 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 			return fmt.Errorf("address book version %d %w, and %w", book.Version, errDivergentBook, err)
 		}
 	}
+	previous := l.addressBook.book
 	isNewer, err := l.adoptAddressBook(signed)
 	if err == nil && !isNewer {
 		return l.checkAddressBookConflict(signed)
 	}
 	if isNewer {
+		l.carryRevocations(previous)
+		l.pruneUnadoptedBooks()
 		l.host.Put(addressBookKey, 0, &l.addressBook.message)
 		l.sendToNeighbors(&l.addressBook.message)
 	}
@@ -105,6 +105,12 @@ func (l *Log) isCurrentAddressBook(signed authority.Signed) bool {
 }
 
 func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
+	if l.breaksGroups(m.Signed, l.addressBook.book) {
+		if !l.isUnlisted(from.Node) {
+			l.keepRotation(m.Signed)
+		}
+		return
+	}
 	err := l.InstallAddressBook(m.Signed)
 	if err != nil && !errors.Is(err, authority.ErrSuperseded) { // A peer may just be behind.
 		l.host.Logger.Warn("rejected an address book", "peer", from.Node, "error", err)

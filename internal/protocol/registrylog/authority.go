@@ -10,6 +10,9 @@ import (
 // GetAuthorityChain returns the longest chain that this node knows. A rotation reaches
 // the address book without the registry group, and survives a restore of the log there.
 func (l *Log) GetAuthorityChain() authority.Chain {
+	if len(l.unadopted.chain) > len(l.host.Registry.GetAuthorityChain()) {
+		return l.unadopted.chain
+	}
 	if logged := l.host.Registry.GetAuthorityChain(); len(logged) > len(l.addressBook.chain) {
 		return logged
 	}

@@ -1,8 +1,6 @@
 package registrylog
 
 import (
-	"bytes"
-
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -13,8 +11,8 @@ import (
 
 var peerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 1}
 
-// peerRevocations has the revocations of peers' address books that diverge from this node's, until a
-// rotation. They are stored, because the nodes that have those books may never return.
+// peerRevocations has the revocations that this node's address book lacks: those of peers' divergent books, and of its
+// own earlier ones. Only a reinstatement ends them. They are stored, because the nodes that have those books may never return.
 type peerRevocations struct {
 	// keys is indexed by NodeID.
 	keys []topology.KeyState
@@ -35,43 +33,70 @@ func (r *peerRevocations) getKeys(node topology.NodeID) topology.KeyState {
 	return r.keys[node]
 }
 
-// loadPeerRevocations must follow loadAddressBook.
+// keepRevocations adds the revocations that the node has known under that version, unless its book has them or reinstates the node.
+func (l *Log) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, version uint64) (isChanged bool) {
+	own, joined := l.addressBook.book, &l.peerRevocations
+	for index, address := range own.Nodes {
+		node := topology.NodeID(index)
+		keys := getKeys(node)
+		if !topology.IsSameGeneration(version, own.Version) {
+			// A stolen key may have signed a generation that no replacement can exceed.
+			keys.MinGeneration = min(keys.MinGeneration, topology.GetMaxKeyGeneration(version))
+		}
+		if version >= address.ReinstatedVersion && keys.MinGeneration > l.GetBookKeys(node).MinGeneration {
+			joined.keys = append(joined.keys, make([]topology.KeyState, max(0, index+1-len(joined.keys)))...)
+			joined.keys[node], joined.version, isChanged = keys, own.Version, true
+			joined.changeCount++
+		}
+	}
+	return isChanged
+}
+
+// loadPeerRevocations must follow loadAddressBook. The configured book may lack revocations of the stored one.
 func (l *Log) loadPeerRevocations() {
 	var stored peerRevocations
-	if l.host.Load(peerRevocationsKey, &stored) && topology.IsSameGeneration(stored.version, l.addressBook.book.Version) {
-		l.peerRevocations = stored
+	if own := l.addressBook.book.Version; l.host.Load(peerRevocationsKey, &stored) && (stored.version < own || topology.IsSameGeneration(stored.version, own)) {
+		l.keepRevocations(stored.getKeys, stored.version)
+	}
+	if signed, book := l.readStoredBook(); book != nil && l.addressBook.chain.CheckExtends(authority.GetChain(signed)) == nil {
+		l.keepRevocations(book.GetKeys, book.Version)
 	}
 }
 
-// joinPeerRevocations ignores a book that no command could merge with this node's.
+// carryRevocations follows the adoption of the successor of previous.
+func (l *Log) carryRevocations(previous *topology.AddressBook) {
+	known := l.peerRevocations
+	l.peerRevocations.keys = nil
+	l.keepRevocations(known.getKeys, previous.Version)
+	if l.keepRevocations(previous.GetKeys, previous.Version) || len(known.keys) > 0 {
+		l.host.Put(peerRevocationsKey, 0, &l.peerRevocations)
+	}
+}
+
+// joinPeerRevocations ignores a book whose changes no command could merge, such as new keys for a majority, and
+// one of a superseded key, which may be stolen.
 func (l *Log) joinPeerRevocations(signed authority.Signed) {
-	own, joined := l.addressBook.book, &l.peerRevocations
+	own := l.addressBook.book
 	book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), signed)
 	if err != nil || !topology.IsSameGeneration(book.Version, own.Version) {
 		return
 	}
-	if _, err := own.Merge(l.host.Layout, book); err != nil {
-		return
-	}
-	previousCount := joined.changeCount
-	for _, node := range own.ListMissingRevocations(book) {
-		if keys := book.GetKeys(node); keys.MinGeneration > joined.getKeys(node).MinGeneration {
-			joined.keys = append(joined.keys, make([]topology.KeyState, max(0, int(node)+1-len(joined.keys)))...)
-			joined.keys[node] = keys
-			joined.changeCount++
+	// The keys in which this node's book is ahead do not count against the other, which may be an earlier one that a peer has kept.
+	for _, node := range book.ListMissingRevocations(own) {
+		if int(node) < len(book.Nodes) {
+			book.Nodes[node] = own.Nodes[node]
 		}
 	}
-	if joined.changeCount != previousCount {
-		joined.version = own.Version
-		l.host.Put(peerRevocationsKey, 0, joined)
-		l.sendToNeighbors(&wire.AddressBook{Signed: bytes.Clone(signed)}) // A client may read the nodes from any of them.
+	if _, err := own.Merge(l.host.Layout, book); err == nil && l.keepRevocations(book.GetKeys, book.Version) {
+		l.host.Put(peerRevocationsKey, 0, &l.peerRevocations)
+		l.keepUnadoptedBook(signed)
 	}
 }
 
 // CountPeerRevocations returns a number that grows when GetKeys changes because of a peer's divergent address book.
 func (l *Log) CountPeerRevocations() int { return l.peerRevocations.changeCount }
 
-// HasPeerRevocations reports whether a peer's divergent address book has added a revocation since the last rotation.
+// HasPeerRevocations reports whether the node knows a revocation that its address book lacks.
 func (l *Log) HasPeerRevocations() bool { return len(l.peerRevocations.keys) > 0 }
 
 // GetBookKeys returns which keys of node are revoked by this node's address book or a peer's.

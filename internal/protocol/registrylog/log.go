@@ -37,6 +37,7 @@ type Log struct {
 
 	addressBook     addressBook
 	peerRevocations peerRevocations
+	unadopted       unadoptedBooks
 	// unverifiedBookVersion is the last newer address book version that an unverified link has announced.
 	unverifiedBookVersion uint64
 	unverifiedBookExpiry  time.Time
@@ -67,6 +68,7 @@ func New(h *host.Host, initialBook authority.Signed) *Log {
 	h.Load(acceptorKey, &l.acceptor)
 	l.loadAddressBook(l.chooseInitialBook(initialBook))
 	l.loadPeerRevocations()
+	l.loadUnadoptedBooks(initialBook)
 	l.loadProofs()
 	l.loadSalvageState()
 	l.loadRestoreState()
@@ -86,7 +88,7 @@ func (l *Log) FinishLoading(inherited []certificate.Evidence) {
 	}
 	l.savePlacements()
 	l.saveSalvageState()
-	l.saveConfiguredGroups()
+	l.saveConfiguredBook()
 	l.adoptProofs(inherited)
 }
 
@@ -109,9 +111,7 @@ func (l *Log) Handle(from host.Peer, message wire.Message) {
 	case *wire.Proofs:
 		l.handleProofs(from, m)
 	case *wire.AddressBook:
-		if !l.dropsActiveGroup(m.Signed, l.addressBook.book) {
-			l.handleAddressBook(from, m)
-		}
+		l.handleAddressBook(from, m)
 	case *wire.Proposal:
 		l.handleProposal(from, m)
 	case *wire.ProposalReply:

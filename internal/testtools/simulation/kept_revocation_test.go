@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+func (s *scenario) expectRevocation(n *node, revoked topology.NodeID, isExpected bool) {
+	if p := n.getProcess(); p.verifier.Log.GetKeys(revoked).IsRevoked(0) != isExpected {
+		reportViolation("revocation", "%s has the keys %+v for %s, expected a revocation to be %t", p, p.verifier.Log.GetKeys(revoked), revoked, isExpected)
+	}
+}
+
+// The rotation lacks the revocations of node-3 and node-4, and reinstates node-3. It reaches node-0 as a message, and node-1 as a file.
+func TestRotationEndsOnlyTheRevocationsThatItReinstates(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		rotated := topology.AddressBook{Version: topology.GetFirstVersion(2), Nodes: slices.Clone(s.addressBook.Nodes)}
+		rotated.Nodes[3].ReinstatedVersion = rotated.Version
+		revoking := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
+		revoking.Nodes[3].Keys.MinGeneration, revoking.Nodes[4].Keys.MinGeneration = 5, 5
+		s.isolateNodes(s.nodes[:2]...)
+		s.dropPackets(hasType[*wire.AddressBook])
+		for _, n := range s.nodes[:2] {
+			n.getProcess().installAddressBook(meshAuthority.Sign(&revoking))
+		}
+		s.nodes[0].getProcess().installAddressBook(rotatedAuthority.Sign(&rotated))
+		s.nodes[1].current.addressBook = rotatedAuthority.Sign(&rotated)
+		s.expectRevocation(s.nodes[0], 4, true)
+		for range 2 {
+			s.runFor(longWait)
+			for _, n := range s.nodes[:2] {
+				n.restartProcess()
+				s.expectRevocation(n, 3, false)
+				s.expectRevocation(n, 4, true)
+			}
+		}
+		rotated.Version = topology.GetFirstVersion(3)
+		rotated.Nodes[4].ReinstatedVersion = rotated.Version
+		for _, n := range s.nodes {
+			n.getProcess().installAddressBook(extendAuthority(rotatedAuthority, "recovery", "third authority", "recovery").Sign(&rotated))
+			s.expectRevocation(n, 4, false)
+		}
+	})
+}
+
+func TestNodePassesOnADivergentBookAfterItsRestart(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		divergent := topology.AddressBook{Version: s.addressBook.Version, Nodes: slices.Clone(s.addressBook.Nodes)}
+		divergent.Nodes[4].Keys.MinGeneration = 1
+		s.nodes[4].crash()
+		partition, p := s.dropPackets(hasType[*wire.AddressBook]), s.nodes[0].getProcess()
+		p.runEvent(func() {
+			p.verifier.Log.Handle(host.Peer{Node: 1}, &wire.AddressBook{Signed: meshAuthority.Sign(&divergent)})
+		})
+		s.runFor(longWait)
+		s.nodes[0].restartProcess()
+		s.runFor(longWait)
+		s.network.removeFilter(partition)
+		s.runFor(10 * longWait)
+		for _, n := range s.nodes[:4] {
+			s.expectRevocation(n, 4, true)
+		}
+		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
+	})
+}

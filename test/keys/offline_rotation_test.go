@@ -1,0 +1,31 @@
+package keys
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+func TestOfflineRotationUndoesNoRetirementAndDisablesTheOldKey(t *testing.T) {
+	t.Parallel()
+	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0)
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RegisterCommittee("eur") // This commits the earlier writes.
+	superseded := copyAdminDirectory(t, mesh)
+	mesh.KillNodes(nodes...)
+	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8,node-9").RequireText("generation 2")
+	for _, node := range nodes {
+		writeFile(t, filepath.Join(config.GetNodeDirectory(mesh.Directory, node), config.AddressBookFile), old.readAddressBook())
+	}
+	mesh.StartNodes(nodes...)
+	for _, node := range nodes {
+		requireOldKeyRejected(t, superseded, node)
+	}
+	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-0,node-1,node-2,node-3,node-4").RequireText("Generation: 3")
+	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
+}
