@@ -85,6 +85,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		KnownStale:           replica.KnownStale,
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
+		HasPendingTransfer:   v.Coordinator.HasPendingTransfer(),
 		StoredEvidenceCount:  uint32(storedCount),
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),

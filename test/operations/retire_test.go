@@ -188,3 +188,20 @@ func TestRetireNeedsTheReportsOfTheGroupThatLosesItsWitnesses(t *testing.T) {
 	mesh.KillNodes(5, 6, 7, 10, 11, 12)
 	mesh.RunCommand(exitError, "topology", "retire", "2").RequireText("group 2 is the witness of group 1")
 }
+
+func TestRetireWaitsForTheTransferOfStatements(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 15)
+	committee := mesh.RegisterCommittee("eur")
+	pruneEpoch(mesh, committee)
+	verifier, _ := mesh.OpenClient()
+	for round := range uint64(100) { // About a sixth of these keys move from group 1 to group 2.
+		requirePrunedRefusal(t, verifier, meshtest.SignFirst(committee, 1+round))
+	}
+	mesh.KillNodes(10, 11, 12)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	mesh.RequireTimeoutText("has not sent its statements", "topology", "retire", "1", "--timeout=2s")
+	mesh.KillNodes(13, 14)
+	mesh.StartNodes(meshtest.ListOwners(2)...)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+}

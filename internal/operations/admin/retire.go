@@ -42,6 +42,9 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 		})); err != nil {
 			return nil, err
 		}
+		if err := a.waitForTransfers(ctx, statuses, remaining); err != nil {
+			return nil, err
+		}
 		return a.listOwnersOfGroups(groups), a.mesh.RetireGroups(groups, joinObservations(statuses))
 	})
 	if err != nil {
@@ -120,6 +123,39 @@ func (a *Admin) checkWitnessHandover(statuses []statusReply, retiring []topology
 		if losesWitnesses && max(readyCounts[group], readyCounts[witnesses]) < a.layout.Majority() {
 			return fmt.Errorf("group %d is the witness of group %d, and neither has %d ready owners; start one of them, "+
 				"or a later rollback of group %[2]d could go unnoticed", witnesses, group, a.layout.Majority())
+		}
+	}
+	return nil
+}
+
+// waitForTransfers waits until the running owners of retiring have sent their statements without a record to the groups
+// that now own those keys. The other nodes must have the longest log in statuses, so that they send none back.
+func (a *Admin) waitForTransfers(ctx context.Context, statuses []statusReply, retiring []topology.GroupID) error {
+	var logSize uint64
+	for _, status := range statuses {
+		if status.response.GetReady() {
+			logSize = max(logSize, status.response.Checkpoint.GetSize())
+		}
+	}
+	return a.waitUntil(ctx, func() error {
+		for _, group := range retiring {
+			if err := checkTransfers(a.fetchStatuses(ctx, a.listOwnersOfGroups([]topology.GroupID{group})), logSize); err != nil {
+				return fmt.Errorf("%w; start the groups that remain, or stop group %d to retire it without those statements", err, group)
+			}
+		}
+		return nil
+	})
+}
+
+// checkTransfers fails if one of owners, which are the statuses of one group, can still transfer statements.
+// An owner that is not ready counts only if all owners answer, because a cold start needs them all.
+func checkTransfers(owners []statusReply, logSize uint64) error {
+	isComplete := len(listAnswering(owners)) == len(owners)
+	for _, owner := range owners {
+		status := owner.response
+		mayServe := status.GetReady() || isComplete && !status.NeedsRestore && !status.SplitView
+		if mayServe && (status.HasPendingTransfer || status.Checkpoint.GetSize() < logSize) {
+			return fmt.Errorf("%s has not sent its statements for pruned keys to their new groups", owner.node)
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 type statementLog struct {
 	// count includes the entries that have been overwritten.
 	count uint64
-	// limiter bounds the disk's growth, because only a later prune reclaims an overwritten entry.
+	// limiter bounds the disk's growth from clients' requests, because only a later prune reclaims an overwritten entry.
 	limiter *rate.Limiter
 }
 
@@ -50,7 +50,6 @@ func (c *Coordinator) LoadStatements() {
 // saveStatements precedes the reply to the request that brought signed, so that reply waits for the write.
 func (c *Coordinator) saveStatements(signed *certificate.Certificate) {
 	l := &c.statementLog
-	l.limiter.ReserveN(c.host.Now, 1)
 	c.host.Put(getStatementLogEntryKey(l.count), 0, &statementLogEntry{*signed})
 	l.count++
 	c.host.Put(statementLogKey, 0, l)

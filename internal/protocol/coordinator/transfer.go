@@ -32,6 +32,15 @@ type transfer struct {
 	nextSend time.Time
 }
 
+// HasPendingTransfer reports whether a cached statement may belong to another group that has not confirmed it.
+func (c *Coordinator) HasPendingTransfer() bool {
+	s, state := &c.transferState, c.host.Registry
+	if s.placementVersion != state.GetPlacementVersion() {
+		return state.GroupCount() > 1 && len(c.statements.previous)+len(c.statements.current) > 0
+	}
+	return len(s.unchecked) > 0 || len(s.transfers) > 0
+}
+
 func (c *Coordinator) driveTransfers() {
 	h, s := c.host, &c.transferState
 	if !c.replica.IsServing() || h.Registry.GroupCount() == 1 {
@@ -92,12 +101,14 @@ func (c *Coordinator) advanceTransfer(t *transfer) {
 	}
 }
 
+// handleStatements saves the statements at any rate, because the reply makes the sender forget them.
+// The sender's statementCache bounds the writes of each move.
 func (c *Coordinator) handleStatements(from host.Peer, m *wire.Statements) {
-	if !c.replica.IsServing() {
+	if !c.replica.IsServing() || c.host.IsBacklogged() {
 		return
 	}
 	for index := range m.Certificates {
-		c.compareUnrecorded(m.Certificates[index : index+1])
+		c.addStatements(&m.Certificates[index], true)
 	}
 	c.host.SendWhenDurable(from, &wire.StatementsReply{ID: m.ID})
 }

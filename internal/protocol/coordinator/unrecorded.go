@@ -109,14 +109,20 @@ func (o *operation) listUnrecorded() []certificate.Certificate {
 	return []certificate.Certificate{selected}
 }
 
-// compareUnrecorded submits a proof for each signer who recently signed another digest for the same key.
+// compareUnrecorded adds the statements of a client's request, and saves them within the limiter's rate.
 func (c *Coordinator) compareUnrecorded(unrecorded []certificate.Certificate) {
 	if len(unrecorded) == 0 || !c.replica.IsServing() {
 		return
 	}
-	signed, now := &unrecorded[0], c.host.Now
+	limiter, now := c.statementLog.limiter, c.host.Now
+	if c.addStatements(&unrecorded[0], !c.host.IsBacklogged() && limiter.TokensAt(now) >= 1) {
+		limiter.ReserveN(now, 1)
+	}
+}
+
+// addStatements caches the statements of signed, and submits a proof for each signer who recently signed another digest for the same key.
+func (c *Coordinator) addStatements(signed *certificate.Certificate, maySave bool) (hasSaved bool) {
 	epoch := c.host.Registry.FindEpoch(signed.Committee, signed.Epoch)
-	maySave := epoch != nil && !c.host.IsBacklogged() && c.statementLog.limiter.TokensAt(now) >= 1
 	saved := certificate.Certificate{Key: signed.Key, HeadDigest: signed.HeadDigest}
 	for _, signature := range signed.Signatures {
 		added := certificate.Statement{HeadDigest: signed.HeadDigest, Signature: signature.Signature}
@@ -124,7 +130,7 @@ func (c *Coordinator) compareUnrecorded(unrecorded []certificate.Certificate) {
 		case first == nil:
 		case first.HeadDigest != added.HeadDigest:
 			c.log.SubmitProof(new(certificate.NewEvidence(c.host.Genesis.Anchor.Mesh, signature.PublicKey, signed.Key, first.Statement, added)))
-		case maySave && !first.isSaved && (epoch.IsPruned(signed.Round) || epoch.FindMember(&signature.PublicKey) < 0):
+		case maySave && epoch != nil && !first.isSaved && (epoch.IsPruned(signed.Round) || epoch.FindMember(&signature.PublicKey) < 0):
 			// The statements of an unpruned key's members are saved in its record, within a quota of their own.
 			first.isSaved, saved.Signatures = true, append(saved.Signatures, signature)
 		}
@@ -133,4 +139,5 @@ func (c *Coordinator) compareUnrecorded(unrecorded []certificate.Certificate) {
 		c.saveStatements(&saved)
 	}
 	c.queueIfMoved(signed.Key) // The key may have moved while its request was open.
+	return len(saved.Signatures) > 0
 }

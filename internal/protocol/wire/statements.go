@@ -20,7 +20,7 @@ func (m *Statements) Code(c *codec.Coder) {
 	codec.Slice(c, &m.Certificates, codec.Certificate)
 }
 
-// StatementsReply confirms that an owner has compared and added the statements.
+// StatementsReply confirms that an owner has compared and saved the statements.
 type StatementsReply struct{ ID RequestID }
 
 func (*StatementsReply) Kind() Kind { return kindStatementsReply }

@@ -65,6 +65,7 @@ func TestMarkOfAReadOutlivesItsOwner(t *testing.T) {
 func TestReadCountsNoOwnerThatLacksTheMark(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		copies := s.dropPackets(hasType[*wire.FetchReply])
+		keyFetches := s.dropPackets(hasType[*wire.ReadReply], matchReceiver(s.nodes[3:]...))
 		s.endorseAt(certificateX, s.nodes[:3]...)
 		s.isolateNodes(s.nodes[:2]...)
 		p := s.nodes[2].getProcess()
@@ -77,7 +78,22 @@ func TestReadCountsNoOwnerThatLacksTheMark(t *testing.T) {
 		})
 		s.runFor(2 * coordinator.RequestTimeout)
 		s.network.removeFilter(copies)
+		s.network.removeFilter(keyFetches)
 		s.runFor(10 * longWait)
 		s.readMarks(s.nodes[2])
+	})
+}
+
+func TestReadDoesNotWaitForAntiEntropy(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.dropPackets(hasType[*wire.FetchReply])
+		s.endorseAt(certificateX, s.nodes[:3]...)
+		partition := s.isolateNodes(s.nodes[:2]...)
+		expected := s.readMarks(s.nodes[3])
+		s.network.removeFilter(partition)
+		s.isolateNodes(s.nodes[1:3]...)
+		if actual := s.readMarks(s.nodes[4]); actual[0].UnixMilli > expected[0].UnixMilli {
+			reportViolation("reads", "a second read found %+v, expected no later stamp than in %+v", actual, expected)
+		}
 	})
 }

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -90,4 +92,32 @@ func TestConflictOnAKeyThatChangesItsGroupBecomesEvidence(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTransferredStatementsOutliveARestartOfTheirNewGroup(t *testing.T) {
+	const fillerCount = 1200 // exceeds the burst in which an owner saves clients' statements
+	runScenario(t, 3, 2, func(s *scenario) {
+		s.applyUpdate(buildPruneUpdate(registry.AllRounds))
+		s.runFor(longWait)
+		first, second := s.moveToGroup(certificateX, 1), s.moveToGroup(certificateY, 1)
+		s.requireReason(s.drawProcess(1).submit(first), certificate.ReasonSealed)
+		delay := s.holdPackets(hasType[*wire.Statements])
+		s.applyUpdate(&registry.Update{Drains: []topology.GroupID{1}})
+		s.runFor(longWait)
+
+		fillers := &wire.Statements{Certificates: slices.Repeat([]certificate.Certificate{first.buildCertificate()}, fillerCount)}
+		for index := range fillers.Certificates {
+			fillers.Certificates[index].Round += 1 + uint64(index)
+		}
+		for _, n := range s.getOwners(0) {
+			p := n.getProcess()
+			p.runEvent(func() { p.verifier.Coordinator.Handle(host.Peer{Node: s.getOwners(1)[0].id}, fillers) })
+		}
+		s.releasePackets(delay)
+		s.runFor(longWait)
+		s.restartGroup(0)
+		s.requireReason(s.drawProcess(0).submit(second), certificate.ReasonSealed)
+		s.runFor(longWait)
+		s.expectQuarantined(first.valid & second.valid)
+	})
 }

@@ -2302,8 +2302,11 @@ type GetStatusResponse struct {
 	// The owners of this node's group from which it has had no message for about
 	// two seconds per owner.
 	UnresponsivePeers []string `protobuf:"bytes,61,rep,name=unresponsive_peers,json=unresponsivePeers,proto3" json:"unresponsive_peers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node may have statements without a record that it must still send to
+	// another group, which now owns their keys.
+	HasPendingTransfer bool `protobuf:"varint,90,opt,name=has_pending_transfer,json=hasPendingTransfer,proto3" json:"has_pending_transfer,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2523,6 +2526,13 @@ func (x *GetStatusResponse) GetUnresponsivePeers() []string {
 		return x.UnresponsivePeers
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetHasPendingTransfer() bool {
+	if x != nil {
+		return x.HasPendingTransfer
+	}
+	return false
 }
 
 // Observation is a log position that a node has reported as durable.
@@ -2941,7 +2951,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xb4\b\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xe6\b\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2976,7 +2986,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12:\n" +
 	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12&\n" +
 	"\x0fhas_anchor_path\x18F \x01(\bR\rhasAnchorPath\x12-\n" +
-	"\x12unresponsive_peers\x18= \x03(\tR\x11unresponsivePeers\"d\n" +
+	"\x12unresponsive_peers\x18= \x03(\tR\x11unresponsivePeers\x120\n" +
+	"\x14has_pending_transfer\x18Z \x01(\bR\x12hasPendingTransfer\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
