@@ -9,7 +9,7 @@ It stays active meanwhile: the disks of a group fill together, and a prune's bar
 
 A tester, a model, found that a sparse copy of the file reserved nothing, so the node counts its allocated blocks.
 
-**What remains.** A prune rewrites the index, so it fails if the index exceeds the reserve and what the prune frees (seen once, with 126 MiB). Another writer on the volume, a recovery with much to copy, or hours of the node's own metadata can take the released space. A file system without `fallocate` gets no reserve.
+**What remains.** Another writer on the volume, a recovery with much to copy, or hours of the node's own metadata can take the released space. A file system without `fallocate` gets no reserve.
 
 **Cost.** 2 to 66 MiB per node. A node without a reserve is not ready unless twice that is free.
 

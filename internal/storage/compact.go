@@ -23,7 +23,23 @@ func (s *Store) compactStore() error {
 }
 
 func (s *Store) compactIndex() error {
-	return s.replaceRuns(selectMergeInputs(s.manifest.Load().runs))
+	return s.replaceRuns(selectMergeInputs(s.selectRunsThatFit(s.manifest.Load().runs)))
+}
+
+// selectRunsThatFit returns the longest suffix of runs for whose copy the volume has room. Lookups need no
+// merge, and one that filled the volume would stop the store, at every start again. An unknown free size limits nothing.
+func (s *Store) selectRunsThatFit(runs []*run) []*run {
+	freeBytes, err := s.directory.fs.GetFreeBytes(s.directory.path)
+	if err != nil {
+		return runs
+	}
+	var byteCount uint64
+	for index, candidate := range slices.Backward(runs) {
+		if byteCount += uint64(candidate.getFileSize()); byteCount > freeBytes {
+			return runs[index+1:]
+		}
+	}
+	return runs
 }
 
 // selectMergeInputs returns the longest suffix of runs that mergeRatio allows.

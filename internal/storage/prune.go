@@ -101,7 +101,11 @@ func (s *Store) pruneIfRequested() error {
 		}
 	}
 	// The index is rewritten last, because its new runs need the disk space that the segments freed.
-	if err := s.replaceRuns(s.manifest.Load().runs); err != nil {
+	runs := s.manifest.Load().runs
+	if len(s.selectRunsThatFit(runs)) < len(runs) {
+		return nil // The prune remains pending, so the next one or the next start repeats this step.
+	}
+	if err := s.replaceRuns(runs); err != nil {
 		return err
 	}
 	return s.updateManifest(func(next *manifest) { next.prunePending = false })
