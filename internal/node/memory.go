@@ -58,7 +58,7 @@ const softMemoryLimitBytes = 448 << 20
 func limitGarbage(previousLimit int64) (limit int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	limit = max(softMemoryLimitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*3/2)
+	limit = max(softMemoryLimitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*5/4)
 	if limit != previousLimit && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limit) // stops the world
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
@@ -225,4 +226,27 @@ func TestEndedInvalidRequestsAreNotCharged(t *testing.T) {
 			t.Errorf("%d bytes are charged for an idle connection, expected 0", actual)
 		}
 	})
+}
+
+// The heap includes the client's side of each stream, which only makes the bound stricter.
+func TestStreamThatWasUsedFitsItsCharge(t *testing.T) {
+	const streamCount = 200
+	measureHeapBytes := func() int {
+		runtime.GC()
+		runtime.GC() // a sync.Pool keeps its buffers through one collection
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	conn, _ := dialStubService(t)
+	requireStatus(t, conn)
+	initialBytes := measureHeapBytes()
+	for range streamCount {
+		stream := openStream(t, conn, qcmeshv1connect.VerifierServiceVerifyStreamProcedure)
+		meshtest.RequireNoError(t, stream.SendMsg(newStreamRequest(0)))
+		meshtest.RequireNoError(t, stream.RecvMsg(new(qcmeshv1.VerifyStreamResponse)))
+	}
+	if actual, expected := (measureHeapBytes()-initialBytes)/streamCount, streamMemoryBytes*2/3; actual > expected {
+		t.Errorf("a stream holds %d bytes of heap, expected at most %d, which leaves a third of its charge for stacks", actual, expected)
+	}
 }

@@ -22,8 +22,9 @@ const (
 	// maxStreamRequests is how many requests of a stream may be unanswered
 	// before it stops being read.
 	maxStreamRequests = 1024
-	// streamBufferBytes is the default maximum size of an HTTP/2 frame.
-	streamBufferBytes = 16 << 10
+	// streamBufferBytes has room for several messages. A stream keeps its two buffers and its two channels while it is idle,
+	// and the memory budget discounts idle streams, so they must stay small. See journal/busy-streams-exceed-memory.md.
+	streamBufferBytes = 4 << 10
 
 	// The memory of an unanswered request and its result.
 	streamRequestMemoryBytes = 1 << 10
@@ -87,7 +88,7 @@ func (w deadlineExtendingWriter) Flush() { w.ResponseWriter.(http.Flusher).Flush
 func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error {
 	// unanswered has one element per request, so results can never fill. Each is the
 	// memory that the caller holds for it.
-	results, unanswered := make(chan delivery, maxStreamRequests+1), make(chan int, maxStreamRequests)
+	results, unanswered := make(chan *delivery, maxStreamRequests+1), make(chan int32, maxStreamRequests)
 	ctx, cancel := context.WithCancel(ctx)
 	caller := GetCaller(ctx)
 	var sender sync.WaitGroup
@@ -95,7 +96,7 @@ func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error 
 		sendResults(ctx, stream, results, unanswered)
 		cancel()
 		for memoryBytes := range unanswered {
-			caller.releaseStreamMemory(memoryBytes)
+			caller.releaseStreamMemory(int(memoryBytes))
 		}
 	})
 	defer sender.Wait()
@@ -126,7 +127,7 @@ func (v Verifier) VerifyStream(ctx context.Context, stream *verifyStream) error 
 }
 
 // reserveRequest waits until the stream and its caller have room for request. It fails only if ctx ends.
-func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int) (isReserved bool) {
+func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int32) (isReserved bool) {
 	caller, memoryBytes := request.Caller, streamRequestMemoryBytes
 	if request.Certificate != nil {
 		memoryBytes += memoryPerSignature * len(request.Certificate.Signatures)
@@ -139,7 +140,7 @@ func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int
 		return false
 	}
 	select {
-	case unanswered <- memoryBytes:
+	case unanswered <- int32(memoryBytes):
 		// After ctx has ended, the sender drains unanswered and takes no result, so room
 		// in unanswered no longer implies room in results. That drain releases the memory.
 		if ctx.Err() != nil {
@@ -154,7 +155,7 @@ func reserveRequest(ctx context.Context, request *Request, unanswered chan<- int
 }
 
 // sendResults flushes whenever no further result is ready.
-func sendResults(ctx context.Context, stream *verifyStream, results <-chan delivery, unanswered <-chan int) {
+func sendResults(ctx context.Context, stream *verifyStream, results <-chan *delivery, unanswered <-chan int32) {
 	writer := ctx.Value(streamWriterKey{}).(*streamWriter)
 	defer func() { writer.isFlushDeferred = false }()
 	for memoryBytes := range unanswered {
@@ -166,14 +167,14 @@ func sendResults(ctx context.Context, stream *verifyStream, results <-chan deliv
 			writer.isFlushDeferred = len(results) > 0
 			err = stream.Send(outcome.buildStreamResponse())
 		}
-		GetCaller(ctx).releaseStreamMemory(memoryBytes)
+		GetCaller(ctx).releaseStreamMemory(int(memoryBytes))
 		if err != nil {
 			return // the client has gone
 		}
 	}
 }
 
-func (d delivery) buildStreamResponse() *qcmeshv1.VerifyStreamResponse {
+func (d *delivery) buildStreamResponse() *qcmeshv1.VerifyStreamResponse {
 	response := &qcmeshv1.VerifyStreamResponse{RequestId: d.id}
 	if d.err != nil {
 		failure := &qcmeshv1.RequestError{Code: d.err.Code().String(), Message: d.err.Message()}

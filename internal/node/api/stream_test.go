@@ -101,11 +101,11 @@ func TestEndedStreamSubmitsNothingAndNeverBlocksTheBackend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		request := &Request{Caller: newTestCallers().GetCaller("client"), Permit: Permit{Release: func() {}}, deliveries: make(chan delivery)}
+		request := &Request{Caller: newTestCallers().GetCaller("client"), Permit: Permit{Release: func() {}}, deliveries: make(chan *delivery)}
 		request.Respond(new(certificate.Result))
 		request.Fail(connect.CodeUnavailable, errShuttingDown)
 		for range 100 { // a select chooses at random among its ready cases
-			if reserveRequest(ctx, request, make(chan int, 1)) {
+			if reserveRequest(ctx, request, make(chan int32, 1)) {
 				t.Fatal("a request was reserved after the end of its stream")
 			}
 		}

@@ -29,20 +29,20 @@ type Request struct {
 	Permit         Permit
 
 	id         uint64
-	deliveries chan<- delivery
+	deliveries chan<- *delivery
 }
 
 // Respond takes ownership of result. It does not block.
-func (r *Request) Respond(result *certificate.Result) { r.deliver(delivery{id: r.id, result: result}) }
+func (r *Request) Respond(result *certificate.Result) { r.deliver(&delivery{id: r.id, result: result}) }
 
 // Fail answers with an error. It does not block.
 func (r *Request) Fail(code connect.Code, err error) {
-	r.deliver(delivery{id: r.id, err: connect.NewError(code, err)})
+	r.deliver(&delivery{id: r.id, err: connect.NewError(code, err)})
 }
 
 // deliver runs on the event loop or on a poller, which must never wait for a handler. deliveries
 // has room for every open request, so only an outcome without a receiver can be dropped.
-func (r *Request) deliver(outcome delivery) {
+func (r *Request) deliver(outcome *delivery) {
 	r.Permit.Release()
 	select {
 	case r.deliveries <- outcome:
@@ -58,7 +58,7 @@ type delivery struct {
 
 // newRequest converts message. Its outcome goes to deliveries, which must have room for it.
 // The request has no Certificate if there is an error.
-func newRequest(ctx context.Context, message *qcmeshv1.Certificate, includeReceipt bool, deliveries chan<- delivery) (*Request, error) {
+func newRequest(ctx context.Context, message *qcmeshv1.Certificate, includeReceipt bool, deliveries chan<- *delivery) (*Request, error) {
 	converted, err := apiconvert.CertificateFromProto(message)
 	return &Request{Certificate: converted, IncludeReceipt: includeReceipt, Caller: GetCaller(ctx), deliveries: deliveries}, err
 }
@@ -68,7 +68,7 @@ type Verifier struct{ Backend Backend }
 
 // Verify implements the method of qcmesh.v1.VerifierService.
 func (v Verifier) Verify(ctx context.Context, request *qcmeshv1.VerifyRequest) (*qcmeshv1.VerifyResponse, error) {
-	deliveries := make(chan delivery, 1)
+	deliveries := make(chan *delivery, 1)
 	submitted, err := newRequest(ctx, request.Certificate, request.IncludeReceipt, deliveries)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

@@ -53,8 +53,8 @@ var resources = [resourceCount]struct {
 // memoryBudgetBytes bounds the pools of memoryWeights together. Their capacities sum to more, so that each can use what the others leave.
 const memoryBudgetBytes = 384 << 20
 
-// streamDiscountBytes is the part of a stream's Memory that memoryBudgetBytes omits: buffers that an idle stream does not
-// touch. With it, the capacity of Streams, with a connection each, leaves room for calls.
+// streamDiscountBytes is the part of a stream's Memory that memoryBudgetBytes omits, because its connection and an idle stream
+// use less than their charges, and the collector's headroom shrinks near the limit. With it, the capacity of Streams, with a connection each, leaves room for calls.
 const streamDiscountBytes = 64 << 10
 
 // memoryWeights converts a resource to resident bytes. Only unread bodies are counted without the garbage collector's headroom.
