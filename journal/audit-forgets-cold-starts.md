@@ -10,7 +10,11 @@
 
 **Cost.** From the ninth on, each cold start rewrites that list.
 
-**Limit.** The window is narrower, not closed: an older start is still forgotten, and a refilled owner lacks the list (`TestKnownIssueClientsAuditForgetsAnOldColdStart`, an expected failure).
-An alarm for every position older than the list would close it, but would hold idle clients of an intact mesh until they restart. That was not built.
+**Second fix.** That only narrowed the window: an older start was still forgotten, and a refilled owner lacked the list. 32 rolling restarts also displaced the incarnations by which an owner
+recognizes a vote from an erased history. An owner now confirms nothing that it cannot check. Once it may have forgotten a start, it assumes one from empty disks before those that it knows, and a vote's incarnation
+counts as erased unless the history or a known start names it. A stale disk discards its list, which may have a gap. One deciding owner that can check suffices.
 
-**Test.** `TestClientsAuditOutlastsTheHistoryOfColdStarts`.
+**Cost of the second fix.** A client of an intact mesh holds on a group until it restarts, if it got no verdict from that group during about 264 cold starts, eight and a refill of all deciding owners, or 32 single restarts of each of three owners.
+
+**Tests.** `TestClientsAuditOutlastsTheHistoryOfColdStarts` and `TestClientsAuditPassesAfterPlainRestarts`. `TestClientsAuditFailsAfterAForgottenColdStart`, `TestRefilledOwnerConfirmsNoVoteFromBeforeItsColdStarts` and
+`TestClientsAuditFailsForAnIncarnationThatRollingRestartsDisplaced` failed before the second fix.

@@ -3,7 +3,10 @@ package replica
 import (
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -27,4 +30,55 @@ func (r *Replica) saveEarlierStart(start wire.ColdStart) {
 		r.earlierStarts = append(starts[max(0, len(starts)-maxEarlierStartCount+1):], start)
 		r.host.PutUnreported(earlierStartsKey, 0, &r.earlierStarts)
 	}
+}
+
+// discardEarlierStarts runs when a stale disk has recovered. Starts that only its peers saw may have left their histories.
+func (r *Replica) discardEarlierStarts() {
+	if len(r.earlierStarts) > 0 {
+		r.earlierStarts = nil
+		r.host.PutUnreported(earlierStartsKey, 0, &r.earlierStarts)
+	}
+}
+
+// HasStartedBehind reports whether a cold start since the last restore had, or may have had, a majority of disks behind voted, which
+// has a client's memory of each slot's progress. That client's verdicts may then be lost, even if requests have written their marks again.
+func (r *Replica) HasStartedBehind(voted []topology.Progress) bool {
+	layout, starts := r.host.Layout, slices.Concat(r.earlierStarts, r.history.ColdStarts)
+	// unknown has the slots whose vote is from an incarnation that this group may never have had.
+	// earliest has each slot's first incarnation in starts, which bounds that of any forgotten start.
+	var unknown quorum.Slots
+	earliest := r.state.Fenced
+	for slot := range layout.Replicas {
+		if incarnation := convertProgress(voted[slot]).Incarnation; incarnation != 0 && !slices.Contains(r.history.Incarnations[slot], incarnation) {
+			unknown |= bitset.Only(slot)
+		}
+	}
+	for _, start := range starts {
+		for _, disk := range start.Disks {
+			slot := layout.Slot(disk.Node)
+			earliest[slot] = min(earliest[slot], disk.Incarnation)
+			if incarnation := convertProgress(voted[slot]).Incarnation; incarnation == disk.Incarnation || incarnation == disk.Progress.Incarnation {
+				unknown &^= bitset.Only(slot)
+			}
+		}
+	}
+	isBehind := func(start wire.ColdStart) bool {
+		behindCount := 0
+		for _, disk := range start.Disks {
+			slot := layout.Slot(disk.Node)
+			if progress := convertProgress(voted[slot]); lacksProgress(&disk, progress) || disk.Progress.IsBefore(progress) && unknown.Has(slot) {
+				behindCount++
+			}
+		}
+		return behindCount >= layout.Majority() && !r.isRestored(start)
+	}
+	if len(starts) >= maxHistoryLength && !slices.ContainsFunc(starts, r.isRestored) {
+		// Any start before these may be forgotten, so it counts as one from empty disks.
+		forgotten := wire.ColdStart{RestoreID: r.getLatestRestoreID()}
+		for slot := range layout.Replicas {
+			forgotten.Disks = append(forgotten.Disks, wire.StartedDisk{Node: layout.Owner(r.host.Group, slot), Incarnation: earliest[slot]})
+		}
+		starts = append(starts, forgotten)
+	}
+	return slices.ContainsFunc(starts, isBehind)
 }

@@ -199,6 +199,9 @@ func (r *Replica) activate() {
 	r.finishRefill()
 	r.finishRepair()
 	r.saveStops()
+	if s.KnownStale {
+		r.discardEarlierStarts()
+	}
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
 	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0

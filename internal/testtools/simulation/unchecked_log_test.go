@@ -210,8 +210,8 @@ func TestClientsAuditOutlastsTheHistoryOfColdStarts(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) { s.requireAuditFailure(20) })
 }
 
-func TestKnownIssueClientsAuditForgetsAnOldColdStart(t *testing.T) {
-	runExpectedFailure(t, meshConfig{replicas: 3, groupCount: 1}, "the client's audit", func(s *scenario) { s.requireAuditFailure(270) })
+func TestClientsAuditFailsAfterAForgottenColdStart(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) { s.requireAuditFailure(270) })
 }
 
 // With more than two stale disks, the registry group continues the longest log.
