@@ -7,9 +7,13 @@
 **Fix.** The command copies the setting from the node's newest local `config.json`, also from a directory that an interrupted run has renamed. If no local file has the setting but a running node uses it, the command needs a confirmation, and `topology add` warns.
 
 While no node runs, nothing that the command can read has a setting that is only on the hosts (`topology/replacement_drops_unknown_anchor_path.py`). It cannot refuse, because most meshes
-have no such setting and must be repairable then. Both commands name the setting instead (`TestOfflineChangesNameTheAnchorPath`).
-`TestKnownIssueOfflineReplacementLacksTheHostsAnchorPath` is the expected failure.
+have no such setting and must be repairable then. At first it only named the setting (`TestOfflineChangesNameTheAnchorPath`).
 
-**Cost.** A damaged `config.json` must be repaired or deleted first.
+**Second fix.** The command writes `isAnchorPathUnknown`, and the new node makes the check. Peers and witnesses say in their replies whether they have the setting. If one does, the node is not activated, and its status says why.
+It still answers its peers, so their cold start ends. A node that has been active ignores the field.
 
-**Test.** `TestReplacementKeepsTheAnchorPath` and `TestReplacementWithoutALocalAnchorPathNeedsConfirmation`.
+**Cost.** A damaged `config.json` must be repaired or deleted first. `ReserveReply` and `WitnessReply` have one more byte in `qcmesh-peer/7`.
+
+**Limit.** If all five nodes of a mesh's only group are replaced at once, nothing remembers the setting.
+
+**Tests.** `TestReplacementKeepsTheAnchorPath`, `TestReplacementWithoutALocalAnchorPathNeedsConfirmation` and `TestOfflineReplacementWaitsForTheAnchorPathOfItsPeers`. The script used to pass on the message alone, and now checks the node.

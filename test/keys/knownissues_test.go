@@ -1,11 +1,8 @@
 package keys
 
 import (
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -42,16 +39,4 @@ func TestKnownIssueTopologyChangeAdoptsAThiefsAddressBook(t *testing.T) {
 	rotated, err := meshdirectory.LoadMesh(owner.directory)
 	require.NoError(t, err)
 	expectKnownIssue(t, len(rotated.AddressBook.Nodes) == 10 && !rotated.AddressBook.GetKeys(5).IsRevoked(0))
-}
-
-func TestKnownIssueOfflineReplacementLacksTheHostsAnchorPath(t *testing.T) {
-	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
-	operator := backup{t: t, directory: copyAdminDirectory(t, mesh)}
-	mesh.KillNodes(meshtest.ListOwners(0)...)
-	path := filepath.Join(config.GetNodeDirectory(mesh.Directory, 4), config.SettingsFile)
-	writeFile(t, path, []byte(strings.Replace(string(readFile(t, path)), "{", `{"anchorPath": "host-anchor.bin",`, 1)))
-	operator.runCommand(exitSuccess, "topology", "replace", "node-4")
-	settings := readFile(t, filepath.Join(config.GetNodeDirectory(operator.directory, 4), config.SettingsFile))
-	expectKnownIssue(t, !strings.Contains(string(settings), "host-anchor.bin"))
 }

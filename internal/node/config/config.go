@@ -101,6 +101,8 @@ type NodeSettings struct {
 	Listen topology.Address `json:"listen"`
 	// AnchorPath, if relative, starts at the node's directory.
 	AnchorPath string `json:"anchorPath,omitempty"`
+	// IsAnchorPathUnknown means that `topology replace` could ask no node whether the hosts set AnchorPath.
+	IsAnchorPathUnknown bool `json:"isAnchorPathUnknown,omitempty"`
 }
 
 // validateListen requires each bind address. An empty one would bind a random port on all interfaces.
@@ -135,8 +137,9 @@ type Node struct {
 	FingerprintKey [FingerprintKeyBytes]byte
 	DataDirectory  string
 	// AnchorPath is empty for the default; see GetAnchorPath.
-	AnchorPath  string
-	Credentials *credentials.Credentials
+	AnchorPath          string
+	IsAnchorPathUnknown bool
+	Credentials         *credentials.Credentials
 }
 
 // Load reads the directory of node id, and nothing else.
@@ -156,12 +159,13 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 		return nil, err
 	}
 	config := &Node{
-		ID:             id,
-		Genesis:        settings.GetGenesis(),
-		Listen:         settings.Listen,
-		BasePort:       settings.BasePort,
-		FingerprintKey: [FingerprintKeyBytes]byte(settings.FingerprintKey),
-		DataDirectory:  GetDataDirectory(meshDirectory, id),
+		ID:                  id,
+		Genesis:             settings.GetGenesis(),
+		Listen:              settings.Listen,
+		BasePort:            settings.BasePort,
+		FingerprintKey:      [FingerprintKeyBytes]byte(settings.FingerprintKey),
+		DataDirectory:       GetDataDirectory(meshDirectory, id),
+		IsAnchorPathUnknown: settings.IsAnchorPathUnknown,
 	}
 	config.AnchorPath, err = resolveAnchorPath(directory, config.DataDirectory, settings.AnchorPath)
 	if err != nil {

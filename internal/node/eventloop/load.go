@@ -82,6 +82,7 @@ func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, erro
 		Host: host.Config{
 			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle, Archive: reserveReleasingArchive{l},
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
+			HasAnchorPath: l.Node.AnchorPath != "", IsAnchorPathUnknown: l.Node.IsAnchorPathUnknown,
 		},
 		Coordinator:       l.Coordinator,
 		AddressBook:       addressBook,

@@ -19,11 +19,12 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 	if err != nil {
 		return err
 	}
+	a.mesh.IsAnchorPathUnknown = anchorPath == "" && len(listAnswering(statuses)) == 0
 	if warning := describeMissingAnchorPath(statuses); warning != "" && anchorPath == "" {
 		if err := confirm(ctx, warning); err != nil {
 			return err
 		}
-	} else if anchorPath == "" && len(listAnswering(statuses)) == 0 {
+	} else if a.mesh.IsAnchorPathUnknown {
 		a.ReportProgress("warning: %s", unknownAnchorPathWarning)
 	}
 	group := a.layout.Group(id)

@@ -27,6 +27,8 @@ type Mesh struct {
 	IsReadOnly bool
 	// IsAddressBookCurrent is set if the nodes have confirmed that AddressBook lacks none of their revocations, or a rotation overrides them.
 	IsAddressBookCurrent bool
+	// IsAnchorPathUnknown is set if no node has told a replacement whether the hosts use the anchorPath setting.
+	IsAnchorPathUnknown bool
 	// ReportedGenerations has the minimum key generations that nodes enforce. A revocation exceeds them.
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
 	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
@@ -138,6 +140,7 @@ func (m *Mesh) writeNode(id topology.NodeID, anchorPath string) error {
 		return err
 	}
 	settings := config.NodeSettings{MeshSettings: m.settings, Node: id.String(), Listen: getListenAddress(address), AnchorPath: anchorPath}
+	settings.IsAnchorPathUnknown = m.IsAnchorPathUnknown
 	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
 }
 

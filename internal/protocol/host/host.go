@@ -81,6 +81,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// Pacing slows offloaded work that no request waits for. It may be nil.
 	Pacing pacing.Policy
+	// HasAnchorPath and IsAnchorPathUnknown are from the node's config.json.
+	HasAnchorPath, IsAnchorPathUnknown bool
 }
 
 // Host is the shared state of one start of a verifier.

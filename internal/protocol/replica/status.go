@@ -42,6 +42,8 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	switch missing := r.getOtherOwners() &^ a.tally.GetValid(); {
 	case r.hasLostHistory():
 		return "`qcmesh restore`: a majority of the disks was stale when the group started, so acknowledged records may be lost", true
+	case r.anchor.lacksPath:
+		return "an operator: other nodes use the anchorPath setting, so add it to this node's config.json, or remove isAnchorPathUnknown there, and restart the node", false
 	case a.isFencing:
 		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied()), false
 	case missing != 0:

@@ -107,6 +107,8 @@ type ReserveReply struct {
 	KnownStale   bool
 	DiskProgress Progress
 	Log          LogHead
+	// HasAnchorPath means that the sender's config.json sets anchorPath.
+	HasAnchorPath bool
 }
 
 func (*ReserveReply) Kind() Kind { return kindReserveReply }
@@ -119,6 +121,7 @@ func (m *ReserveReply) Code(c *codec.Coder) {
 	c.Bool(&m.KnownStale)
 	m.DiskProgress.Code(c)
 	m.Log.Code(c)
+	c.Bool(&m.HasAnchorPath)
 }
 
 // Fence asks a peer to supersede the sender's earlier incarnations.

@@ -36,6 +36,8 @@ type WitnessReply struct {
 	// History has only Reports, unless both nodes are in one group.
 	History History
 	Log     LogHead
+	// HasAnchorPath means that the sender's config.json sets anchorPath.
+	HasAnchorPath bool
 }
 
 func (*WitnessReply) Kind() Kind { return kindWitnessReply }
@@ -48,6 +50,7 @@ func (m *WitnessReply) Code(c *codec.Coder) {
 	c.Bool(&m.KnownStale)
 	m.History.Code(c)
 	m.Log.Code(c)
+	c.Bool(&m.HasAnchorPath)
 }
 
 // History is what a node remembers of earlier starts.
