@@ -12,14 +12,12 @@ sets its store aside, so it never becomes active with that log. An active node d
 
 **Cost.** One more field in `LogEntries`. A known-stale disk that alone has learned the last chosen entry delays a cold start by 2 s, and is refilled whole; the simulator's rule against setting a good disk aside permits that case.
 A node with a rehearsed restore on its disk waits, and blocks its group's cold start, until the operator empties it.
-If group 0 does not know itself stale and only known-stale disks have the longest log, `restore` fails and names the sizes, until those disks are emptied.
 
-**Limit.** With a stale majority, the longest log must be continued, or stored evidence would be lost. A rehearsal's log that extends the real one looks like the latest surviving disk
-(`TestKnownIssueRestoreContinuesARehearsalsLog`, an expected failure). Telling them apart by the anchors was not attempted. A rehearsal's disk that neither its anchor nor the first peer's reports show to be stale also counts as checked.
+
+**Limit.** A restore still took such entries, until [it had to approve them](restore-continues-rehearsed-log.md). A rehearsal's disk that neither its anchor nor the first peer's reports show to be stale also counts as checked.
 
 **Regression.** A model that tested this fix found that a second restore deadlocked (`restore/second_restore_with_empty_nodes_hangs.py`). Newly installed nodes dropped the backups' replies
 for their later restore, so they never learned that they were stale, and refused the unchecked log. `detectEmptiedDisk` now marks such a disk without joining the reports (`TestSecondRestoreWithEmptyMachines`).
-`restore` still fails if most of group 0 has older images that do not know themselves stale (`open/older_images_block_second_restore.py`, `open/late_newer_backup_blocks_restore.py`).
-To the nodes, those look like intact disks beside a rehearsal's. A fix needs an order from the operator before `restore` waits for the log, and was not attempted.
+`restore` also [failed on older images](older-images-block-restore.md).
 
 **Tests.** `TestMeshTakesNoRegistryEntryFromABootedBackup`, `TestRehearsedRestoreOnOneDiskStopsNoActiveGroup`.

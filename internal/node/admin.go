@@ -79,6 +79,12 @@ func (s *server) BeginRestore(ctx context.Context, request *qcmeshv1.BeginRestor
 	return response, err
 }
 
+func (s *server) ApproveLog(ctx context.Context, request *qcmeshv1.ApproveLogRequest) (*qcmeshv1.ApproveLogResponse, error) {
+	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ApproveLogResponse, error)) {
+		done(new(qcmeshv1.ApproveLogResponse), markRejection(v.Log.Approve(request.SignedApproval)))
+	})
+}
+
 func convertCheckpoint(checkpoint registry.Checkpoint) *qcmeshv1.Checkpoint {
 	return &qcmeshv1.Checkpoint{Size: checkpoint.Size, HeadHash: checkpoint.Head[:]}
 }

@@ -147,6 +147,10 @@ func (s *server) readUnsavedEntries(ctx context.Context) (*logPage, error) {
 		}
 	}
 	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*logPage, error)) {
+		if v.Log.IsUnchecked() { // A restore would replay a rehearsal's entries from the files.
+			done(nil, fmt.Errorf("%w: the registry log is unchecked", host.ErrUnavailable))
+			return
+		}
 		state, size := v.Registry, uint64(0)
 		if saved != nil && saved.Size <= state.Size() && state.CheckpointAt(saved.Size) == *saved {
 			size = saved.Size

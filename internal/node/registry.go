@@ -18,9 +18,9 @@ func (s *server) ReadRegistryLog(ctx context.Context, request *qcmeshv1.ReadRegi
 				done(nil, err)
 				return
 			}
-			checkpoint := convertCheckpoint(v.Registry.Checkpoint())
+			checkpoint, isUnchecked := convertCheckpoint(v.Registry.Checkpoint()), v.Log.IsUnchecked()
 			v.Log.ReadEntries(request.StartIndex, logPageBytes, func(entries [][]byte, err error) {
-				done(&qcmeshv1.ReadRegistryLogResponse{Entries: entries, Checkpoint: checkpoint}, err)
+				done(&qcmeshv1.ReadRegistryLogResponse{Entries: entries, Checkpoint: checkpoint, LogUnchecked: isUnchecked}, err)
 			})
 		}
 		if request.Local {

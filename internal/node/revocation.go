@@ -32,6 +32,7 @@ var repairProcedures = []string{
 	qcmeshv1connect.AdminServiceInstallAddressBookProcedure,
 	qcmeshv1connect.AdminServiceGetAddressBookProcedure,
 	qcmeshv1connect.AdminServiceBeginRestoreProcedure,
+	qcmeshv1connect.AdminServiceApproveLogProcedure,
 }
 
 // needsCurrentLog reports whether a request must not be answered from an old or empty registry

@@ -83,6 +83,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		BootId:               uint64(replica.Boot),
 		NeedsRestore:         replica.NeedsRestore,
 		KnownStale:           replica.KnownStale,
+		LogUnchecked:         v.Log.IsUnchecked(),
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
 		HasPendingTransfer:   v.Coordinator.HasPendingTransfer(),

@@ -69,7 +69,7 @@ func TestAuditorChangesNothing(t *testing.T) {
 	defer httpClient.CloseIdleConnections()
 	for _, path := range []string{
 		"qcmesh.v1.VerifierService/Verify", "qcmesh.v1.VerifierService/VerifyStream", "qcmesh.v1.AdminService/ApplyUpdate", "qcmesh.v1.AdminService/ImportEvidence",
-		"qcmesh.v1.AdminService/InstallAddressBook", "qcmesh.v1.AdminService/BeginRestore", "debug/pprof/",
+		"qcmesh.v1.AdminService/InstallAddressBook", "qcmesh.v1.AdminService/BeginRestore", "qcmesh.v1.AdminService/ApproveLog", "debug/pprof/",
 	} {
 		response, err := httpClient.Post("https://"+config.Endpoints[0]+"/"+path, "application/json", strings.NewReader("{}"))
 		meshtest.RequireNoError(t, err)

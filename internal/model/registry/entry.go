@@ -251,6 +251,13 @@ func (o *RestoreOrder) Code(c *codec.Coder) {
 	codec.Uint(c, &o.MinIncarnation)
 }
 
+// LogApproval states that the log which ends at Checkpoint is the mesh's history, although
+// only stale disks have it. It goes directly to their nodes and never into the log.
+type LogApproval struct{ Checkpoint }
+
+// SigningDomain implements authority.Document.
+func (*LogApproval) SigningDomain() string { return "qcmesh/log-approval/v1" }
+
 func codeStrings(c *codec.Coder, values *[]string) {
 	codec.Slice(c, values, func(value *string, c *codec.Coder) { c.String(value) })
 }

@@ -91,7 +91,7 @@ func (o *Observer) waitUntil(ctx context.Context, check func() error) error {
 	defer cancel()
 	for progress := time.Tick(progressInterval); ; {
 		failure := check()
-		if failure == nil || errors.Is(failure, errRejected) {
+		if failure == nil || errors.Is(failure, errRejected) || errors.Is(failure, errUnprovenLog) {
 			return failure
 		}
 		select {

@@ -185,7 +185,7 @@ func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistr
 	return bytes.Equal(checkpoint.Head[:], page.Checkpoint.GetHeadHash())
 }
 
-// copyUnconfirmedUpdates saves what it can from the logs of single registry owners.
+// copyUnconfirmedUpdates saves what it can from the logs of single registry owners. An unchecked log may be a rehearsal's.
 func (a *Admin) copyUnconfirmedUpdates(ctx context.Context, index *journalIndex, startIndex uint64) {
 	ctx, cancel := context.WithTimeout(ctx, min(a.Timeout, recentUpdatesTimeout))
 	defer cancel()
@@ -195,7 +195,7 @@ func (a *Admin) copyUnconfirmedUpdates(ctx context.Context, index *journalIndex,
 		copies.Go(func() {
 			for entryIndex := startIndex; ; {
 				page, err := a.getNodeClient(owner).ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{StartIndex: entryIndex, Local: true})
-				if err != nil || len(page.Entries) == 0 {
+				if err != nil || len(page.Entries) == 0 || page.LogUnchecked {
 					return
 				}
 				indexMutex.Lock()

@@ -25,6 +25,8 @@ type RestoreOptions struct {
 	Replaced []topology.NodeID
 	// ConfirmedStopped lists replaced nodes whose old machines are off.
 	ConfirmedStopped []topology.NodeID
+	// ConfirmedLogs lists nodes whose stale disks have this mesh's registry log, and not a rehearsal's.
+	ConfirmedLogs []topology.NodeID
 	// Evidence holds exported proofs that the backup may lack.
 	Evidence []*certificate.Evidence
 	// DryRun returns the planned result, and does not change the mesh.
@@ -109,7 +111,8 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	}
 	options.Evidence = slices.Concat(received.proofs, saved.proofs, options.Evidence)
 	nodes := listAnswering(statuses)
-	statuses, err = a.waitForSurvivingLog(ctx, nodes, options.DryRun)
+	approver := &logApprover{admin: a, index: index, groups: groups, options: options}
+	statuses, err = a.waitForSurvivingLog(ctx, nodes, approver)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +128,7 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 			return nil, err
 		}
 	}
-	return a.executeRestore(ctx, order, nodes, options)
+	return a.executeRestore(ctx, order, nodes, approver)
 }
 
 func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
@@ -138,10 +141,10 @@ func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcm
 	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < a.layout.Majority() })
 }
 
-// waitForSurvivingLog returns the statuses of nodes once their logs agree and, unless isDryRun is set, all have the longest.
-func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID, isDryRun bool) (statuses []statusReply, err error) {
+// waitForSurvivingLog returns the statuses of nodes once their logs agree and, except in a dry run, all have the longest.
+func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID, approver *logApprover) (statuses []statusReply, err error) {
 	checkLogs := checkSingleView
-	if !isDryRun {
+	if !approver.options.DryRun {
 		// The backup may predate a topology change, without which the log cannot spread.
 		if _, err := a.publishAddressBook(ctx); err != nil {
 			return nil, err
@@ -154,12 +157,13 @@ func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID
 	}
 	err = a.waitUntil(ctx, func() error {
 		statuses = a.fetchStatuses(ctx, nodes)
-		return checkLogs(statuses)
+		return cmp.Or(approver.approveLongestLog(ctx, statuses), checkLogs(statuses))
 	})
 	return statuses, err
 }
 
-func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []topology.NodeID, options RestoreOptions) (*RestoreResult, error) {
+func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []topology.NodeID, approver *logApprover) (*RestoreResult, error) {
+	options := approver.options
 	if err := a.recordStoppedMachines(ctx, options.ConfirmedStopped); err != nil {
 		return nil, err
 	}
@@ -167,7 +171,7 @@ func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []
 		return nil, fmt.Errorf("write the authority's journal: %w", err)
 	}
 	a.ReportProgress("Recovering groups %v from their surviving data.", order.Plan.Groups)
-	if err := a.beginRestores(ctx, order, nodes); err != nil {
+	if err := a.beginRestores(ctx, order, nodes, approver); err != nil {
 		return nil, err
 	}
 	a.ReportProgress("Replaying %d journal entries and importing %d proofs.", order.Plan.ReplayedUpdateCount, order.Plan.ImportedProofCount)

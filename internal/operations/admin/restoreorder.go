@@ -188,7 +188,7 @@ type nodeBoot struct {
 
 // beginRestores returns once the order's groups have recovered from their surviving
 // data. They decide nothing until the registry log holds its restores.
-func (a *Admin) beginRestores(ctx context.Context, order *orderRecord, answering []topology.NodeID) error {
+func (a *Admin) beginRestores(ctx context.Context, order *orderRecord, answering []topology.NodeID, approver *logApprover) error {
 	sender, target := orderSender{admin: a, order: order, results: map[nodeBoot]error{}}, newLogTarget()
 	owners := a.listOwnersOfGroups(order.Plan.Groups)
 	nodes := owners
@@ -198,7 +198,7 @@ func (a *Admin) beginRestores(ctx context.Context, order *orderRecord, answering
 	return a.waitUntil(ctx, func() error {
 		statuses := a.fetchStatuses(ctx, nodes)
 		// Rolled-back acceptors without the longest log could choose a second entry for an index.
-		if err := target.checkReached(statuses); err != nil {
+		if err := cmp.Or(approver.approveLongestLog(ctx, statuses), target.checkReached(statuses)); err != nil {
 			return err
 		}
 		var recovering error

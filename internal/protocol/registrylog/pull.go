@@ -72,7 +72,7 @@ func (l *Log) describeEntries(start uint64, entries [][]byte) *wire.LogEntries {
 	return &wire.LogEntries{
 		Start: state.CheckpointAt(start), Entries: entries, Latest: state.Checkpoint(),
 		RestoreID: max(l.getRegistryRestoreID(), state.GetRestoreID(l.host.Group)), IsConfirmed: l.isLogConfirmed(),
-		IsUnchecked: l.isLogUnchecked(),
+		IsUnchecked: l.IsUnchecked(),
 	}
 }
 
@@ -111,11 +111,11 @@ func (l *Log) handleEntries(from host.Peer, m *wire.LogEntries) {
 			return
 		}
 	}
+	if state.Size() > size {
+		l.source.checkedSize = state.Size() // The successors are from this node's own disk.
+	}
 	if state.Size() > size && state.Checkpoint() == m.Latest {
 		l.appendSuccessors()
-	}
-	if state.Size() > size && !m.IsUnchecked {
-		l.source.checkedSize = state.Size()
 	}
 	if state.Size() > size {
 		// Repeated pulls may still occupy the link, so the next one keeps a part of the backoff.

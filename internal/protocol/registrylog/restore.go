@@ -41,8 +41,11 @@ func (l *Log) loadRestoreState() {
 	l.restore.unconfirmedSize = l.host.Registry.Size()
 }
 
-// ObserveRestoreOrder records a restore order that names this process.
-func (l *Log) ObserveRestoreOrder(restoreID uint64) { l.saveOrderID(max(l.restore.orderID, restoreID)) }
+// ObserveRestoreOrder records a restore order that names this process, and thereby approves its log.
+func (l *Log) ObserveRestoreOrder(restoreID uint64) {
+	l.source.checkedSize = l.host.Registry.Size()
+	l.saveOrderID(max(l.restore.orderID, restoreID))
+}
 
 func (l *Log) saveOrderID(orderID uint64) {
 	if l.restore.orderID != orderID {

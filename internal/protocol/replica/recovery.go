@@ -54,6 +54,10 @@ type attempt struct {
 	overtaken quorum.Slots
 	// abandonedStale has the peers with known-stale disks whose replies isAbandoned has dropped.
 	abandonedStale quorum.Slots
+	// hasAbandonedWitness means the same for a witness.
+	hasAbandonedWitness bool
+	// behindRestore has the peers whose logs lack the group's last restore. Their incarnations are too low to count until they have it.
+	behindRestore quorum.Slots
 	// uncheckedLogDeadline ends the wait of rejectUncheckedLog.
 	uncheckedLogDeadline time.Time
 
@@ -119,7 +123,7 @@ func (r *Replica) detectStaleDisk() {
 func (r *Replica) driveRecovery() {
 	h, s, a := r.host, &r.state, &r.recovery
 	r.detectStaleDisk()
-	r.log.ObserveRecovery(a.hasPeerReports && !s.KnownStale, r.needsRestore())
+	r.log.ObserveRecovery(a.hasPeerReports && !s.KnownStale)
 	if s.KnownStale && a.peerReportsDeadline.IsZero() {
 		a.peerReportsDeadline = h.Now.Add(reconnectionQueryTimeout)
 	}

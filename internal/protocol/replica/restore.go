@@ -74,7 +74,7 @@ func (r *Replica) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
 
 // detectEmptiedDisk marks an empty disk as stale if observations, from a reply that isAbandoned drops, have a report of this node.
 // The report's value may be a rehearsal's, so it is not joined, but a disk that was never active is behind every report.
-// The sender's unchecked log spreads only once a majority of the registry group knows itself stale.
+// The group then asks for the restore that spreads the sender's unchecked log.
 func (r *Replica) detectEmptiedDisk(observations []wire.Observation) {
 	h, s := r.host, &r.state
 	isEmpty := s.Recovering && s.Progress == wire.Progress{} && h.Registry.Size() == 0

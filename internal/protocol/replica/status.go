@@ -46,6 +46,8 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 		return "an operator: other nodes use the anchorPath setting, so add it to this node's config.json, or remove isAnchorPathUnknown there, and restart the node", false
 	case a.isFencing:
 		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied()), false
+	case missing&^(a.abandonedStale|a.behindRestore) == 0 && (missing != 0 || lacksWitnesses && a.hasAbandonedWitness) && r.needsRestore():
+		return "`qcmesh restore`: a majority of the disks is known to be stale, and some nodes lack the registry log of a stale disk", true
 	case missing != 0:
 		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
 			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress()), false

@@ -157,6 +157,7 @@ func TestNewerDiskDuringInterruptedRestoreSetsNoOtherStoreAside(t *testing.T) {
 					}
 					others := listProcesses(side[1:])
 					side[0].restartFrom(abandoned[ids[0]])
+					approveLogs(side[0])
 					s.runFor(10 * longWait)
 					s.network.removeFilter(partition)
 					s.runFor(10 * longWait)

@@ -44,8 +44,12 @@ func (m *mesh) runRestore(group topology.GroupID) {
 				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", owner.id, status.WaitingFor)
 			}
 		}
-		return m.checker.checkLogsEqual()
+		return nil
 	})
+	if group == topology.RegistryGroup {
+		approveLogs(m.listUnretiredNodes()...)
+	}
+	m.runUntil(m.checker.checkLogsEqual)
 
 	restore := registry.Restore{ID: m.restores.chooseID(), Group: group}
 	m.startRestoreStrays(owners, latest)
@@ -71,6 +75,19 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	m.waitUntilSettled()
 	m.mark(restoredGroup)
 	m.markIf(restoredRegistryGroup, group == topology.RegistryGroup)
+}
+
+// approveLogs lets the logs of nodes spread from stale disks, as `qcmesh restore` does once the journal has confirmed them.
+func approveLogs(nodes ...*node) {
+	for _, n := range nodes {
+		p := n.findProcess(0)
+		p.runEvent(func() {
+			approval := &registry.LogApproval{Checkpoint: p.verifier.Registry.Checkpoint()}
+			if err := p.verifier.Log.Approve(meshAuthority.Sign(approval)); err != nil {
+				reportViolation("restore", "%s rejected the approval: %v", p, err)
+			}
+		})
+	}
 }
 
 // orderRestore returns once the owners have recovered from their stale disks.

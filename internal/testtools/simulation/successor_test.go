@@ -25,8 +25,14 @@ func TestEntriesBehindAGapThatPeersFillJoinTheLogBeforeARestore(t *testing.T) {
 		backup, size := s.backUpWithDamagedSurvivor(survivor)
 		s.restores.isForkExpected = true
 		s.rollBackMesh(backup, s.nodes...)
+		approveLogs(s.nodes[0])
 		s.runFor(longWait)
 		s.expectLogSize(survivor, size)
+		if !survivor.getProcess().verifier.Log.IsUnchecked() {
+			reportViolation("restore", "the entries behind the gap count as checked")
+		}
+		approveLogs(survivor)
+		s.runFor(longWait)
 		s.restores.abandonedLog = nil // The survivor has brought those entries back.
 		s.restoreAfterFork()
 	})
@@ -129,6 +135,7 @@ func TestBackupWithARestoreOrderThatPullsAnAbandonedLogIsRefilled(t *testing.T) 
 		old.restartFrom(abandoned[old.id])
 		ordered.replaceData(backup)
 		ordered.start()
+		approveLogs(old)
 		s.runFor(longWait)
 		s.expectLogSize(ordered, s.restores.abandonedLog.Size())
 		s.network.removeFilter(partition)

@@ -97,7 +97,7 @@ func TestStoppedWitnessWithARehearsedRestoreBlocksNoColdStart(t *testing.T) {
 
 // The new machines have the formatted stores of an installation. As in `qcmesh restore`, the orders wait until every node has the longest log.
 func TestSecondRestoreWithEmptyMachines(t *testing.T) {
-	for _, kept := range [][]topology.NodeID{{0}, {0, 1}, {5, 6}, {5, 6, 7, 8, 9}} {
+	for _, kept := range [][]topology.NodeID{{0}, {0, 1}, {0, 1, 2}, {5, 6}, {5, 6, 7, 8, 9}} {
 		t.Run(fmt.Sprint("backups of ", kept), func(t *testing.T) {
 			groupCount := int(kept[0])/5 + 1
 			runScenario(t, 5, groupCount, func(s *scenario) {
@@ -118,6 +118,12 @@ func TestSecondRestoreWithEmptyMachines(t *testing.T) {
 					n.start()
 				}
 				s.runFor(longWait)
+				for _, n := range s.nodes[:5] {
+					if status := n.getProcess().verifier.Replica.GetStatus(); !status.NeedsRestore {
+						reportViolation("restore", "%s waits for %q, expected it to ask for a restore", n.id, status.WaitingFor)
+					}
+				}
+				approveLogs(s.nodes[kept[0]])
 				s.runUntil(s.checker.checkLogsEqual)
 				s.applyUpdate(s.orderRestores(groupCount))
 			})
@@ -214,9 +220,8 @@ func TestClientsAuditFailsAfterAForgottenColdStart(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) { s.requireAuditFailure(270) })
 }
 
-// With more than two stale disks, the registry group continues the longest log.
-func TestKnownIssueRestoreContinuesARehearsalsLog(t *testing.T) {
-	runExpectedFailure(t, meshConfig{replicas: 5, groupCount: 1}, "log agreement", func(s *scenario) {
+func TestStaleMajorityTakesNoEntryWithoutAnApproval(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
 		rehearsed := s.rehearseOnBackup(func() { s.acceptInNewEpoch(0) })
 		s.crashAllNodes()
 		for index, content := range []image{rehearsed[0], emptyImage, emptyImage} {
@@ -226,8 +231,11 @@ func TestKnownIssueRestoreContinuesARehearsalsLog(t *testing.T) {
 			n.start()
 		}
 		s.runFor(5 * longWait)
-		if size := s.nodes[4].getProcess().verifier.Registry.Size(); size == s.restores.abandonedLog.Size() {
-			reportViolation("log agreement", "an intact node has all %d entries of the rehearsal", size)
+		for _, n := range s.nodes[1:] {
+			s.expectLogSize(n, s.checker.log.Size())
 		}
+		s.nodes[0].restartFrom(emptyImage)
+		s.runFor(longWait)
+		s.applyUpdate(s.orderRestores(1))
 	})
 }

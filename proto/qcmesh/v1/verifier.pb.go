@@ -2305,8 +2305,11 @@ type GetStatusResponse struct {
 	// The node may have statements without a record that it must still send to
 	// another group, which now owns their keys.
 	HasPendingTransfer bool `protobuf:"varint,90,opt,name=has_pending_transfer,json=hasPendingTransfer,proto3" json:"has_pending_transfer,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node's registry log is from a disk that may be stale, so other nodes take
+	// no entries from it.
+	LogUnchecked  bool `protobuf:"varint,80,opt,name=log_unchecked,json=logUnchecked,proto3" json:"log_unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2531,6 +2534,13 @@ func (x *GetStatusResponse) GetUnresponsivePeers() []string {
 func (x *GetStatusResponse) GetHasPendingTransfer() bool {
 	if x != nil {
 		return x.HasPendingTransfer
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetLogUnchecked() bool {
+	if x != nil {
+		return x.LogUnchecked
 	}
 	return false
 }
@@ -2951,7 +2961,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xe6\b\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x8b\t\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2987,7 +2997,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12&\n" +
 	"\x0fhas_anchor_path\x18F \x01(\bR\rhasAnchorPath\x12-\n" +
 	"\x12unresponsive_peers\x18= \x03(\tR\x11unresponsivePeers\x120\n" +
-	"\x14has_pending_transfer\x18Z \x01(\bR\x12hasPendingTransfer\"d\n" +
+	"\x14has_pending_transfer\x18Z \x01(\bR\x12hasPendingTransfer\x12#\n" +
+	"\rlog_unchecked\x18P \x01(\bR\flogUnchecked\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +

@@ -18,7 +18,7 @@ func init() {
 			{"protocol/replica/stops.go", "end.Incarnation == progress.Incarnation && end.Position >= progress.Position", "!end.IsBefore(progress)"},
 		}},
 		mutant{"rollback: an anchor that the disk's stops do not cover", []edit{{anchor, "!r.stops.coversProgress(anchored)", "false"}}},
-		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked ||", "if true ||"}}},
+		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked {", "if true {"}}},
 		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
 		mutant{"restore: one unchecked disk outranks the others", []edit{{"protocol/registrylog/fork.go", "isActive || senderCount >", "true || isActive || senderCount >"}}},
 		mutant{"rollback: an anchor written after the acknowledgements", []edit{

@@ -57,6 +57,8 @@ const (
 	// AdminServiceBeginRestoreProcedure is the fully-qualified name of the AdminService's BeginRestore
 	// RPC.
 	AdminServiceBeginRestoreProcedure = "/qcmesh.v1.AdminService/BeginRestore"
+	// AdminServiceApproveLogProcedure is the fully-qualified name of the AdminService's ApproveLog RPC.
+	AdminServiceApproveLogProcedure = "/qcmesh.v1.AdminService/ApproveLog"
 	// AdminServiceScanMarksProcedure is the fully-qualified name of the AdminService's ScanMarks RPC.
 	AdminServiceScanMarksProcedure = "/qcmesh.v1.AdminService/ScanMarks"
 	// AdminServiceListUntrustedCallersProcedure is the fully-qualified name of the AdminService's
@@ -86,6 +88,8 @@ type AdminServiceClient interface {
 	GetAddressBook(context.Context, *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
+	// ApproveLog lets the node pass on an unchecked registry log, until it restarts.
+	ApproveLog(context.Context, *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
 	// signer, or that are in some epochs. Only an active node serves it. A key may
 	// appear more than once.
@@ -154,6 +158,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("BeginRestore")),
 			connect.WithClientOptions(opts...),
 		),
+		approveLog: connect.NewClient[v1.ApproveLogRequest, v1.ApproveLogResponse](
+			httpClient,
+			baseURL+AdminServiceApproveLogProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ApproveLog")),
+			connect.WithClientOptions(opts...),
+		),
 		scanMarks: connect.NewClient[v1.ScanMarksRequest, v1.ScanMarksResponse](
 			httpClient,
 			baseURL+AdminServiceScanMarksProcedure,
@@ -179,6 +189,7 @@ type adminServiceClient struct {
 	installAddressBook   *connect.Client[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse]
 	getAddressBook       *connect.Client[v1.GetAddressBookRequest, v1.GetAddressBookResponse]
 	beginRestore         *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
+	approveLog           *connect.Client[v1.ApproveLogRequest, v1.ApproveLogResponse]
 	scanMarks            *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
 	listUntrustedCallers *connect.Client[v1.ListUntrustedCallersRequest, v1.ListUntrustedCallersResponse]
 }
@@ -255,6 +266,15 @@ func (c *adminServiceClient) BeginRestore(ctx context.Context, req *v1.BeginRest
 	return nil, err
 }
 
+// ApproveLog calls qcmesh.v1.AdminService.ApproveLog.
+func (c *adminServiceClient) ApproveLog(ctx context.Context, req *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error) {
+	response, err := c.approveLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ScanMarks calls qcmesh.v1.AdminService.ScanMarks.
 func (c *adminServiceClient) ScanMarks(ctx context.Context, req *v1.ScanMarksRequest) (*v1.ScanMarksResponse, error) {
 	response, err := c.scanMarks.CallUnary(ctx, connect.NewRequest(req))
@@ -295,6 +315,8 @@ type AdminServiceHandler interface {
 	GetAddressBook(context.Context, *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
+	// ApproveLog lets the node pass on an unchecked registry log, until it restarts.
+	ApproveLog(context.Context, *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
 	// signer, or that are in some epochs. Only an active node serves it. A key may
 	// appear more than once.
@@ -359,6 +381,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("BeginRestore")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceApproveLogHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceApproveLogProcedure,
+		svc.ApproveLog,
+		connect.WithSchema(adminServiceMethods.ByName("ApproveLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceScanMarksHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceScanMarksProcedure,
 		svc.ScanMarks,
@@ -389,6 +417,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetAddressBookHandler.ServeHTTP(w, r)
 		case AdminServiceBeginRestoreProcedure:
 			adminServiceBeginRestoreHandler.ServeHTTP(w, r)
+		case AdminServiceApproveLogProcedure:
+			adminServiceApproveLogHandler.ServeHTTP(w, r)
 		case AdminServiceScanMarksProcedure:
 			adminServiceScanMarksHandler.ServeHTTP(w, r)
 		case AdminServiceListUntrustedCallersProcedure:
@@ -432,6 +462,10 @@ func (UnimplementedAdminServiceHandler) GetAddressBook(context.Context, *v1.GetA
 
 func (UnimplementedAdminServiceHandler) BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.BeginRestore is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ApproveLog(context.Context, *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.ApproveLog is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ScanMarks(context.Context, *v1.ScanMarksRequest) (*v1.ScanMarksResponse, error) {

@@ -1,0 +1,136 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// errUnprovenLog reports a longest registry log that may be a rehearsal's.
+var errUnprovenLog = errors.New("nothing shows that the longest registry log is this mesh's")
+
+// logApprover decides which registry log a restore may continue. That is the longest, if a node has it as a checked log.
+// A log that only stale disks have may be the latest backup's or a rehearsal's, so its updates need a trace outside data/.
+type logApprover struct {
+	admin *Admin
+	// index must include the registry owners' received files.
+	index   *journalIndex
+	groups  []topology.GroupID
+	options RestoreOptions
+	// proven is the longest log that has passed. Nodes that restart need its approval again.
+	proven *registry.State
+}
+
+// approveLongestLog fails unless the restore may continue the longest log in statuses. Except in a dry run, it lets that log spread.
+func (p *logApprover) approveLongestLog(ctx context.Context, statuses []statusReply) error {
+	if err := checkSingleView(statuses); err != nil {
+		return err
+	}
+	longest := findLongestLog(statuses).response.Checkpoint
+	holders := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return status.response.Checkpoint.GetSize() < longest.GetSize() })
+	unchecked := listAnswering(slices.DeleteFunc(slices.Clone(holders), func(status statusReply) bool { return !status.response.LogUnchecked }))
+	hasCheckedHolder := len(unchecked) < len(holders)
+	if !slices.Contains(p.groups, topology.RegistryGroup) {
+		if hasCheckedHolder {
+			return nil
+		}
+		return p.checkRegistryGroupHolds(ctx, longest, unchecked)
+	}
+	if !hasCheckedHolder && (p.proven == nil || !containsCheckpoint(p.proven, longest)) {
+		if err := p.proveLog(ctx, statuses, holders); err != nil {
+			return err
+		}
+	}
+	if p.options.DryRun {
+		return nil
+	}
+	approval := &registry.LogApproval{Checkpoint: registry.Checkpoint{Size: longest.GetSize()}}
+	copy(approval.Head[:], longest.GetHeadHash())
+	request := &qcmeshv1.ApproveLogRequest{SignedApproval: p.admin.mesh.Authority.Sign(approval)}
+	for _, result := range callEach(ctx, &p.admin.Observer, unchecked, nodeClient.ApproveLog, request) {
+		if result.err != nil {
+			return fmt.Errorf("approve the registry log of %s: %w", result.node, result.err)
+		}
+	}
+	return nil
+}
+
+// checkRegistryGroupHolds replaces the approval if the registry group is not restored. An intact
+// one has every chosen entry, and entries from a stale disk would only hide its rollback.
+func (p *logApprover) checkRegistryGroupHolds(ctx context.Context, longest *qcmeshv1.Checkpoint, holders []topology.NodeID) error {
+	for _, owner := range p.admin.fetchStatuses(ctx, p.admin.listOwners(topology.RegistryGroup)) {
+		if owner.err == nil && !owner.response.LogUnchecked && owner.response.Checkpoint.GetSize() >= longest.GetSize() {
+			return nil
+		}
+	}
+	return fmt.Errorf("the unchecked disks of %v have %d registry log entries, and no running, checked owner of group 0 has as many; "+
+		"if those disks are from a rehearsal, start their nodes empty; if group 0 was rolled back, run `qcmesh restore --all`", holders, longest.GetSize())
+}
+
+func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) bool {
+	if checkpoint.GetSize() > state.Size() {
+		return false
+	}
+	head := state.CheckpointAt(checkpoint.GetSize()).Head
+	return bytes.Equal(head[:], checkpoint.GetHeadHash())
+}
+
+// proveLog sets p.proven to the log of holders, which is the longest in statuses and unchecked.
+func (p *logApprover) proveLog(ctx context.Context, statuses, holders []statusReply) error {
+	nodes, longest := listAnswering(holders), holders[0].response.Checkpoint
+	state, err := p.admin.withLogSource(nodes[0]).fetchState(ctx)
+	if err != nil {
+		return err
+	}
+	if !containsCheckpoint(state, longest) || state.Size() != longest.GetSize() {
+		return fmt.Errorf("%s: the registry log has changed", nodes[0])
+	}
+	unknownCount := p.countUnknownUpdates(statuses, state)
+	isConfirmed := slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return slices.Contains(p.options.ConfirmedLogs, node) })
+	if unknownCount == 0 || isConfirmed || p.isOnlyHistory(statuses, state.Size()) {
+		p.proven = state
+		return nil
+	}
+	if slices.ContainsFunc(holders, func(status statusReply) bool { return !status.response.KnownStale }) {
+		return fmt.Errorf("no peer has checked the disks of %v, and %d updates of their registry log are not in the journal", nodes, unknownCount)
+	}
+	return fmt.Errorf("%w: only the stale disks of %v have it, and %d of its updates are neither in the journal nor in received-updates/; "+
+		"if those disks are from a rehearsal, start their nodes empty; otherwise merge the other journals, or pass --confirm-log %s",
+		errUnprovenLog, nodes, unknownCount, nodes[0])
+}
+
+// isOnlyHistory reports whether nothing is left of any other log than the one of size entries.
+func (p *logApprover) isOnlyHistory(statuses []statusReply, size uint64) bool {
+	return len(p.index.confirmed) == 0 && !slices.ContainsFunc(statuses, func(status statusReply) bool {
+		otherSize := status.response.Checkpoint.GetSize()
+		return otherSize != size && (otherSize > 0 || !status.response.KnownStale)
+	})
+}
+
+// countUnknownUpdates counts the effective updates of state that are neither in the journal
+// nor in a prefix which a checked log or a confirmation has. A proof is valid in any log.
+func (p *logApprover) countUnknownUpdates(statuses []statusReply, state *registry.State) (count int) {
+	var knownSize uint64
+	for _, status := range statuses {
+		if checkpoint := status.response.Checkpoint; !status.response.LogUnchecked && containsCheckpoint(state, checkpoint) {
+			knownSize = max(knownSize, checkpoint.GetSize())
+		}
+	}
+	for marker := range p.index.confirmed {
+		if marker.isInLog(state) {
+			knownSize = max(knownSize, marker.logSize)
+		}
+	}
+	for _, update := range state.ListUpdates() {
+		if update.IsValid && update.LogSize > knownSize && p.index.updateNames[formatUpdateHash(update.Hash)] == "" {
+			count++
+		}
+	}
+	return count
+}

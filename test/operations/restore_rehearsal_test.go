@@ -1,0 +1,102 @@
+package operations
+
+import (
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+// backUpDirectories returns a function that gives directories their present content again.
+func backUpDirectories(t *testing.T, directories ...string) (rollBack func()) {
+	t.Helper()
+	backups := map[string]string{}
+	for _, directory := range directories {
+		backups[directory] = t.TempDir()
+		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(backups[directory], directory))
+	}
+	return func() {
+		for directory, backup := range backups {
+			meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(directory, backup))
+		}
+	}
+}
+
+func listNodeDirectories(mesh *meshtest.Mesh, ids ...topology.NodeID) (directories []string) {
+	for _, id := range ids {
+		directories = append(directories, config.GetNodeDirectory(mesh.Directory, id))
+	}
+	return directories
+}
+
+// startWithRehearsedDisk returns a mesh that waits for a restore, and the committee that only a rehearsal
+// has registered. node-0 has that rehearsal's data directory, and the next two nodes have empty ones.
+func startWithRehearsedDisk(t *testing.T) (*meshtest.Mesh, *demo.Committee) {
+	t.Helper()
+	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	mesh.RegisterCommittee("eur")
+	mesh.KillNodes(nodes...)
+	endRehearsal := backUpDirectories(t, append(listNodeDirectories(mesh, nodes...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
+	mesh.StartNodes(nodes...)
+	rehearsed := mesh.RegisterCommittee("rehearsed")
+	mesh.RequireReason(meshtest.SignFirst(rehearsed, 1), certificate.ReasonQuorumMet)
+	waitForReceivedItems(t, mesh, 2)
+	mesh.KillNodes(nodes...)
+	installRehearsedDisk := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, 0))
+	endRehearsal()
+	for range 2 { // The real group starts more often than the rehearsal's.
+		mesh.StartNodes(nodes...)
+		mesh.KillNodes(nodes...)
+	}
+	removeDataDirectories(t, mesh, 1, 2)
+	installRehearsedDisk()
+	meshtest.RequireNoError(t, mesh.Start(nodes...))
+	waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+	return mesh, rehearsed
+}
+
+func TestRestoreContinuesNoRehearsalsLog(t *testing.T) {
+	t.Parallel()
+	mesh, rehearsed := startWithRehearsedDisk(t)
+	mesh.RunCommand(exitNegative, "status") // It copies updates to the journal.
+	mesh.RunCommand(exitError, "restore", "--dry-run").RequireText("[node-0]", "rehearsal")
+	mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("[node-0]", "rehearsal")
+	mesh.KillNodes(0)
+	removeDataDirectories(t, mesh, 0)
+	meshtest.RequireNoError(t, mesh.Start(0))
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("1 committees need a new epoch")
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "the rehearsal's epoch is registered", state.FindEpoch(rehearsed.Name, rehearsed.Epoch) != nil, false)
+}
+
+func TestRestoreContinuesAConfirmedLog(t *testing.T) {
+	t.Parallel()
+	mesh, committee := startWithRehearsedDisk(t)
+	mesh.RunCommand(exitSuccess, "restore", "--confirm-log", "node-0").RequireText("2 committees need a new epoch")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
+}
+
+func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {
+	t.Parallel()
+	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	mesh.KillNodes(nodes...)
+	rollBackImages := backUpDirectories(t, listNodeDirectories(mesh, 2, 3, 4)...)
+	mesh.StartNodes(nodes...)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	waitForReceivedItems(t, mesh, 1)
+	mesh.KillNodes(nodes...)
+	rollBackData := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, 0), config.GetDataDirectory(mesh.Directory, 1))
+	mesh.StartNodes(nodes...)
+	mesh.KillNodes(nodes...)
+	rollBackImages()
+	rollBackData()
+	meshtest.RequireNoError(t, mesh.Start(nodes...))
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("replayed 0 updates")
+}
