@@ -79,16 +79,40 @@ func (g *globalOptions) bindObserverWith(open func(context.Context, string, admi
 			return err
 		}
 		defer mesh.Close()
-		defer g.startJournalCompletion(command.Context(), *options).Wait()
+		defer startJournalFollower(command.Context(), g.directory, *options).close()
 		return run(command.Context(), mesh, arguments)
 	}
 	return command
 }
 
-func (g *globalOptions) startJournalCompletion(ctx context.Context, options admin.Options) *sync.WaitGroup {
-	background := new(sync.WaitGroup)
-	background.Go(func() { completeJournal(ctx, g.directory, options) })
-	return background
+// journalFollower runs completeJournal in the background: at its start, and after each request.
+type journalFollower struct {
+	requests   chan struct{}
+	background sync.WaitGroup
+}
+
+func startJournalFollower(ctx context.Context, meshDirectory string, options admin.Options) *journalFollower {
+	f := &journalFollower{requests: make(chan struct{}, 1)}
+	f.requestCompletion()
+	f.background.Go(func() {
+		for range f.requests {
+			completeJournal(ctx, meshDirectory, options)
+		}
+	})
+	return f
+}
+
+func (f *journalFollower) requestCompletion() {
+	select {
+	case f.requests <- struct{}{}:
+	default:
+	}
+}
+
+// close waits for the requested completions.
+func (f *journalFollower) close() {
+	close(f.requests)
+	f.background.Wait()
 }
 
 // completeJournal only warns: a read must work without an admin directory,

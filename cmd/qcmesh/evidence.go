@@ -70,6 +70,9 @@ func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
 // exportEvidence writes list, and the proofs that the file at path already has.
 func exportEvidence(path string, list *qcmeshv1.ListEvidenceResponse) error {
 	return writeOutput(path, evidenceFormat, func(output io.Writer) error {
+		if err := checkNoWatchAppends(path); err != nil {
+			return err
+		}
 		if outputfile.HasContent(path) {
 			missing, err := apiconvert.ListMissingEvidence(path, list.Evidence)
 			if err != nil {

@@ -70,15 +70,23 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		defer global.startJournalCompletion(command.Context(), *options).Wait()
+		output, err := openLineWriter(os.Stdout)
+		if err != nil {
+			return err
+		}
+		journal := startJournalFollower(command.Context(), global.directory, *options)
+		defer journal.close()
 		err = admin.WatchEvidence(command.Context(), global.directory, *options, resumeToken, func(page *qcmeshv1.ListEvidenceResponse) error {
 			if page.GetRestarted() {
 				printProgress("warning: a restore has changed the earlier proofs, so all proofs follow again")
 			}
-			if err := global.printEvidenceLines(os.Stdout, page.Evidence); err != nil || *resumePath == "" {
+			if len(page.Evidence) > 0 {
+				journal.requestCompletion()
+			}
+			if err := global.printEvidenceLines(output, page.Evidence); err != nil || *resumePath == "" {
 				return err
 			}
-			return saveResumeToken(*resumePath, page.GetResumeToken(), os.Stdout.Sync)
+			return saveResumeToken(*resumePath, page.GetResumeToken(), output.Sync)
 		})
 		if errors.Is(err, context.Canceled) {
 			return nil

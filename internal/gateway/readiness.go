@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -43,6 +44,17 @@ func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 		return markNotReady(answer, err), nil
 	}
 	return nil, convertReadError(err)
+}
+
+// checkRestored fails if the gateway has detected a rollback of group, and no ready majority reports a restore since.
+func (r *reader) checkRestored(ctx context.Context, group uint32) error {
+	if !r.router.IsRolledBack(topology.GroupID(group), 0) {
+		return nil
+	}
+	if _, err := r.findReadyMajority(ctx, r.getOwnersByGroup()[group], new(atomic.Pointer[verifierStatus])); err != nil {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway has detected a rollback of group %d: %w", group, err))
+	}
+	return nil
 }
 
 func markNotReady(answer *verifierStatus, cause error) *verifierStatus {

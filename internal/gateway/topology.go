@@ -104,9 +104,11 @@ func (r *reader) joinTopology(response *qcmeshv1.GetTopologyResponse) {
 	}
 }
 
-// listGroups returns the owners' endpoints of each group. The Go client may have newer ones than
+func (r *reader) listGroups() [][]string { return slices.Collect(maps.Values(r.getOwnersByGroup())) }
+
+// getOwnersByGroup returns the owners' endpoints of each group. The Go client may have newer ones than
 // the last refresh, because each verdict shows the version of the address book.
-func (r *reader) listGroups() [][]string {
+func (r *reader) getOwnersByGroup() map[uint32][]string {
 	known := r.topology.Load()
 	newer, groups := r.http.Directory.GetEndpoints(known.GetAddressBookVersion()), make(map[uint32][]string)
 	for index, node := range known.GetNodes() {
@@ -114,7 +116,7 @@ func (r *reader) listGroups() [][]string {
 			groups[node.Group] = append(groups[node.Group], cmp.Or(newer[topology.NodeID(index)], node.Endpoint))
 		}
 	}
-	return slices.Collect(maps.Values(groups))
+	return groups
 }
 
 // listEndpoints returns the preferred endpoint, and then the others in random order, which

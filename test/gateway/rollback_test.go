@@ -1,16 +1,20 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 func TestGatewayIsNotServingFromARollbackUntilTheRestore(t *testing.T) {
@@ -44,7 +48,15 @@ func TestGatewayIsNotServingFromARollbackUntilTheRestore(t *testing.T) {
 	copyMachines(machines, images)
 	waitForReason(meshtest.SignFirst(committee, 2), qcmeshv1.Reason_REASON_ROLLBACK_DETECTED)
 	meshtest.RequireNoError(t, checkHealth(grpc_health_v1.HealthCheckResponse_NOT_SERVING))
+	read := func() (recordErr, evidenceErr error) {
+		key := &qcmeshv1.GetRecordRequest{Committee: "eur", Epoch: 1, Round: 1}
+		return conn.Invoke(t.Context(), qcmeshv1connect.VerifierServiceGetRecordProcedure, key, new(qcmeshv1.GetRecordResponse)),
+			conn.Invoke(t.Context(), qcmeshv1connect.VerifierServiceListEvidenceProcedure, new(qcmeshv1.ListEvidenceRequest), new(qcmeshv1.ListEvidenceResponse))
+	}
+	recordErr, evidenceErr := read()
+	meshtest.RequireEqual(t, "codes of the reads", []codes.Code{status.Code(recordErr), status.Code(evidenceErr)}, []codes.Code{codes.Unavailable, codes.Unavailable})
 
 	mesh.RunCommand(0, "restore", "--group", "0", "--yes")
 	meshtest.WaitUntil(t, func() error { return checkHealth(grpc_health_v1.HealthCheckResponse_SERVING) })
+	meshtest.WaitUntil(t, func() error { return errors.Join(read()) })
 }

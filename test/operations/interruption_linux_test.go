@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"os"
@@ -140,4 +141,22 @@ func TestRegistryApplyAndRestoreRunAgainAfterAKill(t *testing.T) {
 		mesh.RunCommand(exitSuccess, "restore", "--all")
 		mesh.RequireReason(meshtest.SignFirst(committee, 2), certificate.ReasonSealed)
 	})
+}
+
+func TestReplacementFailsIfNoRunningNodeReceivesIt(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	mesh.KillNodes(4)
+	bookPath := filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), config.AddressBookFile)
+	original, err := os.ReadFile(bookPath)
+	meshtest.RequireNoError(t, err)
+	isChanged := false
+	status := traceFileOperations(t, []string{"topology", "replace", "node-4", "--host=127.0.0.2", "--directory", mesh.Directory}, func(*os.Process) {
+		if current, err := os.ReadFile(bookPath); err == nil && !isChanged && !bytes.Equal(current, original) {
+			isChanged = true
+			mesh.KillNodes(0, 1, 2, 3)
+		}
+	})
+	meshtest.RequireEqual(t, "the address book changed", isChanged, true)
+	meshtest.RequireEqual(t, "exit status", status.ExitStatus(), exitError)
 }

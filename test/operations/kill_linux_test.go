@@ -42,6 +42,22 @@ func isEnteringFileOperation(threadID int) bool {
 // file operation with that index. It reports whether the command got that far.
 func runUntilFileOperation(t *testing.T, operationIndex int, arguments ...string) (wasKilled bool) {
 	t.Helper()
+	status := traceFileOperations(t, arguments, func(process *os.Process) {
+		if operationIndex == 0 {
+			meshtest.RequireNoError(t, process.Kill())
+			wasKilled = true
+		}
+		operationIndex--
+	})
+	if !wasKilled && status.ExitStatus() != exitSuccess {
+		t.Fatalf("qcmesh %q has wait status %#x, expected success", arguments, status)
+	}
+	return wasKilled
+}
+
+// traceFileOperations runs qcmesh, and calls visit while it is stopped at the start of each file operation.
+func traceFileOperations(t *testing.T, arguments []string, visit func(*os.Process)) unix.WaitStatus {
+	t.Helper()
 	executable := meshtest.GetExecutable(t)
 	runtime.LockOSThread() // Only the thread that starts a process may trace it.
 	defer runtime.UnlockOSThread()
@@ -63,10 +79,7 @@ func runUntilFileOperation(t *testing.T, operationIndex int, arguments ...string
 		}
 		meshtest.RequireNoError(t, err)
 		if !status.Stopped() && threadID == process.Pid {
-			if !wasKilled && status.ExitStatus() != exitSuccess {
-				t.Fatalf("qcmesh %q has wait status %#x, expected success", arguments, status)
-			}
-			return wasKilled
+			return status
 		}
 		if isFirstStop {
 			isFirstStop = false
@@ -75,11 +88,7 @@ func runUntilFileOperation(t *testing.T, operationIndex int, arguments ...string
 		const syscallStop = unix.SIGTRAP | 0x80
 		signal := status.StopSignal()
 		if signal == syscallStop && isEnteringFileOperation(threadID) {
-			if operationIndex == 0 {
-				meshtest.RequireNoError(t, process.Kill())
-				wasKilled = true
-			}
-			operationIndex--
+			visit(process)
 		}
 		if signal == syscallStop || signal == unix.SIGTRAP || signal == unix.SIGSTOP {
 			signal = 0

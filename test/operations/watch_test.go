@@ -186,3 +186,31 @@ func TestEvidenceWatchSurvivesAFailureAndResumes(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "record", "--committee", "eur", "--epoch", "1", "--round", "1").
 		RequireText("signer eur/signer-10", "eur/signer-00 eur/signer-01 eur/signer-02")
 }
+
+func TestEvidenceWatchJournalsItsProofsAndGuardsItsLog(t *testing.T) {
+	t.Parallel()
+	mesh, logPath := meshtest.StartMesh(t, 5), filepath.Join(t.TempDir(), "proofs.jsonl")
+	eur, usd := mesh.RegisterCommittee("eur"), mesh.RegisterCommittee("usd")
+	log, err := os.Create(logPath)
+	meshtest.RequireNoError(t, err)
+	command := exec.CommandContext(meshtest.NewContext(t), mesh.Executable, "evidence", "watch", "--json", "--directory", mesh.Directory)
+	command.Stdout = log
+	meshtest.RequireNoError(t, command.Start())
+	meshtest.RequireNoError(t, log.Close())
+	var proofPaths []string
+	for _, committee := range []*demo.Committee{eur, usd} {
+		equivocate(mesh, committee)
+		earlier := proofPaths
+		meshtest.WaitUntil(t, func() error {
+			proofPaths, err = filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal", "*.proofs"))
+			if err == nil && slices.Equal(proofPaths, earlier) {
+				return fmt.Errorf("the journal still has the proof files %q, expected a new one", earlier)
+			}
+			return err
+		})
+	}
+	meshtest.RequireNoError(t, os.Truncate(logPath, 0))
+	mesh.RunCommand(exitError, "evidence", "export", "--output", logPath).RequireText("refusing to overwrite")
+	meshtest.RequireNoError(t, command.Process.Signal(os.Interrupt))
+	meshtest.RequireNoError(t, command.Wait())
+}

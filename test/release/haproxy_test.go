@@ -65,6 +65,9 @@ func TestHAProxyServesWhileTwoVerifiersAreDown(t *testing.T) {
 		_, err = stream.Receive()
 		meshtest.RequireNoError(t, err)
 	}
+	// A caller that reconnects after a hold must reach another verifier, whichever has the fewest connections.
+	meshtest.RequireEqual(t, "balancing", regexp.MustCompile(`(?m)^ +balance (\S+)`).FindStringSubmatch(readRepositoryFile(t, "deploy/haproxy.cfg"))[1], "roundrobin")
+	requireAcceptances(5)
 	meshtest.RequireNoError(t, stream.CloseRequest())
 	mesh.KillNodes(0, 1)
 	requireAcceptances(3)

@@ -135,7 +135,7 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	}
 	var warnings []string
 	var rejection error
-	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() { warnings, rejection = a.publishChange(ctx) })
+	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() { warnings, rejection = a.publishChange(ctx, statuses) })
 	if err := cmp.Or(err, rejection); err != nil {
 		return nil, err
 	}
@@ -210,7 +210,7 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
-	warnings, err := a.publishChange(ctx)
+	warnings, err := a.publishChange(ctx, statuses)
 	if err != nil {
 		return nil, err
 	}
@@ -266,10 +266,14 @@ func (a *Admin) checkAddressBookAccepted(ctx context.Context, statuses []statusR
 	return rejection
 }
 
-// publishChange adopts and publishes the address book that a.mesh has just written.
-func (a *Admin) publishChange(ctx context.Context) (warnings []string, err error) {
+// publishChange adopts and publishes the address book that a.mesh has just written. It fails if no node
+// receives the book although statuses, from before the change, show running nodes.
+func (a *Admin) publishChange(ctx context.Context, statuses []statusReply) (warnings []string, err error) {
 	a.addresses, a.book.version, warnings = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, a.mesh.ListPlacementWarnings()
 	nodeCount, err := a.publishAddressBook(ctx)
+	if nodeCount == 0 && err == nil && len(listAnswering(statuses)) > 0 {
+		return nil, fmt.Errorf("no node has received address book version %d, so the earlier addresses and keys are still in force; run `qcmesh topology activate`", a.book.version)
+	}
 	if nodeCount == 0 {
 		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the nodes have started, since they may not become ready without it")
 	}

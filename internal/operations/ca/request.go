@@ -45,7 +45,10 @@ func (ca *CA) Request(directory string) (name string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return template.Subject.CommonName, ca.writeRequest(directory, template, key)
+	if err := ca.writeRequest(directory, template, key); err != nil {
+		return "", err
+	}
+	return template.Subject.CommonName, atomicfile.SyncDirectory(directory)
 }
 
 // readRequestedTemplate is readTemplate for an identity that awaits its first certificate. It returns

@@ -68,7 +68,7 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 	if err != nil {
 		return err
 	}
-	return os.Remove(m.getPendingGenerationPath(id))
+	return errors.Join(os.Remove(m.getPendingGenerationPath(id)), atomicfile.SyncDirectory(GetAdminDirectory(m.Directory)))
 }
 
 func (m *Mesh) chooseReplacementAddress(previous topology.Address, host Host) (topology.Address, error) {

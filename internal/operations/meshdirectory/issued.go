@@ -23,7 +23,10 @@ func (m *Mesh) RecordCertificate(leaf *x509.Certificate) error {
 	if err := atomicfile.MakeDirectory(m.getIssuedMarker(name), 0o700); err != nil {
 		return err
 	}
-	return ca.WriteCertificates(filepath.Join(m.getIssuedMarker(name), credentials.CertificateFile), leaf)
+	if err := ca.WriteCertificates(filepath.Join(m.getIssuedMarker(name), credentials.CertificateFile), leaf); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(m.getIssuedMarker(name))
 }
 
 // ReadIssuedCertificates maps the name of each issued identity to its recorded certificate, or to nil.

@@ -1,7 +1,10 @@
 package apiconvert
 
 import (
+	"bytes"
 	"fmt"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
@@ -18,6 +21,9 @@ func ListMissingEvidence(path string, current []*qcmeshv1.Evidence) ([]*qcmeshv1
 	messages, proofs, err := document{path, content}.parseEvidenceMessages()
 	if err != nil {
 		return nil, err
+	}
+	if !bytes.Contains(bytes.TrimSpace(content), []byte("\n")) && !gjson.GetBytes(content, "evidence").Exists() {
+		return nil, fmt.Errorf("%s has one proof in JSON Lines, expected a list", path)
 	}
 	isCurrent := map[certificate.Evidence]bool{}
 	for _, message := range current {

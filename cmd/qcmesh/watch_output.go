@@ -1,0 +1,63 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+)
+
+// lineWriter writes whole lines to a file, a pipe or a terminal.
+type lineWriter struct{ *os.File }
+
+// openLineWriter marks a regular file as in use for checkNoWatchAppends, and ends a partial line that a crash left in it.
+func openLineWriter(file *os.File) (lineWriter, error) {
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return lineWriter{file}, err
+	}
+	_ = syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) // The watch also runs on a file system without locks.
+	if info.Size() > 0 && !hasFinalNewline(file, info.Size()) {
+		_, err = file.WriteString("\n")
+	}
+	return lineWriter{file}, err
+}
+
+// hasFinalNewline reopens file, which is write-only. It returns false if that fails, because an empty line is harmless.
+func hasFinalNewline(file *os.File, size int64) bool {
+	reader, err := os.Open(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+	if err != nil {
+		return false
+	}
+	defer reader.Close()
+	last := make([]byte, 1)
+	_, err = reader.ReadAt(last, size-1)
+	return err == nil && last[0] == '\n'
+}
+
+// Write removes what a failed write has added to the end of a regular file.
+func (w lineWriter) Write(line []byte) (int, error) {
+	count, err := w.File.Write(line)
+	if err == nil || count == 0 {
+		return count, err
+	}
+	end, seekErr := w.Seek(0, io.SeekCurrent)
+	if info, statErr := w.Stat(); seekErr != nil || statErr != nil || info.Size() != end {
+		return count, err
+	}
+	return 0, errors.Join(err, w.Truncate(end-int64(count)))
+}
+
+// checkNoWatchAppends fails if path is the output of a running watch, which would go on writing to a replaced file.
+func checkNoWatchAppends(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil //nolint:nilerr // The write creates the file, or reports the error.
+	}
+	defer file.Close()
+	if errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		return fmt.Errorf("refusing to overwrite %s, which another process has locked, such as `qcmesh evidence watch`; choose another output path", path)
+	}
+	return nil
+}
