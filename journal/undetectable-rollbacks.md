@@ -8,9 +8,8 @@ state and gets the same messages. A node must then act alike in both. If one his
 | Case | Status |
 |---|---|
 | All machines, before witnesses, the cold start, and the holds below | Impossible for the nodes, short of never starting unattended. |
-| An unwitnessed period | A trade-off. A witness's sync in each decision would close it, and stop a group whose witnesses are down. Only a lease was built. |
-| A memory snapshot under 2 s old | A trade-off. Four of five votes would close it, and stop a group with two nodes down. Not built. |
-| An older memory snapshot with reverted clocks | Not impossible, and not fixed: see [the peers' clocks](#the-peers-clocks). |
+| An unwitnessed period | Impossible while a group decides without its witnesses, and a mesh starts unattended after a power loss. A lease was built, and failed. |
+| A memory snapshot with reverted clocks and no signal | Impossible while any three owners that a client reaches decide, whatever their clocks show. A lease was built, and failed. |
 
 | Test in `open/` | History in which the mesh must decide | History with a second digest |
 |---|---|---|
@@ -28,9 +27,25 @@ Apart from clocks, only memory outside the rolled-back machines separates the hi
 
 **Before witnesses.** Whatever `topology activate` records, the images lack it. They can be older than the command by any time, and an acceptance before it is lost in the same way.
 
-**A memory snapshot.** The acceptance would need four of five votes, so that two of any three remember it. A group would then stop with two nodes down.
+**A memory snapshot.** [The guarantees](../docs/guarantees.md#availability) say that three owners decide if a client reaches them, even if they do not reach one another, and that clocks may be wrong by any amount.
+So let no owner reach another. Nodes 0, 1 and 2 must accept one client's digest. Node 2 is reverted, and a second client asks nodes 2, 3 and 4. No message of the first request has reached that client or nodes 3 and 4,
+and node 2 has forgotten it. All four have the same state as if the first request had never been made and node 2's clock were slow, and in that history they must accept. A fix must therefore
+give up one of those promises: with four of five votes a group stops when two nodes are down, and the other choices make an owner's vote depend on its peers or on their clocks.
 
-**An unwitnessed period.** A group could vote only while its witnesses answer. This was built: an owner served only if three witnesses had answered within 1 s.
+A lease was built: owners sent heartbeats four times a second, and one that had heard no majority for 1.5 s recovered as after a pause, which needs three active peers.
+
+- The script passed 3 of 3 runs, because it cuts nodes 3 and 4 off for 2 s. With 0.5 s, 3 of 3 runs gave a second digest. To close that, each vote would have to wait for a fourth owner or for the end of its lease, which P6 excludes.
+- Twelve simulator tests failed, among them `TestRefusalFirstSpreadsItsConflicts` and `TestOppositeOrdersGiveOneProof`.
+- By its rule, a short network outage becomes a cold start. That needs all five nodes, so a group with one node down would not return.
+
+So it was not kept.
+
+**An unwitnessed period.** Group 0's witnesses fail at time T, when the group's machines are imaged. The group must accept, because it decides whatever other groups do. It cannot store that anywhere
+but on its own machines: a mesh of two groups has no others, and the client may exit. After the rollback, every disk is as a power loss of the whole mesh at T would have left it, and
+[that mesh must start without a restore](../docs/failures.md#whole-mesh-power-loss). A note on the group's disks that the witnesses are down does not help, because the images can precede it.
+A fix must therefore stop a group whose witnesses are down, or ask for a restore after every power loss.
+
+A group could vote only while its witnesses answer. This was built: an owner served only if three witnesses had answered within 1 s.
 
 - The script still gave a second digest, because its acceptance falls within the lease. Any lease has that window. Only a witness's sync inside every decision has none.
 - Six simulator tests of the promises failed, among them `TestEvidenceIsPendingWhileAnAffectedGroupIsUnreachable` and `TestClientCarriesAConflictWhileTheRegistryGroupIsDown`.
@@ -41,7 +56,7 @@ So it was not kept.
 ## The peers' clocks
 
 A model that reviewed this page found that the two histories of a memory snapshot do not have the same messages. The reverted machine's clocks lag its peers' by the snapshot's age, and gossip has
-the sender's time. The harmless twin is a pause with frozen clocks, which already counts as a restart if it exceeds 2 s. So the argument holds only for younger snapshots.
+the sender's time. The harmless twin is a pause with frozen clocks, which already counts as a restart if it exceeds 2 s. So with correct clocks and connected peers, the argument holds only for younger snapshots.
 
 Two uses of that were considered, and neither was built:
 
