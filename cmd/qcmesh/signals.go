@@ -11,7 +11,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// makeSignalsFatal lets the kernel end the process as part of sending SIGINT or SIGTERM. With
+// listFatalSignals returns those with which a terminal or a supervisor ends a pipeline. nohup exempts SIGHUP.
+func listFatalSignals() []syscall.Signal {
+	numbers := []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT}
+	if !signal.Ignored(syscall.SIGHUP) {
+		numbers = append(numbers, syscall.SIGHUP)
+	}
+	return numbers
+}
+
+// makeSignalsFatal lets the kernel end the process as part of sending one of listFatalSignals. With
 // only signal.Reset, Go's handler ends it, and other threads go on until that handler has run.
 func makeSignalsFatal() error {
 	signal.Reset(syscall.SIGINT, syscall.SIGTERM)
@@ -21,7 +30,7 @@ func makeSignalsFatal() error {
 	}
 	const signalSetBytes = 8
 	var defaultAction [4]uint64 // a struct sigaction with SIG_DFL
-	for _, number := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
+	for _, number := range listFatalSignals() {
 		if _, _, errno := syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(number), uintptr(unsafe.Pointer(&defaultAction)), 0, signalSetBytes, 0, 0); errno != 0 {
 			return os.NewSyscallError("rt_sigaction", errno)
 		}
@@ -38,8 +47,10 @@ func waitForSignalHandlers() error {
 	// When a thread unblocks a signal, it takes one that no other thread has taken yet.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var previous unix.Sigset_t
-	fatal := unix.Sigset_t{Val: [16]uint64{1<<(syscall.SIGINT-1) | 1<<(syscall.SIGTERM-1)}}
+	var fatal, previous unix.Sigset_t
+	for _, number := range listFatalSignals() {
+		fatal.Val[0] |= 1 << (number - 1)
+	}
 	if err := errors.Join(unix.PthreadSigmask(unix.SIG_BLOCK, &fatal, &previous), unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil)); err != nil {
 		return os.NewSyscallError("rt_sigprocmask", err)
 	}

@@ -48,7 +48,7 @@ func readResumeToken(path string) (string, error) {
 
 // saveResumeToken first makes the output durable, so a crash can repeat a proof but not skip one.
 func saveResumeToken(path, token string, syncOutput func() error) error {
-	// EINVAL means a pipe or a terminal.
+	// EINVAL means a socket or a terminal.
 	if err := syncOutput(); err != nil && !errors.Is(err, syscall.EINVAL) {
 		return err
 	}
@@ -86,7 +86,7 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 			if err := global.printEvidenceLines(output, page.Evidence); err != nil || *resumePath == "" {
 				return err
 			}
-			return saveResumeToken(*resumePath, page.GetResumeToken(), output.Sync)
+			return saveResumeToken(*resumePath, page.GetResumeToken(), func() error { return output.waitForDelivery(command.Context()) })
 		})
 		if errors.Is(err, context.Canceled) {
 			return nil

@@ -1,11 +1,16 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // lineWriter writes whole lines to a file, a pipe or a terminal.
@@ -47,6 +52,31 @@ func (w lineWriter) Write(line []byte) (int, error) {
 		return count, err
 	}
 	return 0, errors.Join(err, w.Truncate(end-int64(count)))
+}
+
+// waitForDelivery syncs a file, or waits until the reader of a pipe has taken every line.
+func (w lineWriter) waitForDelivery(ctx context.Context) error {
+	if info, err := w.Stat(); err != nil || info.Mode()&fs.ModeNamedPipe == 0 {
+		return cmp.Or(err, w.Sync())
+	}
+	const pollIntervalMs = 10
+	for {
+		// Without requested events, only the end of the last reader ends the poll early.
+		descriptors := []unix.PollFd{{Fd: int32(w.Fd())}}
+		if _, err := unix.Poll(descriptors, pollIntervalMs); err != nil && !errors.Is(err, syscall.EINTR) {
+			return os.NewSyscallError("poll", err)
+		}
+		canceled := ctx.Err()
+		unreadCount, err := unix.IoctlGetInt(int(w.Fd()), unix.TIOCINQ)
+		switch {
+		case err != nil || unreadCount == 0:
+			return os.NewSyscallError("ioctl", err)
+		case descriptors[0].Revents != 0:
+			return fmt.Errorf("the reader of %s has ended with %d unread bytes: %w", w.Name(), unreadCount, syscall.EPIPE)
+		case canceled != nil:
+			return canceled
+		}
+	}
 }
 
 // checkNoWatchAppends fails if path is the output of a running watch, which would go on writing to a replaced file.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -47,4 +49,25 @@ func TestWatchRemovesAPartialLine(t *testing.T) {
 		t.Fatal("the write succeeded, expected it to exceed RLIMIT_FSIZE")
 	}
 	requireContent(t, path, "a\n")
+}
+
+func TestWatchWaitsForThePipesReader(t *testing.T) {
+	reader, file, err := os.Pipe()
+	require.NoError(t, err)
+	defer file.Close()
+	writer := lineWriter{file}
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = writer.WriteString("a\n")
+	require.NoError(t, err)
+	if err := writer.waitForDelivery(canceled); !errors.Is(err, context.Canceled) {
+		t.Errorf("with an unread line, the error is %v, expected a cancellation", err)
+	}
+	_, err = reader.Read(make([]byte, 2))
+	require.NoError(t, errors.Join(err, writer.waitForDelivery(canceled)))
+	_, err = writer.WriteString("b\n")
+	require.NoError(t, errors.Join(err, reader.Close()))
+	if err := writer.waitForDelivery(t.Context()); !errors.Is(err, syscall.EPIPE) {
+		t.Errorf("without a reader, the error is %v, expected EPIPE", err)
+	}
 }

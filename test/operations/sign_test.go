@@ -1,6 +1,9 @@
 package operations
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -46,5 +49,25 @@ func TestInterruptedSignSignsNoTruncatedPayload(t *testing.T) {
 		if err := command.Wait(); err == nil || output.Len() > 0 {
 			t.Errorf("%s: error is %v and output is %q, expected a failure without output", command, err, &output)
 		}
+	}
+}
+
+func TestSignLeavesFatalSignalsToTheKernel(t *testing.T) {
+	t.Parallel()
+	command := newSignProcess(t, "--payload", "-", generateKeyFile(t))
+	payload, err := command.StdinPipe()
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireNoError(t, command.Start())
+	// The size exceeds a pipe's capacity, so the command is reading once Write returns.
+	_, err = payload.Write(make([]byte, 2<<20))
+	meshtest.RequireNoError(t, err)
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", command.Process.Pid))
+	meshtest.RequireNoError(t, errors.Join(err, payload.Close(), command.Wait()))
+	_, rest, _ := strings.Cut(string(status), "SigCgt:")
+	var caught uint64
+	_, err = fmt.Sscanf(rest, "%x", &caught)
+	meshtest.RequireNoError(t, err)
+	for _, number := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
+		meshtest.RequireEqual(t, "has a handler for "+number.String(), caught&(1<<(number-1)) != 0, false)
 	}
 }
