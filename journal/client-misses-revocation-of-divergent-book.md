@@ -12,4 +12,4 @@
 nodes ahead of a vote, if they have a revocation that it has not sent on that connection. The frame is a lookup reply with ID 0, which earlier clients ignore.
 It costs one frame per connection and revocation, and five comparisons per vote.
 
-**Tests.** `TestClientsLearnTheRevocationsOfAnotherBookOfOneVersion`, `TestRunningClientLearnsARevocationOfTheSameVersionWithAVote`.
+**Tests.** `TestClientsLearnTheRevocationsOfAnotherBookOfOneVersion`, `TestRunningClientLearnsARevocationOfTheSameVersionWithAVote`, `TestAnnouncementLeadsToTheReplacedOwners`.

@@ -54,6 +54,19 @@ func (c *Collector) applyNewerAddresses(g *group) {
 	}
 }
 
+// handleAnnouncement takes the place of the lookup that the next vote on link would cause.
+func (c *Collector) handleAnnouncement(link *Link, announcement *clientwire.LookupReply) {
+	c.Directory.joinAnnouncement(link, announcement)
+	c.limitGroupVersions()
+	layout := topology.Layout{Replicas: c.Directory.getReplicas()}
+	if layout.Replicas == 0 {
+		return
+	}
+	if g := c.groups[layout.Group(link.Node)]; g != nil && announcement.AddressBookVersion > g.addressBookVersion {
+		c.applyNewerAddresses(g)
+	}
+}
+
 // limitGroupVersions follows a directory that has corrected a false version.
 func (c *Collector) limitGroupVersions() {
 	for _, g := range c.groups {

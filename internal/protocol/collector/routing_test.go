@@ -117,3 +117,18 @@ func TestCertifiedGroupSizeNeedsNoFurtherEndpoint(t *testing.T) {
 	h.reply(to, reply)
 	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 1)
 }
+
+func TestAnnouncementLeadsToTheReplacedOwners(t *testing.T) {
+	h := newConnectedHarness(t)
+	for id := topology.NodeID(1); id < testReplicas; id++ {
+		h.Directory.SetNodes(h.addressBookVersion, []clientwire.Node{{ID: id, Endpoint: "old-" + id.String()}})
+	}
+	h.addressBookVersion++
+	h.startCall(false, time.Minute)
+	requests := h.takeRequests()
+	h.closeLinks(requests[3:]) // The other old addresses are silent.
+	announcement := h.buildLookupReply(request{id: clientwire.AnnouncementID, message: new(clientwire.Lookup)})
+	h.reply(requests[0], announcement)
+	h.endorse(requests[:1], clientwire.LoadNormal)
+	require.Equal(t, "the number of repeated requests", len(selectRequests[*clientwire.VoteRequest](h.takeRequests())), testReplicas-1)
+}

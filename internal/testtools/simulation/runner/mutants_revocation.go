@@ -11,5 +11,11 @@ func init() {
 		mutant{"a recovery that ignores revoked keys", []edit{
 			{"protocol/replica/reserve.go", "r.log.GetSignedAddressBook()", "wire.AddressBook{}"},
 		}},
+		mutant{"a vote that announces no revocation", []edit{
+			{"protocol/voter/voter.go", "open.voter.announceRevocations(open.session)", ""},
+		}},
+		mutant{"a rotation that ends every revocation", []edit{
+			{"protocol/registrylog/keys.go", "version >= address.ReinstatedVersion", "version >= address.ReinstatedVersion && topology.IsSameGeneration(version, own.Version)"},
+		}},
 	)
 }
