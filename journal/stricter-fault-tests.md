@@ -22,10 +22,10 @@ These have their earlier sizes again: lineage seeds (300 and 30), signature case
 The gateway's stream test passed if every verdict was a hold, and now needs a stream without any.
 The tests of io_uring and of interrupted commands skipped when the kernel refused a call. With `CI` set they now fail.
 
-Three relaxations stay, because each follows a deliberate change of the product:
+Two relaxations stay, because each follows a deliberate change of the product:
 
-- `republishAddressBook` runs `topology activate` after the faults. Without it and the next item, 439 of 4,000 schedules made no progress: see [the open issue](node-misses-move-of-all-peers.md).
-- A service that learns a group size below three gets only group 0 as seeds, because it [needs a majority of them](client-group-size.md).
+- `republishAddressBook` runs `topology activate` after the faults: see [the open issue](node-misses-move-of-all-peers.md). It reaches only a node that has heard of the newer book on an unverified link,
+  so every other node must get the book by gossip. Requiring that the node's status names the command failed 836 of 12,000 schedules. A ready node has no such status, which is the likely cause.
 - `capacity_test.go` no longer tests an adaptive hard limit, which the product has lost. It tests the fixed one.
 
 `hasOnlyRecords` lets a node set a store aside only if the simulator itself knows that the disk is from an abandoned log and has records without their entry.
@@ -56,3 +56,12 @@ in pairs at the same moment, at load averages of 400 to 700 on 32 cores. All fou
 
 `checkObsoleteDisk` trusted the node's own `KnownStale` flag when a stale disk with extra entries was set aside. It now also requires `isStale()`,
 and that no intact owner's disk has the last entry. 10,000 schedules pass, and a mutant that sets aside a disk with a peer's log fails.
+
+## Later restorations
+
+- A service that learns a group size below three has every node as a seed again. 10,000 schedules pass with this and the narrower `republishAddressBook`.
+- `documented/latent_damage_during_refill.sh` damages three running nodes, so that a refill finds what no start has verified. The audit's small stores do not reach that case. It passes.
+- `connectors/gateway_pool_above_limit.py` excused every closed connection with status 2 if its client had stalled for 0.3 s. Python's garbage collector paused it for 0.21 to 0.28 s, and on a loaded machine it waited
+  for a CPU for 9 of 22 s. The gateway then replaced idle connections, as documented. The script now asks the kernel how long each connection was idle, repeats a call only after 490 ms of that, and fails on any other close.
+
+Not done: the audit's partitions still do not cut direct votes, which only chaos and the simulator do. No test runs under a hypervisor or a Docker engine, and CI runs chaos with one seed.

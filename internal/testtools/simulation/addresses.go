@@ -196,7 +196,7 @@ func (p *process) installAddressBook(signed authority.Signed) {
 
 // republishAddressBook is `topology activate`, which the operator runs if a change reached too
 // few nodes. It gives the book to one owner of each group at a time, and only to one that
-// cannot get it from a peer at an address which it knows.
+// has heard of it on an unverified link, and cannot get it from a peer at an address which it knows.
 func (m *mesh) republishAddressBook(version uint64) {
 	if version != m.addressBook.Version {
 		return
@@ -205,7 +205,7 @@ func (m *mesh) republishAddressBook(version uint64) {
 	informedGroups := make(map[topology.GroupID]bool)
 	for _, n := range m.listUnretiredNodes() {
 		p := n.findProcessAt(n.address, int(n.routes&1)) // Of two copies, the command reaches the one that peers reach.
-		if p == nil || hasBook(p) {
+		if p == nil || hasBook(p) || !p.verifier.Log.MayLackAddressBook() {
 			continue
 		}
 		if !informedGroups[n.group] && m.countOwners(n.group, func(peer *node) bool { return hasBook(peer.findAddressedProcess(p)) }) == 0 {

@@ -71,10 +71,6 @@ func (m *mesh) addService(config serviceConfig) *service {
 	for _, n := range config.seeds {
 		seeds = append(seeds, n.getHostName())
 	}
-	// A size from fewer than three nodes needs a majority of the seeds, and the mesh may shrink to group 0.
-	if config.learnsReplicas && m.layout.Replicas < 3 {
-		seeds = seeds[:min(len(seeds), m.layout.Replicas)]
-	}
 	s := m.startService(fmt.Sprintf("service-%d", len(m.services)), collector.NewDirectory(seeds, 0), config.isCoordinated)
 	s.directory.GroupSize.RequireReplicas(config.configuredReplicas, "configuredReplicas")
 	s.isMisconfigured = config.configuredReplicas != 0 && config.configuredReplicas != m.layout.Replicas
