@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -198,5 +199,33 @@ func TestOldAnchorsOfRefilledDisksNeedNoRestore(t *testing.T) {
 		}
 		s.restartGroup(0)
 		s.expectRefusalOfY(s.nodes[0].getProcess())
+	})
+}
+
+// A power loss can undo the rename of a marker, which then names an incarnation that the restored rollback erased.
+func TestMarkerOfAnErasedIncarnationNeedsNoFurtherRestore(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		for _, n := range s.nodes {
+			// Incarnations are above the next restore's ID for a while after a restore.
+			n.crash()
+			n.disks[0].machine.anchors = append(n.disks[0].machine.anchors, wire.Progress{Incarnation: 1 << 60})
+			n.start()
+			s.waitUntilSettled()
+		}
+		backup := s.backUpMesh()
+		backup.keepsAnchors = true
+		s.restartGroup(0)
+		s.rollBackMesh(backup, s.nodes...)
+		var markers []wire.Progress
+		for _, n := range s.nodes {
+			markers = append(markers, n.disks[0].machine.getAnchor())
+		}
+		s.restoreGroup(0)
+		s.crashAllNodes()
+		for index, n := range s.nodes {
+			n.current.machine.markers = markers[index : index+1]
+		}
+		s.restartGroup(0)
+		s.waitUntilSettled()
 	})
 }

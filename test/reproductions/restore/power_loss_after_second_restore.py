@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+# The anchors are on a volume of their own, as docs/rollbacks.md advises. A group is restored twice within minutes, and loses power just after the second restore.
+# Expected (DUR-02): it starts without a command. CONTROL=1 kills the nodes without the power loss. CONTROL=2 omits the first restore.
+from open.scenario_support import *
+from reports.volume import Volume
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def run_test(work_directory):
+    volume = Volume(f"{work_directory}/anchors.img", f"{work_directory}/anchors", size_mib=32)
+    mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("eur")
+    try:
+        for node in NODES:
+            path = f"{mesh.directory}/nodes/node-{node}/config.json"
+            config = json.load(open(path)) | {"anchorPath": f"{volume.mount_point}/node-{node}.bin"}
+            json.dump(config, open(path, "w"))
+        mesh.start_until_ready(NODES)
+        mesh.register_committee("eur", 1, signers)
+        if CONTROL != "2":
+            mesh.run_command("restore", "--all", "--yes")
+        mesh.stop_nodes(NODES, signal.SIGTERM)
+        mesh.create_snapshot(NODES, "backup")
+        mesh.start_until_ready(NODES)
+        mesh.stop_nodes(NODES, signal.SIGTERM)
+        mesh.restore_snapshot(NODES, "backup")
+        mesh.start_nodes(NODES)
+        require_condition(lambda: all(mesh.get_status(node).get("needsRestore") for node in NODES), "the request for a restore")
+        subprocess.run(["sync", "--file-system", volume.mount_point], check=True)  # The operator takes over 5 s to react.
+        epoch = int(json.loads(mesh.run_command("restore", "--all", "--yes", "--json").stdout)["unusedEpoch"])
+        mesh.register_committee("eur", epoch, signers)
+        accept_first_digest(mesh, signers, epoch=epoch)
+        mesh.stop_nodes(NODES)
+        if CONTROL != "1":
+            volume.cut_power()
+            volume.unmount_image()
+            volume.mount_image()
+        mesh.start_nodes(NODES)
+        if not mesh.wait_until_ready(NODES, 15):
+            return f"after a power loss with intact disks, node-0 waits for {mesh.get_status(0).get('waitingFor')}"
+    finally:
+        mesh.stop_nodes(NODES)
+        volume.unmount_image()
+
+
+run_scenario(run_test)
