@@ -8,6 +8,6 @@
 
 **Fix.** The skip also has the seconds since the log's last restore of group 0. A later restore of one backup therefore skips further than an earlier one.
 
-**What remains.** IDs have 32 bits, so they cannot be random. They can still meet if the erased history registered more epochs than seconds passed between the two restores, or by chance: after two erased restores, or with a restore ID ahead of the clock. The check of signatures then sets the stores aside, and the group holds.
+**What remains.** IDs have 32 bits, so they cannot be random. For a disk that starts after the restore, they can still meet if the erased history registered more epochs than seconds passed between the two restores, or by chance: after two erased restores, or with a restore ID ahead of the clock. The check of signatures then sets that store aside, as for any abandoned backup.
 
-**Tests.** `TestTwoRestoresOfOneBackupChooseDistantIDs`, `TestKnownIssueRestoreReusesTheIDsOfABurstOfErasedEpochs`.
+**Tests.** `TestTwoRestoresOfOneBackupChooseDistantIDs`. See also [the reported orphans](restore-reuses-ids-of-a-burst.md).

@@ -14,4 +14,4 @@
 
 **Tests.** `TestTwoRestoresOfOneBackupChooseDistantIDs`. `TestJournalBoundsTheRestoreIDAndDetectsDamage` now expects the ID within one period of its former value.
 
-**Open regression.** A tester, a model, found with `open/later_restore_gets_lower_id.py` that the step turns a lead of 15 s into one of hours. If a rollback of machines and `admin/` erases that restore, a later one gets a lower ID, and disks from the erased history are not set aside. A shorter period would narrow that window, but raises the chance of a used epoch, and so of a second digest, by the same factor. No change was tried.
+**Regression.** The step can give [a later restore a lower ID](later-restore-gets-lower-id.md).

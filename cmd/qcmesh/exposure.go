@@ -79,6 +79,12 @@ func printExposureSummary(w io.Writer, exposure *admin.Exposure, query admin.Exp
 	if exposure.RolledBack {
 		fmt.Fprintln(w, "The list is incomplete: the mesh was rolled back.")
 	}
+	if exposure.JournalError != "" {
+		fmt.Fprintf(w, "The list may be incomplete: the journal cannot be checked for a rollback: %s\n", exposure.JournalError)
+	}
+	if exposure.MayLackEpochs {
+		fmt.Fprintln(w, "The list may be incomplete: a rollback before a restore of group 0 may have erased whole epochs.")
+	}
 	for _, group := range exposure.IncompleteGroups {
 		fmt.Fprintf(w, "The list is incomplete: no majority of group %d answered.\n", group)
 	}

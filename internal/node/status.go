@@ -84,6 +84,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		NeedsRestore:         replica.NeedsRestore,
 		KnownStale:           replica.KnownStale,
 		LogUnchecked:         v.Log.IsUnchecked(),
+		MinNextEpochId:       v.Log.GetMinNextEpochID(),
 		SplitView:            v.Log.GetSplitView() != nil,
 		PendingEvidenceCount: uint32(pendingCount),
 		HasPendingTransfer:   v.Coordinator.HasPendingTransfer(),

@@ -13,6 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -144,4 +145,26 @@ func TestAuditorsExposureStaysIncompleteUntilEveryGroupIsRestored(t *testing.T) 
 	info, err := os.Stat(path)
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "the file's permissions", info.Mode().Perm(), 0o644)
+}
+
+func TestExposureIsIncompleteAfterARestoreThatMayLackEpochs(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.rollBack(wholeMachine)
+	var result admin.RestoreResult
+	lost.mesh.RunCommand(exitSuccess, "restore", "--all", "--json").DecodeJSON(&result)
+	lost.committee.Epoch = result.UnusedEpoch
+	lost.mesh.ApplyUpdate(lost.committee.BuildUpdate())
+	lost.mesh.RunCommand(exitHold, "evidence", "exposure", "--signer", lost.committee.GetMemberID(0)).RequireText("may have erased whole epochs")
+}
+
+func TestDamagedJournalHidesNoRollback(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.mesh.RunCommand(exitSuccess, "evidence", "exposure", "--all") // completes the journal
+	damagedPath := filepath.Join(meshdirectory.GetAdminDirectory(lost.mesh.Directory), "journal", "0-damaged.proofs")
+	meshtest.RequireNoError(t, os.WriteFile(damagedPath, nil, 0o600))
+	lost.mesh.RunCommand(exitHold, "evidence", "exposure", "--all").RequireText("cannot be checked for a rollback")
+	lost.rollBack(wholeMachine)
+	lost.mesh.RunCommand(exitSuccess, "committee").RequireText("the mesh was rolled back")
 }

@@ -42,6 +42,10 @@ func TestOrphansAtAMajoritySetNoStoreAsideAfterARestore(t *testing.T) {
 	rollBack()
 	meshtest.RequireNoError(t, mesh.Start(2, 3, 4))
 	waitForAnswers(t, mesh)
+	verifier, endpoints := mesh.OpenClient()
+	status, err := verifier.Service(endpoints[2]).GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "minNextEpochId", status.MinNextEpochId, 3)
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all")
 
 	// The second registration would get the ID of the orphan's epoch.
@@ -55,7 +59,6 @@ func TestOrphansAtAMajoritySetNoStoreAsideAfterARestore(t *testing.T) {
 	meshtest.RequireEqual(t, "count of stores that were set aside", len(setAside), 0)
 
 	// GetTopology counts epochs, not IDs.
-	verifier, endpoints := mesh.OpenClient()
 	for _, isCurrentOnly := range []bool{false, true} {
 		meshtest.WaitUntil(t, func() error {
 			page, err := verifier.Service(endpoints[0]).GetTopology(t.Context(), &qcmeshv1.GetTopologyRequest{PlacementOffset: 2, CurrentOnly: isCurrentOnly})

@@ -73,6 +73,9 @@ func (u *unknownEpochs) mayInclude(committee committeeIndex, number uint64) bool
 	return u.arePossible && (int(committee) >= len(u.lowestSince) || !u.lowestSince[committee].isSet || number < u.lowestSince[committee].value)
 }
 
+// MayLackEpochs reports whether a rollback may have erased epochs of which nothing is left.
+func (s *State) MayLackEpochs() bool { return s.unknownEpochs.arePossible }
+
 // MayHaveLostEpoch reports whether an unregistered epoch may have been in use before a rollback.
 // An epoch that was registered after the restore vouches for its own number and all higher ones.
 func (s *State) MayHaveLostEpoch(name string, number uint64) bool {

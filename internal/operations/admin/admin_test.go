@@ -50,7 +50,7 @@ func TestJournalBoundsTheRestoreIDAndDetectsDamage(t *testing.T) {
 		t.Fatal(err)
 	}
 	const minID, minIncarnation = futureID + registry.MinRestoreInterval, futureID + registry.MinRestoreIDStep
-	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0); err != nil || order.ID < minID || order.ID >= minID+clockStepPeriod || order.MinIncarnation != max(order.ID, minIncarnation) {
+	if order, err := admin.chooseOrder(t.Context(), nil, nil, 0, true); err != nil || order.ID < minID || order.ID >= minID+clockStepPeriod || order.MinIncarnation != max(order.ID, minIncarnation) {
 		t.Fatalf("order is %+v with error %v, expected an ID within clockStepPeriod of %d and incarnations above %d", order, err, minID, minIncarnation)
 	}
 	if err := os.Truncate(journal[0].path, 70); err != nil {

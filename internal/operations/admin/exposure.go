@@ -41,10 +41,14 @@ type Exposure struct {
 	Signer    string          `json:"signer,omitempty"`
 	PublicKey string          `json:"publicKey,omitempty"`
 	Signers   []ExposedSigner `json:"signers"`
-	// Incomplete reports that Releases may lack a release, for one of the next three reasons.
+	// Incomplete reports that Releases may lack a release, for one of the reasons below.
 	Incomplete bool `json:"incomplete"`
 	// RolledBack reports that the journal or a reader's last run shows a rollback, and that no restore has followed it.
 	RolledBack bool `json:"rolledBack,omitempty"`
+	// JournalError says why the journal could not be checked for a rollback.
+	JournalError string `json:"journalError,omitempty"`
+	// MayLackEpochs reports a restore of the registry group. Its rollback may have erased epochs of any signer.
+	MayLackEpochs bool `json:"mayLackEpochs,omitempty"`
 	// IncompleteGroups serve one of the signers, but no majority of their owners answered.
 	IncompleteGroups []topology.GroupID `json:"incompleteGroups,omitempty"`
 	// IncompleteEpochs include one of the signers, and were pruned or restored.
@@ -56,7 +60,7 @@ type Exposure struct {
 
 // IsCompleteForRetainedEpochs reports whether Releases lacks at most those of entirely pruned epochs.
 func (e *Exposure) IsCompleteForRetainedEpochs() bool {
-	return !e.RolledBack && len(e.IncompleteGroups) == 0 && len(e.IncompleteEpochs) == e.PrunedEpochCount
+	return !e.RolledBack && e.JournalError == "" && !e.MayLackEpochs && len(e.IncompleteGroups) == 0 && len(e.IncompleteEpochs) == e.PrunedEpochCount
 }
 
 // Release is a digest that may have been accepted for a decision key.
@@ -137,8 +141,14 @@ func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposu
 	if a.isReader {
 		exposure.RolledBack = !a.advanceSeenLog(seen, state)
 	} else {
-		exposure.RolledBack = journalErr == nil && errors.Is(a.checkRollbackRestored(journal, state), ErrRolledBack)
+		if journalErr == nil {
+			journalErr = a.checkRollbackRestored(journal, state)
+		}
+		if exposure.RolledBack = errors.Is(journalErr, ErrRolledBack); journalErr != nil && !exposure.RolledBack {
+			exposure.JournalError = journalErr.Error()
+		}
 	}
+	exposure.MayLackEpochs = state.MayLackEpochs() && len(isSelected) > 0
 	for _, name := range slices.SortedFunc(maps.Keys(scan.names), EpochName.compare) {
 		epoch := state.FindEpochByID(scan.names[name])
 		if epoch.IsRestored() || epoch.IsPruned(0) {

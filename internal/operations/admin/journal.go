@@ -102,8 +102,10 @@ func formatUpdateName(logSize uint64, partIndex int, signed authority.Signed) st
 // ignores one that this mesh's authority did not sign, as the registry does.
 func (a *Admin) appendIfMissing(index *journalIndex, logSize uint64, partIndex int, signed authority.Signed) error {
 	if index.updateNames[hashUpdate(signed)] == "" && a.mesh.Genesis.Anchor.Open(signed, new(registry.Update)) == nil {
+		if err := a.appendJournal(logSize, partIndex, signed); err != nil {
+			return err
+		}
 		index.updateNames[hashUpdate(signed)] = formatUpdateName(logSize, partIndex, signed)
-		return a.appendJournal(logSize, partIndex, signed)
 	}
 	return nil
 }

@@ -29,11 +29,14 @@ var ErrRolledBack = errors.New("the mesh was rolled back")
 // what only the log has. The caller must read index before state, or else a
 // concurrent command's confirmation would look like a rollback.
 func (a *Admin) reconcileJournal(ctx context.Context, index *journalIndex, state *registry.State) error {
-	if err := errors.Join(a.copyMissingUpdates(ctx, index, state), index.copyMissingProofs(state)); err != nil {
-		return fmt.Errorf("complete the authority's journal: %w", err)
+	copyErr := errors.Join(a.copyMissingUpdates(ctx, index, state), index.copyMissingProofs(state))
+	// A journal that cannot be written can still show a rollback.
+	checkErr := a.checkRollbackRestored(index, state)
+	if copyErr != nil && !errors.Is(checkErr, ErrRolledBack) {
+		return fmt.Errorf("complete the authority's journal: %w", copyErr)
 	}
-	if err := a.checkRollbackRestored(index, state); err != nil {
-		return err
+	if checkErr != nil {
+		return checkErr
 	}
 	// Confirming the restore first could make a crash here look like another rollback.
 	if err := index.markLost(index.listContradicted(state)); err != nil {
@@ -107,9 +110,11 @@ type meshRestore struct {
 // findMeshRestore returns the highest ID since which the registry group and every group that
 // existed at its restore have been restored, or 0, together with that restore.
 func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (restore meshRestore, id uint64, err error) {
+	isIncomplete := false
 	for _, logged := range state.ListUpdates() {
 		name := index.updateNames[formatUpdateHash(logged.Hash)]
 		path := filepath.Join(index.directory, name)
+		isIncomplete = isIncomplete || logged.IsValid && name == ""
 		if !logged.IsValid || name == "" || isRoutineUpdateFile(path) {
 			continue
 		}
@@ -121,6 +126,9 @@ func (a *Admin) findMeshRestore(index *journalIndex, state *registry.State) (res
 		if lowestID > id && slices.Contains(update.Restores, registry.Restore{ID: entry.restoreID, Group: topology.RegistryGroup}) {
 			restore, id = meshRestore{buildConfirmation(state, logged), !update.Rollback.IsEmpty()}, lowestID
 		}
+	}
+	if lowestID := a.findLowestRestoreID(state, state.GroupCount()); isIncomplete && lowestID > id {
+		return meshRestore{}, lowestID, nil // A read-only journal lacks the restore itself.
 	}
 	return restore, id, nil
 }

@@ -80,7 +80,7 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	}
 	groups, err := a.selectRestoreGroups(statuses, options)
 	if errors.Is(err, errNoGroupWaits) && !options.DryRun {
-		order, state, err := a.findResumableOrder(ctx)
+		order, state, err := a.findResumableOrder(ctx, statuses)
 		if err != nil {
 			return nil, err
 		}
@@ -116,7 +116,7 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if err != nil {
 		return nil, err
 	}
-	order, err := a.planRestore(ctx, index, statuses, groups, options.Evidence, received)
+	order, err := a.planRestore(ctx, index, statuses, groups, options, received)
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +204,7 @@ func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []
 }
 
 // findResumableOrder returns the restore that was interrupted after its seal had entered the log, and that log.
-func (a *Admin) findResumableOrder(ctx context.Context) (*orderRecord, *registry.State, error) {
+func (a *Admin) findResumableOrder(ctx context.Context, statuses []statusReply) (*orderRecord, *registry.State, error) {
 	orders, err := a.readUnfinishedOrders()
 	if err != nil || len(orders) == 0 {
 		return nil, nil, cmp.Or(err, errNoGroupWaits)
@@ -217,7 +217,7 @@ func (a *Admin) findResumableOrder(ctx context.Context) (*orderRecord, *registry
 	if order == nil {
 		return nil, nil, errNoGroupWaits
 	}
-	if err := order.checkResumable(state, time.Now()); err != nil {
+	if err := cmp.Or(order.checkResumable(state, time.Now()), a.checkNotRestarted(order, statuses)); err != nil {
 		return nil, nil, fmt.Errorf("%w; %w", errNoGroupWaits, err)
 	}
 	return order, state, nil

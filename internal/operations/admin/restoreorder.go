@@ -29,6 +29,8 @@ const (
 	epochIDClockStart = 1_735_689_600
 	// clockStepPeriod, 4.9 hours in nanoseconds, bounds the step that the clock adds to a restore ID which is ahead of it.
 	clockStepPeriod = 1 << 44
+	// maxAwaitedClockLead bounds the lead of a restore ID for which a restore waits instead of taking that step.
+	maxAwaitedClockLead = time.Minute
 )
 
 // orderRecord is the journal's record of a restore, from before its first order is sent.
@@ -37,6 +39,10 @@ type orderRecord struct {
 	ID             uint64        `json:"id,string"`
 	MinIncarnation uint64        `json:"minIncarnation,string"`
 	Plan           RestoreResult `json:"plan"`
+	// BootIDs has those of the nodes that answered for the plan. Earlier releases omit it.
+	BootIDs map[topology.NodeID]uint64 `json:"bootIds,omitempty"`
+	// minNextEpochID exceeds the epoch IDs of those nodes' orphans.
+	minNextEpochID uint32
 }
 
 func (a *Admin) getOrderPath(order *orderRecord, suffix string) string {
@@ -109,6 +115,20 @@ func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error
 	return nil
 }
 
+// checkNotRestarted fails if a group that a rerun of order would not seal may have been rolled back since.
+func (a *Admin) checkNotRestarted(order *orderRecord, statuses []statusReply) error {
+	for _, group := range a.listGroups() {
+		restarted := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
+			planned, current := order.BootIDs[owner], findStatus(statuses, owner).response.GetBootId()
+			return planned == current || planned == 0 || current == 0 // A node that did not answer may only have been paused.
+		})
+		if !slices.Contains(order.Plan.Groups, group) && len(restarted) >= a.layout.Majority() {
+			return fmt.Errorf("the interrupted restore %d of groups %v has stored its seal, but %v of group %d have restarted since", order.ID, order.Plan.Groups, restarted, group)
+		}
+	}
+	return nil
+}
+
 // needsRepetition reports whether the rerun of this restore, whose seal is in the log, must be a new restore. A rollback may
 // have erased an earlier rerun and the use of its unused epoch. The age of an ID that is ahead of now is unknown.
 func (o *orderRecord) needsRepetition(now time.Time) bool {
@@ -117,10 +137,11 @@ func (o *orderRecord) needsRepetition(now time.Time) bool {
 
 // chooseNextEpochID returns an ID above those of the epochs that the rollback has erased from state. The ID grows by one for
 // each second since state's last restore, which puts it above those that followed an erased restore of the same backup.
+// That estimate is for the disks that start later. The others have reported their orphans.
 func (o *orderRecord) chooseNextEpochID(state *registry.State) uint32 {
 	seconds := countEpochIDSeconds(o.ID)
 	elapsedSeconds := seconds - min(seconds, countEpochIDSeconds(state.GetRestoreID(topology.RegistryGroup)))
-	return uint32(min(max(uint64(state.EpochCount())+minSkippedEpochIDs+elapsedSeconds, seconds), uint64(registry.MaxNextEpochID)))
+	return uint32(min(max(uint64(state.EpochCount())+minSkippedEpochIDs+elapsedSeconds, seconds, uint64(o.minNextEpochID)), uint64(registry.MaxNextEpochID)))
 }
 
 func countEpochIDSeconds(restoreID uint64) uint64 {
@@ -136,10 +157,19 @@ func chooseRestoreID(knownID uint64, now time.Time) uint64 {
 	return max(knownID+registry.MinRestoreInterval, clock)
 }
 
+// getClockDelay returns how long a restore waits for the clock to pass knownID, so that its own ID is below those of later restores.
+// The delay is twice the lead: two restores that start at different times must also end their waits at different times.
+func getClockDelay(knownID uint64, now time.Time) time.Duration {
+	if clock := uint64(max(now.UnixNano(), 0)); knownID > clock && knownID-clock <= uint64(maxAwaitedClockLead) {
+		return 2 * time.Duration(knownID-clock)
+	}
+	return 0
+}
+
 // chooseOrder exceeds every restore ID in the journal, in the log and at the owners, even if the clock has gone
 // back: an earlier restore in the log would otherwise activate the groups unsealed. The ID stays at the clock if
 // it can, so that it is also below that of a later restore which knows nothing of this one.
-func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners []topology.NodeID, loggedID uint64) (*orderRecord, error) {
+func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners []topology.NodeID, loggedID uint64, mayWait bool) (*orderRecord, error) {
 	journal, err := a.readJournal()
 	if err != nil {
 		return nil, err
@@ -155,8 +185,10 @@ func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners 
 	for _, order := range orders {
 		id, incarnation = max(id, order.ID), max(incarnation, order.MinIncarnation)
 	}
+	chosen := &orderRecord{FormatVersion: orderFormatVersion, BootIDs: map[topology.NodeID]uint64{}}
 	for _, status := range statuses {
 		id, incarnation = max(id, status.response.GetRestoreId()), max(incarnation, status.response.GetIncarnation())
+		chosen.BootIDs[status.node], chosen.minNextEpochID = status.response.GetBootId(), max(chosen.minNextEpochID, status.response.GetMinNextEpochId())
 	}
 	for _, owner := range owners {
 		saved, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.ListReceivedUpdates, &qcmeshv1.ListReceivedUpdatesRequest{OmitFiles: true})
@@ -168,8 +200,17 @@ func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners 
 	if incarnation = max(id, incarnation); incarnation > math.MaxUint64-2*registry.MinRestoreIDStep-clockStepPeriod {
 		return nil, fmt.Errorf("a node or the journal has the restore ID or incarnation %d, which leaves no room for a higher one", incarnation)
 	}
-	id = chooseRestoreID(id, time.Now())
-	return &orderRecord{FormatVersion: orderFormatVersion, ID: id, MinIncarnation: max(id, incarnation+registry.MinRestoreIDStep)}, nil
+	if delay := getClockDelay(id, time.Now()); delay > 0 && mayWait {
+		a.ReportProgress("Waiting %s, because restore %d is ahead of the clock.", delay.Round(time.Millisecond), id)
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	chosen.ID = chooseRestoreID(id, time.Now())
+	chosen.MinIncarnation = max(chosen.ID, incarnation+registry.MinRestoreIDStep)
+	return chosen, nil
 }
 
 // orderSender delivers restore orders. An order is valid for one boot of a node, so a node

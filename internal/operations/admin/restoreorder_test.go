@@ -7,6 +7,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/registry/registrytest"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -65,11 +66,37 @@ func TestInterruptedRepetitionDoesNotHideTheSealedOrder(t *testing.T) {
 	require.Equal(t, "order before a restore of other groups", findSealedOrder([]*orderRecord{sealed, otherGroups}, log.State, now), nil)
 }
 
-func TestKnownIssueRestoreReusesTheIDsOfABurstOfErasedEpochs(t *testing.T) {
+func TestRestoreSkipsTheIDsOfABurstOfErasedEpochs(t *testing.T) {
 	const erasedEpochCount = 1000
-	start, state := time.Unix(1_800_000_000, 0), registry.NewState(registry.Genesis{GroupCount: 1})
-	erased, later := &orderRecord{ID: uint64(start.UnixNano())}, &orderRecord{ID: uint64(start.Add(time.Minute).UnixNano())}
-	if first, second := erased.chooseNextEpochID(state), later.chooseNextEpochID(state); second >= first+erasedEpochCount {
-		t.Errorf("the next epoch IDs are %d and %d; remove this known issue from README.md, and invert its test", first, second)
+	state := registry.NewState(registry.Genesis{GroupCount: 1})
+	erased := &orderRecord{ID: uint64(time.Now().Add(-time.Minute).UnixNano())}
+	expected := erased.chooseNextEpochID(state) + erasedEpochCount
+	statuses := []statusReply{{node: 0, response: &qcmeshv1.GetStatusResponse{MinNextEpochId: expected}}, {node: 1}}
+	later, err := newOfflineAdmin(t).chooseOrder(t.Context(), statuses, nil, 0, true)
+	require.NoError(t, err)
+	require.Equal(t, "next epoch ID", later.chooseNextEpochID(state), expected)
+}
+
+func TestRestoreWaitsForAnIDThatIsJustAheadOfTheClock(t *testing.T) {
+	knownID := uint64(time.Now().Add(time.Second).UnixNano())
+	order, err := newOfflineAdmin(t).chooseOrder(t.Context(), nil, nil, knownID, true)
+	require.NoError(t, err)
+	if limit := uint64(time.Now().UnixNano()) + registry.MinRestoreInterval; order.ID <= knownID || order.ID > limit {
+		t.Errorf("the restore ID is %d, expected one above %d and at most %d", order.ID, knownID, limit)
 	}
+}
+
+func TestKnownIssueRestoreAfterAFarFutureIDOutranksALaterOne(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	knownID := uint64(start.Add(time.Hour).UnixNano())
+	erased := chooseRestoreID(knownID, start.Add(getClockDelay(knownID, start)))
+	if later := chooseRestoreID(knownID, start.Add(time.Hour+time.Second)); later > erased {
+		t.Errorf("the restore IDs are %d and %d; remove this known issue from README.md, and invert its test", erased, later)
+	}
+}
+
+func newOfflineAdmin(t *testing.T) *Admin {
+	admin := &Admin{mesh: &meshdirectory.Mesh{Directory: t.TempDir()}}
+	admin.ReportProgress = t.Logf
+	return admin
 }

@@ -38,7 +38,7 @@ func newRestoreRun(replayer *replayer, index *journalIndex, groups []topology.Gr
 }
 
 // planRestore simulates a restore of groups on the longest log in statuses. It changes only the journal.
-func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses []statusReply, groups []topology.GroupID, proofs []*certificate.Evidence, received *receivedFiles) (*orderRecord, error) {
+func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses []statusReply, groups []topology.GroupID, options RestoreOptions, received *receivedFiles) (*orderRecord, error) {
 	local := a.withLogSource(findLongestLog(statuses).node)
 	state, err := local.fetchState(ctx)
 	if err != nil {
@@ -55,12 +55,12 @@ func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses [
 			return nil, err
 		}
 	}
-	order, err := a.chooseOrder(ctx, statuses, a.listOwnersOfGroups(groups), state.GetHighestRestoreID())
+	order, err := a.chooseOrder(ctx, statuses, a.listOwnersOfGroups(groups), state.GetHighestRestoreID(), !options.DryRun)
 	if err != nil {
 		return nil, err
 	}
 	run := newRestoreRun(a.newLocalReplayer(state), index, groups)
-	run.result.ImportedProofCount = len(listNewProofs(state, proofs))
+	run.result.ImportedProofCount = len(listNewProofs(state, options.Evidence))
 	skipped, err := run.replayJournal(func([]confirmation) error { return nil })
 	if err != nil {
 		return nil, err

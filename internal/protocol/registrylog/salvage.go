@@ -88,6 +88,14 @@ func (l *Log) saveSalvageState() {
 	s.proofs = nil
 }
 
+// GetMinNextEpochID returns the lowest epoch ID above those of all orphans.
+func (l *Log) GetMinNextEpochID() (id uint32) {
+	for _, key := range l.salvage.orphans {
+		id = max(id, key.Space+1)
+	}
+	return id
+}
+
 // checkOrphans sets the store aside if the last entry has given an orphan's ID to another epoch.
 func (l *Log) checkOrphans() {
 	h, s := l.host, &l.salvage

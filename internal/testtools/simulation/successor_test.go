@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -141,4 +142,27 @@ func TestBackupWithARestoreOrderThatPullsAnAbandonedLogIsRefilled(t *testing.T) 
 		s.network.removeFilter(partition)
 		s.waitForRecovery(old, ordered)
 	})
+}
+
+func TestSalvageBeforeARestoresSealRevivesNoAbandonedEntry(t *testing.T) {
+	for _, ids := range [][]int{{4}, {3, 4}, {9}, {8, 9}, {4, 9}} {
+		t.Run(fmt.Sprint("nodes ", ids), func(t *testing.T) {
+			runScenario(t, 5, 2, func(s *scenario) {
+				abandoned := s.abandonEpoch(func() {}, s.nodes...)
+				seals, key := s.orderRestores(2), storage.Key{Space: host.SpaceRegistryLog, Round: s.restores.sharedSize}
+				s.proposeAtRegistry()
+				s.runFor(longWait)
+				s.runUntil(s.checker.checkLogsEqual)
+				s.runFor(longWait)
+				for _, id := range ids {
+					revived := removeSnapshot(s.nodes[id].current.image)
+					revived.origin, revived.findRecord(key).value = storage.OriginSalvaged, abandoned[id].findRecord(key).value
+					s.nodes[id].restartFrom(revived)
+				}
+				s.runFor(10 * longWait)
+				s.runUntil(s.checker.checkLogsEqual)
+				s.applyUpdate(seals)
+			})
+		})
+	}
 }

@@ -2307,9 +2307,11 @@ type GetStatusResponse struct {
 	HasPendingTransfer bool `protobuf:"varint,90,opt,name=has_pending_transfer,json=hasPendingTransfer,proto3" json:"has_pending_transfer,omitempty"`
 	// The node's registry log is from a disk that may be stale, so other nodes take
 	// no entries from it.
-	LogUnchecked  bool `protobuf:"varint,80,opt,name=log_unchecked,json=logUnchecked,proto3" json:"log_unchecked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogUnchecked bool `protobuf:"varint,80,opt,name=log_unchecked,json=logUnchecked,proto3" json:"log_unchecked,omitempty"`
+	// Exceeds the epoch IDs of the node's salvaged records that its log lacks.
+	MinNextEpochId uint32 `protobuf:"varint,81,opt,name=min_next_epoch_id,json=minNextEpochId,proto3" json:"min_next_epoch_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2543,6 +2545,13 @@ func (x *GetStatusResponse) GetLogUnchecked() bool {
 		return x.LogUnchecked
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetMinNextEpochId() uint32 {
+	if x != nil {
+		return x.MinNextEpochId
+	}
+	return 0
 }
 
 // Observation is a log position that a node has reported as durable.
@@ -2961,7 +2970,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x8b\t\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xb6\t\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -2998,7 +3007,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x0fhas_anchor_path\x18F \x01(\bR\rhasAnchorPath\x12-\n" +
 	"\x12unresponsive_peers\x18= \x03(\tR\x11unresponsivePeers\x120\n" +
 	"\x14has_pending_transfer\x18Z \x01(\bR\x12hasPendingTransfer\x12#\n" +
-	"\rlog_unchecked\x18P \x01(\bR\flogUnchecked\"d\n" +
+	"\rlog_unchecked\x18P \x01(\bR\flogUnchecked\x12)\n" +
+	"\x11min_next_epoch_id\x18Q \x01(\rR\x0eminNextEpochId\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
