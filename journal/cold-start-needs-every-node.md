@@ -1,6 +1,6 @@
 # A cold start needs every node (open)
 
-**Found by** a model that tested the manual's limits, with `open/cold_start_needs_every_node.py`.
+**Found by** a model that listed the known issues, with `open/cold_start_needs_every_node.py`.
 
 **Symptom.** After a power loss, four intact nodes of five hold until the fifth returns or is replaced.
 
