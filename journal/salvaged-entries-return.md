@@ -15,9 +15,17 @@ again.
 **Stores of a884166.** If that release did both the salvage and the restore, its entries have no hash. With its real binary, the first start after the upgrade grew every log from 5 entries to 24.
 A start now stops at such an entry if it was written before the restore that precedes it in the log, and erases it (`TestStartOmitsEntriesThatAnEarlierReleasesRestoreAbandoned`).
 
-**Limit.** Pruning relocates records, so in a store that has pruned, a relocated restore entry looks newer than its true successors. That can happen at every node alike, and
-stopping there would roll back the whole mesh's log. Nothing else on the disk separates the two cases, so such a store is replayed as before
-(`TestKnownIssueEarlierReleasesPrunedStoreReplaysAbandonedEntries`).
+**Stores of a884166 that have pruned.** Pruning relocates records, so a relocated restore entry looks newer than its true successors. That can happen at every node alike, and
+stopping there would roll back the whole mesh's log. With the real binary, the upgrade grew every log from 7 entries to 24 (`restore/upgraded_pruned_store_has_abandoned_entries.py`).
+Nothing on the disk separates the two cases, but the other nodes do. A log that has a restore and ends in an entry of that release is now unchecked, so nobody copies it, and its node does not recover,
+until W - 1 other nodes have shown a log as long. Peers with known-stale disks count among those, since they may have lost it. The condition needs no stored state, and ends with the first new entry.
+
+The node waits and names the remedy, instead of setting its store aside: beside two disks whose rollback nobody has noticed, it may have the only copy of acknowledged records.
+The cost is that a restored mesh which is stopped for the upgrade before a majority has learned its last entry waits for the operator too.
+Tests: `TestAbandonedEntriesOfAnEarlierReleasesPrunedStoreReachNoOtherNode`, `TestRestoredMeshOfAnEarlierReleaseStartsWithALaggingNode`.
+
+**Limit.** W such stores confirm each other (`TestKnownIssueSalvagedMajorityConfirmsAbandonedEntries`). They look like a majority that has chosen those entries while the other nodes were down, and rejecting that would
+stop every upgrade with a lagging node.
 
 **Cost.** 33 bytes and one small record per entry, and one more pass over the store after a salvage. Stored values have format 2, which earlier
 releases refuse.

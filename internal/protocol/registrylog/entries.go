@@ -51,6 +51,9 @@ func (l *Log) replayEntries() {
 	if size := h.Registry.Size(); size > 0 {
 		h.Load(getEntryKey(size-1), &previous)
 	}
+	defer func() {
+		l.successor.isTailUnconfirmed = !previous.isLinked() && h.Registry.GetRestoreID(topology.RegistryGroup) != 0
+	}()
 	var restoreSize uint64 // of the log that ends with the registry group's last restore, or 0
 	for ; h.Load(getEntryKey(h.Registry.Size()), &entry); previous = entry {
 		// An entry of format 1 behind one of format 2 is older than its predecessor.

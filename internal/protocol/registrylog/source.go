@@ -30,7 +30,7 @@ func (l *Log) ObserveRecovery(isDiskChecked bool) { l.source.isDiskChecked = isD
 
 // IsUnchecked reports whether the log may end with entries that the mesh never chose.
 func (l *Log) IsUnchecked() bool {
-	return !l.host.Active && !l.source.isDiskChecked && l.source.checkedSize < l.host.Registry.Size()
+	return !l.host.Active && !l.source.isDiskChecked && l.source.checkedSize < l.host.Registry.Size() || l.HasUnconfirmedTail()
 }
 
 // Approve makes the prefix that a registry.LogApproval names count as checked, until the next start.

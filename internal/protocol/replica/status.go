@@ -56,6 +56,9 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	case lacksWitnesses:
 		return fmt.Sprintf("answers from %d witnesses whose disks are not stale or new, or from all (none from %s)",
 			h.Layout.Majority(), r.listOwners(witnessGroup, ^answered.all)), false
+	case r.log.HasUnconfirmedTail() && !r.lacksRestoreOrder():
+		return fmt.Sprintf("more nodes with a registry log of %d entries: an earlier release wrote the last ones, and a restore may have abandoned them; "+
+			"if all nodes run and most have fewer, empty this node's data directory", h.Registry.Size()), false
 	case !r.isStaleMajorityConfirmed():
 		return "the latest reports of its peers", false
 	}

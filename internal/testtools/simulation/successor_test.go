@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -65,7 +66,12 @@ func (s *scenario) buildEarlierReleasesDisk(survivor *node) image {
 	s.restoreWithDamagedSurvivor(backup, survivor)
 	s.runFor(longWait)
 	survivor.crash()
-	earlier := removeSnapshot(survivor.current.image)
+	return removeEntryLinks(survivor.current.image)
+}
+
+// removeEntryLinks returns content as an earlier release has stored it.
+func removeEntryLinks(content image) image {
+	earlier := removeSnapshot(content)
 	for index, stored := range earlier.records {
 		if stored.Key.Space == host.SpaceRegistryLog {
 			earlier.records[index].value = stored.value[1+32:] // format 1
@@ -88,17 +94,92 @@ func TestStartOmitsEntriesThatAnEarlierReleasesRestoreAbandoned(t *testing.T) {
 	})
 }
 
-func TestKnownIssueEarlierReleasesPrunedStoreReplaysAbandonedEntries(t *testing.T) {
+func TestAbandonedEntriesOfAnEarlierReleasesPrunedStoreReachNoOtherNode(t *testing.T) {
+	for _, isColdStart := range []bool{false, true} {
+		t.Run(fmt.Sprint("isColdStart=", isColdStart), func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				survivor, others := s.nodes[2], s.nodes[:2]
+				pruned := s.buildEarlierReleasesDisk(survivor)
+				pruned.pruned = storage.KeySet{{}}
+				size := s.checker.log.Size()
+				s.restores.isForkExpected = true
+				if isColdStart {
+					for _, n := range others {
+						n.crash()
+						n.restartFrom(removeEntryLinks(n.current.image))
+					}
+				}
+				for range 2 { // The second start has a snapshot of the abandoned entries.
+					survivor.restartFrom(pruned)
+					s.runFor(5 * longWait)
+					if status := survivor.getProcess().verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "empty this node's data directory") {
+						reportViolation("registry", "%s waits for %q, expected an unconfirmed log", survivor.id, status.WaitingFor)
+					}
+					for _, n := range others {
+						s.expectLogSize(n, size)
+					}
+					used := survivor.getProcess().disk
+					survivor.crash()
+					pruned = used.image
+				}
+				survivor.restartFrom(emptyImage)
+				s.waitForRecovery(s.nodes...)
+			})
+		})
+	}
+}
+
+func TestKnownIssueSalvagedMajorityConfirmsAbandonedEntries(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
-		survivor := s.nodes[2]
-		pruned := s.buildEarlierReleasesDisk(survivor)
-		pruned.pruned = storage.KeySet{{}}
+		first, second := s.nodes[2], s.nodes[1]
+		pruned := s.buildEarlierReleasesDisk(first)
+		second.crash()
+		intact := second.current.image
+		other := removeEntryLinks(intact)
+		pruned.pruned, other.pruned = storage.KeySet{{}}, storage.KeySet{{}}
+		size := s.checker.log.Size()
+		for key := (storage.Key{Space: host.SpaceRegistryLog, Round: size}); pruned.findRecord(key) != nil; key.Round++ {
+			abandoned := *pruned.findRecord(key)
+			abandoned.Position = 0
+			other.records = append([]logRecord{abandoned}, other.records...)
+		}
 		s.restores.isForkExpected = true
-		s.isolateNodes(survivor)
-		survivor.restartFrom(pruned)
-		expectKnownIssue(survivor.getProcess().verifier.Registry.Size() > s.checker.log.Size())
-		survivor.restartFrom(emptyImage)
+		s.isolateNodes(s.nodes[0])
+		first.restartFrom(pruned)
+		second.restartFrom(other)
+		s.runFor(longWait)
+		verifier := first.getProcess().verifier
+		expectKnownIssue(verifier.Registry.Size() > size && !verifier.Log.HasUnconfirmedTail())
+		first.restartFrom(emptyImage)
+		second.restartFrom(intact)
 	})
+}
+
+func TestRestoredMeshOfAnEarlierReleaseStartsWithALaggingNode(t *testing.T) {
+	for _, lostCount := range []int{0, 1} {
+		t.Run(fmt.Sprint("lostCount=", lostCount), func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				s.rollBackMesh(s.backUpMesh(), s.nodes...)
+				s.applyUpdate(s.orderRestores(1))
+				s.waitUntilSettled()
+				s.runFor(longWait)
+				s.nodes[2].crash()
+				s.applyUpdate(buildScenarioEpoch(2))
+				s.runFor(longWait)
+				s.nodes[0].crash()
+				s.nodes[1].crash()
+				for index, n := range s.nodes {
+					if index < lostCount { // Only node-1 then has the last entry.
+						n.restartFrom(emptyImage)
+					} else {
+						n.restartFrom(removeEntryLinks(n.current.image))
+					}
+				}
+				s.waitForRecovery(s.nodes...)
+				s.expectLogSize(s.nodes[2], s.checker.log.Size())
+			})
+		})
+	}
 }
 
 // abandonEpochInRestore returns the disks that a finished restore has abandoned, and the index at which their logs fork.
