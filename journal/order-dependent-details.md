@@ -11,8 +11,11 @@ verifiers until gossip arrives. A mark's time and client can differ between read
 
 A read now has a majority save the stamp that it returns, as a read of a replicated register does, and anti-entropy spreads that one. No later read names a later endorsement, whichever owners are down or refilled.
 The stamp is separate from an owner's own, because retention and `evidence exposure` must still find the latest. Copying the earliest stamp of every record would rewrite nearly all of them.
-A read that first reaches an owner with an earlier endorsement still changes the answer. Only hiding that endorsement, or failing all reads while one owner is down, would avoid that.
 Only owners that have saved the stamp count: see [read-stamp-saved-by-one-owner.md](read-stamp-saved-by-one-owner.md).
+
+**Not fixable: an earlier endorser that the first read missed.** `GetRecord` promises the earliest endorsement, the same at every read, with a minority down. Let E be cut off, endorse a certificate alone, and let the others
+accept it later. They hold the same data as if E had never seen it, so a read must name their stamp or fail. Once E returns, a read that repeats that stamp is not the earliest, and one that names E's has changed.
+The stamp moves earlier, because an investigator needs the first request, and failing would stop all reads while one owner is down.
 
 **Not fixable: the weight in a compacted epoch.** A group that is cut off while a fact becomes stored cannot know that fact. Its answer can reflect it only in one of these ways, and each breaks a promise
 for a number that decides nothing, since the refusal is `SEALED` with any weight. Without a partition, the window is one round of gossip.
