@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -34,8 +35,8 @@ func listNodeDirectories(mesh *meshtest.Mesh, ids ...topology.NodeID) (directori
 }
 
 // startWithRehearsedDisk returns a mesh that waits for a restore, and the committee that only a rehearsal
-// has registered. node-0 has that rehearsal's data directory, and the next two nodes have empty ones.
-func startWithRehearsedDisk(t *testing.T) (*meshtest.Mesh, *demo.Committee) {
+// has registered. node-0 has data/ and subdirectories from that rehearsal, and the next two nodes have empty disks.
+func startWithRehearsedDisk(t *testing.T, subdirectories ...string) (*meshtest.Mesh, *demo.Committee) {
 	t.Helper()
 	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
 	mesh.RegisterCommittee("eur")
@@ -46,7 +47,11 @@ func startWithRehearsedDisk(t *testing.T) (*meshtest.Mesh, *demo.Committee) {
 	mesh.RequireReason(meshtest.SignFirst(rehearsed, 1), certificate.ReasonQuorumMet)
 	waitForReceivedItems(t, mesh, 2)
 	mesh.KillNodes(nodes...)
-	installRehearsedDisk := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, 0))
+	directories := []string{config.GetDataDirectory(mesh.Directory, 0)}
+	for _, name := range subdirectories {
+		directories = append(directories, filepath.Join(config.GetNodeDirectory(mesh.Directory, 0), name))
+	}
+	installRehearsedDisk := backUpDirectories(t, directories...)
 	endRehearsal()
 	for range 2 { // The real group starts more often than the rehearsal's.
 		mesh.StartNodes(nodes...)
@@ -80,6 +85,17 @@ func TestRestoreContinuesAConfirmedLog(t *testing.T) {
 	mesh, committee := startWithRehearsedDisk(t)
 	mesh.RunCommand(exitSuccess, "restore", "--confirm-log", "node-0").RequireText("2 committees need a new epoch")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
+}
+
+func TestKnownIssueRestoreReplaysARehearsalsReceivedUpdates(t *testing.T) {
+	t.Parallel()
+	mesh, rehearsed := startWithRehearsedDisk(t, "received-updates")
+	mesh.RunCommand(exitSuccess, "restore")
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	if state.FindEpoch(rehearsed.Name, rehearsed.Epoch) == nil {
+		t.Error("the rehearsal's epoch is not registered; remove this known issue from README.md, and invert its test")
+	}
 }
 
 func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {
