@@ -168,3 +168,13 @@ func TestDamagedJournalHidesNoRollback(t *testing.T) {
 	lost.rollBack(wholeMachine)
 	lost.mesh.RunCommand(exitSuccess, "committee").RequireText("the mesh was rolled back")
 }
+
+func TestExposureIsIncompleteUntilAnotherCopysLossIsReplayed(t *testing.T) {
+	t.Parallel()
+	lost := newLostEpoch(t)
+	lost.rollBack(wholeMachine)
+	lost.mesh.RunCommand(exitSuccess, "restore", "--all")
+	meshtest.RunCommand(t, exitHold, "--directory", lost.copyDirectory, "evidence", "exposure", "--all").RequireText("the mesh was rolled back")
+	meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "registry", "apply", writeRegistryFile(t, &registry.Update{Lineage: []registry.Declaration{{ID: "image"}}}))
+	meshtest.RunCommand(t, exitSuccess, "--directory", lost.copyDirectory, "evidence", "exposure", "--all")
+}

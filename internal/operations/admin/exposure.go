@@ -43,7 +43,7 @@ type Exposure struct {
 	Signers   []ExposedSigner `json:"signers"`
 	// Incomplete reports that Releases may lack a release, for one of the reasons below.
 	Incomplete bool `json:"incomplete"`
-	// RolledBack reports that the journal or a reader's last run shows a rollback, and that no restore has followed it.
+	// RolledBack reports that the journal or a reader's last run shows a rollback, and that no restore has followed it or brought back what the journal has.
 	RolledBack bool `json:"rolledBack,omitempty"`
 	// JournalError says why the journal could not be checked for a rollback.
 	JournalError string `json:"journalError,omitempty"`
@@ -142,7 +142,7 @@ func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposu
 		exposure.RolledBack = !a.advanceSeenLog(seen, state)
 	} else {
 		if journalErr == nil {
-			journalErr = a.checkRollbackRestored(journal, state)
+			journalErr = cmp.Or(a.checkRollbackRestored(journal, state), journal.checkReplayed(state))
 		}
 		if exposure.RolledBack = errors.Is(journalErr, ErrRolledBack); journalErr != nil && !exposure.RolledBack {
 			exposure.JournalError = journalErr.Error()

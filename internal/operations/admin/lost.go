@@ -45,6 +45,19 @@ func (a *Admin) replayLostUpdates(ctx context.Context, index *journalIndex, stat
 	}))
 }
 
+// checkReplayed fails with ErrRolledBack if state lacks updates or proofs of the journal, as after a restore from another copy.
+func (j *journalIndex) checkReplayed(state *registry.State) error {
+	saved, err := j.readProofs()
+	if err != nil {
+		return err
+	}
+	markers := slices.DeleteFunc(slices.Concat(j.listContradicted(state), j.listUnreplayed()), func(marker confirmation) bool { return j.resolved[marker.hash] })
+	if proofs := listNewProofs(state, saved.proofs); len(markers)+len(proofs) > 0 {
+		return fmt.Errorf("%w: %d updates and %d proofs of %s are not replayed yet", ErrRolledBack, len(markers), len(proofs), j.directory)
+	}
+	return nil
+}
+
 // logLostUpdates records in the log which updates block registrations, so that they do so in every copy of the admin directory.
 func (a *Admin) logLostUpdates(ctx context.Context, index *journalIndex, state *registry.State, skipped []skippedEntry) error {
 	update := &registry.Update{Rollback: registry.RollbackFacts{LostUpdates: listBlockingHashes(skipped)}}
