@@ -29,7 +29,8 @@ func (p *peerClocks) recordSample(slot int, peerUnixMilli uint64, now time.Time)
 // correctTime returns now, unless the peers' clocks refute it. Too early a time lets retention prune early, so
 // a majority can raise it, but only all peers together can lower it.
 // Samples age by the monotonic clock, so a step of the local wall clock does not affect them.
-func (p *peerClocks) correctTime(now time.Time) time.Time {
+// With isTieLate, half of the sampled clocks can raise it too.
+func (p *peerClocks) correctTime(now time.Time, isTieLate bool) time.Time {
 	offsets := make([]time.Duration, 0, len(p)+1)
 	for _, sample := range p {
 		if !sample.arrival.IsZero() {
@@ -44,7 +45,11 @@ func (p *peerClocks) correctTime(now time.Time) time.Time {
 	}
 	offsets = append(offsets, 0)
 	slices.Sort(offsets)
-	if median := offsets[(len(offsets)-1)/2]; median > maxClockLag {
+	median := offsets[(len(offsets)-1)/2]
+	if isTieLate {
+		median = offsets[len(offsets)/2]
+	}
+	if median > maxClockLag {
 		return now.Add(median)
 	}
 	return now
@@ -52,7 +57,8 @@ func (p *peerClocks) correctTime(now time.Time) time.Time {
 
 // GetGroupTime returns the time by which this owner dates marks. Its peers
 // copy a mark with its time, so one from a wrong clock could never be corrected.
-func (r *Replica) GetGroupTime() time.Time { return r.rechecks.clocks.correctTime(r.host.Now) }
+// Owners keep a mark's earliest time, and a re-check's latest, so only a mark takes the later side of a tie.
+func (r *Replica) GetGroupTime() time.Time { return r.rechecks.clocks.correctTime(r.host.Now, true) }
 
 // GetAgeReferenceTime returns the time from which this owner measures the ages of marks. Too late a time
 // lets retention prune early, so the peers' clocks can only lower it.

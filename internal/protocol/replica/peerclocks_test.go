@@ -19,3 +19,13 @@ func TestPeersClocksRaiseNoAge(t *testing.T) {
 		require.Equal(t, "offset of the reference for ages", r.GetAgeReferenceTime().Sub(r.host.Now), expected)
 	}
 }
+
+func TestTiedClocksDateAMarkByTheLaterTime(t *testing.T) {
+	r := &Replica{host: new(host.Host)}
+	now := time.UnixMilli(1 << 40)
+	r.host.Now = now
+	for slot, offset := range []time.Duration{0, time.Hour, time.Hour} {
+		r.rechecks.clocks.recordSample(slot, uint64(now.Add(offset).UnixMilli()), now)
+	}
+	require.Equal(t, "offset of a mark's time", r.GetGroupTime().Sub(now), time.Hour)
+}

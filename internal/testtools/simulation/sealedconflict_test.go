@@ -121,3 +121,19 @@ func TestTransferredStatementsOutliveARestartOfTheirNewGroup(t *testing.T) {
 		s.expectQuarantined(first.valid & second.valid)
 	})
 }
+
+func TestConflictBeyondTheQuotaMeetsTheRecordThatItsCoordinatorLacks(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		laggard := s.nodes[4]
+		s.confineRecords(laggard)
+		s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonQuorumMet)
+		s.applyUpdate(&registry.Update{Seals: buildPruneUpdate(registry.AllRounds).Seals})
+		s.runFor(longWait)
+		for v, isAllowed := laggard.getProcess().verifier, true; isAllowed; {
+			isAllowed = v.Coordinator.Policy.GetAccount("client").ConsumeSealedWrite(v.Now.Add(longWait))
+		}
+		s.requireReason(laggard.getProcess().submit(certificateY), certificate.ReasonSealed)
+		s.network.removeFilters()
+		s.expectQuarantined(certificateX.valid & certificateY.valid)
+	})
+}
