@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
 // The owners that lack a restore have not sealed its epochs, and may still form a majority.
@@ -22,4 +25,69 @@ func TestAlarmEndsOnlyWhenAllDecidingVotesReportARestore(t *testing.T) {
 		}
 		h.requireReason(call, expected)
 	}
+}
+
+// decideAtGroup starts a call at group, and has three owners endorse it with the changes of modify.
+func (h *harness) decideAtGroup(group topology.GroupID, modify func(index int, vote *clientwire.Vote)) *testCall {
+	h.advanceTime(time.Second) // ends the pause after a hold
+	h.takeRequests()
+	epoch := uint64(group) + 1
+	h.Directory.addPlacement(clientwire.Placement{Committee: "payments", Epoch: epoch, Stripes: topology.Stripes{group}})
+	call := h.startCallInEpoch(epoch, false, time.Minute)
+	for index, to := range selectRequests[*clientwire.VoteRequest](h.takeRequests())[:3] {
+		vote := h.buildEndorsement(to)
+		modify(index, vote)
+		h.reply(to, vote)
+	}
+	return call
+}
+
+func refuseVote(vote *clientwire.Vote, isQuarantined bool) {
+	vote.Verdict, vote.Reason, vote.Counted = certificate.VerdictRefuse, certificate.ReasonBelowThreshold, 0
+	vote.Signers = codec.Append(nil, &clientwire.SignerList{{Status: certificate.SignerStatusInvalidSignature}})
+	if isQuarantined {
+		vote.Quarantined = 1
+	}
+}
+
+func TestNoGroupCountsASignerThatAMajorityReportedAsQuarantined(t *testing.T) {
+	for reporterCount, expected := range map[int]certificate.Reason{2: certificate.ReasonQuorumMet, 3: certificate.ReasonRollbackDetected} {
+		h := newConnectedHarness(t)
+		h.requireReason(h.decideAtGroup(0, func(index int, vote *clientwire.Vote) { refuseVote(vote, index < reporterCount) }), certificate.ReasonBelowThreshold)
+		h.requireReason(h.decideAtGroup(1, func(int, *clientwire.Vote) {}), expected)
+		h.requireReason(h.decideAtGroup(1, func(_ int, vote *clientwire.Vote) { vote.RestoreID = 1 }), certificate.ReasonQuorumMet)
+	}
+}
+
+func TestVotesThatWereRequestedBeforeAQuarantineRaiseNoAlarm(t *testing.T) {
+	h := newConnectedHarness(t)
+	early := h.startCall(false, time.Minute)
+	requests := h.takeRequests()
+	h.requireReason(h.decideAtGroup(1, func(_ int, vote *clientwire.Vote) { refuseVote(vote, true) }), certificate.ReasonBelowThreshold)
+	h.endorse(requests, clientwire.LoadNormal)
+	h.requireReason(early, certificate.ReasonQuorumMet)
+}
+
+func TestAlarmMakesOtherGroupsConfirmTheMeshCheckpoint(t *testing.T) {
+	h := newConnectedHarness(t)
+	decide := func(group topology.GroupID, size, restoreID uint64, hasCheckpoint bool) *testCall {
+		call := h.decideAtGroup(group, func(_ int, vote *clientwire.Vote) { vote.Checkpoint.Size, vote.RestoreID = size, restoreID })
+		for _, to := range selectRequests[*clientwire.AuditRequest](h.takeRequests()) {
+			h.reply(to, &clientwire.AuditReply{ID: to.id, HasCheckpoint: hasCheckpoint})
+		}
+		return call
+	}
+	h.requireReason(decide(0, 5, 0, false), certificate.ReasonQuorumMet)
+	h.requireReason(decide(1, 4, 0, false), certificate.ReasonQuorumMet) // lags, without an alarm
+	falseCheckpoint := h.decideAtGroup(0, func(index int, vote *clientwire.Vote) { vote.Checkpoint.Size = []uint64{99, 5, 5}[index] })
+	h.requireReason(falseCheckpoint, certificate.ReasonQuorumMet)
+	h.groups[0].audit.recordFailure(new(auditProgress))
+	h.requireReason(decide(0, 4, 0, false), certificate.ReasonRollbackDetected)
+
+	h.requireReason(decide(1, 4, 0, false), certificate.ReasonRollbackDetected)
+	h.requireReason(decide(1, 6, 0, false), certificate.ReasonRollbackDetected) // a longer fork
+	h.requireReason(decide(1, 5, 0, false), certificate.ReasonQuorumMet)        // has caught up
+	h.requireReason(decide(1, 6, 0, true), certificate.ReasonQuorumMet)
+	h.requireReason(decide(1, 3, 1, false), certificate.ReasonQuorumMet) // restored
+	h.requireReason(decide(1, 4, 1, false), certificate.ReasonQuorumMet)
 }

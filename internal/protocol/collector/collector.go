@@ -13,7 +13,7 @@
 //  2. Wait for room in the window for that group (flow.go).
 //  3. Ask the owners (attempt.go, link.go, progress.go), or one coordinator (coordinated.go).
 //  4. Count their votes (count.go), and repair a disagreement (repair.go).
-//  5. If a majority of the owners has restarted, check it for a rollback (audit.go).
+//  5. If a majority of the owners has restarted, check it for a rollback (audit.go, meshaudit.go).
 package collector
 
 import (
@@ -61,6 +61,8 @@ type Collector struct {
 	isClosed bool
 	timers   timerHeap
 	groups   map[topology.GroupID]*group
+	// meshAudit has the facts that hold for all groups.
+	meshAudit meshAuditState
 	// endpointLinks serve lookups at the seeds, and calls with an Endpoint.
 	endpointLinks map[linkAddress]*Link
 	lookups       lookupState

@@ -97,3 +97,17 @@ func TestAuditRaisesNoFalseAlarm(t *testing.T) {
 		})
 	}
 }
+
+func TestAlarmHoldsAtAnotherGroupThatLostARegistryEntry(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		witness := s.addConnectedService(serviceConfig{})
+		backup := s.backUpMesh()
+		s.applyUpdate(buildPruneUpdate(1000))
+		s.runFor(longWait)
+		s.requireReason(witness.submit(certificateX), certificate.ReasonSealed)
+		s.rollBackMesh(backup, s.nodes...)
+		s.waitUntilSettled()
+		s.requireAlarm(witness, certificateX)
+		s.requireAlarm(witness, s.moveToGroup(certificateX, 1-s.getKeyOwners()[0].group))
+	})
+}

@@ -21,7 +21,7 @@ func init() {
 			{"protocol/collector/audit.go", "g.audit.recordFailure(progress)", ""},
 		}},
 		mutant{"result: an alarm that a coordinator bypasses", []edit{
-			{"protocol/collector/attempt.go", " || f.group.audit.isRolledBack", ""},
+			{"protocol/collector/attempt.go", " || f.group.audit.isRolledBack || c.meshAudit.hasAlarm", ""},
 		}},
 		mutant{"result: a re-check before the audit", []edit{
 			{"protocol/collector/attempt.go", "a.needsRecheckAudit(slot, link)", "false"},
