@@ -2,6 +2,7 @@ package collector
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -23,6 +24,9 @@ func (c *Collector) scheduleVotingTimeout(a *attempt) {
 func (c *Collector) handleVotingTimeout(a *attempt) {
 	if a.phase != phaseVoting {
 		c.setTimer(&a.call.timer, a.deadline)
+		if a.phase == phaseRecheckAudit && slices.ContainsFunc(a.awaited[:], func(link *Link) bool { return link != nil && link.isClosed }) {
+			c.startRecheckAudit(a) // after redialWithFreedDescriptor
+		}
 		return
 	}
 	if c.isDue(a.progressCheckAt) {
