@@ -46,7 +46,8 @@ func (r *Replica) HasStartedBehind(voted []topology.Progress) bool {
 	layout, starts := r.host.Layout, slices.Concat(r.earlierStarts, r.history.ColdStarts)
 	// unknown has the slots whose vote is from an incarnation that this group may never have had.
 	// earliest has each slot's first incarnation in starts, which bounds that of any forgotten start.
-	var unknown quorum.Slots
+	// intact has the slots whose disk, at one of starts, ended in the vote's incarnation and had the vote.
+	var unknown, intact quorum.Slots
 	earliest := r.state.Fenced
 	for slot := range layout.Replicas {
 		if incarnation := convertProgress(voted[slot]).Incarnation; incarnation != 0 && !slices.Contains(r.history.Incarnations[slot], incarnation) {
@@ -59,6 +60,9 @@ func (r *Replica) HasStartedBehind(voted []topology.Progress) bool {
 			earliest[slot] = min(earliest[slot], disk.Incarnation)
 			if incarnation := convertProgress(voted[slot]).Incarnation; incarnation == disk.Incarnation || incarnation == disk.Progress.Incarnation {
 				unknown &^= bitset.Only(slot)
+			}
+			if progress := convertProgress(voted[slot]); progress.Incarnation == disk.Progress.Incarnation && !disk.Progress.IsBefore(progress) {
+				intact |= bitset.Only(slot)
 			}
 		}
 	}
@@ -73,10 +77,12 @@ func (r *Replica) HasStartedBehind(voted []topology.Progress) bool {
 		return behindCount >= layout.Majority() && !r.isRestored(start)
 	}
 	if len(starts) >= maxHistoryLength && !slices.ContainsFunc(starts, r.isRestored) {
-		// Any start before these may be forgotten, so it counts as one from empty disks.
+		// Any start before these may be forgotten, so it counts as one from empty disks, except for those that are intact since.
 		forgotten := wire.ColdStart{RestoreID: r.getLatestRestoreID()}
 		for slot := range layout.Replicas {
-			forgotten.Disks = append(forgotten.Disks, wire.StartedDisk{Node: layout.Owner(r.host.Group, slot), Incarnation: earliest[slot]})
+			if !intact.Has(slot) {
+				forgotten.Disks = append(forgotten.Disks, wire.StartedDisk{Node: layout.Owner(r.host.Group, slot), Incarnation: earliest[slot]})
+			}
 		}
 		starts = append(starts, forgotten)
 	}

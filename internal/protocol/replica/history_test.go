@@ -42,3 +42,22 @@ func TestPeerHistoryOmitsColdStartsBeforeTheLastRestore(t *testing.T) {
 	require.Equal(t, "RestoreID of the sent start", starts[0].RestoreID, 7)
 	require.Equal(t, "RestoreID of the first stored start", r.history.ColdStarts[0].RestoreID, 6)
 }
+
+func TestForgottenStartsCountOnlyIfTheyMayFollowTheVote(t *testing.T) {
+	voted := slices.Repeat([]topology.Progress{{Incarnation: 10, Position: 100}}, 5)
+	for firstIncarnation, expected := range map[quorum.Incarnation]bool{10: false, 11: true} {
+		r := newHistoryReplica()
+		for slot := range 5 {
+			r.state.Fenced[slot], r.history.Incarnations[slot] = 99, []quorum.Incarnation{10}
+		}
+		for index := range quorum.Incarnation(maxHistoryLength) {
+			var start wire.ColdStart
+			for node := range topology.NodeID(5) {
+				ended := wire.Progress{Incarnation: firstIncarnation + index, Position: 100}
+				start.Disks = append(start.Disks, wire.StartedDisk{Node: node, Incarnation: ended.Incarnation + 1, Progress: ended})
+			}
+			r.history.ColdStarts = append(r.history.ColdStarts, start)
+		}
+		require.Equal(t, "HasStartedBehind", r.HasStartedBehind(voted), expected)
+	}
+}
