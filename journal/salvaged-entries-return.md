@@ -32,3 +32,6 @@ releases refuse.
 
 **Tests.** `TestEntriesBehindDamageDoNotReturnAfterRestore`, `TestProofsBehindDamagedEntryOutliveRestore`, `TestProofsBehindDamagedProofAreLoaded`,
 and damaged disks in the restores of the random schedules.
+
+**An emptied node counted twice.** A tester, a model, emptied one of two such stores, as `status` advises. The other node counted it both as a holder of its log and as a lost disk, and passed its
+abandoned entries on. It now counts once (`TestEmptiedHolderOfAbandonedEntriesCountsOnce`, `restore/remedy_confirms_abandoned_tail.py`).

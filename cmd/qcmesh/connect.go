@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -83,48 +82,6 @@ func (g *globalOptions) bindObserverWith(open func(context.Context, string, admi
 		return run(command.Context(), mesh, arguments)
 	}
 	return command
-}
-
-// journalFollower runs completeJournal in the background: at its start, and after each request.
-type journalFollower struct {
-	requests   chan struct{}
-	background sync.WaitGroup
-}
-
-func startJournalFollower(ctx context.Context, meshDirectory string, options admin.Options) *journalFollower {
-	f := &journalFollower{requests: make(chan struct{}, 1)}
-	f.requestCompletion()
-	f.background.Go(func() {
-		for range f.requests {
-			completeJournal(ctx, meshDirectory, options)
-		}
-	})
-	return f
-}
-
-func (f *journalFollower) requestCompletion() {
-	select {
-	case f.requests <- struct{}{}:
-	default:
-	}
-}
-
-// close waits for the requested completions.
-func (f *journalFollower) close() {
-	close(f.requests)
-	f.background.Wait()
-}
-
-// completeJournal only warns: a read must work without an admin directory,
-// with a read-only one, and while the registry group is down.
-func completeJournal(ctx context.Context, meshDirectory string, options admin.Options) {
-	if authority, err := admin.OpenWithoutAuthorityKey(meshDirectory); err == nil {
-		defer authority.Close()
-		authority.Options = options
-		if err := authority.CopyRecentUpdates(ctx); err != nil && ctx.Err() == nil {
-			printWarnings([]string{err.Error()})
-		}
-	}
 }
 
 // newParentCommand groups subcommands. Unlike cobra's default, it fails on a

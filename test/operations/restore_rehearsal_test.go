@@ -1,12 +1,14 @@
 package operations
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -70,6 +72,10 @@ func TestRestoreContinuesNoRehearsalsLog(t *testing.T) {
 	mesh.RunCommand(exitNegative, "status") // It copies updates to the journal.
 	mesh.RunCommand(exitError, "restore", "--dry-run").RequireText("[node-0]", "rehearsal")
 	mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("[node-0]", "rehearsal")
+	mesh.RunCommand(exitSuccess, "restore", "--dry-run", "--confirm-log", "node-0").RequireText(rehearsed.Name)
+	errDeclined := errors.New("declined")
+	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*admin.RestoreResult) error { return errDeclined }})
+	meshtest.RequireEqual(t, "the restore was declined", errors.Is(err, errDeclined), true)
 	mesh.KillNodes(0)
 	removeDataDirectories(t, mesh, 0)
 	meshtest.RequireNoError(t, mesh.Start(0))

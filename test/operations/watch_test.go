@@ -3,6 +3,7 @@ package operations
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -185,6 +186,29 @@ func TestEvidenceWatchSurvivesAFailureAndResumes(t *testing.T) {
 	mesh.RunCommand(exitError, "evidence", "watch", "--resume-file", keyPath).RequireText(fmt.Sprintf("--resume-file %s is invalid", keyPath))
 	mesh.RunCommand(exitSuccess, "record", "--committee", "eur", "--epoch", "1", "--round", "1").
 		RequireText("signer eur/signer-10", "eur/signer-00 eur/signer-01 eur/signer-02")
+}
+
+func TestInterruptedWatchJournalsTheProofsThatItPrinted(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	eur := mesh.RegisterCommittee("eur")
+	command := exec.CommandContext(meshtest.NewContext(t), mesh.Executable, "evidence", "watch", "--directory", mesh.Directory)
+	var warnings strings.Builder
+	command.Stderr = &warnings
+	stdout, err := command.StdoutPipe()
+	meshtest.RequireNoError(t, errors.Join(err, command.Start()))
+	interrupted := make(chan error, 1)
+	go func() {
+		_, err := bufio.NewReader(stdout).ReadString('\n')
+		interrupted <- errors.Join(err, command.Process.Signal(os.Interrupt))
+	}()
+	equivocate(mesh, eur)
+	meshtest.RequireNoError(t, errors.Join(<-interrupted, command.Wait()))
+	paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal", "*.proofs"))
+	meshtest.RequireNoError(t, err)
+	if len(paths) == 0 && !strings.Contains(warnings.String(), "the journal") {
+		t.Errorf("the journal has no proofs and the warnings are %q, expected one of them", &warnings)
+	}
 }
 
 func TestEvidenceWatchJournalsItsProofsAndGuardsItsLog(t *testing.T) {

@@ -112,11 +112,20 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	options.Evidence = slices.Concat(received.proofs, saved.proofs, options.Evidence)
 	nodes := listAnswering(statuses)
 	approver := &logApprover{admin: a, index: index, groups: groups, options: options}
-	statuses, err = a.waitForSurvivingLog(ctx, nodes, approver)
-	if err != nil {
-		return nil, err
+	if len(options.ConfirmedLogs) > 0 && options.Review != nil && !options.DryRun {
+		// An approval cannot be undone, so the review precedes it.
+		preview := *approver
+		preview.options.DryRun = true
+		order, err := a.planOnSurvivingLog(ctx, nodes, &preview, received)
+		if err != nil {
+			return nil, err
+		}
+		if err := options.Review(&order.Plan); err != nil {
+			return nil, err
+		}
+		options.Review = nil
 	}
-	order, err := a.planRestore(ctx, index, statuses, groups, options, received)
+	order, err := a.planOnSurvivingLog(ctx, nodes, approver, received)
 	if err != nil {
 		return nil, err
 	}
@@ -129,6 +138,14 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 		}
 	}
 	return a.executeRestore(ctx, order, nodes, approver)
+}
+
+func (a *Admin) planOnSurvivingLog(ctx context.Context, nodes []topology.NodeID, approver *logApprover, received *receivedFiles) (*orderRecord, error) {
+	statuses, err := a.waitForSurvivingLog(ctx, nodes, approver)
+	if err != nil {
+		return nil, err
+	}
+	return a.planRestore(ctx, statuses, approver, received)
 }
 
 func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {

@@ -37,8 +37,9 @@ func newRestoreRun(replayer *replayer, index *journalIndex, groups []topology.Gr
 	return r
 }
 
-// planRestore simulates a restore of groups on the longest log in statuses. It changes only the journal.
-func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses []statusReply, groups []topology.GroupID, options RestoreOptions, received *receivedFiles) (*orderRecord, error) {
+// planRestore simulates a restore on the longest log in statuses. It changes only the journal.
+func (a *Admin) planRestore(ctx context.Context, statuses []statusReply, approver *logApprover, received *receivedFiles) (*orderRecord, error) {
+	index, groups, options := approver.index, approver.groups, approver.options
 	local := a.withLogSource(findLongestLog(statuses).node)
 	state, err := local.fetchState(ctx)
 	if err != nil {
@@ -47,8 +48,11 @@ func (a *Admin) planRestore(ctx context.Context, index *journalIndex, statuses [
 	if err := a.checkAuthorityCurrent(state); err != nil {
 		return nil, err
 	}
-	if err := local.copyMissingUpdates(ctx, index, state); err != nil {
-		return nil, fmt.Errorf("complete the authority's journal: %w", err)
+	// A dry run approves no unchecked log, and every later restore would replay what the journal has.
+	if !options.DryRun || approver.proven == nil {
+		if err := local.copyMissingUpdates(ctx, index, state); err != nil {
+			return nil, fmt.Errorf("complete the authority's journal: %w", err)
+		}
 	}
 	if len(groups) < len(a.listGroups()) {
 		if err := received.checkProofsLogged(state); err != nil {

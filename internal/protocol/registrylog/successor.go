@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
@@ -62,9 +63,15 @@ func (l *Log) HasUnconfirmedTail() bool {
 	return l.successor.isTailUnconfirmed && !l.host.Active && l.source.checkedSize < l.host.Registry.Size()
 }
 
-// ConfirmTail ends the doubt until the next start if a majority may have had this log. Of that majority, lostDiskCount peers cannot show it.
-func (l *Log) ConfirmTail(lostDiskCount int) {
-	if s := &l.successor; 1+len(s.tailHolders)+lostDiskCount >= l.host.Layout.Majority() {
+// ConfirmTail ends the doubt until the next start if a majority may have had this log. Of that majority, the peers in lostSlots cannot show it.
+func (l *Log) ConfirmTail(lostSlots bitset.Set) {
+	h, s := l.host, &l.successor
+	for _, holder := range s.tailHolders {
+		if h.Layout.Group(holder) == h.Layout.Group(h.ID) {
+			lostSlots &^= bitset.Only(h.Layout.Slot(holder))
+		}
+	}
+	if 1+len(s.tailHolders)+lostSlots.Count() >= h.Layout.Majority() {
 		s.isTailUnconfirmed = false
 	}
 }

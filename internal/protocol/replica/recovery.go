@@ -135,7 +135,7 @@ func (r *Replica) driveRecovery() {
 	}
 	if !a.isFencing {
 		r.renewReservations()
-		r.log.ConfirmTail((r.getKnownStale() &^ bitset.Only(h.Slot)).Count())
+		r.log.ConfirmTail(r.getKnownStale() &^ bitset.Only(h.Slot))
 		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
 		if a.isFencing = a.isFencing && r.endRepairWait() && !r.rejectUncheckedLog() && !r.log.HasUnconfirmedTail(); a.isFencing {
 			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)

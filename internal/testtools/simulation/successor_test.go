@@ -129,25 +129,52 @@ func TestAbandonedEntriesOfAnEarlierReleasesPrunedStoreReachNoOtherNode(t *testi
 	}
 }
 
+// startTwoSalvagedStores starts both nodes on pruned stores of an earlier release, which have the same
+// abandoned entries. It returns the size of the true log, and the intact disk of second.
+func (s *scenario) startTwoSalvagedStores(first, second *node, isolated ...*node) (size uint64, intact image) {
+	pruned := s.buildEarlierReleasesDisk(first)
+	second.crash()
+	intact = second.current.image
+	other := removeEntryLinks(intact)
+	pruned.pruned, other.pruned = storage.KeySet{{}}, storage.KeySet{{}}
+	size = s.checker.log.Size()
+	for key := (storage.Key{Space: host.SpaceRegistryLog, Round: size}); pruned.findRecord(key) != nil; key.Round++ {
+		abandoned := *pruned.findRecord(key)
+		abandoned.Position = 0
+		other.records = append([]logRecord{abandoned}, other.records...)
+	}
+	s.restores.isForkExpected = true
+	s.isolateNodes(isolated...)
+	first.restartFrom(pruned)
+	second.restartFrom(other)
+	s.runFor(longWait)
+	return size, intact
+}
+
+func TestEmptiedHolderOfAbandonedEntriesCountsOnce(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		first, second := s.nodes[4], s.nodes[3]
+		size, _ := s.startTwoSalvagedStores(first, second)
+		slowRefill := s.dropPackets(matchSender(second), matchReceiver(s.nodes[:3]...))
+		second.restartFrom(emptyImage)
+		s.runFor(5 * longWait)
+		if !first.getProcess().verifier.Log.HasUnconfirmedTail() {
+			reportViolation("registry", "%s has confirmed its log with one other holder, expected two", first.id)
+		}
+		s.network.removeFilter(slowRefill)
+		s.runFor(5 * longWait)
+		for _, n := range s.nodes[:4] {
+			s.expectLogSize(n, size)
+		}
+		first.restartFrom(emptyImage)
+		s.waitForRecovery(s.nodes...)
+	})
+}
+
 func TestKnownIssueSalvagedMajorityConfirmsAbandonedEntries(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		first, second := s.nodes[2], s.nodes[1]
-		pruned := s.buildEarlierReleasesDisk(first)
-		second.crash()
-		intact := second.current.image
-		other := removeEntryLinks(intact)
-		pruned.pruned, other.pruned = storage.KeySet{{}}, storage.KeySet{{}}
-		size := s.checker.log.Size()
-		for key := (storage.Key{Space: host.SpaceRegistryLog, Round: size}); pruned.findRecord(key) != nil; key.Round++ {
-			abandoned := *pruned.findRecord(key)
-			abandoned.Position = 0
-			other.records = append([]logRecord{abandoned}, other.records...)
-		}
-		s.restores.isForkExpected = true
-		s.isolateNodes(s.nodes[0])
-		first.restartFrom(pruned)
-		second.restartFrom(other)
-		s.runFor(longWait)
+		size, intact := s.startTwoSalvagedStores(first, second, s.nodes[0])
 		verifier := first.getProcess().verifier
 		expectKnownIssue(verifier.Registry.Size() > size && !verifier.Log.HasUnconfirmedTail())
 		first.restartFrom(emptyImage)
