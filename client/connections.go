@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/protocol/collector"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
@@ -18,7 +19,24 @@ const (
 	// maxUnacknowledgedTime closes a connection whose packets are lost, as after a firewall has forgotten it.
 	// The kernel of a verifier that is only slow or paused still acknowledges them.
 	maxUnacknowledgedTime = 2 * time.Second
+	// A dial that finds no file descriptor closes idle connections up to maxEvictionCount times, and waits evictionDelay for their sockets.
+	maxEvictionCount = 4
+	evictionDelay    = 10 * time.Millisecond
 )
+
+// dialWithEviction lets the connections of Service and those of votes share too few file descriptors.
+func (c *Client) dialWithEviction(dial func() (net.Conn, error)) (net.Conn, error) {
+	conn, err := dial()
+	for count := 0; count < maxEvictionCount && collector.IsDescriptorError(err); count++ {
+		c.router.CloseIdleLink()
+		if count > 0 {
+			go c.http.CloseIdleConnections() // TLS may wait for the other end
+		}
+		time.Sleep(evictionDelay)
+		conn, err = dial()
+	}
+	return conn, err
+}
 
 // dialTLS opens a connection for Client.Service that closes when lifetime ends, or just before the
 // verifier's certificate expires, also during a call. It modifies config.
@@ -37,12 +55,12 @@ func dialTLS(ctx, lifetime context.Context, network, address string, config *tls
 	if err != nil {
 		return nil, err
 	}
-	if err := transport.LimitUnacknowledgedTime(socket, maxUnacknowledgedTime); err != nil {
-		_ = socket.Close()
-		return nil, err
-	}
 	open, closeSocket := context.WithCancel(lifetime)
 	context.AfterFunc(open, func() { _ = socket.Close() })
+	go func() {
+		transport.WaitForPacketLoss(open, socket, maxUnacknowledgedTime)
+		closeSocket()
+	}()
 	connection := tls.Client(&boundSocket{socket, open.Done(), closeSocket}, config)
 	if err := connection.HandshakeContext(ctx); err != nil {
 		_ = connection.Close()

@@ -51,7 +51,7 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 	defer cancel()
 
 	internals := router.GetClientInternals(mesh)
-	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}, seeds: config.Endpoints, router: internals.Router}
+	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}, router: internals.Router}
 	background.Go(func() { reads.followTopology(ctx) })
 	background.Go(func() {
 		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {
@@ -61,7 +61,7 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 
 	handler := api.NewHandler(service{api.Verifier{Backend: &backend{internals.Router, internals.Directory, logger}}, reads})
 	activity := new(activity)
-	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), listener, activity)
+	server, limited := newServer(admitRequests(handler, listener.Addr(), activity), evictingListener{listener, internals}, activity)
 	server.ErrorLog = logging.NewErrorLog(logger, "HTTP server error")
 	background.Go(func() {
 		<-ctx.Done()

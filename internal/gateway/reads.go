@@ -29,8 +29,7 @@ type verifierClient = qcmeshv1connect.VerifierServiceClient
 
 // reader passes each read to any verifier that answers.
 type reader struct {
-	http  *router.CheckedHTTPClient
-	seeds []string
+	http *router.CheckedHTTPClient
 	// router has the calls of Verify.
 	router *router.Router
 

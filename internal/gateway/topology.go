@@ -122,7 +122,7 @@ func (r *reader) getOwnersByGroup() map[uint32][]string {
 // listEndpoints returns the preferred endpoint, and then the others in random order, which
 // spreads the reads of many gateways.
 func (r *reader) listEndpoints() []string {
-	endpoints := slices.Concat(append(r.listGroups(), r.seeds)...)
+	endpoints := slices.Concat(append(r.listGroups(), r.http.Directory.ListSeeds())...)
 	slices.Sort(endpoints)
 	preferred := r.preferred.Load()
 	return shuffleBehind(slices.Compact(endpoints), func(endpoint string) bool { return preferred != nil && endpoint == *preferred })

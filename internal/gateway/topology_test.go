@@ -59,8 +59,8 @@ func TestGetTopologyLeavesAVerifierThatIsCutOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leaf := &x509.Certificate{Subject: pkix.Name{CommonName: "node-0", OrganizationalUnit: []string{"node"}}, NotAfter: time.Now().Add(time.Hour)}
 		network := topologyTransport{leaf, map[string]uint32{"a:1": 1, "b:1": 1, "c:1": 1, "d:1": 1, "e:1": 1}}
-		checked := &router.CheckedHTTPClient{Client: &http.Client{Transport: network}, Directory: collector.NewDirectory(nil, 0)}
-		r := &reader{http: checked, seeds: slices.Collect(maps.Keys(network.epochCounts))}
+		checked := &router.CheckedHTTPClient{Client: &http.Client{Transport: network}, Directory: collector.NewDirectory(slices.Collect(maps.Keys(network.epochCounts)), 0)}
+		r := &reader{http: checked}
 		r.preferred.Store(new("a:1"))
 		for expected := range uint32(5) {
 			response, err := r.GetTopology(t.Context(), new(qcmeshv1.GetTopologyRequest))

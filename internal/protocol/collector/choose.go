@@ -73,11 +73,12 @@ func (d *Directory) listLookupTargets() (nodeIDs []topology.NodeID, seeds []stri
 
 // listFallbackEndpoints returns the seeds, and the endpoints that only one verifier's report has replaced.
 func (d *Directory) listFallbackEndpoints() []string {
+	seeds := d.ListSeeds()
+	endpoints := slices.Clone(seeds)
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	endpoints := slices.Clone(d.seeds)
 	for _, id := range d.nodeIDs {
-		if previous := d.nodes[id].previousEndpoint; previous != "" && !slices.Contains(d.seeds, previous) {
+		if previous := d.nodes[id].previousEndpoint; previous != "" && !slices.Contains(seeds, previous) {
 			endpoints = append(endpoints, previous)
 		}
 	}

@@ -11,7 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
-func isDescriptorError(err error) bool {
+// IsDescriptorError reports whether err means that the process or the system has no free file descriptor.
+func IsDescriptorError(err error) bool {
 	resolution, isResolution := errors.AsType[*net.DNSError](err) // it keeps only the text of its cause
 	return slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE}, func(cause error) bool {
 		return errors.Is(err, cause) || isResolution && strings.Contains(resolution.Err, cause.Error())
@@ -49,6 +50,13 @@ func (c *Collector) redialWithFreedDescriptor(failed *Link, affected []clientwir
 		c.scheduleVotingTimeout(a)
 	}
 	return true
+}
+
+// CloseIdleLink frees a file descriptor for another connection of the process, if any link is idle.
+func (c *Collector) CloseIdleLink() {
+	if evicted := c.chooseEvictedLink(nil); evicted != nil {
+		c.closeLink(evicted, errUnneeded)
+	}
 }
 
 // chooseEvictedLink returns an idle link that needy's votes do not use, or nil. It prefers one

@@ -22,7 +22,9 @@ type Directory struct {
 	GroupSize *GroupSize
 	seeds     []string
 
-	mutex            sync.RWMutex
+	mutex sync.RWMutex
+	// reloadedSeeds are the endpoints that the configuration has had most recently.
+	reloadedSeeds    []string
 	nodes            map[topology.NodeID]knownNode
 	retiredEndpoints map[string]topology.NodeID
 	// nodeIDs lists the nodes that have an endpoint. Those of retired groups have none.
@@ -44,6 +46,20 @@ func NewDirectory(seeds []string, trustedReplicas int) *Directory {
 		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
 		retiredEndpoints: make(map[string]topology.NodeID),
 	}
+}
+
+// SetReloadedSeeds replaces the seeds that lookups use in addition to the first ones.
+func (d *Directory) SetReloadedSeeds(seeds []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.reloadedSeeds = seeds
+}
+
+// ListSeeds returns the first and the reloaded seeds, in order.
+func (d *Directory) ListSeeds() []string {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.seeds, d.reloadedSeeds))))
 }
 
 // getReplicas returns the group size, or 0 while it is not confirmed.

@@ -1,23 +1,33 @@
 package transport
 
 import (
-	"cmp"
+	"context"
 	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// LimitUnacknowledgedTime makes the TCP connection conn fail once sent data has waited that long for an acknowledgment.
-func LimitUnacknowledgedTime(conn net.Conn, timeout time.Duration) error {
+// WaitForPacketLoss returns when ctx ends, or the TCP connection conn has retransmitted for timeout without any acknowledgment.
+// TCP_USER_TIMEOUT would also end a connection whose peer merely does not read.
+func WaitForPacketLoss(ctx context.Context, conn net.Conn, timeout time.Duration) {
+	const sampleCount = 4
 	socket, err := conn.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return err
+	ticks := time.Tick(timeout / sampleCount)
+	for lossCount := 0; err == nil && lossCount < sampleCount; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		err = socket.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			lossCount++
+			if err != nil || info.Retransmits == 0 || info.Snd_wnd == 0 || time.Duration(info.Last_ack_recv)*time.Millisecond < timeout/sampleCount {
+				lossCount = 0
+			}
+		})
 	}
-	controlErr := socket.Control(func(descriptor uintptr) {
-		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-	})
-	return cmp.Or(controlErr, err)
 }
 
 // setRetransmissionLimits lets a connection outlast a partition, so that its end needs no handshake.

@@ -3,9 +3,10 @@
 package transport
 
 import (
+	"context"
 	"net"
 	"time"
 )
 
-// LimitUnacknowledgedTime does nothing, because only Linux has the socket option.
-func LimitUnacknowledgedTime(net.Conn, time.Duration) error { return nil }
+// WaitForPacketLoss waits for the end of ctx, because only Linux reports retransmissions.
+func WaitForPacketLoss(ctx context.Context, _ net.Conn, _ time.Duration) { <-ctx.Done() }
