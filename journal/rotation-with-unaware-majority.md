@@ -6,7 +6,7 @@
 
 **Fix.** A rotation needs a majority of every activated, unretired group, which intersects the majority of any. An added group is exempt if the registry shows it inactive, since a thief's may never run. Otherwise it revokes every node that `--reinstate` omits, even one that answers.
 
-**Limit.** The command can miss a revocation that only a minority has. [Those nodes keep it](rotation-misses-minority-revocation.md).
+**Limit.** The command can miss a revocation that only a minority has. [Keeping it at those nodes failed](rotation-misses-minority-revocation.md).
 
 **Cost.** With a group down, a rotation needs `--reinstate`.
 

@@ -15,9 +15,6 @@ type Address struct {
 	// MinProgress is what the node had reported when its witnesses were retired.
 	// A disk that is behind it is stale.
 	MinProgress Progress `json:"-"`
-	// ReinstatedVersion voids the revocations that a node has known under a lower address book version.
-	// It is the first version of the authority generation that last reinstated or added the node.
-	ReinstatedVersion uint64 `json:"-"`
 }
 
 // AddressBook lists every node's address, indexed by NodeID. The highest
@@ -32,10 +29,10 @@ type AddressBook struct {
 }
 
 // SigningDomain implements authority.Document.
-func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v4" }
+func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v3" }
 
 // AsPreviousFormat implements authority.Migrating.
-func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV3)(b) }
+func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV2)(b) }
 
 // GetKeys returns the key state of node, which is zero if the book lacks the node.
 func (b *AddressBook) GetKeys(node NodeID) KeyState {
@@ -47,20 +44,6 @@ func (b *AddressBook) GetKeys(node NodeID) KeyState {
 
 // Code implements codec.Value.
 func (b *AddressBook) Code(c *codec.Coder) {
-	(*addressBookV3)(b).Code(c)
-	for index := range b.Nodes {
-		codec.Uint(c, &b.Nodes[index].ReinstatedVersion)
-	}
-}
-
-// addressBookV3 is the format in which a rotation reinstated every node.
-type addressBookV3 AddressBook
-
-func (*addressBookV3) SigningDomain() string { return "qcmesh/address-book/v3" }
-
-func (b *addressBookV3) AsPreviousFormat() authority.Document { return (*addressBookV2)(b) }
-
-func (b *addressBookV3) Code(c *codec.Coder) {
 	(*addressBookV2)(b).Code(c)
 	for index := range b.Nodes {
 		codec.Uint(c, &b.Nodes[index].MinProgress.Incarnation)
@@ -97,7 +80,7 @@ func (b *addressBookV1) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Version)
 	codec.Slice(c, &b.Nodes, func(address *Address, c *codec.Coder) {
 		if c.IsDecoding() {
-			*address = Address{ReinstatedVersion: b.Version - b.Version%versionsPerGeneration}
+			*address = Address{}
 		}
 		c.String(&address.API)
 		c.String(&address.Peer)

@@ -27,10 +27,5 @@ func OpenAddressBook(anchor authority.Anchor, known authority.Chain, signed auth
 	if first, end := GetFirstVersion(len(chain)), GetFirstVersion(len(chain)+1); book.Version < first || book.Version >= end {
 		return nil, fmt.Errorf("the address book has version %d, expected %d to %d in authority generation %d", book.Version, first, end-1, len(chain))
 	}
-	for index, address := range book.Nodes {
-		if first := GetFirstVersion(len(chain)); address.ReinstatedVersion > first {
-			return nil, fmt.Errorf("the address book reinstates %s at version %d, expected at most %d", NodeID(index), address.ReinstatedVersion, first)
-		}
-	}
 	return book, nil
 }

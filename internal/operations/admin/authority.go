@@ -120,7 +120,6 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	plan.markReinstated(options.ReinstatedNodes, len(a.mesh.Authority.Chain)+1)
 	nextRecoveryKey := recoveryKey
 	if options.NextRecoveryKeyPath != "" {
 		nextRecoveryKey, err = a.mesh.LoadOrCreateRecoveryKey(options.NextRecoveryKeyPath)

@@ -146,8 +146,8 @@ func (a *Admin) checkReinstatedNodes(statuses []statusReply, books []*topology.A
 		"it omits the running nodes %v: add those whose keys were neither stolen nor revoked, and stop the others", omitted)
 }
 
-// revokeUnconfirmedKeys revokes the nodes that are not reinstated. A revocation from an earlier generation does not spread, so the
-// rotation would otherwise confine those that this copy of the admin directory lacks. A node that answers may have missed its own.
+// revokeUnconfirmedKeys revokes the nodes that are not reinstated. Nodes let a later generation drop revocations, so the
+// rotation would otherwise undo those that this copy of the admin directory lacks. A node that answers may have missed its own.
 func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, statuses []statusReply, options RotationOptions) error {
 	const advice = "start the nodes, which need not become ready, or name in --reinstate every node whose newest key from this admin directory was neither stolen nor revoked"
 	if len(options.ReinstatedNodes) == 0 {
@@ -226,15 +226,6 @@ func (p *rotationPlan) keepRevocations(discarded *topology.AddressBook, reinstat
 		p.book.Nodes[id].Keys = keys
 	}
 	return nodes
-}
-
-// markReinstated makes nodes drop the revocations of reinstated from before that authority generation. They keep all others.
-func (p *rotationPlan) markReinstated(reinstated []topology.NodeID, generation int) {
-	for _, id := range reinstated {
-		if int(id) < len(p.book.Nodes) {
-			p.book.Nodes[id].ReinstatedVersion = topology.GetFirstVersion(generation)
-		}
-	}
 }
 
 // retireUnusedGroups removes groups that only a discarded book had. Their predecessors would

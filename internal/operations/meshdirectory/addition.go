@@ -107,10 +107,6 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 	if err != nil {
 		return err
 	}
-	for index := requested.FirstNode; index < len(m.AddressBook.Nodes); index++ {
-		// A book that a rotation has discarded may have revoked keys of the same IDs.
-		m.AddressBook.Nodes[index].ReinstatedVersion = topology.GetFirstVersion(len(m.Authority.Chain))
-	}
 	if pending.FirstNode == requested.FirstNode {
 		// The interruption came before it, so no other node knows these directories.
 		for index := range pending.NodeCount {

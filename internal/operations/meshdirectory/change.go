@@ -53,7 +53,6 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 		if err := m.reserveVersion(); err != nil {
 			return err
 		}
-		address.ReinstatedVersion = m.AddressBook.Nodes[id].ReinstatedVersion
 		m.AddressBook.Nodes[id] = address
 		generation := m.revokeKeys(id, m.chooseKeyGeneration(id)).MinGeneration
 		if err := atomicfile.WriteDurably(m.getPendingGenerationPath(id), fmt.Append(nil, uint64(generation))); err != nil {

@@ -16,9 +16,8 @@ import (
 func TestStoredFormatsNeverChange(t *testing.T) {
 	book := &topology.AddressBook{Version: 9, Nodes: []topology.Address{
 		{API: "a", Peer: "p", Metrics: "m", Site: "s", Keys: topology.KeyState{MinGeneration: 7, MayStillRun: true},
-			MinProgress: topology.Progress{Incarnation: 5, Position: 6}, ReinstatedVersion: 8},
+			MinProgress: topology.Progress{Incarnation: 5, Position: 6}},
 	}}
-	bookV3 := book.AsPreviousFormat().(authority.Migrating)
 	for expected, value := range map[string]codec.Value{
 		"02abcd": &StoredEntry{Data: []byte{0xab, 0xcd}},
 		"00" + "07" + strings.Repeat("00", 31) + "02abcd": &StoredEntry{PreviousHead: [32]byte{7}, Data: []byte{0xab, 0xcd}},
@@ -28,10 +27,9 @@ func TestStoredFormatsNeverChange(t *testing.T) {
 			Accepted: wire.Ballot{Round: 5, Slot: 6, Incarnation: 7},
 			Value:    []byte{8},
 		},
-		"09" + "01" + "0161" + "0170" + "016d" + "0173":                            bookV3.AsPreviousFormat().(authority.Migrating).AsPreviousFormat(),
-		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001":                 bookV3.AsPreviousFormat(),
-		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506":        bookV3,
-		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506" + "08": book,
+		"09" + "01" + "0161" + "0170" + "016d" + "0173":                     book.AsPreviousFormat().(authority.Migrating).AsPreviousFormat(),
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001":          book.AsPreviousFormat(),
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506": book,
 	} {
 		if actual := hex.EncodeToString(codec.Append(nil, value)); actual != expected {
 			t.Errorf("encoding of %T is %s, expected %s", value, actual, expected)

@@ -12,7 +12,7 @@ import (
 var peerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 1}
 
 // peerRevocations has the revocations that this node's address book lacks: those of peers' divergent books, and of its
-// own earlier ones. Only a reinstatement ends them. They are stored, because the nodes that have those books may never return.
+// own earlier ones. Only a rotation ends them. They are stored, because the nodes that have those books may never return.
 type peerRevocations struct {
 	// keys is indexed by NodeID.
 	keys []topology.KeyState
@@ -33,18 +33,16 @@ func (r *peerRevocations) getKeys(node topology.NodeID) topology.KeyState {
 	return r.keys[node]
 }
 
-// keepRevocations adds the revocations that the node has known under that version, unless its book has them or reinstates the node.
+// keepRevocations adds the revocations that the node's book lacks, unless version is from an earlier authority generation.
+// A superseded key may be stolen, and can sign revocations for a node that has missed the rotation.
 func (l *Log) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, version uint64) (isChanged bool) {
 	own, joined := l.addressBook.book, &l.peerRevocations
-	for index, address := range own.Nodes {
-		node := topology.NodeID(index)
-		keys := getKeys(node)
-		if !topology.IsSameGeneration(version, own.Version) {
-			// A stolen key may have signed a generation that no replacement can exceed.
-			keys.MinGeneration = min(keys.MinGeneration, topology.GetMaxKeyGeneration(version))
-		}
-		if version >= address.ReinstatedVersion && keys.MinGeneration > l.GetBookKeys(node).MinGeneration {
-			joined.keys = append(joined.keys, make([]topology.KeyState, max(0, index+1-len(joined.keys)))...)
+	if version < own.Version && !topology.IsSameGeneration(version, own.Version) {
+		return false
+	}
+	for node := range topology.NodeID(len(own.Nodes)) {
+		if keys := getKeys(node); keys.MinGeneration > l.GetBookKeys(node).MinGeneration {
+			joined.keys = append(joined.keys, make([]topology.KeyState, max(0, int(node)+1-len(joined.keys)))...)
 			joined.keys[node], joined.version, isChanged = keys, own.Version, true
 			joined.changeCount++
 		}
@@ -55,7 +53,7 @@ func (l *Log) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, v
 // loadPeerRevocations must follow loadAddressBook. The configured book may lack revocations of the stored one.
 func (l *Log) loadPeerRevocations() {
 	var stored peerRevocations
-	if own := l.addressBook.book.Version; l.host.Load(peerRevocationsKey, &stored) && (stored.version < own || topology.IsSameGeneration(stored.version, own)) {
+	if l.host.Load(peerRevocationsKey, &stored) && topology.IsSameGeneration(stored.version, l.addressBook.book.Version) {
 		l.keepRevocations(stored.getKeys, stored.version)
 	}
 	if signed, book := l.readStoredBook(); book != nil && l.addressBook.chain.CheckExtends(authority.GetChain(signed)) == nil {

@@ -15,33 +15,26 @@ func (s *scenario) expectRevocation(n *node, revoked topology.NodeID, isExpected
 	}
 }
 
-// The rotation lacks the revocations of node-3 and node-4, and reinstates node-3. It reaches node-0 as a message, and node-1 as a file.
-func TestRotationEndsOnlyTheRevocationsThatItReinstates(t *testing.T) {
+// The superseded key revokes a majority at node-0 and node-1, which have missed the rotation. It then reaches node-0 as a message, and node-1 as a file.
+func TestRotationEndsTheRevocationsOfTheSupersededKey(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		rotated := topology.AddressBook{Version: topology.GetFirstVersion(2), Nodes: slices.Clone(s.addressBook.Nodes)}
-		rotated.Nodes[3].ReinstatedVersion = rotated.Version
 		revoking := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
-		revoking.Nodes[3].Keys.MinGeneration, revoking.Nodes[4].Keys.MinGeneration = 5, 5
+		for _, n := range s.nodes[2:] {
+			revoking.Nodes[n.id].Keys.MinGeneration = 5
+		}
 		s.isolateNodes(s.nodes[:2]...)
 		s.dropPackets(hasType[*wire.AddressBook])
 		for _, n := range s.nodes[:2] {
 			n.getProcess().installAddressBook(meshAuthority.Sign(&revoking))
+			s.expectRevocation(n, 4, true)
 		}
 		s.nodes[0].getProcess().installAddressBook(rotatedAuthority.Sign(&rotated))
 		s.nodes[1].current.addressBook = rotatedAuthority.Sign(&rotated)
-		s.expectRevocation(s.nodes[0], 4, true)
-		for range 2 {
-			s.runFor(longWait)
-			for _, n := range s.nodes[:2] {
-				n.restartProcess()
-				s.expectRevocation(n, 3, false)
-				s.expectRevocation(n, 4, true)
-			}
-		}
-		rotated.Version = topology.GetFirstVersion(3)
-		rotated.Nodes[4].ReinstatedVersion = rotated.Version
-		for _, n := range s.nodes {
-			n.getProcess().installAddressBook(extendAuthority(rotatedAuthority, "recovery", "third authority", "recovery").Sign(&rotated))
+		s.expectRevocation(s.nodes[0], 4, false)
+		s.runFor(longWait)
+		for _, n := range s.nodes[:2] {
+			n.restartProcess()
 			s.expectRevocation(n, 4, false)
 		}
 	})

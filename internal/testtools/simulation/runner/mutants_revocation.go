@@ -14,8 +14,8 @@ func init() {
 		mutant{"a vote that announces no revocation", []edit{
 			{"protocol/voter/voter.go", "open.voter.announceRevocations(open.session)", ""},
 		}},
-		mutant{"a rotation that ends every revocation", []edit{
-			{"protocol/registrylog/keys.go", "version >= address.ReinstatedVersion", "version >= address.ReinstatedVersion && topology.IsSameGeneration(version, own.Version)"},
+		mutant{"a rotation that keeps the superseded key's revocations", []edit{
+			{"protocol/registrylog/keys.go", "version < own.Version && !topology.IsSameGeneration(version, own.Version)", "false"},
 		}},
 	)
 }
