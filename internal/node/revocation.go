@@ -44,14 +44,18 @@ func (s *server) needsCurrentLog(caller credentials.Identity, path string) bool 
 	return !slices.Contains(repairProcedures, path) && !strings.HasPrefix(path, "/grpc.")
 }
 
-// holdsAuthorityKey uses the chain of the address book, which an interrupted enrollment has not changed.
+// holdsAuthorityKey uses the chain of the address books, which an interrupted enrollment has not changed.
 func (c callerClaim) holdsAuthorityKey(v *protocol.Verifier) bool {
 	signed, err := base64.StdEncoding.DecodeString(c.keyHolder)
 	if err != nil || c.caller.Role != credentials.RoleAdministrator {
 		return false
 	}
+	book := v.Log.GetUnadoptedRotation()
+	if book == nil {
+		book = v.Log.GetSignedAddressBook().Signed
+	}
 	var holder authority.KeyHolder
-	_, err = v.Genesis.Anchor.OpenCurrent(authority.GetChain(v.Log.GetSignedAddressBook().Signed), signed, &holder)
+	_, err = v.Genesis.Anchor.OpenCurrent(authority.GetChain(book), signed, &holder)
 	return err == nil && holder.Name == c.caller.Name
 }
 

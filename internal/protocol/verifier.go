@@ -41,6 +41,8 @@ type Config struct {
 	Coordinator    coordinator.Config
 	AddressBook    authority.Signed
 	FingerprintKey record.FingerprintKey
+	// UnadoptedAddressBook is an earlier result of Log.GetUnadoptedRotation, which the store may have lost, or nil.
+	UnadoptedAddressBook authority.Signed
 	// KeyGeneration is that of the node's TLS key.
 	KeyGeneration topology.KeyGeneration
 	// InheritedProofs are those of each registrylog.ObsoleteLogError with which the node has stopped.
@@ -96,7 +98,7 @@ func (v *Verifier) loadOwnStore(config Config) {
 	if !v.CheckIdentity() {
 		adoption = replica.BeginAdoption(v.Host, config.FingerprintKey)
 	}
-	v.Log = registrylog.New(v.Host, config.AddressBook)
+	v.Log = registrylog.New(v.Host, config.AddressBook, config.UnadoptedAddressBook)
 	if adoption != nil {
 		adoption.CheckRecords()
 	}

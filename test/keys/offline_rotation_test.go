@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -28,4 +29,30 @@ func TestOfflineRotationUndoesNoRetirementAndDisablesTheOldKey(t *testing.T) {
 	}
 	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-0,node-1,node-2,node-3,node-4").RequireText("Generation: 3")
 	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
+}
+
+// The rotation lacks group 1, whose nodes get it only from their peers.
+func TestKeyOfARejectedRotationSurvivesAnOldDisk(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.StartNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	mesh.RegisterCommittee("eur") // This commits the earlier writes.
+	superseded, nodes := copyAdminDirectory(t, mesh), append(meshtest.ListOwners(0), meshtest.ListOwners(1)...)
+	rollBack := mesh.BackUpDisks(7)
+	mesh.KillNodes(nodes...)
+	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4").RequireText("generation 2")
+	for _, node := range meshtest.ListOwners(0) {
+		writeFile(t, filepath.Join(config.GetNodeDirectory(mesh.Directory, node), config.AddressBookFile), old.readAddressBook())
+	}
+	mesh.StartNodes(nodes...)
+	meshtest.WaitUntil(t, func() error {
+		_, err := os.Stat(filepath.Join(config.GetNodeDirectory(mesh.Directory, 7), "unadopted-address-book.bin"))
+		return err
+	})
+	mesh.KillNodes(nodes...)
+	rollBack()
+	requireOldKeyRejected(t, superseded, 7)
 }

@@ -130,6 +130,8 @@ type Node struct {
 	Genesis           registry.Genesis
 	AddressBook       topology.AddressBook
 	SignedAddressBook authority.Signed
+	// UnadoptedAddressBook is the book of SaveUnadoptedAddressBook, or nil.
+	UnadoptedAddressBook authority.Signed
 	// Listen holds the bind addresses.
 	Listen   topology.Address
 	BasePort int

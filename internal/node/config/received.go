@@ -21,6 +21,9 @@ const receivedAddressBookFile = "received-address-book.bin"
 // latestAddressBookFile holds the newest book, so an old or empty disk forgets no group and no revocation.
 const latestAddressBookFile = "latest-address-book.bin"
 
+// unadoptedAddressBookFile is receivedAddressBookFile for a book whose addresses the node has rejected.
+const unadoptedAddressBookFile = "unadopted-address-book.bin"
+
 // ListReceivedDirectories returns where a node may have kept the files that a rollback of data/ must
 // not affect: its own directory and, for the case that this is read-only, one beside its anchor.
 func (c *Node) ListReceivedDirectories() []string {
@@ -63,34 +66,49 @@ func (c *Node) SaveLatestAddressBook(signed authority.Signed) error {
 	return c.SaveReceivedFile(latestAddressBookFile, signed)
 }
 
+// SaveUnadoptedAddressBook is SaveReceivedAddressBook for a book of which the node takes only the authority key and the revocations.
+func (c *Node) SaveUnadoptedAddressBook(signed authority.Signed) error {
+	return c.SaveReceivedFile(unadoptedAddressBookFile, signed)
+}
+
 // loadReceivedAddressBook prefers a saved book if it is newer than the configured one.
 func (c *Node) loadReceivedAddressBook() error {
 	for _, directory := range c.ListReceivedDirectories() {
 		for _, name := range []string{receivedAddressBookFile, latestAddressBookFile} {
-			if err := c.adoptAddressBook(filepath.Join(directory, name)); err != nil {
+			signed, book, err := c.readReceivedAddressBook(filepath.Join(directory, name))
+			if err != nil {
 				return err
 			}
+			if book != nil && book.Version > c.AddressBook.Version && int(c.ID) < len(book.Nodes) {
+				c.AddressBook, c.SignedAddressBook = *book, signed
+			}
+		}
+		signed, book, err := c.readReceivedAddressBook(filepath.Join(directory, unadoptedAddressBookFile))
+		if err != nil {
+			return err
+		}
+		if book != nil && len(authority.GetChain(signed)) > len(authority.GetChain(c.UnadoptedAddressBook)) {
+			c.UnadoptedAddressBook = signed
 		}
 	}
 	return nil
 }
 
-func (c *Node) adoptAddressBook(path string) error {
+// readReceivedAddressBook returns no book if path is absent, or if its chain does not extend that of c.SignedAddressBook.
+func (c *Node) readReceivedAddressBook(path string) (authority.Signed, *topology.AddressBook, error) {
 	signed, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil, nil
 	}
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	configured := authority.GetChain(c.SignedAddressBook)
-	book, err := topology.OpenAddressBook(c.Genesis.Anchor, configured, signed)
+	book, err := topology.OpenAddressBook(c.Genesis.Anchor, authority.GetChain(c.SignedAddressBook), signed)
 	switch {
 	case errors.Is(err, authority.ErrSuperseded), errors.Is(err, authority.ErrConflict):
+		return nil, nil, nil
 	case err != nil:
-		return fmt.Errorf("%s is damaged or from another mesh; delete it, and use the newest %s: %w", path, AddressBookFile, err)
-	case book.Version > c.AddressBook.Version && int(c.ID) < len(book.Nodes):
-		c.AddressBook, c.SignedAddressBook = *book, signed
+		return nil, nil, fmt.Errorf("%s is damaged or from another mesh; delete it, and use the newest %s: %w", path, AddressBookFile, err)
 	}
-	return nil
+	return signed, book, nil
 }

@@ -55,7 +55,7 @@ func (e *deferringEnvironment) attachLoop(l *Loop) {
 }
 
 // loadVerifier opens the disk and reads the registry from it. After its first success, it may run off the loop.
-func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, error) {
+func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loadedVerifier, error) {
 	setAsideDirectory, err := finishSetAside(l.FileSystem, l.Node.DataDirectory, time.Now())
 	if err != nil {
 		return nil, err
@@ -84,12 +84,13 @@ func (l *Loop) loadVerifier(addressBook authority.Signed) (*loadedVerifier, erro
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
 			HasAnchorPath: l.Node.AnchorPath != "", IsAnchorPathUnknown: l.Node.IsAnchorPathUnknown,
 		},
-		Coordinator:       l.Coordinator,
-		AddressBook:       addressBook,
-		FingerprintKey:    l.Node.FingerprintKey,
-		KeyGeneration:     l.Node.Credentials.Identity().KeyGeneration,
-		InheritedProofs:   readSetAsideProofs(l.Node.DataDirectory, l.Logger),
-		RequiredRestoreID: l.restart.requiredRestoreID,
+		Coordinator:          l.Coordinator,
+		AddressBook:          addressBook,
+		UnadoptedAddressBook: unadoptedBook,
+		FingerprintKey:       l.Node.FingerprintKey,
+		KeyGeneration:        l.Node.Credentials.Identity().KeyGeneration,
+		InheritedProofs:      readSetAsideProofs(l.Node.DataDirectory, l.Logger),
+		RequiredRestoreID:    l.restart.requiredRestoreID,
 	}, time.Now())
 	if err := loaded.verifier.Err(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", l.Node.DataDirectory, err), store.Close())

@@ -75,14 +75,14 @@ func (l *Loop) recoverFromFailure() error {
 // startReopen loads the next verifier off the loop. The one that stopped with cause keeps
 // answering if that takes long, as a salvage or a stalled disk does.
 func (l *Loop) startReopen(cause error) {
-	closeStore, addressBook, results := l.detachStore(), l.initialAddressBook, make(chan reopenResult, 1)
+	closeStore, addressBook, unadoptedBook, results := l.detachStore(), l.initialAddressBook, l.unadoptedAddressBook, make(chan reopenResult, 1)
 	l.restart.result = results
 	l.diskWork.Go(func() {
 		closeStore()
 		l.releaseReserve(cause)
 		result := reopenResult{err: l.setAsideObsoleteStore(cause)}
 		if result.err == nil {
-			result.loaded, result.err = l.loadVerifier(addressBook)
+			result.loaded, result.err = l.loadVerifier(addressBook, unadoptedBook)
 		}
 		l.releaseReserve(result.err)
 		results <- result

@@ -91,7 +91,7 @@ func (l *Log) joinPeerRevocations(signed authority.Signed) {
 	}
 }
 
-// CountPeerRevocations returns a number that grows when GetKeys changes because of a peer's divergent address book.
+// CountPeerRevocations returns a number that grows when GetKeys or GetAuthorityChain changes because of an unadopted address book.
 func (l *Log) CountPeerRevocations() int { return l.peerRevocations.changeCount }
 
 // HasPeerRevocations reports whether the node knows a revocation that its address book lacks.

@@ -60,15 +60,15 @@ type Log struct {
 }
 
 // New loads the log from the store. initialBook is the address book in the
-// node's configuration. An error stops the host.
-func New(h *host.Host, initialBook authority.Signed) *Log {
+// node's configuration, and unadoptedBook an earlier result of GetUnadoptedRotation. An error stops the host.
+func New(h *host.Host, initialBook, unadoptedBook authority.Signed) *Log {
 	l := &Log{host: h, unlisted: newUnlistedNodes()}
 	l.loadSnapshot()
 	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)
 	l.loadAddressBook(l.chooseInitialBook(initialBook))
 	l.loadPeerRevocations()
-	l.loadUnadoptedBooks(initialBook)
+	l.loadUnadoptedBooks(initialBook, unadoptedBook)
 	l.loadProofs()
 	l.loadSalvageState()
 	l.loadRestoreState()

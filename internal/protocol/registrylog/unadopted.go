@@ -20,12 +20,14 @@ type unadoptedBooks struct {
 	messages []wire.AddressBook
 	// chain is the longest of messages, or nil if none is longer than that of the node's own book.
 	chain authority.Chain
+	// rotation is the book that has chain.
+	rotation authority.Signed
 }
 
 func (b *unadoptedBooks) Code(c *codec.Coder) { codec.Slice(c, &b.messages, (*wire.AddressBook).Code) }
 
 // loadUnadoptedBooks must follow loadPeerRevocations.
-func (l *Log) loadUnadoptedBooks(configured authority.Signed) {
+func (l *Log) loadUnadoptedBooks(configured, saved authority.Signed) {
 	add := func(signed authority.Signed) {
 		isKnown := slices.ContainsFunc(l.unadopted.messages, func(known wire.AddressBook) bool { return bytes.Equal(known.Signed, signed) })
 		if !isKnown && signed != nil && !bytes.Equal(signed, l.addressBook.message.Signed) {
@@ -33,6 +35,7 @@ func (l *Log) loadUnadoptedBooks(configured authority.Signed) {
 		}
 	}
 	add(configured) // Its chain prevails over a conflicting one from the disk.
+	add(saved)
 	storedBook, _ := l.readStoredBook()
 	add(storedBook)
 	var stored unadoptedBooks
@@ -42,6 +45,9 @@ func (l *Log) loadUnadoptedBooks(configured authority.Signed) {
 	}
 	l.pruneUnadoptedBooks()
 }
+
+// GetUnadoptedRotation returns the book from which the node has taken a later authority key than its own book's, or nil.
+func (l *Log) GetUnadoptedRotation() authority.Signed { return l.unadopted.rotation }
 
 // keepRotation takes only the authority chain and the revocations of signed.
 func (l *Log) keepRotation(signed authority.Signed) {
@@ -62,7 +68,7 @@ func (l *Log) keepUnadoptedBook(signed authority.Signed) {
 // pruneUnadoptedBooks removes the books that no longer add anything, and applies the rotations among them.
 func (l *Log) pruneUnadoptedBooks() {
 	own, previousChain := l.addressBook.book, l.unadopted.chain
-	l.unadopted.chain = nil
+	l.unadopted.chain, l.unadopted.rotation = nil, nil
 	l.unadopted.messages = slices.DeleteFunc(l.unadopted.messages, func(message wire.AddressBook) bool {
 		book, err := topology.OpenAddressBook(l.host.Genesis.Anchor, l.GetAuthorityChain(), message.Signed)
 		if err != nil {
@@ -72,7 +78,7 @@ func (l *Log) pruneUnadoptedBooks() {
 			l.keepRevocations(book.GetKeys, book.Version)
 			chain := authority.GetChain(message.Signed)
 			isRepeated := len(chain) == len(l.unadopted.chain)
-			l.unadopted.chain = chain
+			l.unadopted.chain, l.unadopted.rotation = chain, message.Signed
 			return isRepeated
 		}
 		return !slices.ContainsFunc(own.ListMissingRevocations(book), func(node topology.NodeID) bool {
@@ -80,6 +86,7 @@ func (l *Log) pruneUnadoptedBooks() {
 		})
 	})
 	if len(l.unadopted.chain) > len(previousChain) {
+		l.peerRevocations.changeCount++
 		l.host.Logger.Error("took only the authority key and the revocations of an address book that lacks an active group or a retirement; "+
 			"run `qcmesh authority rotate --discard-address-book` from the admin directory that wrote it", "generation", len(l.unadopted.chain))
 	}
