@@ -52,7 +52,7 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 	if len(enrolled) == 0 {
 		// A new generation drops the revocations that its book lacks. A report may be false, so the operator decides.
 		if reported := a.buildReportedBook(statuses, &a.mesh.AddressBook, nil); reported != nil {
-			return nil, fmt.Errorf("the enrollment would undo the revocations of %v, which nodes report and this admin directory lacks; "+
+			return nil, fmt.Errorf("the enrollment would undo the revocations of %v, which nodes or client/ report and this admin directory lacks; "+
 				"first run `qcmesh topology replace` for each", a.mesh.AddressBook.ListMissingRevocations(reported))
 		}
 		if enrolled, err = a.fetchLoggedChain(ctx, statuses); err != nil {

@@ -42,10 +42,31 @@ func (a *Admin) fetchSignedBooks(ctx context.Context) (books []*topology.Address
 // dropAbandonedRevocations removes from the mesh's client directory the revocations that no node has.
 // It does nothing while a node with a valid key is silent, because that node may have them.
 func (a *Admin) dropAbandonedRevocations(statuses []statusReply) error {
-	if slices.ContainsFunc(statuses, func(status statusReply) bool {
-		return status.err != nil && !a.addresses[status.node].Keys.AwaitsReplacement
-	}) {
+	if a.hasSilentNode(statuses) {
 		return nil
 	}
 	return a.mesh.UpdateClientRevocations()
+}
+
+// hasSilentNode reports whether a node with a valid key has not answered.
+func (a *Admin) hasSilentNode(statuses []statusReply) bool {
+	return slices.ContainsFunc(statuses, func(status statusReply) bool {
+		return status.err != nil && !a.addresses[status.node].Keys.AwaitsReplacement
+	})
+}
+
+// joinPossibleGenerations is joinReportedGenerations with the revocations of the mesh's client directory, if a silent node may have them.
+func (a *Admin) joinPossibleGenerations(statuses []statusReply) map[topology.NodeID]topology.KeyGeneration {
+	generations := a.joinReportedGenerations(statuses)
+	if !a.hasSilentNode(statuses) {
+		return generations
+	}
+	// An unreadable file must not keep a stolen authority key valid.
+	listed, _ := credentials.ReadRevokedNodes(meshdirectory.GetClientDirectory(a.mesh.Directory))
+	for name, generation := range listed {
+		if node, _ := topology.ParseNodeID(name); generation <= topology.GetMaxKeyGeneration(a.mesh.AddressBook.Version) {
+			generations[node] = max(generations[node], generation)
+		}
+	}
+	return generations
 }

@@ -179,10 +179,10 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, s
 	return options.Confirm(ctx, question)
 }
 
-// buildReportedBook returns book with the revocations that nodes have taken from a divergent book, or nil if there are none beyond known.
+// buildReportedBook returns book with the revocations that nodes have taken from a divergent book or may have, or nil if there are none beyond known.
 func (a *Admin) buildReportedBook(statuses []statusReply, book *topology.AddressBook, known []*topology.AddressBook) *topology.AddressBook {
 	reported, discarded := &topology.AddressBook{Version: a.mesh.AddressBook.Version, Nodes: slices.Clone(book.Nodes)}, joinAddressBooks(known)
-	for node, generation := range a.joinReportedGenerations(statuses) {
+	for node, generation := range a.joinPossibleGenerations(statuses) {
 		// Generation 1 is a revocation in the registry log, which a rotation does not undo.
 		if int(node) < len(book.Nodes) && generation > max(book.GetKeys(node).MinGeneration, discarded.GetKeys(node).MinGeneration, 1) {
 			reported.Nodes[node].Keys = topology.KeyState{MinGeneration: generation}
