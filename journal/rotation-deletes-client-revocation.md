@@ -4,7 +4,7 @@
 
 **Cause.** The rotation ignored that file, and then rewrote it from its own book.
 
-**Fix.** While a node with a valid key is silent, the file's revocations count like those that a node reports. A rotation asks to keep them, so the script passes `--yes`, and an enrollment fails. This also narrows [an open bug](rotation-misses-minority-revocation.md).
+**Fix.** While a node with a valid key is silent, the file's revocations count like those that a node reports. A rotation asks to keep them, so the script passes `--yes`, an enrollment fails, and a topology change leaves them in the file. This also narrows [an open bug](rotation-misses-minority-revocation.md).
 
 **Cost.** With a node down, an abandoned revocation in `client/` needs `--reinstate` in a rotation, and blocks an enrollment.
 

@@ -1,7 +1,7 @@
 # A superseded authority key could stop every client
 
 **Found** by a tester, a model, with `topology/old_key_revokes_after_rotation.py`. One node missed a rotation and started cut off. The old key revoked three others there.
-After the node had the rotation, a new gateway still held every request, and `status` advised replacing three healthy nodes. No release had this.
+After the node had the rotation, a new gateway still held every request, and `status` advised replacing three healthy nodes. With `topology/second_rotation_needs_restart.py`, the reinstatement of a kept revocation also needed an undocumented restart. No release had this.
 
 **Cause.** The fix for [an unseen revocation](rotation-misses-minority-revocation.md) made nodes keep revocations across a rotation. It assumed that the rotation had disabled the thief's key, which is false at a node that missed it.
 Clients and commands believe one node's report of a revocation.

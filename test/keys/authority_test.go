@@ -31,15 +31,7 @@ func requireOldKeyRejected(t *testing.T, oldDirectory string, node topology.Node
 	t.Helper()
 	old, err := meshdirectory.LoadMesh(oldDirectory)
 	meshtest.RequireNoError(t, err)
-	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(oldDirectory))
-	meshtest.RequireNoError(t, err)
-	httpClient, url := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsCredentials.ClientConfig()}}, "https://"+old.AddressBook.Nodes[node].API
-	defer httpClient.CloseIdleConnections()
-	var status *qcmeshv1.GetStatusResponse
-	meshtest.WaitUntil(t, func() (err error) {
-		status, err = qcmeshv1connect.NewVerifierServiceClient(httpClient, url).GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
-		return err
-	})
+	httpClient, url, status := waitForNodeStatus(t, old, node)
 	old.AddressBook.Version += 100
 	service, errs := qcmeshv1connect.NewAdminServiceClient(httpClient, url), make([]error, 3)
 	_, errs[0] = service.ApplyUpdate(t.Context(), &qcmeshv1.ApplyUpdateRequest{SignedUpdate: old.Authority.Sign(&registry.Update{Revocations: []string{"client"}})})
@@ -188,4 +180,19 @@ func TestEnrollmentNeedsAMajorityOfEveryGroup(t *testing.T) {
 		_, err := mesh.OpenAdmin().EnrollRecoveryKey(t.Context(), path)
 		return err
 	})
+}
+
+// waitForNodeStatus returns an administrator's client, and the node's URL and status. The node need not be ready.
+func waitForNodeStatus(t *testing.T, mesh *meshdirectory.Mesh, node topology.NodeID) (*http.Client, string, *qcmeshv1.GetStatusResponse) {
+	t.Helper()
+	tlsCredentials, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(mesh.Directory))
+	meshtest.RequireNoError(t, err)
+	httpClient, url := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsCredentials.ClientConfig()}}, "https://"+mesh.AddressBook.Nodes[node].API
+	t.Cleanup(httpClient.CloseIdleConnections)
+	var status *qcmeshv1.GetStatusResponse
+	meshtest.WaitUntil(t, func() (err error) {
+		status, err = qcmeshv1connect.NewVerifierServiceClient(httpClient, url).GetStatus(t.Context(), new(qcmeshv1.GetStatusRequest))
+		return err
+	})
+	return httpClient, url, status
 }

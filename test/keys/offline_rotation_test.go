@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
@@ -55,4 +56,26 @@ func TestKeyOfARejectedRotationSurvivesAnOldDisk(t *testing.T) {
 	mesh.KillNodes(nodes...)
 	rollBack()
 	requireOldKeyRejected(t, superseded, 7)
+}
+
+// Without the old key, the first rotation cannot read the log of an unready node, and the second can.
+func TestRotationBeforeReadinessUndoesNoRetirement(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RegisterCommittee("eur") // This commits the earlier writes.
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	meshtest.RequireNoError(t, mesh.Start(0, 1, 2, 3))
+	loaded, err := meshdirectory.LoadMesh(old.directory)
+	meshtest.RequireNoError(t, err)
+	for _, node := range meshtest.ListOwners(0)[:4] {
+		waitForNodeStatus(t, loaded, node)
+	}
+	meshtest.RequireNoError(t, os.Remove(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 2", "took only the authority key")
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 3")
+	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
 }

@@ -70,6 +70,12 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 			return group != topology.RegistryGroup && state.GetGroupUsage(group).UnprunedEpochCount == 0
 		}
 	}
+	if err != nil {
+		state, err = a.fetchLongestLogState(ctx, statuses) // One log can show a retirement, because a drain is permanent.
+	}
+	canRetire := func(group topology.GroupID) bool {
+		return err == nil && group != topology.RegistryGroup && int(group) < state.GroupCount() && state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0
+	}
 	var used, retired []topology.GroupID
 	for group := range topology.GroupID(groupCount) {
 		isAdded := int(group) >= a.getGroupCount()
@@ -81,7 +87,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 		}
 		switch {
 		case plan.book.IsRetired(a.layout, group):
-		case discarded.IsRetired(a.layout, group) && isUnused(group) && state.IsDrained(group):
+		case discarded.IsRetired(a.layout, group) && canRetire(group):
 			retired = append(retired, group)
 		case isAdded && isUnused(group):
 			plan.unusedGroups = append(plan.unusedGroups, group)
@@ -103,6 +109,20 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 			"add the nodes that only a thief revoked to --reinstate", revoked))
 	}
 	return plan, ctx.Err()
+}
+
+// fetchLongestLogState reads one node's log without a majority, which only the holder of the authority key may do.
+func (a *Admin) fetchLongestLogState(ctx context.Context, statuses []statusReply) (state *registry.State, err error) {
+	longest := findLongestLog(statuses)
+	if longest.err != nil {
+		return nil, longest.err
+	}
+	reader := a.withLogSource(longest.node)
+	if reader.mesh, err = meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
+		return nil, err
+	}
+	reader.signKeyHolder()
+	return reader.fetchState(ctx)
 }
 
 // areActiveGroupsVisible is isMeshVisible for the groups that the registry has activated.

@@ -241,7 +241,7 @@ func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, erro
 	if isMerged {
 		return a.fetchStatusesForChange(ctx)
 	}
-	a.mesh.IsAddressBookCurrent, a.mesh.ReportedGenerations = a.isMeshVisible(statuses), a.joinReportedGenerations(statuses)
+	a.mesh.IsAddressBookCurrent, a.mesh.ReportedGenerations = a.isMeshVisible(statuses), a.joinPossibleGenerations(statuses)
 	return statuses, cmp.Or(err, adoptionErr, ctx.Err())
 }
 

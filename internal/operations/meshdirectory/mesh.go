@@ -29,7 +29,7 @@ type Mesh struct {
 	IsAddressBookCurrent bool
 	// IsAnchorPathUnknown is set if no node has told a replacement whether the hosts use the anchorPath setting.
 	IsAnchorPathUnknown bool
-	// ReportedGenerations has the minimum key generations that nodes enforce. A revocation exceeds them.
+	// ReportedGenerations has the minimum key generations that nodes enforce, or that a silent one may. A revocation exceeds them.
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
 	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
 	FetchedBooks []*topology.AddressBook

@@ -76,6 +76,10 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 	if err != nil {
 		return err
 	}
+	if l.breaksGroups(signed, l.addressBook.book) {
+		l.keepRotation(signed)
+		return errors.New(partialAdoptionText)
+	}
 	// Only a rotation can undo a revocation, which a stolen key may have signed.
 	if current := l.addressBook.book; book.Version > current.Version && topology.IsSameGeneration(book.Version, current.Version) {
 		// Two copies of the admin directory can place an added group differently, but not an initial one.

@@ -14,6 +14,9 @@ import (
 
 var unadoptedBooksKey = storage.Key{Space: host.SpaceAddressBook, Round: 2}
 
+const partialAdoptionText = "took only the authority key and the revocations of an address book that lacks an active group or a retirement; " +
+	"run `qcmesh authority rotate --discard-address-book` from the admin directory that wrote it"
+
 // unadoptedBooks are the address books of which the node obeys only a part: the revocations of a divergent one, and also the
 // authority chain of one that breaks its groups. It keeps their signatures, so that it can pass them to any later peer.
 type unadoptedBooks struct {
@@ -87,8 +90,7 @@ func (l *Log) pruneUnadoptedBooks() {
 	})
 	if len(l.unadopted.chain) > len(previousChain) {
 		l.peerRevocations.changeCount++
-		l.host.Logger.Error("took only the authority key and the revocations of an address book that lacks an active group or a retirement; "+
-			"run `qcmesh authority rotate --discard-address-book` from the admin directory that wrote it", "generation", len(l.unadopted.chain))
+		l.host.Logger.Error(partialAdoptionText, "generation", len(l.unadopted.chain))
 	}
 }
 
