@@ -123,3 +123,13 @@ func (s *lookupState) recordAnswer(link *Link) {
 		s.recentLinks[0] = link
 	}
 }
+
+// removeClosedLinks reports whether any recent link was closed.
+func (s *lookupState) removeClosedLinks() (hasRemoved bool) {
+	for index, link := range s.recentLinks {
+		if link != nil && link.isClosed {
+			s.recentLinks[index], hasRemoved = nil, true
+		}
+	}
+	return hasRemoved
+}

@@ -68,7 +68,8 @@ func (c *Collector) handleResponse(link *Link, frame []byte) error {
 			a.flow.group.avoidCoordinator(slot)
 		}
 		c.succeed(a, response.Result, response.Load)
-		c.refreshIfDue(isMisdirected)
+		// A response has no address book version, so a closed lookup link is the only sign of a move.
+		c.refreshIfDue(isMisdirected || c.IsCoordinated && c.lookups.removeClosedLinks())
 	}
 	return nil
 }

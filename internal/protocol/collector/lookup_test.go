@@ -163,3 +163,25 @@ func (h *harness) answerAsMeshThatRevoked(revoked topology.NodeID) {
 		}
 	}
 }
+
+func TestCoordinatedClientRefreshesOnceAfterALookupLinkCloses(t *testing.T) {
+	h := newHarness(t, testReplicas, testReplicas)
+	h.IsCoordinated = true
+	h.Refresh(func(error) {})
+	lookups := h.takeRequests()
+	h.answerLookups(lookups)
+	countLookups := func() int {
+		h.advanceTime(minRefreshInterval)
+		call, to := h.startCall(false, time.Minute), h.takeRequests()[0]
+		result := &certificate.Result{Verdict: certificate.VerdictAccept, Reason: certificate.ReasonQuorumMet}
+		h.deliverFrame(to.link, codec.Append(nil, &clientwire.Response{ID: to.id, Result: result}))
+		h.requireReason(call, certificate.ReasonQuorumMet)
+		sent := h.takeRequests()
+		h.answerLookups(sent)
+		return len(sent)
+	}
+	require.Equal(t, "lookups while all links are open", countLookups(), 0)
+	h.closeLinks(lookups[:1])
+	require.Equal(t, "lookups after a link has closed", countLookups(), 1)
+	require.Equal(t, "lookups after that refresh", countLookups(), 0)
+}

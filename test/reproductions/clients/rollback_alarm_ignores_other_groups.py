@@ -13,7 +13,7 @@ def scenario(work):
     rounds = [[mesh.find_round("eur", 1, group, first_round) for first_round in (1, 1000, 2000)] for group in (0, 1)]
     gateway = subprocess.Popen([QCMESH, "gateway", "--directory", mesh.directory, "--listen", f"unix:{socket_path}"], stderr=subprocess.DEVNULL)
     atexit.register(gateway.kill)
-    wait_until(lambda: os.path.exists(socket_path), 10)
+    wait_until(lambda: socket.socket(socket.AF_UNIX).connect_ex(socket_path) == 0, 10)
 
     def decide(round_number, text):
         for _ in range(10):
