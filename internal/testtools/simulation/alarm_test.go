@@ -105,3 +105,17 @@ func TestStartFromAStaleMinorityRaisesNoAlarm(t *testing.T) {
 		s.requireReason(client.submit(certificateX), certificate.ReasonQuorumMet)
 	})
 }
+
+// Without the owners' positions, a later audit finds every mark again.
+func TestAlarmOutlastsARecheckWithoutVoteEnds(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		for _, n := range s.nodes {
+			n.omitsVoteEnd = true
+		}
+		client := s.addConnectedService(serviceConfig{})
+		conflict, remembered := s.loseAcceptances(client)
+		s.requireAlarm(client, conflict)
+		s.requireReason(s.addService(serviceConfig{}).submit(remembered), certificate.ReasonQuorumMet)
+		s.requireAlarm(client, conflict)
+	})
+}
