@@ -12,8 +12,9 @@ import (
 )
 
 // listFatalSignals returns those with which a terminal or a supervisor ends a pipeline. nohup exempts SIGHUP.
+// It omits SIGQUIT, whose default action lets other threads go on until the core dump starts.
 func listFatalSignals() []syscall.Signal {
-	numbers := []syscall.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT}
+	numbers := []syscall.Signal{syscall.SIGINT, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) {
 		numbers = append(numbers, syscall.SIGHUP)
 	}
@@ -39,16 +40,13 @@ func makeSignalsFatal() error {
 }
 
 // waitForSignalHandlers returns only if no fatal signal was sent before the call.
-// Only a container's first process needs it; see makeSignalsFatal.
+// SIGQUIT needs it, and every signal in a container's first process; see makeSignalsFatal.
 func waitForSignalHandlers() error {
-	if os.Getpid() != 1 {
-		return nil
-	}
 	// When a thread unblocks a signal, it takes one that no other thread has taken yet.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var fatal, previous unix.Sigset_t
-	for _, number := range listFatalSignals() {
+	for _, number := range append(listFatalSignals(), syscall.SIGQUIT) {
 		fatal.Val[0] |= 1 << (number - 1)
 	}
 	if err := errors.Join(unix.PthreadSigmask(unix.SIG_BLOCK, &fatal, &previous), unix.PthreadSigmask(unix.SIG_SETMASK, &previous, nil)); err != nil {

@@ -67,7 +67,7 @@ func TestSignLeavesFatalSignalsToTheKernel(t *testing.T) {
 	var caught uint64
 	_, err = fmt.Sscanf(rest, "%x", &caught)
 	meshtest.RequireNoError(t, err)
-	for _, number := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
+	for _, number := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
 		meshtest.RequireEqual(t, "has a handler for "+number.String(), caught&(1<<(number-1)) != 0, false)
 	}
 }
