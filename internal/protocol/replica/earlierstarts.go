@@ -86,5 +86,6 @@ func (r *Replica) HasStartedBehind(voted []topology.Progress) bool {
 		}
 		starts = append(starts, forgotten)
 	}
-	return slices.ContainsFunc(starts, isBehind)
+	// The start that erased unknown incarnations may be one of the first release, which records none.
+	return unknown.Count() >= layout.Majority() || slices.ContainsFunc(starts, isBehind)
 }

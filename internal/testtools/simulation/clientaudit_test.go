@@ -4,8 +4,10 @@ import (
 	"math"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -79,5 +81,45 @@ func TestClientsAuditPassesAfterPlainRestarts(t *testing.T) {
 			s.restartGroup(0)
 			s.requireAuditResult(voted, false, s.nodes...)
 		}
+	})
+}
+
+func TestClientsAuditFailsForIncarnationsThatNoRecordedStartPrecedes(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.restartGroup(0)
+		// The first release records no start, so no known disk is behind these votes.
+		for _, n := range s.nodes {
+			n.crash()
+			n.current.image = n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceReplica, Round: 1} })
+		}
+		kept, lost := s.buildVotedProgress(1), s.buildVotedProgress(1)
+		for slot := range s.nodes {
+			lost[slot].Incarnation-- // that of a history which a rollback has erased
+		}
+		s.restartGroup(0)
+		s.requireAuditResult(lost, true, s.nodes...)
+		s.requireAuditResult(kept, false, s.nodes...)
+	})
+}
+
+func TestOwnerThatStayedActiveConfirmsNoLostVote(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client := s.addConnectedService(serviceConfig{})
+		kept := s.moveToUnusedRound(certificateX)
+		s.requireReason(client.submit(kept), certificate.ReasonQuorumMet)
+		lost := s.moveToUnusedRound(certificateX)
+		s.runFor(longWait)
+		partition := s.isolateNodes(s.nodes[3:]...)
+		client.addCut(cut{nodes: s.nodes[3:]})
+		backup := s.backUpMesh()
+		s.requireReason(client.submit(lost), certificate.ReasonQuorumMet)
+		s.requireReason(client.submit(kept), certificate.ReasonQuorumMet) // displaces lost from the client's sample
+		s.rollBackMesh(backup, s.nodes[:3]...)
+		s.network.removeFilter(partition)
+		client.removeCuts()
+		s.waitUntilSettled()
+		s.nodes[0].crash()
+		lost.digest = certificateY.digest
+		s.requireAlarm(client, lost)
 	})
 }
