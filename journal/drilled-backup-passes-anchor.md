@@ -12,8 +12,7 @@ because they put back an anchor that is older than the one which the repair saw.
 copies that list to the stops. A drill's list has only the drill's incarnations, and an old anchor of the real machine is in the real list. The list is not synced, because its loss can only cause a hold.
 The comparison with the group's history, which skipped disks that were known stale in a test boot, is no longer needed and was removed.
 
-**Cost.** One file of up to 8 KiB, written at each start. A disk of a884166 is known stale at its first start with this release if its anchor names an earlier incarnation than the disk does.
-That release does not sync the anchor, so a power loss within about 30 s of its last start can cause this. One more start of that release raises the anchor.
+**Cost.** One file of up to 8 KiB, written at each start. The fix also made [intact disks of a884166 known stale](upgrade-with-lagging-anchor.md).
 
 **Tests.** `TestAnchorsRevealRollbackToBackupFromARestoreDrill` and `TestAnchorsRevealRollbackToBackupThatAnEarlierReleaseBootedOften` failed before the fix.
 `TestOldAnchorsOfRefilledDisksNeedNoRestore` and `TestAnchorListsTheLastValueOfEachEarlierIncarnation` check the list.

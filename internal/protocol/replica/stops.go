@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -23,8 +24,12 @@ type stopList struct {
 
 func (s *stopList) Code(c *codec.Coder) {
 	codeVersion(c, stopsVersion)
-	new(wire.Progress).Code(c) // unused: earlier releases covered everything before it
+	var base wire.Progress // Earlier releases stored here the anchor of a refill or restore.
+	base.Code(c)
 	codec.Slice(c, &s.ends, (*wire.Progress).Code)
+	if base.Incarnation != 0 {
+		s.ends = slices.Insert(s.ends, 0, base)
+	}
 }
 
 // addEnd keeps the first end of an incarnation, because a start that fails also extends the log.
@@ -53,9 +58,50 @@ func SaveStop(h *host.Host) {
 			stored.Progress.Position = damage.End
 		}
 	}
-	h.Load(stopsKey, &stops)
+	if !h.Load(stopsKey, &stops) {
+		// The first release kept its last start's anchor only among the observations. A refill or restore has covered it.
+		stops.ends = listEarlierObservations(&stored, h.ID)
+	}
 	stops.addEnd(stored.Progress)
 	h.PutUnreported(stopsKey, 0, &stops)
+}
+
+func listEarlierObservations(s *state, node topology.NodeID) (earlier []wire.Progress) {
+	for _, observation := range s.Observations {
+		if observation.Node == node && observation.Progress.Incarnation < s.Progress.Incarnation {
+			earlier = append(earlier, observation.Progress)
+		}
+	}
+	return earlier
+}
+
+// hasLoggedStopAfter reports whether the log shows that progress's incarnation stopped at or after progress.
+// That covers a start of the first release, which lists no stops but saves the state when it begins to recover.
+// A scan fails if progress.Position is not from this log, so an error means false.
+func (r *Replica) hasLoggedStopAfter(progress wire.Progress) bool {
+	store, end := r.host.Store, r.host.GetDurableEnd()
+	var summaries []storage.Summary
+	for next := progress.Position; next < end; {
+		var err error
+		if summaries, next, err = store.ScanSummaries(summaries, next, end, stopScanPageSize); err != nil {
+			return false
+		}
+		for _, summary := range summaries {
+			if summary.Key != stateKey {
+				continue
+			}
+			var logged state
+			var decodeErr error
+			err := store.ReadRecords([]storage.Position{summary.Position}, func(_ storage.Key, value []byte) { decodeErr = codec.Decode(value, &logged) })
+			if err != nil || decodeErr != nil || logged.KnownStale || logged.Progress.Incarnation != progress.Incarnation {
+				return false
+			}
+			if logged.Recovering {
+				return logged.Progress.Position >= progress.Position
+			}
+		}
+	}
+	return false
 }
 
 // loadStops returns the position that SaveStop has stored.

@@ -85,4 +85,6 @@ const (
 	maxIncarnationCount = 4 * maxHistoryLength
 	// maxEarlierStartCount bounds the cold starts before the history against which a client can still check its votes.
 	maxEarlierStartCount = 256
+	// stopScanPageSize is the number of summaries that hasLoggedStopAfter reads at once.
+	stopScanPageSize = 4096
 )

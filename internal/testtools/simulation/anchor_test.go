@@ -137,9 +137,7 @@ func TestAnchorsRevealRollbackToBackupThatAnEarlierReleaseBootedOften(t *testing
 						s.restartGroup(0)
 					}
 					s.crashAllNodes()
-					for _, n := range s.nodes {
-						n.current.image = n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceReplica, Round: 4} })
-					}
+					s.removeStops()
 					for range laterBootCount {
 						s.restartGroup(0)
 					}
@@ -228,4 +226,43 @@ func TestMarkerOfAnErasedIncarnationNeedsNoFurtherRestore(t *testing.T) {
 		s.restartGroup(0)
 		s.waitUntilSettled()
 	})
+}
+
+// removeStops leaves each crashed node's disk as the first release would have written it.
+func (s *scenario) removeStops() {
+	for _, n := range s.nodes {
+		n.current.image = n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceReplica, Round: 4} })
+	}
+}
+
+func TestLaggingAnchorsOfAnEarlierReleaseNeedNoRestore(t *testing.T) {
+	for name, disturb := range map[string]func(*scenario){
+		"one start":    func(s *scenario) { s.restartGroup(0) },
+		"three starts": func(s *scenario) { s.restartGroup(0); s.restartGroup(0); s.restartGroup(0) },
+		"refills": func(s *scenario) {
+			for _, n := range s.nodes {
+				n.replaceData(emptyImage)
+				n.start()
+				s.waitUntilSettled()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				s.decideAll(certificateX)
+				var anchorCounts []int
+				for _, n := range s.nodes {
+					anchorCounts = append(anchorCounts, len(n.current.machine.anchors))
+				}
+				disturb(s)
+				s.crashAllNodes()
+				s.removeStops()
+				for index, n := range s.nodes {
+					n.current.machine.revertAnchor(anchorCounts[index])
+				}
+				s.restartGroup(0)
+				s.expectRefusalOfY(s.nodes[0].getProcess())
+			})
+		})
+	}
 }
