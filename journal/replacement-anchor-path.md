@@ -10,7 +10,7 @@ While no node runs, nothing that the command can read has a setting that is only
 have no such setting and must be repairable then. At first it only named the setting (`TestOfflineChangesNameTheAnchorPath`).
 
 **Second fix.** The command writes `isAnchorPathUnknown`, and the new node makes the check. Peers and witnesses say in their replies whether they have the setting. If one does, the node is not activated, and its status says why.
-It still answers its peers, so their cold start ends. A node that has been active ignores the field.
+It still answers its peers, so their cold start ends. A node that has been active [ignores the field](anchor-path-check-reads-the-disk.md).
 
 **Cost.** A damaged `config.json` must be repaired or deleted first. `ReserveReply` and `WitnessReply` have one more byte in `qcmesh-peer/7`.
 

@@ -3,10 +3,12 @@ package keys
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -14,30 +16,80 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-func TestOfflineReplacementWaitsForTheAnchorPathOfItsPeers(t *testing.T) {
-	t.Parallel()
-	mesh, peers := meshtest.StartMesh(t, 5), []topology.NodeID{0, 1, 2, 3}
-	setAnchorPath := func(id topology.NodeID) {
+func setAnchorPaths(t *testing.T, mesh *meshtest.Mesh, ids ...topology.NodeID) {
+	for _, id := range ids {
 		path := filepath.Join(config.GetNodeDirectory(mesh.Directory, id), config.SettingsFile)
 		writeFile(t, path, bytes.Replace(readFile(t, path), []byte("{"), fmt.Appendf(nil, `{"anchorPath": "../%s.anchor",`, id), 1))
 	}
-	mesh.KillNodes(meshtest.ListOwners(0)...)
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
-	for _, id := range peers {
-		setAnchorPath(id)
-	}
-	require.NoError(t, mesh.Start(4))
-	mesh.StartNodes(peers...)
+}
+
+// waitUntilWaitingFor also requires that node id is not ready.
+func waitUntilWaitingFor(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID, expected string) {
 	verifier, endpoints := mesh.OpenClient()
 	meshtest.WaitUntil(t, func() error {
-		status, err := verifier.Service(endpoints[4]).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
+		status, err := verifier.Service(endpoints[id]).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
 		require.Equal(t, "readiness without an anchorPath", status.GetReady(), false)
-		if err == nil && !strings.Contains(status.WaitingFor, "anchorPath") {
-			return fmt.Errorf("node-4 waits for %q, expected anchorPath", status.WaitingFor)
+		if err == nil && !strings.Contains(status.WaitingFor, expected) {
+			return fmt.Errorf("%s waits for %q, expected %q", id, status.WaitingFor, expected)
 		}
 		return err
 	})
+}
+
+func TestOfflineReplacementWaitsForTheAnchorPathOfItsPeers(t *testing.T) {
+	t.Parallel()
+	for name, hasBackup := range map[string]bool{"empty disk": false, "backup": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, peers := meshtest.StartMesh(t, 5), []topology.NodeID{0, 1, 2, 3}
+			mesh.KillNodes(meshtest.ListOwners(0)...)
+			data, backup := config.GetDataDirectory(mesh.Directory, 4), filepath.Join(t.TempDir(), "data")
+			require.NoError(t, os.CopyFS(backup, os.DirFS(data)))
+			mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+			if hasBackup {
+				require.NoError(t, os.RemoveAll(data))
+				require.NoError(t, os.Rename(backup, data))
+			}
+			setAnchorPaths(t, mesh, peers...)
+			require.NoError(t, mesh.Start(4))
+			mesh.StartNodes(peers...)
+			waitUntilWaitingFor(t, mesh, 4, "anchorPath")
+			mesh.KillNodes(4)
+			require.NoError(t, mesh.Start(4))
+			waitUntilWaitingFor(t, mesh, 4, "anchorPath")
+			mesh.KillNodes(4)
+			setAnchorPaths(t, mesh, 4)
+			mesh.StartNodes(4)
+		})
+	}
+}
+
+func TestReplacementBesideAWaitingOneWaitsForTheAnchorPath(t *testing.T) {
+	t.Parallel()
+	mesh, peers := meshtest.StartMesh(t, 5), []topology.NodeID{0, 1, 2}
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	for _, id := range []topology.NodeID{3, 4} {
+		mesh.RunCommand(exitSuccess, "topology", "replace", id.String())
+		require.NoError(t, mesh.Start(id))
+		waitUntilWaitingFor(t, mesh, id, "")
+	}
+	setAnchorPaths(t, mesh, peers...)
+	mesh.StartNodes(peers...)
+	waitUntilWaitingFor(t, mesh, 4, "anchorPath")
+}
+
+func TestOfflineReplacementThatHasBeenActiveIsRefilled(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	mesh.StartNodes(meshtest.ListOwners(0)...)
+	committee := mesh.RegisterCommittee("payments")
+	mesh.KillNodes(0, 1)
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet) // needs node-4's anchor
+	setAnchorPaths(t, mesh, 0, 1)
+	mesh.StartNodes(0, 1)
 	mesh.KillNodes(4)
-	setAnchorPath(4)
+	require.NoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, 4)))
 	mesh.StartNodes(4)
 }

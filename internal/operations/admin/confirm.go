@@ -19,8 +19,10 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 	if err != nil {
 		return err
 	}
-	a.mesh.IsAnchorPathUnknown = anchorPath == "" && len(listAnswering(statuses)) == 0
-	if warning := describeMissingAnchorPath(statuses); warning != "" && anchorPath == "" {
+	// A node that is not ready may itself be a replacement that lacks the setting.
+	warning := describeMissingAnchorPath(statuses)
+	a.mesh.IsAnchorPathUnknown = anchorPath == "" && warning == "" && len(listReady(statuses)) == 0
+	if warning != "" && anchorPath == "" {
 		if err := confirm(ctx, warning); err != nil {
 			return err
 		}
@@ -38,7 +40,7 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 	return confirm(ctx, fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id)))
 }
 
-const unknownAnchorPathWarning = "no node answers, so if the hosts use the anchorPath setting, add it to each new config.json before its node starts"
+const unknownAnchorPathWarning = "no node is ready, so if the hosts use the anchorPath setting, add it to each new config.json before its node starts"
 
 // describeMissingAnchorPath returns "" unless a node has an anchorPath. Operators may
 // set it on the hosts, where no command can read that of a dead machine.
