@@ -1,7 +1,7 @@
 # A lagging anchor of an earlier release forced a restore
 
-**Found** by a tester (a model), with `storage/upgrade_after_power_loss_forces_restore.py` and `storage/old_anchor_after_upgrade.py`. After a power loss before the upgrade, or with anchors from before
-a884166's last start, all five intact disks were known stale. So they were after a restore by d04990d and a power loss that undid the marker's rename.
+**Found** by a tester (a model), with `storage/upgrade_after_power_loss_forces_restore.py`, `storage/upgrade_after_kill.py` and `storage/old_anchor_after_upgrade.py`. After a power loss before the upgrade, or with anchors from before
+a884166's last start, all five intact disks were known stale, and some were after a kill at its activation. So they were after a restore by d04990d and a power loss that undid the marker's rename.
 
 **Cause.** Since the list of stops lost its base, a disk covered only the incarnations in that list. a884166 keeps no list, and does not sync its anchor.
 
