@@ -51,7 +51,9 @@ func TestRestartDoesNotReplayEntriesBehindAGapThatARestoreHasFilled(t *testing.T
 		size := s.checker.log.Size()
 		s.expectLogSize(survivor, size)
 		s.restartSequentially(survivor)
-		s.expectLogSize(survivor, size)
+		if replayed := survivor.getProcess().verifier.Registry.Size(); replayed != size {
+			reportViolation("restore", "%s has replayed %d entries, expected %d", survivor.id, replayed, size)
+		}
 		s.applyUpdate(restore)
 	})
 }
