@@ -120,5 +120,11 @@ func (r *Replica) saveStops() {
 		known := []wire.Progress{r.anchor.highest, r.getObserved(r.host.ID)}
 		s.ends = wire.MergeEnds(host.MaxStopCount, slices.Concat(s.ends, r.anchor.earlierValues, known))
 	}
+	// The disk now covers every marker. One that cannot be renamed, as in a read-only directory, must not leave the list.
+	for _, marker := range r.anchor.markers {
+		if recent := (stopList{s.ends[max(0, len(s.ends)-host.MaxStopCount/2):]}); !recent.coversProgress(marker) {
+			s.addEnd(marker)
+		}
+	}
 	r.host.PutUnreported(stopsKey, 0, s)
 }

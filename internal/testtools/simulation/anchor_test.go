@@ -266,3 +266,25 @@ func TestLaggingAnchorsOfAnEarlierReleaseNeedNoRestore(t *testing.T) {
 		})
 	}
 }
+
+// A marker in a read-only directory keeps its name.
+func TestMarkerThatIsNeverRenamedNeedsNoRestore(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		var markers []wire.Progress
+		for _, n := range s.nodes {
+			markers = append(markers, n.current.machine.getAnchor())
+		}
+		for range host.MaxStopCount + 4 {
+			for _, n := range s.nodes {
+				n.getProcess().store.removePrefix(len(n.current.records))
+			}
+			s.crashAllNodes()
+			for index, n := range s.nodes {
+				n.current.machine.markers = markers[index : index+1]
+			}
+			s.restartGroup(0)
+		}
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+	})
+}
