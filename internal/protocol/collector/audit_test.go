@@ -6,8 +6,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 // The owners that lack a restore have not sealed its epochs, and may still form a majority.
@@ -90,4 +92,20 @@ func TestAlarmMakesOtherGroupsConfirmTheMeshCheckpoint(t *testing.T) {
 	h.requireReason(decide(1, 6, 0, true), certificate.ReasonQuorumMet)
 	h.requireReason(decide(1, 3, 1, false), certificate.ReasonQuorumMet) // restored
 	h.requireReason(decide(1, 4, 1, false), certificate.ReasonQuorumMet)
+}
+
+// Votes that precede the last verdict make an audit due, although no owner has restarted since that verdict.
+func TestAuditAfterOutdatedVotesRaisesNoAlarm(t *testing.T) {
+	h := newConnectedHarness(t)
+	current := quorum.Vector{2, 2, 2, 2, 2}
+	h.groups[0].audit.incarnations, h.groups[0].audit.checkpoint.Size = current, 1
+	call := h.decideAtGroup(0, func(_ int, vote *clientwire.Vote) { vote.Vector = quorum.Vector{1, 1, 1, 1, 1} })
+	audits := selectRequests[*clientwire.AuditRequest](h.takeRequests())
+	require.Equal(t, "audit requests", len(audits), 3)
+	for _, to := range audits {
+		h.reply(to, &clientwire.AuditReply{ID: to.id, HasCheckpoint: true, Confirmed: 1<<clientwire.MaxAuditedAcceptances - 1, Vector: current, HasVector: true})
+	}
+	require.Equal(t, "isRolledBack", h.groups[0].audit.isRolledBack, false)
+	h.requireReason(call, certificate.ReasonNoMajority)
+	h.requireReason(h.decideAtGroup(0, func(_ int, vote *clientwire.Vote) { vote.Vector = current }), certificate.ReasonQuorumMet)
 }

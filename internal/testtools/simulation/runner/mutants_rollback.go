@@ -20,7 +20,7 @@ func init() {
 		mutant{"rollback: an anchor that the disk's stops do not cover", []edit{{anchor, "!r.stops.coversProgress(anchored)", "false"}}},
 		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked {", "if true {"}}},
 		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
-		mutant{"audit: an owner that stayed active confirms the progress", []edit{{"protocol/collector/audit.go", " && !progress.hasStayedActive(slot, reply)", ""}}},
+		mutant{"audit: an owner that stayed active confirms the progress", []edit{{"protocol/collector/audit.go", "progress.hasStayedActive(slot, reply)", "false"}}},
 		mutant{"restore: one unchecked disk outranks the others", []edit{{"protocol/registrylog/fork.go", "isActive || senderCount >", "true || isActive || senderCount >"}}},
 		mutant{"rollback: an anchor written after the acknowledgements", []edit{
 			{anchor, "a.highest, a.isWriting = progress, true", "a.highest, a.isWriting = progress, true; h.HandleDurable(end)"},
