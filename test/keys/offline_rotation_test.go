@@ -79,3 +79,13 @@ func TestRotationBeforeReadinessUndoesNoRetirement(t *testing.T) {
 	old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 3")
 	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
 }
+
+func TestRunningNodesAdmitAKeyThatARotationReinstates(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	owner, thief := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(4)
+	thief.runCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
+	owner.rotateAuthority(exitSuccess, "--reinstate", "node-4")
+	mesh.StartNodes(4)
+}

@@ -45,8 +45,14 @@ func (l *Loop) publish() {
 		p.revoked.Store(name, struct{}{})
 	}
 	p.revokedCount += len(names)
+	previous := p.addressBook.Load()
+	isRotated := previous != nil && book.Version > previous.Version && !topology.IsSameGeneration(book.Version, previous.Version)
 	for node := range topology.NodeID(len(book.Nodes)) {
-		p.nodeKeys.RevokeBelow(node.String(), l.verifier.Log.GetKeys(node).MinGeneration)
+		minGeneration := l.verifier.Log.GetKeys(node).MinGeneration
+		p.nodeKeys.RevokeBelow(node.String(), minGeneration)
+		if isRotated {
+			p.nodeKeys.ReinstateFrom(node.String(), minGeneration)
+		}
 	}
 	l.saveAuthorityGeneration()
 	p.addressBook.Store(book)

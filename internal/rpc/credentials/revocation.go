@@ -14,8 +14,8 @@ import (
 // ErrRevoked is wrapped by the error for a revoked identity or node key.
 var ErrRevoked = errors.New("revoked")
 
-// NodeRevocations holds each node's minimum key generation. A minimum never
-// falls, so an answer from a node with an old address book restores no trust.
+// NodeRevocations holds each node's minimum key generation. Only ReinstateFrom
+// lowers one, so an answer from a node with an old address book restores no trust.
 // The zero value revokes nothing. It is safe for concurrent use.
 type NodeRevocations struct {
 	mutex          sync.RWMutex
@@ -35,6 +35,15 @@ func (r *NodeRevocations) RevokeBelow(name string, minGeneration topology.KeyGen
 	}
 	r.minGenerations[name] = minGeneration
 	return true
+}
+
+// ReinstateFrom lowers the named node's minimum to minGeneration, if it is higher.
+func (r *NodeRevocations) ReinstateFrom(name string, minGeneration topology.KeyGeneration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if minGeneration < r.minGenerations[name] {
+		r.minGenerations[name] = minGeneration
+	}
 }
 
 // GetMinGeneration returns the lowest unrevoked key generation of the named node.
