@@ -72,6 +72,10 @@ type attempt struct {
 	ends          [topology.MaxReplicas]wire.Cursor
 	// histories are those of the fenced peers that are not known stale.
 	histories []*wire.History
+	// knownStale has the disks that were known stale when the peer set was chosen.
+	knownStale quorum.Slots
+	// acceptors are the Paxos registers of the fenced peers.
+	acceptors []wire.AcceptorState
 }
 
 // restartRecovery makes the node recover from step 1, as after a restart.
@@ -139,6 +143,7 @@ func (r *Replica) driveRecovery() {
 		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
 		if a.isFencing = a.isFencing && r.endRepairWait() && !r.rejectUncheckedLog() && !r.log.HasUnconfirmedTail(); a.isFencing {
 			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)
+			a.knownStale = r.getKnownStale()
 		}
 	}
 	switch {
@@ -196,6 +201,7 @@ func (r *Replica) sendRecoveryRequests() {
 
 func (r *Replica) activate() {
 	h, s := r.host, &r.state
+	r.recoverAcceptor()
 	r.recoverHistory()
 	r.renewDisputes()
 	r.releaseLastActive()

@@ -20,7 +20,7 @@ var mutants = []mutant{
 		{"model/quorum/quorum.go", "t.incarnations[slot] >= t.fenced[slot]", "true"},
 	}},
 	{"acceptor states joined by highest promise", []edit{
-		{"protocol/replica/reserve.go", "r.log.JoinAcceptorState(&m.Acceptor)", "r.log.AdoptHighestPromise(&m.Acceptor)"},
+		{"protocol/replica/acceptor.go", "r.log.JoinAcceptorState(&register)", "r.log.AdoptHighestPromise(&register)"},
 		{"protocol/registrylog/acceptor.go", "func (l *Log) handleProposal(", `
 func (l *Log) AdoptHighestPromise(other *wire.AcceptorState) {
 	if state := l.advanceAcceptor(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {

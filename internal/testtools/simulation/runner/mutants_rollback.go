@@ -19,6 +19,8 @@ func init() {
 		}},
 		mutant{"rollback: an anchor that the disk's stops do not cover", []edit{{anchor, "!r.stops.coversProgress(anchored)", "false"}}},
 		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked {", "if true {"}}},
+		mutant{"restore: a stale disk keeps its accepted value", []edit{{"protocol/replica/acceptor.go", "if r.state.KnownStale {", "if false {"}}},
+		mutant{"restore: the accepted value of a stale peer counts", []edit{{"protocol/replica/acceptor.go", "if m.Active ||", "if true ||"}}},
 		mutant{"audit: a client's progress is ignored", []edit{{"protocol/voter/audit.go", "m.Progress != nil &&", "false &&"}}},
 		mutant{"audit: an owner that stayed active confirms the progress", []edit{{"protocol/collector/audit.go", "progress.hasStayedActive(slot, reply)", "false"}}},
 		mutant{"restore: one unchecked disk outranks the others", []edit{{"protocol/registrylog/fork.go", "isActive || senderCount >", "true || isActive || senderCount >"}}},
