@@ -1,0 +1,11 @@
+# Two emptied disks confirm the abandoned entries of one salvaged store (open)
+
+**Found by** a tester (a model), with `open/emptied_disks_confirm_abandoned_tail.py`. It failed 3 of 3 further runs, and passes with one emptied disk.
+
+**Symptom.** a884166 had salvaged and pruned one store before a restore. After the upgrade that node waited, as intended. Two other nodes were then emptied, and the intact nodes' logs grew from 7 entries to 24.
+
+**Cause.** `ConfirmTail` counts peers with known-stale disks among the majority that may have had the log's last entry. Entries of a884166 have no predecessor's hash, and pruning erases their order on the disk.
+
+**Attempt.** Without that count, `TestRestoredMeshOfAnEarlierReleaseStartsWithALaggingNode/lostCount=1` never recovers. There a majority chose the last entry while the others were down, and all but one of its disks were then lost.
+The log sizes and stale marks are the same in both cases: one longer log, a minority of lost disks, and intact peers with shorter logs. The waiting node's status would also advise emptying the only copy of that entry.
+A fix needs other evidence, such as the journal, which nodes cannot read. That was not built.
