@@ -9,7 +9,7 @@
 | `evidence export --output LOG` replaced the log of a running watch, if it had one line or none. The watch wrote on to the unlinked file. | One line parsed as an export, and an empty file was not checked. | The watch holds a shared lock on its output, which the export respects. One JSON line without a list is no export. | The first test, `export_replaces_open_watch_log.sh` |
 | A pipeline crashed, and the next run skipped the proofs that were still in the pipe. | A write to a pipe counted as delivery. | The token is saved once the pipe is empty. A pipe cannot tell whether its reader has handled what it read. | `TestWatchWaitsForThePipesReader`, `watch_skips_unread_pipe.sh` |
 
-A second tester, a model, stopped the watch right after it had printed, which canceled the completion silently. A requested completion now outlasts the signal by 5 s, or warns
+A second tester, a model, stopped the watch right after it had printed, which canceled the completion silently. A requested completion now outlasts the signal, also SIGHUP, by 5 s, or warns
 (`TestInterruptedWatchJournalsTheProofsThatItPrinted`, `clients/watch_stop_loses_journal_entry.py`).
 
 **Cost.** An administrator's watch reads the registry after each new proof.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -69,6 +70,11 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 		resumeToken, err := readResumeToken(*resumePath)
 		if err != nil {
 			return err
+		}
+		if !signal.Ignored(syscall.SIGHUP) { // A closed terminal must also let the journal's completion finish.
+			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+			defer stop()
+			command.SetContext(ctx)
 		}
 		output, err := openLineWriter(os.Stdout)
 		if err != nil {

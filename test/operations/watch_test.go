@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -190,9 +191,17 @@ func TestEvidenceWatchSurvivesAFailureAndResumes(t *testing.T) {
 
 func TestInterruptedWatchJournalsTheProofsThatItPrinted(t *testing.T) {
 	t.Parallel()
+	for _, number := range []syscall.Signal{syscall.SIGINT, syscall.SIGHUP} {
+		t.Run(number.String(), func(t *testing.T) { checkInterruptedWatch(t, number) })
+	}
+}
+
+func checkInterruptedWatch(t *testing.T, number syscall.Signal) {
+	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	eur := mesh.RegisterCommittee("eur")
-	command := exec.CommandContext(meshtest.NewContext(t), mesh.Executable, "evidence", "watch", "--directory", mesh.Directory)
+	// The tests may run under nohup.
+	command := exec.CommandContext(meshtest.NewContext(t), "env", "--default-signal=HUP", mesh.Executable, "evidence", "watch", "--directory", mesh.Directory)
 	var warnings strings.Builder
 	command.Stderr = &warnings
 	stdout, err := command.StdoutPipe()
@@ -200,7 +209,7 @@ func TestInterruptedWatchJournalsTheProofsThatItPrinted(t *testing.T) {
 	interrupted := make(chan error, 1)
 	go func() {
 		_, err := bufio.NewReader(stdout).ReadString('\n')
-		interrupted <- errors.Join(err, command.Process.Signal(os.Interrupt))
+		interrupted <- errors.Join(err, command.Process.Signal(number))
 	}()
 	equivocate(mesh, eur)
 	meshtest.RequireNoError(t, errors.Join(<-interrupted, command.Wait()))

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -27,7 +28,12 @@ func (f *fixture) requireRecords(committee string, firstRound, lastRound uint64,
 	reads.SetLimit(32)
 	for round := firstRound; round <= lastRound; round++ {
 		reads.Go(func() error {
-			record, err := service.GetRecord(ctx, &qcmeshv1.GetRecordRequest{Committee: committee, Epoch: 1, Round: round})
+			request := &qcmeshv1.GetRecordRequest{Committee: committee, Epoch: 1, Round: round}
+			record, err := service.GetRecord(ctx, request)
+			// The first read of a mark writes, so a stalled disk can exceed its timeout. One repetition must succeed.
+			if connect.CodeOf(err) == connect.CodeUnavailable {
+				record, err = service.GetRecord(ctx, request)
+			}
 			if err != nil {
 				return err
 			}

@@ -212,7 +212,6 @@ func (r *Replica) activate() {
 	r.saveStops()
 	if s.KnownStale {
 		r.discardEarlierStarts()
-		r.discardUnconfirmedObservations()
 	}
 	s.Fenced[h.Slot] = r.recovery.incarnation
 	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}

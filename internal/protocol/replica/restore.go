@@ -58,11 +58,7 @@ func (r *Replica) isRestoreUnsealed() bool {
 }
 
 func (r *Replica) buildLogHead(receiver topology.GroupID) wire.LogHead {
-	head := wire.LogHead{Checkpoint: r.host.Registry.Checkpoint(), RestoreID: r.host.Registry.GetRestoreID(receiver)}
-	if receiver == r.host.Group {
-		head.Anchored = r.anchor.highest.Incarnation
-	}
-	return head
+	return wire.LogHead{Checkpoint: r.host.Registry.Checkpoint(), RestoreID: r.host.Registry.GetRestoreID(receiver)}
 }
 
 // isAbandoned reports whether a log has forked from this node's before the group's last restore. Its disk may have

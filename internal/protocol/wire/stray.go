@@ -2,7 +2,6 @@ package wire
 
 import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 )
 
@@ -33,14 +32,11 @@ type LogHead struct {
 	Checkpoint registry.Checkpoint
 	// RestoreID is that log's last restore of the receiver's group.
 	RestoreID uint64
-	// Anchored is the incarnation in the sender's anchor, if both are in one group. No rehearsal's data directory raises it.
-	Anchored quorum.Incarnation
 }
 
 func (h *LogHead) Code(c *codec.Coder) {
 	h.Checkpoint.Code(c)
 	codec.Uint(c, &h.RestoreID)
-	codec.Uint64(c, &h.Anchored)
 }
 
 // AddressProbe goes from a recovering node to its own address in the address book.

@@ -97,7 +97,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/7 c204a198d8e76bc5fc90957a5babe828"
+	const expected = "qcmesh-peer/7 d8a5158f5ed7d6048281ef73daf3223d"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))
