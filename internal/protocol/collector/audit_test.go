@@ -109,3 +109,21 @@ func TestAuditAfterOutdatedVotesRaisesNoAlarm(t *testing.T) {
 	h.requireReason(call, certificate.ReasonNoMajority)
 	h.requireReason(h.decideAtGroup(0, func(_ int, vote *clientwire.Vote) { vote.Vector = current }), certificate.ReasonQuorumMet)
 }
+
+func TestLostQuarantineCountsAsARollbackOfEachGroupUntilItsRestore(t *testing.T) {
+	h := newConnectedHarness(t)
+	decide := func(restoreID uint64) *testCall {
+		return h.decideAtGroup(0, func(_ int, vote *clientwire.Vote) { vote.RestoreID = restoreID })
+	}
+	h.requireReason(h.decideAtGroup(1, func(_ int, vote *clientwire.Vote) { refuseVote(vote, true); vote.RestoreID = 5 }), certificate.ReasonBelowThreshold)
+	require.Equal(t, "IsRolledBack before the alarm", h.IsRolledBack(0, 5), false)
+	h.requireReason(decide(5), certificate.ReasonRollbackDetected)
+	h.requireReason(h.decideAtGroup(0, func(_ int, vote *clientwire.Vote) { refuseVote(vote, false); vote.RestoreID = 5 }), certificate.ReasonBelowThreshold)
+	for group := range topology.GroupID(2) {
+		require.Equal(t, "IsRolledBack with the earlier restore", h.IsRolledBack(group, 5), true)
+		require.Equal(t, "IsRolledBack with a later restore", h.IsRolledBack(group, 6), false)
+	}
+	h.requireReason(decide(6), certificate.ReasonQuorumMet)
+	require.Equal(t, "IsRolledBack of the restored group", h.IsRolledBack(0, 0), false)
+	require.Equal(t, "IsRolledBack of the other group", h.IsRolledBack(1, 0), true)
+}

@@ -43,26 +43,43 @@ func (c *Collector) startMeshAudit(a *attempt, deciding quorum.Slots) {
 	c.sendAudit(a, deciding, c.encode(&clientwire.AuditRequest{ID: a.id, Checkpoint: c.meshAudit.checkpoint}))
 }
 
-// countsQuarantinedSigner reports whether the deciding votes accept with a signer whose quarantine the client saw
-// before it asked for them. No group misses stored evidence, however far it lags, so that shows a rollback.
-func (s *meshAuditState) countsQuarantinedSigner(a *attempt, deciding quorum.Slots) bool {
+// findCountedQuarantine returns a quarantine that the client saw before it asked for the deciding votes, if they
+// accept with its signer. No group misses stored evidence, however far it lags, so that shows a rollback.
+func (s *meshAuditState) findCountedQuarantine(a *attempt, deciding quorum.Slots) (seenQuarantine, bool) {
 	vote := &a.votes[deciding.First()]
 	if len(s.quarantines) == 0 || vote.Verdict != certificate.VerdictAccept {
-		return false
+		return seenQuarantine{}, false
 	}
 	for position := range a.call.Certificate.Signatures {
 		seen, isSeen := s.quarantines[a.call.Certificate.Signatures[position].PublicKey]
 		if isSeen && vote.Counted.Has(position) && vote.ID > seen.lastID && findCommonRestoreID(a.votes, deciding) <= seen.restoreID {
-			return true
+			return seen, true
 		}
 	}
-	return false
+	return seenQuarantine{}, false
+}
+
+// recordLostQuarantine makes IsRolledBack report the groups without a restore since seen, because all groups share the evidence.
+func (c *Collector) recordLostQuarantine(seen seenQuarantine) {
+	for _, g := range c.groups {
+		if g.audit.restoreID <= seen.restoreID && !g.lacksQuarantine(seen.restoreID) {
+			g.lostQuarantine = &seen
+		}
+	}
+}
+
+// lacksQuarantine reports whether g has lost a quarantine that the restore with restoreID does not account for.
+func (g *group) lacksQuarantine(restoreID uint64) bool {
+	return g.lostQuarantine != nil && g.lostQuarantine.restoreID >= restoreID
 }
 
 // rememberRegistry adds the verdict of a to c.meshAudit. It precedes group.rememberVerdict, which ends the group's alarm.
 func (c *Collector) rememberRegistry(a *attempt, deciding quorum.Slots) {
-	s := &c.meshAudit
-	if restoreID := findCommonRestoreID(a.votes, deciding); restoreID > s.restoreID {
+	s, restoreID := &c.meshAudit, findCommonRestoreID(a.votes, deciding)
+	if g := a.flow.group; !g.lacksQuarantine(restoreID) {
+		g.lostQuarantine = nil
+	}
+	if restoreID > s.restoreID {
 		*s = meshAuditState{restoreID: restoreID, quarantines: s.quarantines}
 	}
 	s.hasAlarm = s.hasAlarm && !a.flow.group.audit.isRolledBack

@@ -1,0 +1,13 @@
+# A gateway's reads ignored an alarm for a lost quarantine
+
+**Found by** a tester of clients, which is a model, with `test/reproductions/clients/reads_after_quarantine_alarm.py`.
+
+**Effect.** After a hold with `REASON_ROLLBACK_DETECTED`, `ListEvidence` returned none of seven proofs, `GetRecord` showed an accepted key as empty, and the gateway stayed `SERVING`.
+
+**Cause.** Reads and health used only a group's own alarm. [An acceptance that counts a quarantined signer](rollback-alarm-ignores-other-groups.md) did not set it.
+
+**Fix.** Such an acceptance marks every group that the client has called, since all share the evidence. The mark ends with a restore of that group above all that the client had seen at the quarantine.
+
+**Cost.** `ListEvidence` is `unavailable` at that gateway until each of those groups is restored.
+
+**Tests.** `TestLostQuarantineCountsAsARollbackOfEachGroupUntilItsRestore` and the script.
