@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -25,13 +26,15 @@ func (f *fixture) requireRecords(committee string, firstRound, lastRound uint64,
 	// The tests kill other nodes, but never the last.
 	service, ctx := verifier.Service(endpoints[len(endpoints)-1]), meshtest.NewContext(f.t)
 	var reads errgroup.Group
-	reads.SetLimit(32)
+	const concurrentReadCount = 32
+	var repetitionCount atomic.Int32
+	reads.SetLimit(concurrentReadCount)
 	for round := firstRound; round <= lastRound; round++ {
 		reads.Go(func() error {
 			request := &qcmeshv1.GetRecordRequest{Committee: committee, Epoch: 1, Round: round}
 			record, err := service.GetRecord(ctx, request)
-			// The first read of a mark writes, so a stalled disk can exceed its timeout. One repetition must succeed.
-			if connect.CodeOf(err) == connect.CodeUnavailable {
+			// The first read of a mark writes, so a stalled disk can exceed its timeout. One stall may fail the open reads once.
+			if connect.CodeOf(err) == connect.CodeUnavailable && repetitionCount.Add(1) <= concurrentReadCount {
 				record, err = service.GetRecord(ctx, request)
 			}
 			if err != nil {
