@@ -11,3 +11,6 @@
 **Cost.** `ListEvidence` is `unavailable` at that gateway until each of those groups is restored.
 
 **Tests.** `TestLostQuarantineCountsAsARollbackOfEachGroupUntilItsRestore` and the script.
+
+**Open.** A tester, a model, retired a restored group before the gateway had a verdict from it. `ListEvidence` then failed until the next refresh of the topology, because the gateway does not remember
+a restore that only statuses have shown (`open/evidence_unavailable_after_retirement.py`).

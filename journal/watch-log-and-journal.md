@@ -11,5 +11,6 @@
 
 A second tester, a model, stopped the watch right after it had printed, which canceled the completion silently. A requested completion now outlasts the signal, also SIGHUP, by 5 s, or warns
 (`TestInterruptedWatchJournalsTheProofsThatItPrinted`, `clients/watch_stop_loses_journal_entry.py`).
+A later SIGHUP still ends a watch that is blocked on its output (`clients/watch_ignores_hangup_at_full_pipe.py`).
 
 **Cost.** An administrator's watch reads the registry after each new proof.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -74,6 +75,7 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 		if !signal.Ignored(syscall.SIGHUP) { // A closed terminal must also let the journal's completion finish.
 			ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
 			defer stop()
+			context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) }) // A later SIGHUP ends a blocked write.
 			command.SetContext(ctx)
 		}
 		output, err := openLineWriter(os.Stdout)

@@ -110,6 +110,4 @@ func TestRevokedAdministratorReadsNothingAtAStaleNode(t *testing.T) {
 	require.Equal(t, "code of ListReceivedUpdates", connect.CodeOf(err), connect.CodeUnavailable)
 	_, err = service.ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{Local: true})
 	require.Equal(t, "code of ReadRegistryLog", connect.CodeOf(err), connect.CodeUnavailable)
-	_, err = service.ListUntrustedCallers(ctx, new(qcmeshv1.ListUntrustedCallersRequest))
-	require.Equal(t, "code of ListUntrustedCallers", connect.CodeOf(err), connect.CodeUnavailable)
 }

@@ -20,8 +20,6 @@ type group struct {
 	usage                      GroupUsage
 	isDrained                  bool
 	restoreID, storedRestoreID uint64
-	// inheritedRestoreID is the ID since which all groups in use had been restored when the log added this one.
-	inheritedRestoreID uint64
 }
 
 // placeStripes assigns an epoch to the stripeCount least-loaded undrained groups,

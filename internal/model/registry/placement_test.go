@@ -53,25 +53,3 @@ func TestPlacementFollowsGrowthDrainsAndSeals(t *testing.T) {
 	log.Apply(&registry.Update{GroupCount: 1, Drains: []topology.GroupID{2, 2}})
 	checkPlacement("undrained", 4, 0, 1, 3)
 }
-
-func TestAddedGroupInheritsOnlyARestoreOfAllGroupsInUse(t *testing.T) {
-	log := registrytest.NewLog(t, 2)
-	for index, step := range []struct {
-		update     registry.Update
-		expectedID uint64
-	}{
-		{registry.Update{Restores: []registry.Restore{{ID: 5, Group: 0}}}, 0},
-		{registry.Update{Restores: []registry.Restore{{ID: 6, Group: 1}}, Drains: []topology.GroupID{2}}, 5},
-		{registry.Update{Restores: []registry.Restore{{ID: 7, Group: 0}}}, 5},
-		{registry.Update{Restores: []registry.Restore{{ID: 8, Group: 1}}, Drains: []topology.GroupID{0, 3, 4}}, 7},
-	} {
-		added := topology.GroupID(2 + index)
-		log.Apply(&step.update)
-		log.Apply(&registry.Update{GroupCount: int(added) + 1})
-		require.Equal(t, "effective restore ID", log.GetEffectiveRestoreID(added), step.expectedID)
-		require.Equal(t, "own restore ID", log.GetRestoreID(added), 0)
-		loaded, err := registry.LoadSnapshot(log.Genesis, log.AppendSnapshot(nil))
-		require.NoError(t, err)
-		require.Equal(t, "effective restore ID in a snapshot", loaded.GetEffectiveRestoreID(added), step.expectedID)
-	}
-}

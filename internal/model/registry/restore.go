@@ -112,21 +112,6 @@ func (s *State) GetHighestRestoreID() (id uint64) {
 	return id
 }
 
-// GetEffectiveRestoreID is GetRestoreID, except that an added group also counts the restore of the whole mesh that preceded it.
-func (s *State) GetEffectiveRestoreID(id topology.GroupID) uint64 {
-	found := s.getGroup(id)
-	return max(found.restoreID, found.inheritedRestoreID)
-}
-
-// findMeshRestoreID returns the lowest effective restore ID of the registry group and the undrained groups.
-func (s *State) findMeshRestoreID() uint64 {
-	lowestID := s.GetEffectiveRestoreID(topology.RegistryGroup)
-	for _, id := range s.listUndrainedGroups(MaxGroupCount) {
-		lowestID = min(lowestID, s.GetEffectiveRestoreID(id))
-	}
-	return lowestID
-}
-
 // addReusedEpoch notes an existing epoch that the update both registers as restored and seals.
 func (c *change) addReusedEpoch(key epochKey) {
 	if row, _, _ := c.state.epochs.findEpoch(key); row != nil && row.closure.Value().restoredGroups != row.stripes {

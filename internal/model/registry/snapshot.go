@@ -10,7 +10,7 @@ import (
 
 // snapshotFormatVersion must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const snapshotFormatVersion = 8
+const snapshotFormatVersion = 7
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
@@ -131,7 +131,6 @@ func (g *group) Code(c *codec.Coder) {
 	c.Bool(&g.isDrained)
 	codec.Uint(c, &g.restoreID)
 	codec.Uint(c, &g.storedRestoreID)
-	codec.Uint(c, &g.inheritedRestoreID)
 }
 
 // codeOwnedBytes is Coder.Bytes for a value that must not keep the snapshot in memory.

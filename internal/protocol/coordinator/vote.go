@@ -161,7 +161,7 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 	h, signers := c.host, c.fillSigners(o, facts, decision)
 	o.vote = clientwire.Vote{
 		Verdict: decision.Verdict, Reason: decision.Reason, Threshold: o.epoch.Threshold,
-		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()), RestoreID: h.Registry.GetEffectiveRestoreID(h.Group),
+		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()), RestoreID: h.Registry.GetRestoreID(h.Group),
 		EpochCount: h.Registry.EpochCount(), AddressBookVersion: c.log.GetAddressBook().Version,
 		Signers: c.coder.Append(o.vote.Signers[:0], (*clientwire.SignerList)(signers)),
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -9,6 +10,13 @@ import (
 // The retired group never learns of its retirement, so it goes on answering lookups
 // with its old address book. Only the client's seeds lead to the moved owners.
 func TestClientFindsMovedOwnersAlthoughOutdatedNodesAnswerItsLookups(t *testing.T) {
+	// Each count gives other random choices. With one, a client can find the owners by chance.
+	for refreshCount := 30; refreshCount < 35; refreshCount++ {
+		t.Run(fmt.Sprint("refreshCount=", refreshCount), func(t *testing.T) { checkClientFindsMovedOwners(t, refreshCount) })
+	}
+}
+
+func checkClientFindsMovedOwners(t *testing.T, refreshCount int) {
 	runScenario(t, 3, 2, func(s *scenario) {
 		client, remaining := s.addConnectedService(serviceConfig{}), s.getOwners(0)
 		s.emptyGroups(1)
@@ -26,7 +34,7 @@ func TestClientFindsMovedOwnersAlthoughOutdatedNodesAnswerItsLookups(t *testing.
 		}
 		moveOwners()
 		movedOwners := client.addCut(cut{nodes: remaining})
-		for range 30 {
+		for range refreshCount {
 			client.runEvent(func() { client.collector.Refresh(func(error) {}) })
 			s.runFor(shortWait)
 		}

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A gateway has a rollback alarm. `restore --all` and `topology add` follow, and its next keys belong to the added group.
 Expected: it accepts. CONTROL=1 first gets a verdict from group 0."""
-from client_support import *
+from clients.client_support import *
 
 def scenario(work):
     mesh, nodes, signers = Mesh(f"{work}/mesh"), range(5), create_signers("eur")

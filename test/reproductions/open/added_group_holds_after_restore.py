@@ -2,7 +2,7 @@
 """A gateway sees signers as quarantined. All machines roll back, and `restore --all` continues without the proofs.
 The gateway accepts those signers again, as documented. `topology add` then adds a group, whose votes have restore ID 0.
 Expected: the gateway accepts at the new group too, like every other client. CONTROL=1 shows the gateway no quarantine."""
-from client_support import *
+from clients.client_support import *
 
 def scenario(work):
     mesh, nodes, signers = Mesh(f"{work}/mesh"), range(5), create_signers("eur")
