@@ -39,6 +39,9 @@ type service struct {
 // to be reachable when it starts. It closes listener. logger must not block.
 func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
 	defer listener.Close()
+	if err := checkDescriptorLimit(); err != nil {
+		return err
+	}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	mesh, err := client.New(config)
 	if err != nil {

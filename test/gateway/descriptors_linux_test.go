@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -39,4 +42,17 @@ func TestHealthChecksAndVotesShareTooFewDescriptors(t *testing.T) {
 	})
 	conn = dialGateway(t, gateway) // needs another descriptor
 	verifyAtEachGroup()
+}
+
+func TestGatewayRejectsALowDescriptorLimit(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), meshtest.Timeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "sh", "-c", `ulimit -n 17 && exec "$@"`, "sh", meshtest.GetExecutable(t),
+		"gateway", "--client-directory", createClientDirectory(t), "--listen", "unix:"+meshtest.NewSocketPath(t))
+	output, err := command.CombinedOutput()
+	const expected = "RLIMIT_NOFILE is 17, expected at least 32"
+	if command.ProcessState.ExitCode() != exitError || !strings.Contains(string(output), expected) {
+		t.Fatalf("the gateway ended with %v and printed %q, expected exit status %d and %q", err, output, exitError, expected)
+	}
 }
