@@ -72,13 +72,17 @@ func (a *attempt) getSupporters(facts *verdict.Facts, decision verdict.Decision)
 // The wait for a conflict has no limit until its proof is verified, so the request is held
 // at its deadline. Owners join a merge unchecked, and a false one must not cause a refusal.
 func (c *Coordinator) isAwaitingEvidence(o *operation, pending bitset.Set) bool {
+	if pending != 0 && o.evidenceDeadline.IsZero() {
+		// A proof that arrives during the wait must not extend it, or the request would time out.
+		o.evidenceDeadline = c.host.Now.Add(maxEvidenceWait)
+	}
 	for index := range pending.All() {
 		signer := o.epoch.Members[index].PublicKey
 		if o.conflicts.GetConflicting().Has(index) && !c.log.HasVerifiedProof(signer) {
 			return true
 		}
 		since := c.log.GetPendingSince(signer)
-		if !c.host.IsDue(since.Add(maxEvidenceWait)) && !c.host.IsDue(o.deadline) {
+		if !c.host.IsDue(since.Add(maxEvidenceWait)) && !c.host.IsDue(o.evidenceDeadline) && !c.host.IsDue(o.deadline) {
 			return true
 		}
 	}

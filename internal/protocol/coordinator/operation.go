@@ -21,7 +21,9 @@ type operation struct {
 	permit   permit
 	priority priority
 	deadline time.Time
-	next     *operation
+	// evidenceDeadline ends the wait for evidence to be stored. It is zero until that wait begins.
+	evidenceDeadline time.Time
+	next             *operation
 	// accused is epoch.Accused at the start of the signature check. The check runs off the
 	// event loop, so it needs its own copy.
 	accused bitset.Set
