@@ -27,7 +27,7 @@ type recovery struct {
 	restoreID uint64
 	// spareDeadline is set the first time that an active owner answers after the peer set
 	// was chosen. The attempt is then repeated, and waits for every owner until this time,
-	// so that its peer set has a spare member.
+	// so that its peer set has a spare member. rejectUncheckedLog sets it too.
 	spareDeadline time.Time
 	// peerReportsDeadline ends the wait of isAwaitingPeerReports.
 	peerReportsDeadline time.Time
@@ -60,6 +60,8 @@ type attempt struct {
 	behindRestore quorum.Slots
 	// uncheckedLogDeadline ends the wait of rejectUncheckedLog.
 	uncheckedLogDeadline time.Time
+	// followsUncheckedLogWait means that the previous attempt has reached that deadline.
+	followsUncheckedLogWait bool
 
 	// requiredCount is how many of the peers must be copied.
 	requiredCount int
