@@ -11,7 +11,7 @@ rolled back with it. The rule needs no current disk: a rollback keeps a prefix, 
 the last active incarnation, since an abandoned one says nothing about its successors. The group's list of fenced incarnations shows that.
 
 **What remains.** Let A and B have a mark, D and E refuse it, and C return with an empty disk. Either A and B lagged, or A, B and C accepted it before the refusing fact. All five disks can be equal in both cases,
-so the digest must be listed, and `possiblyAcceptedDigests` is defined that way. The same holds for a disk from before the refusing fact, or from the middle of a recovery.
+so the digest must be listed, and `possiblyAcceptedDigests` is defined that way. The same holds for a disk from before the refusing fact. A disk from the middle of a recovery [was fixed later](interrupted-recovery-keeps-mark.md).
 The code is more conservative than that for a disk that is known stale, and beyond the bounds in [copy-in-recovery-keeps-mark.md](copy-in-recovery-keeps-mark.md) and [later-entry-keeps-mark.md](later-entry-keeps-mark.md).
 With one lagging owner of five, two such owners are needed before the others have made the mark void.
 

@@ -92,10 +92,10 @@ func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bits
 }
 
 // renewDisputes runs at the end of a recovery. What the disk's last active incarnation has not endorsed, the new one has not
-// either, unless the disk has lost records, or another incarnation may have been active between the two.
+// either, unless the disk has lost records, or an incarnation on another disk may have been active between the two.
 func (r *Replica) renewDisputes() {
-	last, known := r.state.Progress.Incarnation, r.history.Incarnations[r.host.Slot]
-	if r.state.KnownStale || len(known) < 2 || !slices.Equal(known[len(known)-2:], []quorum.Incarnation{last, r.recovery.incarnation}) {
+	last := r.state.Progress.Incarnation
+	if r.state.KnownStale || !r.hasOnlyOwnSuccessors() {
 		return
 	}
 	for index, d := range r.disputes.entries {

@@ -4,14 +4,21 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // maxRetainedRecordCount bounds lastActiveState.signers. A mark whose dispute needs a further record remains listed.
 const maxRetainedRecordCount = 1 << 17
+
+const lastActiveVersion = 1
+
+var lastActiveKey = storage.Key{Space: host.SpaceReplica, Round: 8}
 
 // lastActiveState describes, during a recovery, the state in which the last active incarnation left this disk.
 type lastActiveState struct {
@@ -22,16 +29,72 @@ type lastActiveState struct {
 	relations map[uint32]*lineage.Relations
 	// signers has the statement sets, without signatures, of the records that the recovery may have changed.
 	signers map[storage.Key][]record.StatementSet
+	// successors are the incarnations that starts from this disk have chosen since. Each began with all facts of that state.
+	successors []quorum.Incarnation
+}
+
+// storedLastActive lets a later process continue an interrupted recovery with part of its lastActiveState.
+type storedLastActive struct {
+	incarnation   quorum.Incarnation
+	checkpoint    registry.Checkpoint
+	evidenceCount int
+	successors    []quorum.Incarnation
+}
+
+func (s *storedLastActive) Code(c *codec.Coder) {
+	codeVersion(c, lastActiveVersion)
+	codec.Uint64(c, &s.incarnation)
+	s.checkpoint.Code(c)
+	codec.Uint(c, &s.evidenceCount)
+	codec.Slice(c, &s.successors, func(incarnation *quorum.Incarnation, c *codec.Coder) { codec.Uint64(c, incarnation) })
+}
+
+func newLastActiveState(size uint64, evidenceCount int) lastActiveState {
+	return lastActiveState{
+		size: size, evidenceCount: evidenceCount,
+		relations: make(map[uint32]*lineage.Relations), signers: make(map[storage.Key][]record.StatementSet),
+	}
 }
 
 // captureLastActive must run before a recovery changes the disk.
 func (r *Replica) captureLastActive() {
 	state := r.host.Registry
 	state.StartSealTracking()
-	r.lastActive = lastActiveState{
-		size: state.Size(), evidenceCount: len(state.ListEvidence()), edgeCount: state.Lineage().EdgeCount(),
-		relations: make(map[uint32]*lineage.Relations), signers: make(map[storage.Key][]record.StatementSet),
+	r.lastActive = newLastActiveState(state.Size(), len(state.ListEvidence()))
+	r.lastActive.edgeCount = state.Lineage().EdgeCount()
+}
+
+// saveLastActive adds successor. Every start calls it, so one that follows a salvage erases the stored value.
+func (r *Replica) saveLastActive(successor quorum.Incarnation) {
+	active := &r.lastActive
+	active.successors = mergeIncarnations(active.successors, []quorum.Incarnation{successor})
+	r.host.PutUnreported(lastActiveKey, 0, &storedLastActive{
+		incarnation: r.state.Progress.Incarnation, checkpoint: r.host.Registry.CheckpointAt(active.size),
+		evidenceCount: active.evidenceCount, successors: active.successors,
+	})
+}
+
+// loadLastActive runs if an earlier process began the recovery. It ignores a value that the last start has not
+// written, as after a start of an earlier release. An epoch that has changed since counts without seals and parents.
+func (r *Replica) loadLastActive() {
+	h, s := r.host, &r.state
+	var stored storedLastActive
+	if !h.Load(lastActiveKey, &stored) || stored.incarnation != s.Progress.Incarnation || !slices.Contains(stored.successors, s.Reserved[h.Slot]) {
+		return
 	}
+	if size := stored.checkpoint.Size; size > 0 && size <= h.Registry.Size() && h.Registry.CheckpointAt(size) == stored.checkpoint {
+		r.lastActive = newLastActiveState(size, stored.evidenceCount)
+		r.lastActive.successors = stored.successors
+	}
+}
+
+// hasOnlyOwnSuccessors reports whether each incarnation that the group knows since the last active one began on this disk.
+func (r *Replica) hasOnlyOwnSuccessors() bool {
+	known := r.history.Incarnations[r.host.Slot]
+	index := slices.Index(known, r.state.Progress.Incarnation)
+	return index >= 0 && !slices.ContainsFunc(known[index+1:], func(later quorum.Incarnation) bool {
+		return !slices.Contains(r.lastActive.successors, later)
+	})
 }
 
 func (r *Replica) releaseLastActive() {

@@ -100,6 +100,7 @@ func (r *Replica) startAttempt() {
 	if r.recovery.incarnation == 0 || highest > r.recovery.incarnation {
 		r.recovery.incarnation = highest.Next(h.Random.Uint32())
 		s.Reserved[h.Slot] = r.recovery.incarnation
+		r.saveLastActive(r.recovery.incarnation)
 		r.saveState()
 	}
 	r.recovery.attempt = attempt{id: h.NewRequestID()}

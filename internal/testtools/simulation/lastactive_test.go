@@ -83,3 +83,105 @@ func TestEntryAfterAnImageVoidsNoAcceptance(t *testing.T) {
 		})
 	}
 }
+
+// interruptRecovery starts n, and stops it once its peers have its fence, and it has their registry log.
+func (s *scenario) interruptRecovery(n *node) {
+	copies := s.dropPackets(hasType[*wire.ScanReply], matchReceiver(n))
+	n.start()
+	s.runFor(longWait)
+	if n.findVoter() != nil {
+		s.t.Fatalf("%s has recovered, expected it to wait for its copies", n.id)
+	}
+	n.crash()
+	s.network.removeFilter(copies)
+}
+
+func TestInterruptedRecoveryKeepsNoMinorityMark(t *testing.T) {
+	for name, beforeRestart := range map[string]func(*scenario){
+		"the owner copies the mark afterwards": func(s *scenario) { s.nodes[2].crash() },
+		"the owner has disputed the mark": func(s *scenario) {
+			s.runFor(2 * longWait)
+			s.nodes[2].crash()
+			s.endorseAt(s.moveToUnusedRound(s.moveToUnusedRound(certificateX)), s.nodes[:2]...)
+		},
+		"the epoch changes while the owner is down": func(s *scenario) {
+			s.nodes[2].crash()
+			s.nodes[0].getProcess().submitProofs(s.declareEquivocation(11))
+			s.runFor(2 * longWait)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				late := s.lagBehindQuarantine(s.nodes[3:]...)
+				s.endorseAt(late, s.nodes[3:]...)
+				s.dropPackets(hasType[*wire.ReadReply])
+				s.network.removeFilter(s.network.filters[0])
+				beforeRestart(s)
+				s.interruptRecovery(s.nodes[2])
+				s.interruptRecovery(s.nodes[2])
+				s.nodes[2].start()
+				s.waitForRecovery(s.nodes[2])
+				s.waitUntilVoid(late)
+			})
+		})
+	}
+}
+
+// One endorser lacks its endorsement, and has the refusing fact only from an interrupted recovery, or from
+// before a salvage. Two owners first see the acceptance after that fact.
+func TestInterruptedRecoveryVoidsNoAcceptance(t *testing.T) {
+	facts := map[string]func(*scenario){
+		"seal":   func(s *scenario) { s.applyAtFirstOwner(buildSealUpdate(scenarioKey.Round)) },
+		"parent": func(s *scenario) { s.applyAtFirstOwner(buildParentUpdate("image", certificateX.valid)) },
+		"evidence": func(s *scenario) {
+			s.nodes[0].getProcess().submitProofs(s.declareEquivocation(1))
+			s.runFor(longWait)
+		},
+	}
+	losses := map[string]func(s *scenario, n *node, backup image){
+		"unnoticed rollback": func(s *scenario, n *node, backup image) {
+			n.replaceDisk(backup)
+			s.interruptRecovery(n)
+		},
+		"salvage between the starts": func(s *scenario, n *node, _ image) {
+			n.crash()
+			s.endorseAt(s.moveToUnusedRound(s.moveToUnusedRound(certificateX)), s.nodes[:2]...)
+			s.interruptRecovery(n)
+			n.damageRound(scenarioKey.Round)
+			repairs := s.dropPackets(hasType[*wire.RepairReply])
+			s.interruptRecovery(n)
+			s.network.removeFilter(repairs)
+		},
+	}
+	for factName, addFact := range facts {
+		for lossName, loseMark := range losses {
+			t.Run(factName+", "+lossName, func(t *testing.T) {
+				runScenario(t, 5, 1, func(s *scenario) {
+					n := s.nodes[2]
+					s.dropPackets(hasType[*wire.Report], matchSender(n))
+					s.dropPackets(hasType[*wire.FetchReply], matchReceiver(s.nodes[3:]...))
+					backup, client := s.listCurrentDisks()[2], s.addServiceWithoutLookups(5)
+					client.addCut(cut{nodes: s.nodes[3:]})
+					s.requireReason(client.submitOnceToFirstGroup(certificateX), certificate.ReasonQuorumMet)
+					addFact(s)
+					loseMark(s, n, backup)
+					n.start()
+					s.waitForRecovery(n)
+					s.requireMarkEverywhere(certificateX, true)
+				})
+			})
+		}
+	}
+}
+
+// Owners 3 and 4 have the mark, and 0 and 1 refuse it. Owner 2 could have endorsed it before it lost its disk.
+func TestKnownIssueLostDiskKeepsAMinorityMark(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		late := s.lagBehindQuarantine(s.nodes[3:]...)
+		s.endorseAt(late, s.nodes[3:]...)
+		s.nodes[2].restartFrom(emptyImage)
+		s.repairMesh()
+		s.runFor(10 * longWait)
+		expectKnownIssue(hasMark(s.checker.loadDurableRecord(s.nodes[0].current, late.key), late.digest))
+	})
+}
