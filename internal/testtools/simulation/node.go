@@ -35,6 +35,8 @@ type node struct {
 	// recovery. It is nil once that disk is lost.
 	current     *disk
 	incarnation quorum.Incarnation
+	// incarnationKeyGeneration is that of the key with which incarnation ran.
+	incarnationKeyGeneration topology.KeyGeneration
 	// backups has every image that was ever durable, oldest first.
 	backups []image
 	// routes has one bit per sending node: the copy that the address leads it to.

@@ -196,8 +196,9 @@ func (p *process) detectRecovery() {
 	m.markIf(coldStart, n.isStale() && activeCount < m.layout.RecoveryQuorum())
 	m.markIf(twoActiveCopies, n.findVoter() != nil)
 	p.hasRecovered = true
-	if incarnation > n.incarnation || n.current == nil && !p.hadDuplicate {
-		n.current, n.incarnation = p.disk, incarnation
+	// A copy with a revoked key cannot supersede its replacement, whatever its incarnation.
+	if incarnation > n.incarnation || n.current == nil && (!p.hadDuplicate || p.disk.keyGeneration > n.incarnationKeyGeneration) {
+		n.current, n.incarnation, n.incarnationKeyGeneration = p.disk, incarnation, p.disk.keyGeneration
 	}
 	m.checker.checkDurability(n.group)
 }
