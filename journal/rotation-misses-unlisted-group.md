@@ -1,9 +1,18 @@
-# A rotation undoes a revocation in a group that its backup lacks (open)
+# A rotation undid a revocation in a group that its backup lacked
 
-**Found** by a tester, a model. Four nodes of group 1 and `client/` had a revocation. With that group down, a backup of `admin/` from before the group rotated the key, and the revoked node became ready.
+**Found** by a tester, a model, with `topology/rotation_undoes_revocation_of_unlisted_group.py`. Four nodes of group 1 and `client/` had a revocation.
+With that group down, a backup of `admin/` from before the group rotated the key, and the revoked node became ready.
 
-**Cause.** `planRotation` checks majorities and silent nodes only among the backup's nodes, and adds the discarded book's groups without asking them.
+**Cause.** `planRotation` checked majorities and silent nodes only among the backup's nodes, and added the discarded book's groups without asking them.
 
-**Not tried.** Fetch the statuses of the added groups that the registry has activated, and apply both checks to them.
+**Fix.** It first decides which groups stay, and asks their nodes too. A group that may have records needs a majority, like one of the backup's.
+The revocations that those nodes report, and those of `client/` while one is silent, stay unless `--reinstate` names the node.
 
-**Test.** `open/rotation_undoes_revocation_of_unlisted_group.py`, expected to fail.
+The added nodes may be a thief's. Their replies cannot discard those of the backup's nodes, their errors and books are ignored, and a group that is inactive or has no records
+needs no majority. For any other, `--reinstate` lets the rotation proceed. It never revokes a majority of such a group, which may be healthy and unknown to the operator's list.
+
+**Limit.** A revocation that only a stopped group without records has, and `client/` lacks, is [still undone](rotation-misses-minority-revocation.md).
+
+**Cost.** One status call to each added node. With such a group down, the rotation needs `--reinstate`.
+
+**Test.** `TestRotationNeedsAMajorityOfAGroupThatItsBackupLacks`.

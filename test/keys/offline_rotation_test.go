@@ -3,11 +3,14 @@ package keys
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
 
 func TestOfflineRotationUndoesNoRetirementAndDisablesTheOldKey(t *testing.T) {
@@ -58,7 +61,7 @@ func TestKeyOfARejectedRotationSurvivesAnOldDisk(t *testing.T) {
 	requireOldKeyRejected(t, superseded, 7)
 }
 
-// Without the old key, the first rotation cannot read the log of an unready node, and the second can.
+// The first rotation reads the log of an unready node without the old key.
 func TestRotationBeforeReadinessUndoesNoRetirement(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 10)
@@ -75,7 +78,33 @@ func TestRotationBeforeReadinessUndoesNoRetirement(t *testing.T) {
 		waitForNodeStatus(t, loaded, node)
 	}
 	meshtest.RequireNoError(t, os.Remove(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
-	old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 2", "took only the authority key")
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 2")
+	meshtest.RequireEqual(t, "retirement of group 1 after the first rotation", old.readKeys(5).MinGeneration.IsRetired(), true)
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 3")
+	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
+}
+
+func TestUnreadyNodeRejectsTheAddressesOfARotationWithoutItsRetirement(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+	mesh.RegisterCommittee("eur") // This commits the earlier writes.
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8,node-9").RequireText("generation 2")
+	meshtest.RequireNoError(t, mesh.Start(0, 1, 2, 3))
+	loaded, err := meshdirectory.LoadMesh(old.directory)
+	meshtest.RequireNoError(t, err)
+	for _, node := range meshtest.ListOwners(0)[:4] {
+		httpClient, url, _ := waitForNodeStatus(t, loaded, node)
+		request := &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: old.readAddressBook()}
+		_, err := qcmeshv1connect.NewAdminServiceClient(httpClient, url).InstallAddressBook(t.Context(), request)
+		if err == nil || !strings.Contains(err.Error(), "took only the authority key") {
+			t.Fatalf("%s answered %v, expected a partial adoption", node, err)
+		}
+	}
 	old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 3")
 	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
 }

@@ -116,7 +116,7 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 	if err != nil {
 		return nil, err
 	}
-	plan, err := a.planRotation(ctx, options)
+	plan, err := a.planRotation(ctx, options, recoveryKey)
 	if err != nil {
 		return nil, err
 	}

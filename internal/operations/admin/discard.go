@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,10 @@ type rotationPlan struct {
 	book topology.AddressBook
 	// unusedGroups are in the registry and a discarded book, and have no records.
 	unusedGroups []topology.GroupID
+	// usedGroups are only in a discarded book, and may have records.
+	usedGroups []topology.GroupID
+	// retiredGroups are rightly retired in a discarded book.
+	retiredGroups []topology.GroupID
 }
 
 // fetchDiscardedBooks returns the nodes' address books that the admin directory lacks.
@@ -36,7 +41,7 @@ func (a *Admin) fetchDiscardedBooks(ctx context.Context, statuses []statusReply,
 	return books, err
 }
 
-func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rotationPlan, error) {
+func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recoveryKey ed25519.PrivateKey) (*rotationPlan, error) {
 	statuses := a.fetchStatuses(ctx, a.listNodes())
 	if err := checkAdmitted(statuses); err != nil {
 		return nil, err
@@ -46,83 +51,78 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions) (*rot
 		return nil, err
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
-	if !a.areActiveGroupsVisible(ctx, statuses) {
-		if err := a.checkReinstatedNodes(statuses, books, options.ReinstatedNodes); err != nil {
+	if len(books) > 0 {
+		plan.classifyGroups(a.layout, joinAddressBooks(books), a.fetchGroupStates(ctx, statuses, joinAddressBooks(books), recoveryKey))
+	}
+	observations := joinObservations(statuses)
+	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
+	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, statuses)
+	// A group without records may be a thief's that never runs again.
+	required := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool {
+		return slices.Contains(plan.unusedGroups, a.layout.Group(status.node))
+	})
+	if !a.areActiveGroupsVisible(ctx, required) {
+		if err := a.checkReinstatedNodes(required, books, options.ReinstatedNodes); err != nil {
 			return nil, err
 		}
-		if err := a.revokeUnconfirmedKeys(ctx, plan, statuses, options); err != nil {
+		if err := a.revokeUnconfirmedKeys(ctx, plan, required, options); err != nil {
 			return nil, err
 		}
 	}
 	if reported := a.buildReportedBook(statuses, &plan.book, books); reported != nil {
 		books = append([]*topology.AddressBook{reported}, books...)
 	}
-	if len(books) == 0 {
-		return plan, nil
+	if len(plan.retiredGroups) > 0 {
+		plan.book.Retire(a.layout, plan.retiredGroups, observations)
 	}
-	discarded := joinAddressBooks(books)
-	// Without the registry, any group may have records.
-	groupCount, isUnused := len(discarded.Nodes)/a.layout.Replicas, func(topology.GroupID) bool { return false }
-	state, err := a.fetchState(ctx)
-	if err == nil {
-		groupCount = min(groupCount, state.GroupCount())
-		isUnused = func(group topology.GroupID) bool {
-			return group != topology.RegistryGroup && state.GetGroupUsage(group).UnprunedEpochCount == 0
-		}
-	}
-	if err != nil {
-		state, err = a.fetchLongestLogState(ctx, statuses) // One log can show a retirement, because a drain is permanent.
-	}
-	canRetire := func(group topology.GroupID) bool {
-		return err == nil && group != topology.RegistryGroup && int(group) < state.GroupCount() && state.IsDrained(group) && state.GetGroupUsage(group).UnprunedEpochCount == 0
-	}
-	var used, retired []topology.GroupID
-	for group := range topology.GroupID(groupCount) {
-		isAdded := int(group) >= a.getGroupCount()
-		if isAdded {
-			for _, address := range discarded.Nodes[a.layout.Owner(group, 0):][:a.layout.Replicas] {
-				address.Keys, address.MinProgress = topology.KeyState{}, topology.Progress{}
-				plan.book.Nodes = append(plan.book.Nodes, address)
-			}
-		}
-		switch {
-		case plan.book.IsRetired(a.layout, group):
-		case discarded.IsRetired(a.layout, group) && canRetire(group):
-			retired = append(retired, group)
-		case isAdded && isUnused(group):
-			plan.unusedGroups = append(plan.unusedGroups, group)
-		case isAdded:
-			used = append(used, group)
-		}
-	}
-	if len(retired) > 0 {
-		plan.book.Retire(a.layout, retired, joinObservations(statuses))
-	}
-	if len(used) > 0 {
+	if len(plan.usedGroups) > 0 {
 		if err := options.Confirm(ctx, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+
-			"unless those machines are yours, replace their nodes and restore them before you restart the mesh", used)); err != nil {
+			"unless those machines are yours, replace their nodes and restore them before you restart the mesh", plan.usedGroups)); err != nil {
 			return nil, err
 		}
 	}
-	if revoked := plan.keepRevocations(discarded, options.ReinstatedNodes); len(revoked) > 0 {
+	if revoked := plan.keepRevocations(joinAddressBooks(books), options.ReinstatedNodes); len(revoked) > 0 {
 		return plan, options.Confirm(ctx, fmt.Sprintf("the keys that the discarded address book revokes for %v stay revoked; "+
 			"add the nodes that only a thief revoked to --reinstate", revoked))
 	}
 	return plan, ctx.Err()
 }
 
-// fetchLongestLogState reads one node's log without a majority, which only the holder of the authority key may do.
-func (a *Admin) fetchLongestLogState(ctx context.Context, statuses []statusReply) (state *registry.State, err error) {
-	longest := findLongestLog(statuses)
-	if longest.err != nil {
-		return nil, longest.err
+// classifyGroups appends to p.book the groups of discarded that may be activated, and decides what becomes of each.
+func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topology.AddressBook, states groupStates) {
+	ownCount := len(p.book.Nodes) / layout.Replicas
+	for group := range topology.GroupID(len(discarded.Nodes) / layout.Replicas) {
+		if states.isInactive(group) {
+			break
+		}
+		isAdded := int(group) >= ownCount
+		if isAdded {
+			for _, address := range discarded.Nodes[layout.Owner(group, 0):][:layout.Replicas] {
+				address.Keys, address.MinProgress = topology.KeyState{}, topology.Progress{}
+				p.book.Nodes = append(p.book.Nodes, address)
+			}
+		}
+		switch {
+		case p.book.IsRetired(layout, group):
+		case discarded.IsRetired(layout, group) && states.retirable[group]:
+			p.retiredGroups = append(p.retiredGroups, group)
+		case isAdded && states.unused[group]:
+			p.unusedGroups = append(p.unusedGroups, group)
+		case isAdded:
+			p.usedGroups = append(p.usedGroups, group)
+		}
 	}
-	reader := a.withLogSource(longest.node)
-	if reader.mesh, err = meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
-		return nil, err
-	}
-	reader.signKeyHolder()
-	return reader.fetchState(ctx)
+}
+
+// surveyAddedNodes returns a copy of a that has addresses, which extend its own, and statuses with those of the added nodes.
+// These may be a thief's, so their replies discard none of statuses, and neither their errors nor their books stop the rotation.
+func (a *Admin) surveyAddedNodes(ctx context.Context, addresses []topology.Address, statuses []statusReply) (*Admin, []statusReply) {
+	extended := &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity}
+	extended.addresses = slices.Clone(addresses)
+	joined := slices.Concat(statuses, extended.fetchStatuses(ctx, listNodeRange(topology.NodeID(len(a.addresses)), len(addresses)-len(a.addresses))))
+	extended.discardRevokedReplies(joined)
+	copy(joined, statuses)
+	return extended, joined
 }
 
 // areActiveGroupsVisible is isMeshVisible for the groups that the registry has activated.
@@ -189,6 +189,10 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, s
 	for _, node := range revoked {
 		group := a.layout.Group(node)
 		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() {
+			if slices.Contains(plan.usedGroups, group) {
+				return fmt.Errorf("the rotation would revoke %v, and leave group %d of the discarded address book without a majority; "+
+					"start its nodes, or name %v in --reinstate and afterwards replace those whose keys were stolen, replaced or never yours", revoked, group, a.listOwners(group))
+			}
 			// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
 			if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
 				return options.Confirm(ctx, fmt.Sprintf("%s, and leaves group %d without a majority until you replace them and restore it", question, group))

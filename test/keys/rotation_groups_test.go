@@ -1,0 +1,118 @@
+package keys
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+// startUnreadyNodes waits only until nodes answer.
+func startUnreadyNodes(t *testing.T, mesh *meshtest.Mesh, nodes ...topology.NodeID) {
+	t.Helper()
+	require.NoError(t, mesh.Start(nodes...))
+	loaded, err := meshdirectory.LoadMesh(mesh.Directory)
+	require.NoError(t, err)
+	for _, node := range nodes {
+		waitForNodeStatus(t, loaded, node)
+	}
+}
+
+func TestRotationNeedsAMajorityOfAGroupThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.StartNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	mesh.RegisterCommittee("eur")
+	current := backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(0, 1, 2, 3, 4, 9)
+	current.runCommand(exitSuccess, "identity", "revoke", "node-9", "--force", "--yes")
+	mesh.KillNodes(5, 6, 7, 8)
+	startUnreadyNodes(t, mesh, meshtest.ListOwners(0)...)
+	before := old.readAddressBook()
+	rotate := func(options ...string) meshtest.Output {
+		return old.rotateAuthority(exitError, append(options, "--yes", "--timeout", "3s")...)
+	}
+	rotate().RequireText("could undo a revocation")
+	rotate("--reinstate", "node-0,node-1,node-2,node-3,node-4").RequireText("group 1 of the discarded address book without a majority")
+	require.Equal(t, "address book", old.readAddressBook(), before)
+	// The holder of a stolen key cannot block the rotation with a group that never answers.
+	rotate("--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8").RequireText("revokes [node-9]", "generation 2")
+	require.Equal(t, "revocations of node-8 and node-9", []bool{old.readKeys(8).IsRevoked(0), old.readKeys(9).IsRevoked(0)}, []bool{false, true})
+}
+
+func TestRotationOnOldDisksKeepsARetirement(t *testing.T) {
+	t.Parallel()
+	for _, isKeyLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("isKeyLost=", isKeyLost), func(t *testing.T) {
+			t.Parallel()
+			mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0)
+			old := takeBackup(t, mesh)
+			committee := mesh.RegisterCommittee("eur")
+			pruned := []registry.Range{{Committee: committee.Name, Epoch: committee.Epoch, ThroughRound: registry.AllRounds}}
+			mesh.ApplyUpdate(&registry.Update{Seals: pruned, Prunes: pruned})
+			mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+			mesh.KillNodes(meshtest.ListOwners(1)...)
+			mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+			waitForReceivedLog(t, mesh)
+			mesh.KillNodes(nodes...)
+			for _, node := range nodes {
+				require.NoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, node)))
+			}
+			startUnreadyNodes(t, mesh, nodes...)
+			if isKeyLost {
+				require.NoError(t, os.Remove(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
+			}
+			old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 2")
+			require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
+			old.runCommand(exitSuccess, "restore", "--all", "--yes")
+			require.NoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), nodes...))
+		})
+	}
+}
+
+func TestRotationUndoesARetirementThatReceivedUpdatesDoNotSupport(t *testing.T) {
+	t.Parallel()
+	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0)
+	old := takeBackup(t, mesh)
+	mesh.RegisterCommittee("eur")
+	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	waitForReceivedLog(t, mesh)
+	mesh.KillNodes(meshtest.ListOwners(0, 1)...)
+	// No command retires a group with records, but the holder of a stolen key can sign that book.
+	stolen, err := meshdirectory.LoadMesh(mesh.Directory)
+	require.NoError(t, err)
+	require.NoError(t, stolen.RetireGroups([]topology.GroupID{1}, nil))
+	for _, node := range nodes {
+		require.NoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, node)))
+	}
+	startUnreadyNodes(t, mesh, nodes...)
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--reinstate", "node-5,node-6,node-7,node-8,node-9").RequireText("generation 2")
+	require.Equal(t, "revocation of node-5", old.readKeys(5).IsRevoked(0), false)
+}
+
+// waitForReceivedLog waits until received-updates/ of every owner of group 0 has the last update of the log.
+func waitForReceivedLog(t *testing.T, mesh *meshtest.Mesh) {
+	t.Helper()
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	require.NoError(t, err)
+	updates := state.ListUpdates()
+	for _, node := range meshtest.ListOwners(0) {
+		pattern := filepath.Join(config.GetNodeDirectory(mesh.Directory, node), "received-updates", fmt.Sprintf("%012d-*.entry", updates[len(updates)-1].LogSize))
+		meshtest.WaitUntil(t, func() error {
+			if paths, _ := filepath.Glob(pattern); len(paths) == 0 || len(readFile(t, paths[0])) == 0 {
+				return fmt.Errorf("no file with content matches %s", pattern)
+			}
+			return nil
+		})
+	}
+}
