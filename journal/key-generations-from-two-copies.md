@@ -10,6 +10,10 @@ The command waits for the next half second, so two in sequence never tie. Two bo
 
 **Limit.** Copies that share no running node have only the clock to order them (`TestKnownIssueRevocationWithALateClockMissesAKey`). Revoking both keys in a merge could stop a healthy owner.
 
+No choice of the generation can fix that. Let copy A replace a node and copy B then revoke it, with B's clock behind. Each command has the same inputs as when B acts first, with right clocks,
+and A then replaces the revoked node. That key must be valid, so both histories end with one result. A book with the history of each key could show that the two commands were concurrent,
+but not their order, and only once the books meet. That was not built: it changes the signed format and every merge, and it would revoke the healthy replacement of the second history.
+
 **Cost.** Up to 0.5 s per replacement or revocation. Generations have eight or more digits; no format changes. Two tests that expected generation 2 now expect the address book's.
 
 **Test.** `TestLaterReplacementRevokesTheKeyOfEitherCopy`.

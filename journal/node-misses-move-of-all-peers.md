@@ -13,6 +13,10 @@ rehearsal's revocations and registry to the real mesh. Only the operator can tel
 
 Trusting only a moved peer with an empty disk was rejected too: a rehearsal's unused replacement would then revoke real nodes that start late after a power loss.
 
+**Tried, and rejected.** a884166 needed no `republishAddressBook` in the simulator, because any link could bring a book. Without that step, 224 of 2,000 schedules fail, and the ten that the run prints make no progress.
+A build in which an unverified link may bring a book that moves its sender passed both scripts, and still failed 42 of those schedules. It also let a rehearsal's replacement revoke and stop
+the real node (`topology/rehearsed_replacement_revokes_real_node.py`), so the step stays.
+
 **Partial fix.** A node that an unverified link has told of a newer book asks for `topology activate` in its status. It adopts nothing. The simulator's operator ran
 that command against the last of two copies at one address, and now reaches the copy that the address leads to, as the real command does.
 

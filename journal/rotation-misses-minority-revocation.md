@@ -9,6 +9,10 @@ The gain was small: a kept revocation could not spread, so the other nodes still
 
 **Why no node can decide.** A node that has missed the rotation gets a book of the old key, and later the rotation's. It sees the same messages whether the operator signed the first before the rotation, or a thief after it.
 
-**Left to try.** Only clocks tell the two apart. The book could carry the rotation's time, and a node could keep what it had received before. A thief who acts before the rotation would still outlast it.
+**Why the rotation's time does not help.** A node could keep what it had received before that time. But a theft precedes the rotation that answers it. The script's `current/` is a copy of `admin/`
+that revokes a node at two nodes before the rotation, and a thief's copy sends the same bytes at the same times. A rule that keeps this revocation therefore keeps a thief's revocation of three healthy nodes,
+and [one node's report of it stops every client](superseded-key-revokes-after-rotation.md). Each rotation would leave the thief whatever it had planted at a silent node. This was not built again.
+
+Only the operator knows who signed. The rotation asks about every revocation that an answering node or `client/` has, and `identity revoke` names each node that it has not reached.
 
 If no node ever had the revocation, the mesh and the backup are exactly those of a history without it, so no fix exists (`TestKnownIssueRotationLosesARevocationThatNoAnsweringNodeHas`).

@@ -28,15 +28,16 @@ func TestKnownIssueRotationLosesARevocationThatNoAnsweringNodeHas(t *testing.T) 
 	expectKnownIssue(t, !old.readKeys(4).IsRevoked(0))
 }
 
-func TestKnownIssueTopologyChangeAdoptsAThiefsAddressBook(t *testing.T) {
+func TestKnownIssueTopologyChangeAdoptsAThiefsReplacement(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	owner, thief := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
-	thief.runCommand(exitSuccess, "topology", "add", "--nodes", "5")
-	mesh.KillNodes(4)
+	mesh.KillNodes(3, 4)
+	thief.runCommand(exitSuccess, "topology", "replace", "node-3", "--host", "127.0.1.3")
 	owner.runCommand(exitSuccess, "topology", "replace", "node-4")
 	owner.rotateAuthority(exitSuccess, "--yes")
 	rotated, err := meshdirectory.LoadMesh(owner.directory)
 	require.NoError(t, err)
-	expectKnownIssue(t, len(rotated.AddressBook.Nodes) == 10 && !rotated.AddressBook.GetKeys(5).IsRevoked(0))
+	address := rotated.AddressBook.Nodes[3]
+	expectKnownIssue(t, meshdirectory.GetHost(address).Name == "127.0.1.3" && !address.Keys.IsRevoked(thief.readKeys(3).MinGeneration))
 }

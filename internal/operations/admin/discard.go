@@ -23,6 +23,10 @@ type rotationPlan struct {
 	usedGroups []topology.GroupID
 	// retiredGroups are rightly retired in a discarded book.
 	retiredGroups []topology.GroupID
+	// adoptedGroups are in the admin directory's book only because it has adopted an earlier one, so they count as a discarded book's.
+	adoptedGroups []topology.GroupID
+	// inactiveGroups are the adoptedGroups that the registry has not activated.
+	inactiveGroups []topology.GroupID
 }
 
 // fetchDiscardedBooks returns the nodes' address books that the admin directory lacks.
@@ -51,7 +55,10 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		return nil, err
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
-	if len(books) > 0 {
+	if options.DiscardNewerAddressBook {
+		plan.adoptedGroups = a.mesh.ListAdoptedGroups()
+	}
+	if len(books)+len(plan.adoptedGroups) > 0 {
 		plan.classifyGroups(a.layout, joinAddressBooks(books), a.fetchGroupStates(ctx, statuses, joinAddressBooks(books), recoveryKey))
 	}
 	observations := joinObservations(statuses)
@@ -75,6 +82,9 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	if len(plan.retiredGroups) > 0 {
 		plan.book.Retire(a.layout, plan.retiredGroups, observations)
 	}
+	if err := plan.removeAdoptedGroups(ctx, a.layout, options.Confirm); err != nil {
+		return nil, err
+	}
 	if len(plan.usedGroups) > 0 {
 		if err := options.Confirm(ctx, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+
 			"unless those machines are yours, replace their nodes and restore them before you restart the mesh", plan.usedGroups)); err != nil {
@@ -91,11 +101,14 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 // classifyGroups appends to p.book the groups of discarded that may be activated, and decides what becomes of each.
 func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topology.AddressBook, states groupStates) {
 	ownCount := len(p.book.Nodes) / layout.Replicas
-	for group := range topology.GroupID(len(discarded.Nodes) / layout.Replicas) {
+	for group := range topology.GroupID(max(ownCount, len(discarded.Nodes)/layout.Replicas)) {
+		isAdded, isAdopted := int(group) >= ownCount, slices.Contains(p.adoptedGroups, group)
 		if states.isInactive(group) {
-			break
+			if isAdopted {
+				p.inactiveGroups = append(p.inactiveGroups, group)
+			}
+			continue
 		}
-		isAdded := int(group) >= ownCount
 		if isAdded {
 			for _, address := range discarded.Nodes[layout.Owner(group, 0):][:layout.Replicas] {
 				address.Keys, address.MinProgress = topology.KeyState{}, topology.Progress{}
@@ -106,12 +119,36 @@ func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topolog
 		case p.book.IsRetired(layout, group):
 		case discarded.IsRetired(layout, group) && states.retirable[group]:
 			p.retiredGroups = append(p.retiredGroups, group)
-		case isAdded && states.unused[group]:
+		case (isAdded || isAdopted) && states.unused[group]:
 			p.unusedGroups = append(p.unusedGroups, group)
-		case isAdded:
+		case isAdded || isAdopted:
 			p.usedGroups = append(p.usedGroups, group)
 		}
 	}
+}
+
+// removeAdoptedGroups asks first, because the operator's own second copy may have added them. It drops the
+// inactiveGroups, or revokes their keys if a later group needs their IDs. RotateAuthority retires the unused ones.
+func (p *rotationPlan) removeAdoptedGroups(ctx context.Context, layout topology.Layout, confirm ConfirmFunc) error {
+	removed := slices.DeleteFunc(slices.Clone(p.adoptedGroups), func(group topology.GroupID) bool {
+		return !slices.Contains(p.inactiveGroups, group) && !slices.Contains(p.unusedGroups, group)
+	})
+	if len(removed) == 0 {
+		return nil
+	}
+	clockGeneration := meshdirectory.WaitForNextClockGeneration()
+	for _, group := range slices.Backward(p.inactiveGroups) {
+		firstNode := int(layout.Owner(group, 0))
+		if firstNode+layout.Replicas == len(p.book.Nodes) {
+			p.book.Nodes = p.book.Nodes[:firstNode]
+			continue
+		}
+		for slot := range layout.Replicas {
+			keys := &p.book.Nodes[firstNode+slot].Keys
+			*keys = topology.KeyState{MinGeneration: max(clockGeneration, keys.MinGeneration+1), AwaitsReplacement: true, MayStillRun: true}
+		}
+	}
+	return confirm(ctx, fmt.Sprintf("the rotation removes the nodes of groups %v, which another copy of the admin directory has added and which have no records", removed))
 }
 
 // surveyAddedNodes returns a copy of a that has addresses, which extend its own, and statuses with those of the added nodes.

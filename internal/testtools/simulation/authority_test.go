@@ -49,6 +49,7 @@ func (s *scenario) expectOldKeysRejected(p *process) {
 		results := map[string]error{"update": *p.proposeAs(signer, buildScenarioEpoch(2))}
 		p.runEvent(func() {
 			results["address book"] = p.verifier.Log.InstallAddressBook(s.signBookAs(signer, topology.GetFirstVersion(len(signer.Chain))+9))
+			results["log approval"] = p.verifier.Log.Approve(signer.Sign(&registry.LogApproval{Checkpoint: p.verifier.Registry.Checkpoint()}))
 			order := registry.RestoreOrder{Restore: registry.Restore{ID: 1, Group: p.verifier.Group}, BootIDs: []uint64{uint64(p.verifier.Replica.GetStatus().Boot)}}
 			results["restore order"] = p.verifier.Replica.BeginRestore(signer.Sign(&order))
 		})
