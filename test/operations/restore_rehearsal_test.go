@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -93,15 +94,39 @@ func TestRestoreContinuesAConfirmedLog(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }
 
-func TestKnownIssueRestoreReplaysARehearsalsReceivedUpdates(t *testing.T) {
+func TestRestoreReplaysNoRehearsalsReceivedUpdates(t *testing.T) {
 	t.Parallel()
 	mesh, rehearsed := startWithRehearsedDisk(t, "received-updates")
-	mesh.RunCommand(exitSuccess, "restore")
+	restartWithout := func(directory string) {
+		mesh.KillNodes(0)
+		meshtest.RequireNoError(t, os.RemoveAll(directory))
+		meshtest.RequireNoError(t, mesh.Start(0))
+		waitForRecoveryState(t, mesh, "qcmesh restore", meshtest.ListOwners(0)...)
+	}
+	for _, directory := range []string{config.GetDataDirectory(mesh.Directory, 0), getReceivedDirectory(mesh, 0)} {
+		mesh.RunCommand(exitError, "restore").RequireText("received-updates/ of [node-0]", "rehearsal")
+		mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("received-updates/ of [node-0]")
+		mesh.RunCommand(exitSuccess, "restore", "--dry-run", "--confirm-log", "node-0").RequireText(rehearsed.Name)
+		errDeclined := errors.New("declined")
+		_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{ConfirmedLogs: []topology.NodeID{0}, Review: func(*admin.RestoreResult) error { return errDeclined }})
+		meshtest.RequireEqual(t, "the restore was declined", errors.Is(err, errDeclined), true)
+		restartWithout(directory)
+	}
+	mesh.RunCommand(exitSuccess, "restore").RequireText("1 committees need a new epoch")
 	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	if state.FindEpoch(rehearsed.Name, rehearsed.Epoch) == nil {
-		t.Error("the rehearsal's epoch is not registered; remove this known issue from README.md, and invert its test")
-	}
+	meshtest.RequireEqual(t, "the rehearsal's epoch is registered", state.FindEpoch(rehearsed.Name, rehearsed.Epoch) != nil, false)
+}
+
+func TestRestoreReplaysConfirmedReceivedUpdates(t *testing.T) {
+	t.Parallel()
+	mesh, committee := startWithRehearsedDisk(t, "received-updates")
+	mesh.KillNodes(0)
+	removeDataDirectories(t, mesh, 0)
+	meshtest.RequireNoError(t, mesh.Start(0))
+	waitForRecoveryState(t, mesh, "qcmesh restore", meshtest.ListOwners(0)...)
+	mesh.RunCommand(exitSuccess, "restore", "--confirm-log", "node-0").RequireText("2 committees need a new epoch")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }
 
 func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {

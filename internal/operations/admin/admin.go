@@ -53,6 +53,8 @@ type Admin struct {
 	isReader bool
 	// logSource, if set, is the node whose log is read as it is, because the registry group may have no majority.
 	logSource *topology.NodeID
+	// journalDirectory, if set, replaces the admin directory's journal.
+	journalDirectory string
 	// lastLogSlot is the slot of the owner that returned the last page of the log. It is asked first for the next one.
 	lastLogSlot atomic.Int64
 }

@@ -74,7 +74,7 @@ type journalEntry struct {
 }
 
 func (a *Admin) getJournalDirectory() string {
-	return filepath.Join(meshdirectory.GetAdminDirectory(a.mesh.Directory), "journal")
+	return cmp.Or(a.journalDirectory, filepath.Join(meshdirectory.GetAdminDirectory(a.mesh.Directory), "journal"))
 }
 
 func (a *Admin) listJournalFiles() ([]os.DirEntry, error) {

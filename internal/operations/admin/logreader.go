@@ -12,7 +12,7 @@ import (
 
 // withLogSource returns a copy of a that reads the log of node without a majority.
 func (a *Admin) withLogSource(node topology.NodeID) *Admin {
-	return &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity, isReader: a.isReader, logSource: &node}
+	return &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity, isReader: a.isReader, logSource: &node, journalDirectory: a.journalDirectory}
 }
 
 // logReader fetches single updates of the log that state summarizes. It keeps the

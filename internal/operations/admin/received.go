@@ -36,13 +36,11 @@ func (a *Admin) collectReceivedFiles(ctx context.Context, statuses []statusReply
 	}
 	r := &receivedFiles{admin: a, index: index, restoreIDs: map[certificate.PublicKey]uint64{}, supersededAt: map[updateHash][]topology.NodeID{}}
 	r.isCollected = map[certificate.PublicKey]bool{}
-	for _, owner := range a.listOwners(topology.RegistryGroup) {
-		if findStatus(statuses, owner).err != nil {
-			continue
-		}
-		if err := r.collectFrom(ctx, owner, logSize); err != nil {
-			return nil, fmt.Errorf("collect the received updates: %w", err)
-		}
+	addPage := func(owner topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse) error {
+		return r.addPage(owner, page, logSize)
+	}
+	if err := a.readReceivedPages(ctx, statuses, addPage); err != nil {
+		return nil, err
 	}
 	for hash := range r.supersededAt {
 		if index.updateNames[hash] == "" {
@@ -64,41 +62,55 @@ func (r *receivedFiles) checkProofsLogged(state *registry.State) error {
 	return nil
 }
 
-// collectFrom sorts the updates that no log is known to have held after logSize.
-func (r *receivedFiles) collectFrom(ctx context.Context, owner topology.NodeID, logSize uint64) error {
+// readReceivedPages passes to addPage all files of the registry owners that answered in statuses.
+func (a *Admin) readReceivedPages(ctx context.Context, statuses []statusReply, addPage func(topology.NodeID, *qcmeshv1.ListReceivedUpdatesResponse) error) error {
+	for _, owner := range a.listOwners(topology.RegistryGroup) {
+		if findStatus(statuses, owner).err != nil {
+			continue
+		}
+		for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
+			page, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.ListReceivedUpdates, request)
+			if err == nil {
+				err = addPage(owner, page)
+			}
+			if err != nil {
+				return fmt.Errorf("collect the received updates: %w", err)
+			}
+			if page.NextPageToken == "" {
+				break
+			}
+			request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
+		}
+	}
+	return nil
+}
+
+// addPage sorts the updates that no log is known to have held after logSize.
+func (r *receivedFiles) addPage(owner topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse, logSize uint64) error {
 	a := r.admin
 	reportDamage := func(cause any) {
 		a.ReportProgress("warning: skipping a file in received-updates/ of %s: %v", owner, cause)
 	}
-	for request := new(qcmeshv1.ListReceivedUpdatesRequest); ; {
-		page, err := callAny(ctx, &a.Observer, []topology.NodeID{owner}, nodeClient.ListReceivedUpdates, request)
-		if err != nil {
+	for _, cause := range page.ReadErrors {
+		reportDamage(cause)
+	}
+	for _, received := range page.Entries {
+		if entry, err := r.openEntry(received); err != nil {
+			reportDamage(fmt.Errorf("entry %d: %w", received.Checkpoint.GetSize(), err))
+		} else if err := r.addEntry(owner, received, entry); err != nil {
 			return err
 		}
-		for _, cause := range page.ReadErrors {
-			reportDamage(cause)
-		}
-		for _, received := range page.Entries {
-			if entry, err := r.openEntry(received); err != nil {
-				reportDamage(fmt.Errorf("entry %d: %w", received.Checkpoint.GetSize(), err))
-			} else if err := r.addEntry(owner, received, entry); err != nil {
-				return err
-			}
-		}
-		for _, signed := range page.SignedUpdates {
-			if err := r.checkUpdate(signed); err != nil {
-				reportDamage(err)
-			} else if hash := hashUpdate(signed); !a.hasCurrentSignature(signed) {
-				r.supersededAt[hash] = slices.Clip(r.supersededAt[hash]) // lists it, without this owner
-			} else if err := a.appendIfMissing(r.index, logSize, 0, signed); err != nil {
-				return err
-			}
-		}
-		if page.NextPageToken == "" {
-			return nil
-		}
-		request = &qcmeshv1.ListReceivedUpdatesRequest{PageToken: page.NextPageToken}
 	}
+	for _, signed := range page.SignedUpdates {
+		if err := r.checkUpdate(signed); err != nil {
+			reportDamage(err)
+		} else if hash := hashUpdate(signed); !a.hasCurrentSignature(signed) {
+			r.supersededAt[hash] = slices.Clip(r.supersededAt[hash]) // lists it, without this owner
+		} else if err := a.appendIfMissing(r.index, logSize, 0, signed); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *receivedFiles) checkUpdate(signed authority.Signed) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ type RestoreOptions struct {
 	Replaced []topology.NodeID
 	// ConfirmedStopped lists replaced nodes whose old machines are off.
 	ConfirmedStopped []topology.NodeID
-	// ConfirmedLogs lists nodes whose stale disks have this mesh's registry log, and not a rehearsal's.
+	// ConfirmedLogs lists nodes whose stale disks and received-updates/ have this mesh's registry log, and not a rehearsal's.
 	ConfirmedLogs []topology.NodeID
 	// Evidence holds exported proofs that the backup may lack.
 	Evidence []*certificate.Evidence
@@ -97,55 +98,76 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if err := cmp.Or(a.checkRestoreParticipants(statuses, groups, options.Replaced), a.checkReplacedMachines(groups, options.ConfirmedStopped)); err != nil {
 		return nil, err
 	}
-	received, err := a.collectReceivedFiles(ctx, statuses)
-	if err != nil {
-		return nil, err
-	}
-	index, err := a.readJournalIndex()
-	if err != nil {
-		return nil, err
-	}
-	saved, err := index.readProofs()
-	if err != nil {
-		return nil, err
-	}
-	options.Evidence = slices.Concat(received.proofs, saved.proofs, options.Evidence)
-	nodes := listAnswering(statuses)
-	approver := &logApprover{admin: a, index: index, groups: groups, options: options}
-	if len(options.ConfirmedLogs) > 0 && options.Review != nil && !options.DryRun {
-		// An approval cannot be undone, so the review precedes it.
-		preview := *approver
-		preview.options.DryRun = true
-		order, err := a.planOnSurvivingLog(ctx, nodes, &preview, received)
-		if err != nil {
-			return nil, err
-		}
-		if err := options.Review(&order.Plan); err != nil {
-			return nil, err
-		}
-		options.Review = nil
-	}
-	order, err := a.planOnSurvivingLog(ctx, nodes, approver, received)
+	usesConfirmation, err := a.checkDisputedUpdates(ctx, statuses, options.ConfirmedLogs)
 	if err != nil {
 		return nil, err
 	}
 	if options.DryRun {
-		return &order.Plan, nil
+		return a.previewRestore(ctx, statuses, groups, options, usesConfirmation)
+	}
+	if len(options.ConfirmedLogs) > 0 && options.Review != nil {
+		// An approval cannot be undone, so the review precedes it.
+		plan, err := a.previewRestore(ctx, statuses, groups, options, usesConfirmation)
+		if err != nil {
+			return nil, err
+		}
+		if err := options.Review(plan); err != nil {
+			return nil, err
+		}
+		options.Review = nil
+	}
+	order, approver, err := a.planOnSurvivingLog(ctx, statuses, groups, options)
+	if err != nil {
+		return nil, err
 	}
 	if options.Review != nil {
 		if err := options.Review(&order.Plan); err != nil {
 			return nil, err
 		}
 	}
-	return a.executeRestore(ctx, order, nodes, approver)
+	return a.executeRestore(ctx, order, listAnswering(statuses), approver)
 }
 
-func (a *Admin) planOnSurvivingLog(ctx context.Context, nodes []topology.NodeID, approver *logApprover, received *receivedFiles) (*orderRecord, error) {
-	statuses, err := a.waitForSurvivingLog(ctx, nodes, approver)
+// previewRestore returns the plan of a dry run. Disputed updates go to a copy of the journal, because every later restore would replay them.
+func (a *Admin) previewRestore(ctx context.Context, statuses []statusReply, groups []topology.GroupID, options RestoreOptions, hasDisputedUpdates bool) (*RestoreResult, error) {
+	if hasDisputedUpdates {
+		directory, err := os.MkdirTemp("", "qcmesh-journal-")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(directory)
+		if a, err = a.withJournalCopy(directory); err != nil {
+			return nil, fmt.Errorf("copy the authority's journal: %w", err)
+		}
+	}
+	options.DryRun = true
+	order, _, err := a.planOnSurvivingLog(ctx, statuses, groups, options)
 	if err != nil {
 		return nil, err
 	}
-	return a.planRestore(ctx, statuses, approver, received)
+	return &order.Plan, nil
+}
+
+func (a *Admin) planOnSurvivingLog(ctx context.Context, statuses []statusReply, groups []topology.GroupID, options RestoreOptions) (*orderRecord, *logApprover, error) {
+	received, err := a.collectReceivedFiles(ctx, statuses)
+	if err != nil {
+		return nil, nil, err
+	}
+	index, err := a.readJournalIndex()
+	if err != nil {
+		return nil, nil, err
+	}
+	saved, err := index.readProofs()
+	if err != nil {
+		return nil, nil, err
+	}
+	options.Evidence = slices.Concat(received.proofs, saved.proofs, options.Evidence)
+	approver := &logApprover{admin: a, index: index, groups: groups, options: options}
+	if statuses, err = a.waitForSurvivingLog(ctx, listAnswering(statuses), approver); err != nil {
+		return nil, nil, err
+	}
+	order, err := a.planRestore(ctx, statuses, approver, received)
+	return order, approver, err
 }
 
 func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
