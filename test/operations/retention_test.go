@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -238,5 +239,38 @@ func TestPruneNeverFollowsTheSealOfTheOnlySuccessor(t *testing.T) {
 		if state.FindEpoch(name, 1).IsSealed(0) && updates[len(updates)-1].LogSize != state.FindEpoch(name, 2).Version {
 			t.Fatalf("%s epoch 1 was sealed or pruned after the seal of its only successor", name)
 		}
+	}
+}
+
+func TestFrequentSealsKeepNoOtherCommitteeFromBeingPruned(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	for _, name := range []string{"chf", "eur", "usd"} {
+		registerNextEpoch(mesh, mesh.RegisterCommittee(name))
+	}
+	var sealing errgroup.Group
+	var round atomic.Uint64
+	var isDone atomic.Bool
+	for range 6 {
+		other := mesh.OpenAdmin()
+		sealing.Go(func() (err error) {
+			for err == nil && !isDone.Load() {
+				_, err = other.Apply(t.Context(), &registry.Update{Seals: []registry.Range{{Committee: "eur", Epoch: 2, ThroughRound: round.Add(1)}}})
+			}
+			return err
+		})
+	}
+	administrator := mesh.OpenAdmin()
+	options := admin.RetentionOptions{ExportDirectory: t.TempDir(), Review: func([]admin.SupersededEpoch) error { return nil }}
+	result, err := administrator.PruneSupersededEpochs(t.Context(), options)
+	isDone.Store(true)
+	meshtest.RequireNoError(t, errors.Join(err, sealing.Wait()))
+	state, err := administrator.FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	for _, name := range []string{"chf", "eur", "usd"} {
+		isPruned := state.FindEpoch(name, 1).IsPruned(registry.AllRounds)
+		meshtest.RequireEqual(t, name+" is pruned or is the sealed committee", isPruned || name == "eur", true)
+		meshtest.RequireEqual(t, name+" is reported as pruned", slices.Contains(listEpochNames(result.Epochs), admin.EpochName{Committee: name, Epoch: 1}), isPruned)
+		meshtest.RequireEqual(t, name+" is reported as skipped", slices.Contains(result.SkippedCommittees, name), !isPruned)
 	}
 }

@@ -31,7 +31,7 @@ type RetentionResult struct {
 	InUseEpochs []SupersededEpoch `json:"inUseEpochs"`
 	// YoungerEpochCount counts the epochs whose successors have no acceptance that is old enough.
 	YoungerEpochCount int `json:"youngerEpochCount"`
-	// SkippedCommittees have an epoch on a group that did not answer. SkipCause is the error of one such group.
+	// SkippedCommittees have an epoch on a group that did not answer, or changed during every check. SkipCause is the error of one of them.
 	SkippedCommittees []string `json:"skippedCommittees,omitempty"`
 	SkipCause         error    `json:"-"`
 	// Export is nil if no file was written.
