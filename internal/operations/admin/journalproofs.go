@@ -101,8 +101,8 @@ func (a *Admin) checkProofsRestored(index *journalIndex, state *registry.State) 
 	}
 	lost = slices.DeleteFunc(lost, func(proof *certificate.Evidence) bool { return restoreID > saved.restoreIDs[proof.PublicKey] })
 	if len(lost) > 0 {
-		return fmt.Errorf("%w: its registry log lacks the proofs against %d signers, which it has held according to %s; "+
-			"block clients and run `qcmesh restore --all`", ErrRolledBack, len(lost), index.directory)
+		return fmt.Errorf("%w: its registry log lacks the proofs against %d signers, which it has held according to %s; %s",
+			ErrRolledBack, len(lost), index.directory, rollbackAdvice)
 	}
 	return nil
 }

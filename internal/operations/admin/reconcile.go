@@ -22,6 +22,9 @@ import (
 // recentUpdatesTimeout bounds each of the two attempts of CopyRecentUpdates to reach the registry group.
 const recentUpdatesTimeout = 2 * time.Second
 
+// rollbackAdvice must hold during a restore too, because the log lacks the lost facts until its seal. A second restore would seal the new epochs.
+const rollbackAdvice = "block clients and run `qcmesh restore --all`, unless that command is already running"
+
 // ErrRolledBack reports a registry log that lacks an update which it once held.
 var ErrRolledBack = errors.New("the mesh was rolled back")
 
@@ -93,8 +96,8 @@ func (a *Admin) checkRollbackRestored(index *journalIndex, state *registry.State
 		return restoreID > 0 && (restore.stopsEarlierReleases || !index.confirmed[restore.confirmation] || marker.logSize <= restore.logSize)
 	})
 	if len(contradicted) > 0 {
-		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; "+
-			"block clients and run `qcmesh restore --all`", ErrRolledBack, len(contradicted), index.directory)
+		return fmt.Errorf("%w: its registry log lacks %d updates that it has held according to %s, and it may accept a second digest for a key; %s",
+			ErrRolledBack, len(contradicted), index.directory, rollbackAdvice)
 	}
 	return a.checkProofsRestored(index, state)
 }
