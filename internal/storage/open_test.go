@@ -84,6 +84,23 @@ func TestJournalProvesThatADamagedLastBatchWasDurable(t *testing.T) {
 	verifySurvivors(t, store, load, summaries[1:])
 }
 
+func TestLaterOpenKnowsOfASalvage(t *testing.T) {
+	fileSystem, load, _ := buildClosedStore(t, 10)
+	store := openMemoryStore(t, fileSystem)
+	require.Equal(t, "result for an intact store", store.MayHaveBeenSalvaged(), false)
+	require.NoError(t, store.Close())
+	require.NoError(t, fileSystem.Remove(manifestName))
+	store = openMemoryStore(t, fileSystem)
+	store.ClearOrigin()
+	load.putValue(store, Key{Round: 1}, 400)
+	require.NoError(t, load.commitPuts(store))
+	require.NoError(t, store.Close())
+	store = openMemoryStore(t, fileSystem)
+	defer store.closeStore()
+	require.Equal(t, "origin", store.GetOrigin(), OriginFormatted)
+	require.Equal(t, "result after a salvage", store.MayHaveBeenSalvaged(), true)
+}
+
 // The log that a salvaged store joins may give a pruned space to other keys.
 func TestSalvageForgetsPrunedRanges(t *testing.T) {
 	fileSystem, load, _ := buildClosedStore(t, 10)

@@ -9,6 +9,9 @@ import (
 // salvageGap separates new positions from those of any lost suffix of the log.
 const salvageGap = 1 << 40
 
+// MayHaveBeenSalvaged is true if any Open of any release has salvaged the store. It is also true once the store has written salvageGap bytes.
+func (s *Store) MayHaveBeenSalvaged() bool { return s.GetEnd() >= salvageGap }
+
 // salvager rebuilds the manifest and the index from every record that verifies.
 type salvager struct {
 	*recovery

@@ -26,6 +26,7 @@ type Store interface {
 	GetCopy(key storage.Key) ([]byte, error)
 	GetFingerprint(key storage.Key) (fingerprint uint64, isFound bool, err error)
 	IsWrittenBefore(first, second storage.Key) (bool, error)
+	MayHaveBeenSalvaged() bool
 	HasStored(key storage.Key, fingerprint uint64) (bool, error)
 	HasStoredRecently(key storage.Key, fingerprint uint64) bool
 	Put(key storage.Key, fingerprint uint64, value []byte) storage.Position

@@ -64,8 +64,12 @@ func (l *Log) HasUnconfirmedTail() bool {
 }
 
 // ConfirmTail ends the doubt until the next start if a majority may have had this log. Of that majority, the peers in lostSlots cannot show it.
+// They do not count if the store may have been salvaged, because only a salvage leaves abandoned entries behind a log.
 func (l *Log) ConfirmTail(lostSlots bitset.Set) {
 	h, s := l.host, &l.successor
+	if s.isTailUnconfirmed && h.Store.MayHaveBeenSalvaged() {
+		lostSlots = 0
+	}
 	for _, holder := range s.tailHolders {
 		if h.Layout.Group(holder) == h.Layout.Group(h.ID) {
 			lostSlots &^= bitset.Only(h.Layout.Slot(holder))

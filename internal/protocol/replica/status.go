@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -57,8 +58,13 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 		return fmt.Sprintf("answers from %d witnesses whose disks are not stale or new, or from all (none from %s)",
 			h.Layout.Majority(), r.listOwners(witnessGroup, ^answered.all)), false
 	case r.log.HasUnconfirmedTail() && !r.lacksRestoreOrder():
+		remedy := "empty this node's data directory"
+		// With a stale majority either remedy needs a restore, and this one keeps the records.
+		if h.Layout.Group(h.ID) == topology.RegistryGroup && (r.getKnownStale()|bitset.Only(h.Slot)).Count() >= h.Layout.Majority() {
+			remedy = "run `qcmesh restore --group 0`"
+		}
 		return fmt.Sprintf("more nodes with a registry log of %d entries: an earlier release wrote the last ones, and a restore may have abandoned them; "+
-			"if all nodes run and most have fewer, empty this node's data directory", h.Registry.Size()), false
+			"if all nodes run and most have fewer, %s", h.Registry.Size(), remedy), false
 	case !r.isStaleMajorityConfirmed():
 		return "the latest reports of its peers", false
 	}

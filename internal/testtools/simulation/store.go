@@ -26,6 +26,8 @@ type image struct {
 	pruned  storage.KeySet
 	// damage is known only to the first start after a salvage.
 	damage *storage.Damage
+	// hasSalvageGap means that some start has salvaged the store.
+	hasSalvageGap bool
 	// isAbandoned means that the disk once had an entry which a restore abandoned.
 	isAbandoned bool
 }
@@ -77,6 +79,7 @@ type store struct {
 }
 
 func openStore(p *process) *store {
+	p.disk.hasSalvageGap = p.disk.hasSalvageGap || p.disk.origin == storage.OriginSalvaged
 	s := &store{image: p.disk.image, process: p}
 	s.records = slices.Clip(s.records)
 	s.openedDamage, s.damage, p.disk.damage = s.damage, nil, nil
@@ -84,6 +87,7 @@ func openStore(p *process) *store {
 }
 
 func (s *store) GetOrigin() storage.Origin          { return s.origin }
+func (s *store) MayHaveBeenSalvaged() bool          { return s.hasSalvageGap }
 func (s *store) GetDamage() *storage.Damage         { return s.openedDamage }
 func (s *store) GetRelocationEnd() storage.Position { return s.relocationEnd }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -169,6 +170,36 @@ func TestEmptiedHolderOfAbandonedEntriesCountsOnce(t *testing.T) {
 			s.expectLogSize(n, size)
 		}
 		first.restartFrom(emptyImage)
+		s.waitForRecovery(s.nodes...)
+	})
+}
+
+func TestEmptiedDisksConfirmNoTailOfASalvagedStore(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		survivor, intact, emptied := s.nodes[4], s.nodes[:2], s.nodes[2:4]
+		pruned := s.buildEarlierReleasesDisk(survivor)
+		pruned.pruned = storage.KeySet{{}}
+		size := s.checker.log.Size()
+		s.restores.isForkExpected = true
+		survivor.restartFrom(pruned)
+		s.runFor(longWait)
+		images := map[topology.NodeID]image{}
+		for _, n := range emptied {
+			n.crash()
+			images[n.id] = n.current.image
+			n.restartFrom(emptyImage)
+		}
+		s.runFor(5 * longWait)
+		for _, n := range intact {
+			s.expectLogSize(n, size)
+		}
+		if status := survivor.getProcess().verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore --group 0") {
+			reportViolation("registry", "%s waits for %q, expected the advice to keep its disk", survivor.id, status.WaitingFor)
+		}
+		for _, n := range emptied {
+			n.restartFrom(images[n.id])
+		}
+		survivor.restartFrom(emptyImage)
 		s.waitForRecovery(s.nodes...)
 	})
 }

@@ -62,6 +62,10 @@ def run_test(work_directory):
     print(f"emptied {nodes}: {[get_log_size(mesh, node) for node in NODES]}")
     if get_log_size(mesh, 0) != size:
         return f"two emptied disks added {get_log_size(mesh, 0) - size} abandoned entries to the log of the intact nodes"
+    if not os.environ.get("CONTROL"):
+        if not wait_until(lambda: "restore --group 0" in mesh.get_status(SURVIVORS[0]).get("waitingFor", ""), 30):
+            return f"the salvaged node waits for {mesh.get_status(SURVIVORS[0]).get('waitingFor')!r}, expected a restore"
+        mesh.run_command("restore", "--group", "0")
 
 
 run_scenario(run_test)
