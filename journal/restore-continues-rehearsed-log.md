@@ -18,7 +18,6 @@ If the journal has no confirmation and every other disk is stale and empty, the 
 **Cost.** One admin method and two response fields. The log now spreads only when `restore` runs. If the journal is outdated and a majority of the archives is lost too, a real log on stale disks needs `--confirm-log`.
 A newer stale disk that starts during an interrupted restore waits for the rerun.
 
-**Limit.** A rehearsal's disk that nothing shows to be stale counts as checked. A rehearsal's `received-updates/` or journal counts as a trace (`TestKnownIssueRestoreReplaysARehearsalsReceivedUpdates`).
-Requiring a majority of the archives would cover one rehearsed machine, but then the only surviving archive would no longer have its epochs sealed by default. That was not built.
+**Limit.** A rehearsal's disk that nothing shows to be stale counts as checked. A rehearsal's journal counts as a trace. So did its `received-updates/`, until [the archives were compared](rehearsed-archive-becomes-real.md).
 
 **Tests.** `TestRestoreContinuesNoRehearsalsLog`, `TestRestoreContinuesAConfirmedLog`, `TestStaleMajorityTakesNoEntryWithoutAnApproval`.

@@ -18,7 +18,7 @@ A start now stops at such an entry if it was written before the restore that pre
 **Stores of a884166 that have pruned.** Pruning relocates records, so a relocated restore entry looks newer than its true successors. That can happen at every node alike, and
 stopping there would roll back the whole mesh's log. With the real binary, the upgrade grew every log from 7 entries to 24 (`restore/upgraded_pruned_store_has_abandoned_entries.py`).
 Nothing on the disk separates the two cases, but the other nodes do. A log that has a restore and ends in an entry of that release is now unchecked, so nobody copies it, and its node does not recover,
-until W - 1 other nodes have shown a log as long. Peers with known-stale disks count among those, since they may have lost it. The condition needs no stored state, and ends with the first new entry.
+until W - 1 other nodes have shown a log as long. Peers with known-stale disks count among those, since they may have lost it, unless [the store may have been salvaged](emptied-disks-confirm-abandoned-tail.md). The condition needs no stored state, and ends with the first new entry.
 
 The node waits and names the remedy, instead of setting its store aside: beside two disks whose rollback nobody has noticed, it may have the only copy of acknowledged records.
 The cost is that a restored mesh which is stopped for the upgrade before a majority has learned its last entry waits for the operator too.

@@ -129,6 +129,27 @@ func TestRestoreReplaysConfirmedReceivedUpdates(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }
 
+func TestKnownIssueRestoreContinuesARehearsalThatIsNotKnownStale(t *testing.T) {
+	t.Parallel()
+	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	mesh.RegisterCommittee("eur")
+	mesh.KillNodes(nodes...)
+	endRehearsal := backUpDirectories(t, append(listNodeDirectories(mesh, nodes[1:]...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
+	mesh.StartNodes(nodes...)
+	rehearsed := mesh.RegisterCommittee("rehearsed")
+	waitForReceivedItems(t, mesh, 2)
+	mesh.KillNodes(nodes...)
+	endRehearsal()
+	meshtest.RequireNoError(t, mesh.Start(nodes...))
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	if state.FindEpoch(rehearsed.Name, rehearsed.Epoch) == nil {
+		t.Error("the rehearsal's epoch is not registered; remove this known issue from README.md, and invert its test")
+	}
+}
+
 func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)

@@ -118,7 +118,7 @@ func TestOnlyARestoreOfEveryGroupEndsTheRollbackAlarm(t *testing.T) {
 	mesh.RunCommand(exitError, "authority", "enroll", keyArgument).RequireText("restore --all")
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("restore --all")
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0")
-	mesh.RunCommand(exitError, "registry", "apply", "--yes", assumeUnusedFlag, path).RequireText("restore --all")
+	mesh.RunCommand(exitError, "registry", "apply", "--yes", assumeUnusedFlag, path).RequireText("restore --all", "unless that command is already running")
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 	requireSealedUntilNextEpoch(t, mesh, committee, mesh.FindRound(committee, 1), 1)
 }
