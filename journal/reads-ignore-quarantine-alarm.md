@@ -12,5 +12,7 @@
 
 **Tests.** `TestLostQuarantineCountsAsARollbackOfEachGroupUntilItsRestore` and the script.
 
-**Open.** A tester, a model, retired a restored group before the gateway had a verdict from it. `ListEvidence` then failed until the next refresh of the topology, because the gateway does not remember
-a restore that only statuses have shown (`open/evidence_unavailable_after_retirement.py`).
+**Regression.** A tester, a model, retired a restored group before the gateway had a verdict from it. `ListEvidence` then failed until the next refresh of the topology, because the gateway does not remember
+a restore that only statuses have shown (`clients/evidence_unavailable_after_retirement.py`).
+A failed check now refreshes the topology, at most once a second, and omits a retired group, as the periodic refresh would. Remembering the restore was rejected: a second rollback can undo it.
+`TestGatewayListsEvidenceSoonAfterARolledBackGroupIsRetired` failed before the fix.

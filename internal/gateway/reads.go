@@ -91,7 +91,7 @@ func (r *reader) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenc
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	for group := range r.getOwnersByGroup() {
-		if err := r.checkRestored(ctx, group); err != nil {
+		if err := r.checkRestored(ctx, group); err != nil && !r.isRetired(ctx, group) {
 			return nil, err
 		}
 	}
@@ -119,10 +119,8 @@ func (r *reader) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordReque
 func (r *reader) GetTopology(ctx context.Context, request *qcmeshv1.GetTopologyRequest) (*qcmeshv1.GetTopologyResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if last := r.lastRefresh.Load(); last == nil || time.Since(last.endedAt) > maxComparisonAge {
-		if err := r.refreshTopology(ctx); err != nil {
-			return nil, convertReadError(err)
-		}
+	if err := r.requireRecentTopology(ctx); err != nil {
+		return nil, convertReadError(err)
 	}
 	newest := r.lastRefresh.Load().newestSource
 	endpoints := shuffleBehind(r.listEndpoints(), func(endpoint string) bool { return endpoint == newest })
