@@ -33,9 +33,15 @@ func (r *Replica) saveEarlierStart(start wire.ColdStart) {
 }
 
 // discardEarlierStarts runs when a stale disk has recovered. Starts that only its peers saw may have left their histories.
+// Peers omit the starts before a restore, so an empty one replaces those if the history has every start since.
 func (r *Replica) discardEarlierStarts() {
-	if len(r.earlierStarts) > 0 {
-		r.earlierStarts = nil
+	var kept earlierStarts
+	isUnrestored := func(start wire.ColdStart) bool { return !r.isRestored(start) }
+	if r.getLatestRestoreID() != 0 && len(r.history.ColdStarts) < maxHistoryLength && !slices.ContainsFunc(r.earlierStarts, isUnrestored) {
+		kept = earlierStarts{{}}
+	}
+	if len(r.earlierStarts)+len(kept) > 0 {
+		r.earlierStarts = kept
 		r.host.PutUnreported(earlierStartsKey, 0, &r.earlierStarts)
 	}
 }
