@@ -10,6 +10,7 @@
 group's ID without a seal, the gateway took it for a restore and skipped its audit, and it accepted a second digest (`clients/upgrade_hides_rollback_of_added_group.py`).
 Exempting every group once the client has seen some restore is unsafe too: after `restore --group`, the other groups are still rolled back.
 
-**Not tried.** A separate field for the inherited ID, which only the checks across groups read.
+**Rejected without building it.** A separate field for the inherited ID, which only the checks across groups read, would hide a rollback too. A client sees a quarantine at a drained group that an old restore omitted, so it
+remembers ID 0. All machines roll back. A group that was added after that old restore then names a higher ID, and the client accepts the signer there. Today it holds. The field also needs a new kind of vote and a new snapshot format.
 
 **Why the checks stay.** Without them, the client accepted signers that it had seen quarantined.

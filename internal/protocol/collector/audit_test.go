@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -126,4 +127,35 @@ func TestLostQuarantineCountsAsARollbackOfEachGroupUntilItsRestore(t *testing.T)
 	h.requireReason(decide(6), certificate.ReasonQuorumMet)
 	require.Equal(t, "IsRolledBack of the restored group", h.IsRolledBack(0, 0), false)
 	require.Equal(t, "IsRolledBack of the other group", h.IsRolledBack(1, 0), true)
+}
+
+func TestOnlyTheVoteOfAnUnseenIncarnationNeedsAnAudit(t *testing.T) {
+	h := newConnectedHarness(t)
+	for index, step := range []struct {
+		vector          quorum.Vector
+		isAuditExpected bool
+	}{
+		{quorum.Vector{5, 5, 5, 5, 5}, false}, // The client has no checkpoint yet.
+		{quorum.Vector{5, 5, 5, 5, 6}, false}, // An owner that does not decide has restarted.
+		{quorum.Vector{6, 5, 5, 5, 6}, true},
+		{quorum.Vector{5, 5, 5, 5, 6}, false}, // These votes were delayed.
+		{quorum.Vector{6, 5, 5, 5, 6}, false},
+		{quorum.Vector{4, 5, 5, 5, 6}, true}, // A rollback can lower an incarnation.
+	} {
+		h.advanceTime(time.Second)
+		call := h.startCall(false, time.Minute)
+		for _, to := range selectRequests[*clientwire.VoteRequest](h.takeRequests()) {
+			if to.link.Node < 3 {
+				vote := h.buildEndorsement(to)
+				vote.Vector, vote.Checkpoint.Size = step.vector, 1
+				h.reply(to, vote)
+			}
+		}
+		audits := selectRequests[*clientwire.AuditRequest](h.takeRequests())
+		require.Equal(t, fmt.Sprintf("audit in step %d", index), len(audits) > 0, step.isAuditExpected)
+		for _, to := range audits {
+			h.reply(to, &clientwire.AuditReply{ID: to.id, HasCheckpoint: true, Confirmed: 1<<clientwire.MaxAuditedAcceptances - 1, Vector: step.vector, HasVector: true})
+		}
+		h.requireReason(call, certificate.ReasonQuorumMet)
+	}
 }

@@ -13,7 +13,7 @@
 //  2. Wait for room in the window for that group (flow.go).
 //  3. Ask the owners (attempt.go, link.go, progress.go), or one coordinator (coordinated.go).
 //  4. Count their votes (count.go), and repair a disagreement (repair.go).
-//  5. If a majority of the owners has restarted, check it for a rollback (audit.go, meshaudit.go).
+//  5. If a deciding owner has restarted, check the group for a rollback (audit.go, meshaudit.go).
 package collector
 
 import (

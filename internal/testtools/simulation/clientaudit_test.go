@@ -8,6 +8,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -104,16 +105,7 @@ func TestClientsAuditFailsForIncarnationsThatNoRecordedStartPrecedes(t *testing.
 
 func TestOwnerThatStayedActiveConfirmsNoLostVote(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
-		client := s.addConnectedService(serviceConfig{})
-		kept := s.moveToUnusedRound(certificateX)
-		s.requireReason(client.submit(kept), certificate.ReasonQuorumMet)
-		lost := s.moveToUnusedRound(certificateX)
-		s.runFor(longWait)
-		partition := s.isolateNodes(s.nodes[3:]...)
-		client.addCut(cut{nodes: s.nodes[3:]})
-		backup := s.backUpMesh()
-		s.requireReason(client.submit(lost), certificate.ReasonQuorumMet)
-		s.requireReason(client.submit(kept), certificate.ReasonQuorumMet) // displaces lost from the client's sample
+		client, lost, backup, partition := s.acceptWithoutLastOwners()
 		s.rollBackMesh(backup, s.nodes[:3]...)
 		s.network.removeFilter(partition)
 		client.removeCuts()
@@ -121,5 +113,99 @@ func TestOwnerThatStayedActiveConfirmsNoLostVote(t *testing.T) {
 		s.nodes[0].crash()
 		lost.digest = certificateY.digest
 		s.requireAlarm(client, lost)
+	})
+}
+
+// acceptWithoutLastOwners has the first three of five owners accept a certificate for a new client that is not in
+// its sample of acceptances. The partition and the client's cut remain.
+func (s *scenario) acceptWithoutLastOwners() (client *service, accepted submission, backup meshBackup, partition *filter) {
+	client = s.addConnectedService(serviceConfig{})
+	kept := s.moveToUnusedRound(certificateX)
+	s.requireReason(client.submit(kept), certificate.ReasonQuorumMet)
+	accepted = s.moveToUnusedRound(certificateX)
+	s.runFor(longWait)
+	partition = s.isolateNodes(s.nodes[3:]...)
+	client.addCut(cut{nodes: s.nodes[3:]})
+	backup = s.backUpMesh()
+	s.requireReason(client.submit(accepted), certificate.ReasonQuorumMet)
+	s.requireReason(client.submit(kept), certificate.ReasonQuorumMet) // displaces accepted from the client's sample
+	return client, accepted, backup, partition
+}
+
+func TestClientAuditsAColdStartThatOnlyOneOwnerHasFinished(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client, lost, backup, partition := s.acceptWithoutLastOwners()
+		s.rollBackMesh(backup, s.nodes[:3]...)
+		s.checker.getOrAddHistory(lost.key).accepted = nil // Only the client remembers it.
+		s.dropPackets(matchSender(s.nodes[1:3]...), matchReceiver(s.nodes[3:]...))
+		s.network.removeFilter(partition)
+		client.resetConnections() // discards the requests that the cut has delayed
+		client.removeCuts()
+		s.waitForRecovery(s.nodes[0])
+		lost.digest = certificateY.digest
+		s.requireAlarm(client, lost)
+	})
+}
+
+func TestAuditOfOneRestartedOwnerRaisesNoFalseAlarm(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		client := s.addConnectedService(serviceConfig{})
+		for slot, n := range s.nodes {
+			n.restartFrom(emptyImage)
+			s.waitForRecovery(n)
+			client.addCut(cut{nodes: []*node{s.nodes[(slot+1)%5], s.nodes[(slot+2)%5]}})
+			s.runFor(longWait)
+			s.coverage[auditedGroup] = false
+			s.requireReason(client.submit(s.moveToUnusedRound(certificateX)), certificate.ReasonQuorumMet)
+			if !s.coverage[auditedGroup] {
+				reportViolation("the rollback audit", "%s did not audit the first vote of %s after its refill", client, n.id)
+			}
+			client.removeCuts()
+		}
+	})
+}
+
+func TestKnownIssueRecoveryAcrossARollbackSkipsTheAudit(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.dropPackets(hasType[*wire.Report])
+		client, lost, backup, partition := s.acceptWithoutLastOwners()
+		// node-0 loses its disk and sends its fences, but copies nothing.
+		s.dropPackets(matchSender(s.nodes[1:3]...), matchReceiver(s.nodes[3:]...))
+		replies := s.dropPackets(hasType[*wire.FenceReply], matchSender(s.nodes[1:3]...))
+		s.nodes[0].restartFrom(backup.disks[0])
+		s.network.removeFilter(partition)
+		client.resetConnections()
+		client.removeCuts()
+		s.runFor(longWait)
+		s.requireReason(client.submit(s.moveToUnusedRound(lost)), certificate.ReasonQuorumMet)
+		for _, n := range s.nodes[1:3] {
+			n.restartFrom(backup.disks[n.id])
+		}
+		*s.checker = *backup.checker
+		s.checker.getOrAddHistory(lost.key).accepted = nil
+		s.network.removeFilter(replies)
+		s.waitForRecovery(s.nodes[0])
+		lost.digest = certificateY.digest
+		expectKnownIssue(s.waitForResult(client.submit(lost)).Verdict == certificate.VerdictAccept)
+	})
+}
+
+func TestClientsAuditPassesAfterARestoreRefillsAndColdStarts(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		refill := func(nodes ...*node) {
+			for _, n := range nodes {
+				n.restartFrom(emptyImage)
+				s.waitForRecovery(n)
+			}
+		}
+		s.restoreGroup(0)
+		voted := s.buildVotedProgress(1)
+		refill(s.nodes...)
+		for range 10 {
+			s.restartGroup(0)
+		}
+		s.requireAuditResult(voted, false, s.nodes...)
+		refill(s.nodes[0]) // Its peers' histories are full by now, so it cannot check the votes.
+		s.requireAuditResult(voted, true, s.nodes[0])
 	})
 }
