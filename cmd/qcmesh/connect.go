@@ -8,6 +8,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // runFunc is the body of a command that works on a mesh through a T.
@@ -70,7 +71,29 @@ func (g *globalOptions) bindObserver(command *cobra.Command, run runFunc[*admin.
 	return g.bindObserverWith(admin.OpenObserver, command, run)
 }
 
-func (g *globalOptions) bindObserverWith(open func(context.Context, string, admin.Options) (*admin.Observer, error), command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
+type openObserverFunc func(context.Context, string, admin.Options) (*admin.Observer, error)
+
+func (g *globalOptions) bindObserverWith(open openObserverFunc, command *cobra.Command, run runFunc[*admin.Observer]) *cobra.Command {
+	return g.bindJournaledObserver(open, command, func(ctx context.Context, mesh *admin.Observer, _ *journalFollower, arguments []string) error {
+		return run(ctx, mesh, arguments)
+	})
+}
+
+// bindEvidenceReader passes every proof to run, and then has them copied to the journal.
+func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(*qcmeshv1.ListEvidenceResponse) error) *cobra.Command {
+	return g.bindJournaledObserver(admin.OpenObserver, command, func(ctx context.Context, mesh *admin.Observer, journal *journalFollower, _ []string) error {
+		list, err := mesh.FetchEvidence(ctx)
+		if err != nil {
+			return err
+		}
+		if len(list.Evidence) > 0 {
+			journal.requestCompletion()
+		}
+		return run(list)
+	})
+}
+
+func (g *globalOptions) bindJournaledObserver(open openObserverFunc, command *cobra.Command, run func(context.Context, *admin.Observer, *journalFollower, []string) error) *cobra.Command {
 	options := addTimeoutFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		mesh, err := open(command.Context(), g.directory, *options)
@@ -78,8 +101,9 @@ func (g *globalOptions) bindObserverWith(open func(context.Context, string, admi
 			return err
 		}
 		defer mesh.Close()
-		defer startJournalFollower(command.Context(), g.directory, *options).close()
-		return run(command.Context(), mesh, arguments)
+		journal := startJournalFollower(command.Context(), g.directory, *options)
+		defer journal.close()
+		return run(command.Context(), mesh, journal, arguments)
 	}
 	return command
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -32,11 +31,7 @@ func formatEvidenceRow(proof *qcmeshv1.Evidence) string {
 
 func newEvidenceListCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the signers with evidence against them", Args: cobra.NoArgs}
-	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
-		list, err := mesh.FetchEvidence(ctx)
-		if err != nil {
-			return err
-		}
+	return global.bindEvidenceReader(command, func(list *qcmeshv1.ListEvidenceResponse) error {
 		return global.printResult(list, func(w io.Writer) {
 			fmt.Fprintln(w, "SIGNER\tSTATE\tCOMMITTEE\tEPOCH\tROUND\tPUBLIC KEY")
 			for _, proof := range list.Evidence {
@@ -50,11 +45,7 @@ func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write proofs as JSON, for \"evidence verify\" and \"restore\"", Args: cobra.NoArgs}
 	signer := command.Flags().String("signer", "", signerFlagUsage+" (default all)")
 	outputPath := command.Flags().String("output", "", "`file` for the proofs, which keeps those that it has (default standard output)")
-	return global.bindObserver(command, func(ctx context.Context, mesh *admin.Observer, _ []string) error {
-		list, err := mesh.FetchEvidence(ctx)
-		if err != nil {
-			return err
-		}
+	return global.bindEvidenceReader(command, func(list *qcmeshv1.ListEvidenceResponse) error {
 		if *signer == "" {
 			return exportEvidence(*outputPath, list)
 		}

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,37 +12,67 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 )
 
-// journalGracePeriod is how long an interrupted watch goes on copying its proofs to the journal.
-const journalGracePeriod = 5 * time.Second
+const (
+	// journalGracePeriod is how long an interrupted watch goes on copying its proofs to the journal.
+	journalGracePeriod = 5 * time.Second
+	// The delay before the repetition of a failed completion doubles between these bounds.
+	minJournalRetryDelay, maxJournalRetryDelay = time.Second, 16 * time.Second
+)
 
-// journalFollower runs completeJournal in the background: at its start, and after each request.
+// journalFollower completes the journal in the background: at its start, after each request, and again after a failure.
 // It only warns: a read must work without an admin directory, with a read-only one, and while the registry group is down.
 type journalFollower struct {
+	complete    func(context.Context) error
 	requests    chan struct{}
 	isRequested atomic.Bool
 	background  sync.WaitGroup
 }
 
 func startJournalFollower(ctx context.Context, meshDirectory string, options admin.Options) *journalFollower {
-	f := &journalFollower{requests: make(chan struct{}, 1)}
-	f.requests <- struct{}{}
-	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() { time.AfterFunc(journalGracePeriod, cancel) })
-	f.background.Go(func() {
-		defer cancel()
-		for range f.requests {
-			runCtx, isRequested := ctx, f.isRequested.Load()
-			if isRequested {
-				runCtx = extended
-			}
-			if err := completeJournal(runCtx, meshDirectory, options); err != nil && (isRequested || ctx.Err() == nil) {
-				printWarnings([]string{err.Error()})
-			}
-		}
-	})
+	f := &journalFollower{complete: func(ctx context.Context) error { return completeJournal(ctx, meshDirectory, options) }}
+	f.start(ctx)
 	return f
 }
 
+func (f *journalFollower) start(ctx context.Context) {
+	f.requests = make(chan struct{}, 1)
+	f.requests <- struct{}{}
+	f.background.Go(func() { f.serveRequests(ctx) })
+}
+
+func (f *journalFollower) serveRequests(ctx context.Context) {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(journalGracePeriod, cancel) })()
+	var retry <-chan time.Time // It is nil unless the last completion failed.
+	retryDelay := minJournalRetryDelay
+	for isOpen := true; isOpen; {
+		isRetry := false
+		select {
+		case _, isOpen = <-f.requests:
+		case <-retry:
+			isRetry = true
+		}
+		runCtx, isRequested := ctx, f.isRequested.Load()
+		if !isOpen && (retry == nil || !isRequested || extended.Err() != nil) {
+			return
+		}
+		if isRequested {
+			runCtx = extended
+		}
+		err := f.complete(runCtx)
+		if err == nil {
+			retry, retryDelay = nil, minJournalRetryDelay
+			continue
+		}
+		if !isRetry && (isRequested || ctx.Err() == nil) {
+			printWarnings([]string{err.Error()})
+		}
+		retry, retryDelay = time.After(retryDelay), min(2*retryDelay, maxJournalRetryDelay)
+	}
+}
+
+// requestCompletion follows a read that returned proofs.
 func (f *journalFollower) requestCompletion() {
 	f.isRequested.Store(true)
 	select {
@@ -48,7 +81,7 @@ func (f *journalFollower) requestCompletion() {
 	}
 }
 
-// close waits for the requested completions.
+// close waits for the requested completions, and repeats the last one once if it failed.
 func (f *journalFollower) close() {
 	close(f.requests)
 	f.background.Wait()
@@ -56,8 +89,11 @@ func (f *journalFollower) close() {
 
 func completeJournal(ctx context.Context, meshDirectory string, options admin.Options) error {
 	authority, err := admin.OpenWithoutAuthorityKey(meshDirectory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil // Only an administrator has a journal.
+	}
 	if err != nil {
-		return nil //nolint:nilerr // There is no journal without an admin directory.
+		return fmt.Errorf("the journal may lack recent updates: %w", err)
 	}
 	defer authority.Close()
 	authority.Options = options

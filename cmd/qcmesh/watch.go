@@ -50,7 +50,7 @@ func readResumeToken(path string) (string, error) {
 
 // saveResumeToken first makes the output durable, so a crash can repeat a proof but not skip one.
 func saveResumeToken(path, token string, syncOutput func() error) error {
-	// EINVAL means a socket or a terminal.
+	// EINVAL means a terminal.
 	if err := syncOutput(); err != nil && !errors.Is(err, syscall.EINVAL) {
 		return err
 	}

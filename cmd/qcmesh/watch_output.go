@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lineWriter writes whole lines to a file, a pipe or a terminal.
+// lineWriter writes whole lines to a file, a pipe, a socket or a terminal.
 type lineWriter struct{ *os.File }
 
 // openLineWriter marks a regular file as in use for checkNoWatchAppends, and ends a partial line that a crash left in it.
@@ -54,27 +54,47 @@ func (w lineWriter) Write(line []byte) (int, error) {
 	return 0, errors.Join(err, w.Truncate(end-int64(count)))
 }
 
-// waitForDelivery syncs a file, or waits until the reader of a pipe has taken every line.
+// waitForDelivery syncs a file, or waits until the reader of a pipe or a socket has taken every line.
 func (w lineWriter) waitForDelivery(ctx context.Context) error {
-	if info, err := w.Stat(); err != nil || info.Mode()&fs.ModeNamedPipe == 0 {
+	info, err := w.Stat()
+	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
 		return cmp.Or(err, w.Sync())
 	}
-	const pollIntervalMs = 10
-	for {
-		// Without requested events, only the end of the last reader ends the poll early.
-		descriptors := []unix.PollFd{{Fd: int32(w.Fd())}}
-		if _, err := unix.Poll(descriptors, pollIntervalMs); err != nil && !errors.Is(err, syscall.EINTR) {
-			return os.NewSyscallError("poll", err)
-		}
+	isSocket, unreadCountRequest := info.Mode()&fs.ModeSocket != 0, uint(unix.TIOCINQ)
+	if isSocket {
+		unreadCountRequest = unix.SIOCOUTQ
+	}
+	for events := int16(0); ; {
 		canceled := ctx.Err()
-		unreadCount, err := unix.IoctlGetInt(int(w.Fd()), unix.TIOCINQ)
-		switch {
-		case err != nil || unreadCount == 0:
+		unreadCount, err := unix.IoctlGetInt(int(w.Fd()), unreadCountRequest)
+		if err != nil {
 			return os.NewSyscallError("ioctl", err)
-		case descriptors[0].Revents != 0:
-			return fmt.Errorf("the reader of %s has ended with %d unread bytes: %w", w.Name(), unreadCount, syscall.EPIPE)
-		case canceled != nil:
+		}
+		if unreadCount == 0 {
+			// The end of a socket's reader discards the unread lines, but first sets an error on the socket.
+			if events, err = w.pollReader(0); err != nil || !isSocket || events&unix.POLLERR == 0 {
+				return err
+			}
+		}
+		if events != 0 {
+			return fmt.Errorf("the reader of %s has ended with unread lines: %w", w.Name(), syscall.EPIPE)
+		}
+		if canceled != nil {
 			return canceled
+		}
+		const pollIntervalMs = 10
+		if events, err = w.pollReader(pollIntervalMs); err != nil {
+			return err
+		}
+	}
+}
+
+// pollReader requests no events, so it returns one only after the end of the last reader.
+func (w lineWriter) pollReader(timeoutMs int) (events int16, err error) {
+	descriptors := []unix.PollFd{{Fd: int32(w.Fd())}}
+	for {
+		if _, err := unix.Poll(descriptors, timeoutMs); !errors.Is(err, syscall.EINTR) {
+			return descriptors[0].Revents, os.NewSyscallError("poll", err)
 		}
 	}
 }

@@ -54,11 +54,15 @@ func TestWatchRemovesAPartialLine(t *testing.T) {
 func TestWatchWaitsForThePipesReader(t *testing.T) {
 	reader, file, err := os.Pipe()
 	require.NoError(t, err)
+	checkDeliveryWaitsForReader(t, reader, file)
+}
+
+func checkDeliveryWaitsForReader(t *testing.T, reader, file *os.File) {
 	defer file.Close()
 	writer := lineWriter{file}
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err = writer.WriteString("a\n")
+	_, err := writer.WriteString("a\n")
 	require.NoError(t, err)
 	if err := writer.waitForDelivery(canceled); !errors.Is(err, context.Canceled) {
 		t.Errorf("with an unread line, the error is %v, expected a cancellation", err)
@@ -70,4 +74,11 @@ func TestWatchWaitsForThePipesReader(t *testing.T) {
 	if err := writer.waitForDelivery(t.Context()); !errors.Is(err, syscall.EPIPE) {
 		t.Errorf("without a reader, the error is %v, expected EPIPE", err)
 	}
+}
+
+func TestWatchWaitsForTheSocketsReader(t *testing.T) {
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	require.NoError(t, syscall.Shutdown(descriptors[0], syscall.SHUT_WR)) // A reader that never writes has not ended.
+	checkDeliveryWaitsForReader(t, os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer"))
 }
