@@ -112,3 +112,15 @@ func TestRestoreAfterALaterRollbackRepeatsNoInterruptedRun(t *testing.T) {
 	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 }
+
+// The order has no boot ID of group 1, so nothing rules out a later rollback of that group.
+func TestRestoreResumesNoRunThatAnotherGroupDidNotAnswer(t *testing.T) {
+	t.Parallel()
+	mesh, stopped := meshtest.StartMesh(t, 15), meshtest.ListOwners(1)
+	mesh.KillNodes(stopped...)
+	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe }})
+	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
+	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
+	mesh.StartNodes(stopped...)
+	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
+}

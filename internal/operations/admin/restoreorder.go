@@ -118,15 +118,25 @@ func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error
 // checkNotRestarted fails if a group that a rerun of order would not seal may have been rolled back since.
 func (a *Admin) checkNotRestarted(order *orderRecord, statuses []statusReply) error {
 	for _, group := range a.listGroups() {
-		restarted := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
-			planned, current := order.BootIDs[owner], findStatus(statuses, owner).response.GetBootId()
-			return planned == current || planned == 0 || current == 0 // A node that did not answer may only have been paused.
-		})
+		restarted := order.listPossiblyRestarted(a.listOwners(group), statuses)
 		if !slices.Contains(order.Plan.Groups, group) && len(restarted) >= a.layout.Majority() {
-			return fmt.Errorf("the interrupted restore %d of groups %v has stored its seal, but %v of group %d have restarted since", order.ID, order.Plan.Groups, restarted, group)
+			return fmt.Errorf("the interrupted restore %d of groups %v has stored its seal, but %v of group %d have restarted since, or did not answer", order.ID, order.Plan.Groups, restarted, group)
 		}
 	}
 	return nil
+}
+
+// listPossiblyRestarted returns those of one group's owners that may have restarted since the plan. It omits an owner that answers
+// only now, as after a pause, if another owner has run throughout: the group has then had no start from rolled-back machines alone.
+func (o *orderRecord) listPossiblyRestarted(owners []topology.NodeID, statuses []statusReply) []topology.NodeID {
+	getBootID := func(owner topology.NodeID) uint64 { return findStatus(statuses, owner).response.GetBootId() }
+	hasSameBoot := func(owner topology.NodeID) bool { return getBootID(owner) != 0 && getBootID(owner) == o.BootIDs[owner] }
+	if !slices.ContainsFunc(owners, hasSameBoot) {
+		return owners
+	}
+	return slices.DeleteFunc(owners, func(owner topology.NodeID) bool {
+		return hasSameBoot(owner) || o.BootIDs[owner] == 0 && getBootID(owner) != 0
+	})
 }
 
 // needsRepetition reports whether the rerun of this restore, whose seal is in the log, must be a new restore. A rollback may
