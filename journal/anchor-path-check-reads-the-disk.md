@@ -7,6 +7,6 @@
 
 **Fix.** The sign is an empty anchor, which such a node first writes when it becomes active. The command sets `isAnchorPathUnknown` unless a node is ready or has the setting.
 
-**Limit.** A backup that includes `anchor.bin`, against the manual, still skips the check.
+**Limit.** A backup that includes `anchor.bin` still skipped the check, until [a later fix](backup-anchor-skips-anchor-path-check.md).
 
 **Tests.** `TestOfflineReplacementWaitsForTheAnchorPathOfItsPeers/backup`, `TestReplacementBesideAWaitingOneWaitsForTheAnchorPath` and `TestOfflineReplacementThatHasBeenActiveIsRefilled` failed before the fix.

@@ -14,6 +14,6 @@ It still answers its peers, so their cold start ends. A node that has been activ
 
 **Cost.** A damaged `config.json` must be repaired or deleted first. `ReserveReply` and `WitnessReply` have one more byte in `qcmesh-peer/7`.
 
-**Limit.** If all five nodes of a mesh's only group are replaced at once, nothing remembers the setting.
+**Limit.** If all five nodes of a mesh's only group are replaced at once, [only a backup of `data/` remembers the setting](replacement-of-all-nodes-drops-anchor-path.md).
 
 **Tests.** `TestReplacementKeepsTheAnchorPath`, `TestReplacementWithoutALocalAnchorPathNeedsConfirmation` and `TestOfflineReplacementWaitsForTheAnchorPathOfItsPeers`. The script used to pass on the message alone, and now checks the node.

@@ -3,6 +3,7 @@ package keys
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,17 +39,21 @@ func waitUntilWaitingFor(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID, 
 
 func TestOfflineReplacementWaitsForTheAnchorPathOfItsPeers(t *testing.T) {
 	t.Parallel()
-	for name, hasBackup := range map[string]bool{"empty disk": false, "backup": true} {
+	for name, patterns := range map[string][]string{"empty disk": nil, "backup": {"data"}, "backup with its anchor": {"data", "anchor.bin*"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mesh, peers := meshtest.StartMesh(t, 5), []topology.NodeID{0, 1, 2, 3}
 			mesh.KillNodes(meshtest.ListOwners(0)...)
-			data, backup := config.GetDataDirectory(mesh.Directory, 4), filepath.Join(t.TempDir(), "data")
-			require.NoError(t, os.CopyFS(backup, os.DirFS(data)))
+			directory, backup := config.GetNodeDirectory(mesh.Directory, 4), t.TempDir()
+			require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
 			mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
-			if hasBackup {
-				require.NoError(t, os.RemoveAll(data))
-				require.NoError(t, os.Rename(backup, data))
+			for _, pattern := range patterns {
+				files, err := fs.Glob(os.DirFS(backup), pattern)
+				require.NoError(t, err)
+				for _, file := range files {
+					require.NoError(t, os.RemoveAll(filepath.Join(directory, file)))
+					require.NoError(t, os.Rename(filepath.Join(backup, file), filepath.Join(directory, file)))
+				}
 			}
 			setAnchorPaths(t, mesh, peers...)
 			require.NoError(t, mesh.Start(4))
@@ -62,6 +67,35 @@ func TestOfflineReplacementWaitsForTheAnchorPathOfItsPeers(t *testing.T) {
 			mesh.StartNodes(4)
 		})
 	}
+}
+
+func TestReplacementsOfAllNodesWaitForTheAnchorPathOfTheirDisks(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	mesh.KillNodes(owners...)
+	setAnchorPaths(t, mesh, owners...)
+	mesh.StartNodes(owners...)
+	mesh.RegisterCommittee("payments")
+	mesh.KillNodes(owners...)
+	for _, id := range owners {
+		data, backup := config.GetDataDirectory(mesh.Directory, id), filepath.Join(t.TempDir(), "data")
+		require.NoError(t, os.Rename(data, backup))
+		require.NoError(t, os.RemoveAll(config.GetNodeDirectory(mesh.Directory, id)))
+		mesh.RunCommand(exitSuccess, "topology", "replace", id.String(), "--yes")
+		require.NoError(t, os.RemoveAll(data))
+		require.NoError(t, os.Rename(backup, data))
+	}
+	for range 2 {
+		for _, id := range owners {
+			require.NoError(t, mesh.Start(id))
+		}
+		for _, id := range owners {
+			waitUntilWaitingFor(t, mesh, id, "anchorPath")
+		}
+		mesh.KillNodes(owners...)
+	}
+	setAnchorPaths(t, mesh, owners...)
+	mesh.StartNodes(owners...)
 }
 
 func TestReplacementBesideAWaitingOneWaitsForTheAnchorPath(t *testing.T) {
@@ -89,6 +123,9 @@ func TestOfflineReplacementThatHasBeenActiveIsRefilled(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet) // needs node-4's anchor
 	setAnchorPaths(t, mesh, 0, 1)
 	mesh.StartNodes(0, 1)
+	mesh.KillNodes(4)
+	mesh.RemoveAnchor(4)
+	mesh.StartNodes(4)
 	mesh.KillNodes(4)
 	require.NoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, 4)))
 	mesh.StartNodes(4)

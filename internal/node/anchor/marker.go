@@ -7,26 +7,20 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
-
-// markerInterval limits the renames, and bounds the rollback that a marker can miss.
-const markerInterval = 100 * time.Millisecond
 
 // markerSuffixFormat has an incarnation and a position.
 const markerSuffixFormat = "%d-%d"
 
 // marker is an empty file whose name has the anchor's progress. A tool that writes an older copy of the
-// directory over the anchor has no file of that name, and so leaves it in place. It is not synced, so it can only lag.
+// directory over the anchor has no file of that name, and so leaves it in place.
 type marker struct {
 	isLoaded, hasFailed bool
 	// path is empty while no marker exists.
-	path       string
-	progress   wire.Progress
-	nextRename time.Time
+	path     string
+	progress wire.Progress
 	// loaded has the values of the markers that this process has found or retained, and lowerPaths the files of all but the highest.
 	loaded     []wire.Progress
 	lowerPaths []string
@@ -83,7 +77,7 @@ func (f *File) retainDisplacedValue(value, successor wire.Progress) {
 		m.path = ""
 	}
 	m.lowerPaths, m.loaded = append(m.lowerPaths, path), append(m.loaded, value)
-	f.logMarkerError(errors.Join(os.WriteFile(path, nil, 0o600), atomicfile.SyncDirectory(filepath.Dir(path))))
+	f.logMarkerError(errors.Join(os.WriteFile(path, nil, 0o600), syncDirectory(filepath.Dir(path))))
 }
 
 func (f *File) deleteLowerMarkers() {
@@ -100,10 +94,10 @@ func (f *File) ListMarkers() []wire.Progress {
 	return f.marker.loaded
 }
 
-// raiseMarker renames the marker for a new incarnation at once, and otherwise once per markerInterval.
+// raiseMarker durably renames the marker to highest. It runs before Write returns, so no acknowledgement is ahead of the marker.
 func (f *File) raiseMarker() {
-	m, now := &f.marker, time.Now()
-	if !m.progress.IsBefore(f.highest) || m.progress.Incarnation == f.highest.Incarnation && now.Before(m.nextRename) {
+	m := &f.marker
+	if !m.progress.IsBefore(f.highest) {
 		return
 	}
 	path := f.getMarkerPath(f.highest)
@@ -112,9 +106,9 @@ func (f *File) raiseMarker() {
 		err = os.WriteFile(path, nil, 0o600)
 	}
 	if err == nil {
-		m.path = path
+		m.path, err = path, syncDirectory(filepath.Dir(path))
 	}
-	m.progress, m.nextRename = f.highest, now.Add(markerInterval)
+	m.progress = f.highest
 	f.logMarkerError(err)
 }
 

@@ -5,9 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -29,9 +29,6 @@ func TestOlderCopyOfTheDirectoryDoesNotLowerTheAnchor(t *testing.T) {
 		file := openFile(t, path)
 		require.NoError(t, file.Write(wire.Progress{Incarnation: 7, Position: 10}))
 		require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
-		if latest.Incarnation == 7 {
-			file.marker.nextRename = time.Now()
-		}
 		require.NoError(t, file.Write(latest))
 		require.NoError(t, file.closeFile()) // as a kill does
 
@@ -51,6 +48,22 @@ func TestOlderCopyOfTheDirectoryDoesNotLowerTheAnchor(t *testing.T) {
 		require.NoError(t, errors.Join(os.Remove(path), os.Remove(markers[0])))
 		require.Equal(t, "progress after the deletion of both", reopenAndRead(t, path), wire.Progress{})
 		require.Equal(t, "progress at the next start", reopenAndRead(t, path), wire.Progress{})
+	}
+}
+
+func TestWriteReturnsAfterTheMarkerIsDurable(t *testing.T) {
+	path, original := filepath.Join(t.TempDir(), "anchor"), syncDirectory
+	t.Cleanup(func() { syncDirectory = original })
+	file := openFile(t, path)
+	defer file.Close()
+	var durable []string
+	syncDirectory = func(directory string) (err error) {
+		durable, err = filepath.Glob(filepath.Join(directory, "anchor.*.[0-9]*"))
+		return err
+	}
+	for progress := (wire.Progress{Incarnation: 7}); progress.Position < 5; progress.Position++ {
+		require.NoError(t, file.Write(progress))
+		require.Equal(t, "markers after a power loss", strings.Join(durable, " "), file.getMarkerPath(progress))
 	}
 }
 
@@ -98,9 +111,10 @@ func TestAnchorOutlivesABootedBackupsMarker(t *testing.T) {
 	path, lost, booted := filepath.Join(t.TempDir(), "anchor"), wire.Progress{Incarnation: 7, Position: 20}, wire.Progress{Incarnation: 9, Position: 5}
 	file := openFile(t, path)
 	require.NoError(t, file.Write(wire.Progress{Incarnation: 7, Position: 10}))
-	file.marker.nextRename = time.Now().Add(time.Hour)
+	laggingPath := file.marker.path
 	require.NoError(t, file.Write(lost))
 	require.NoError(t, file.Close())
+	require.NoError(t, os.Rename(file.marker.path, laggingPath))
 	require.NoError(t, os.WriteFile(file.getMarkerPath(booted), nil, 0o600))
 
 	for range 2 {

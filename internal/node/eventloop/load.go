@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
@@ -76,13 +77,17 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 		}
 	}
 	loaded := &loadedVerifier{store: store, handle: &machineHandle{machine: l.machine}, environment: new(deferringEnvironment)}
+	needsAnchorPathCheck := l.Node.NeedsAnchorPathCheck()
+	if needsAnchorPathCheck {
+		loaded.handle.beforeWrite = sync.OnceFunc(l.recordActivation)
+	}
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	loaded.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
 			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle, Archive: reserveReleasingArchive{l},
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
-			HasAnchorPath: l.Node.AnchorPath != "", IsAnchorPathUnknown: l.Node.IsAnchorPathUnknown,
+			HasAnchorPath: l.Node.AnchorPath != "", IsAnchorPathUnknown: needsAnchorPathCheck,
 		},
 		Coordinator:          l.Coordinator,
 		AddressBook:          addressBook,

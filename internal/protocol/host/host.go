@@ -81,7 +81,7 @@ type Config struct {
 	Logger      *slog.Logger
 	// Pacing slows offloaded work that no request waits for. It may be nil.
 	Pacing pacing.Policy
-	// HasAnchorPath and IsAnchorPathUnknown are from the node's config.json.
+	// HasAnchorPath and IsAnchorPathUnknown are from the node's config.json. The latter is false once an earlier start has written the anchor.
 	HasAnchorPath, IsAnchorPathUnknown bool
 }
 

@@ -44,7 +44,7 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	case r.hasLostHistory():
 		return "`qcmesh restore`: a majority of the disks was stale when the group started, so acknowledged records may be lost", true
 	case r.anchor.lacksPath:
-		return "an operator: other nodes use the anchorPath setting, so add it to this node's config.json, or remove isAnchorPathUnknown there, and restart the node", false
+		return "an operator: other nodes or the replaced machine use the anchorPath setting, so add it to this node's config.json, or remove isAnchorPathUnknown there, and restart the node", false
 	case a.isFencing:
 		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied()), false
 	case missing&^(a.abandonedStale|a.behindRestore) == 0 && (missing != 0 || lacksWitnesses && a.hasAbandonedWitness) && r.needsRestore():

@@ -10,7 +10,7 @@ def run_test(work_directory):
         mesh.get_status(node)
     earlier, first = sign_certificate("eur", 1, 100, "earlier", signers[:7]), sign_certificate("eur", 1, 1, "first", signers[:7])
     time.sleep(1)
-    mesh.require_verdict(0, earlier, ACCEPT)  # This renames the markers, so the next rename waits for 100 ms.
+    mesh.require_verdict(0, earlier, ACCEPT)  # A throttled rename of the markers would now wait.
     start_time = time.monotonic()
     time.sleep(0.01)
     for node in NODES:
