@@ -13,9 +13,11 @@
 | In a local value per epoch | Recovery does not copy it, so replacing disks loses it. |
 | In the record, only in an epoch with a successor, at most once per epoch and second | Chosen. Re-checks in a committee's highest epoch never write, nor do those within a second of the acceptance. |
 
+The exception for the highest epoch [was wrong](retention-misses-recheck-in-partition.md), and is gone.
+
 These options were compared by reasoning, not built. The time is part of the fingerprint, so recovery preserves it.
 
 **Cost.** Up to one more write per superseded epoch, owner and second. Stored values have format version 2, which earlier releases refuse.
 Re-checks from before the upgrade are unknown.
 
-**Tests.** `TestRechecksCauseOneWritePerSupersededEpochAndSecond`, `TestRecheckInSupersededEpochReachesEveryOwner` and two mutants of the simulator.
+**Tests.** `TestRechecksCauseOneWritePerEpochAndSecond`, `TestRecheckInSupersededEpochReachesEveryOwner` and two mutants of the simulator.

@@ -36,10 +36,10 @@ func (i *recheckInterval) advanceTo(now time.Time, resolution time.Duration) {
 }
 
 // recordRecheck reports whether it changed stored, whose mark an owner has endorsed at now.
-// It skips an epoch without a successor, whose age will count from a later time in any case.
-func (c *recheckRecorder) recordRecheck(state *registry.State, epoch *registry.Epoch, stored *record.Record, now time.Time) bool {
+// An epoch without a successor counts too, because this owner's log may lack the successor.
+func (c *recheckRecorder) recordRecheck(epoch *registry.Epoch, stored *record.Record, now time.Time) bool {
 	now = c.clocks.correctTime(now, false)
-	if uint64(now.UnixMilli()) < stored.GetLatestUnixMilli()+uint64(recheckResolution.Milliseconds()) || !state.HasSuccessor(epoch.Name, epoch.Number) {
+	if uint64(now.UnixMilli()) < stored.GetLatestUnixMilli()+uint64(recheckResolution.Milliseconds()) {
 		return false
 	}
 	interval := &c.precise

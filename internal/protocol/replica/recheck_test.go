@@ -19,15 +19,15 @@ func buildLogWithTwoEpochs(t *testing.T) *registrytest.Log {
 	return log
 }
 
-func TestRechecksCauseOneWritePerSupersededEpochAndSecond(t *testing.T) {
+func TestRechecksCauseOneWritePerEpochAndSecond(t *testing.T) {
 	log := buildLogWithTwoEpochs(t)
 	var recorder recheckRecorder
 	for _, step := range []struct {
 		epoch                 uint64
 		unixMilli, expectedMs int64
-	}{{1, 1999, 0}, {2, 5000, 0}, {1, 5000, 6000}, {1, 5999, 0}, {1, 6001, 7000}} {
+	}{{1, 1999, 0}, {2, 5000, 6000}, {1, 5000, 6000}, {1, 5999, 0}, {2, 5999, 0}, {1, 6001, 7000}} {
 		stored := record.Record{Marks: []record.Mark{{Members: 1, UnixMilli: 1000}}}
-		isChanged := recorder.recordRecheck(log.State, log.FindEpoch("eur", step.epoch), &stored, time.UnixMilli(step.unixMilli))
+		isChanged := recorder.recordRecheck(log.FindEpoch("eur", step.epoch), &stored, time.UnixMilli(step.unixMilli))
 		if int64(stored.RecheckUnixMilli) != step.expectedMs || isChanged != (step.expectedMs != 0) {
 			t.Errorf("%+v: RecheckUnixMilli is %d and isChanged is %t", step, stored.RecheckUnixMilli, isChanged)
 		}
@@ -44,7 +44,7 @@ func TestRecheckWritesAreLimitedPerNode(t *testing.T) {
 		for id := range records {
 			epoch := *log.FindEpoch("eur", 1)
 			epoch.ID = uint32(id)
-			if recorder.recordRecheck(log.State, &epoch, &records[id], now) {
+			if recorder.recordRecheck(&epoch, &records[id], now) {
 				writeCount++
 			}
 			require.Equal(t, "a recorded time after the re-check", records[id].RecheckUnixMilli > uint64(now.UnixMilli()), true)
@@ -73,7 +73,7 @@ func TestOneWrongClockChangesNoRecheckTime(t *testing.T) {
 		for slot, peerOffset := range test.peerOffsets {
 			recorder.clocks[slot] = clockSample{start.Add(peerOffset), start.Add(test.localOffset)}
 		}
-		recorder.recordRecheck(log.State, log.FindEpoch("eur", 1), &stored, start.Add(test.localOffset+time.Hour))
+		recorder.recordRecheck(log.FindEpoch("eur", 1), &stored, start.Add(test.localOffset+time.Hour))
 		require.Equal(t, name, int64(stored.RecheckUnixMilli), start.Add(time.Hour+recheckResolution).UnixMilli())
 	}
 }

@@ -21,7 +21,6 @@ func TestRecheckInSupersededEpochReachesEveryOwner(t *testing.T) {
 			}
 		}
 		acceptLater()
-		acceptLater()
 		expectRecheck(false, s.nodes...)
 
 		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 1))
@@ -32,5 +31,20 @@ func TestRecheckInSupersededEpochReachesEveryOwner(t *testing.T) {
 		s.nodes[0].restartFrom(emptyImage)
 		s.repairMesh()
 		expectRecheck(true, s.nodes...)
+	})
+}
+
+func TestRecheckIsRecordedBeforeTheSuccessorIsKnown(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		for range 2 {
+			s.runFor(2 * time.Second)
+			s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictAccept)
+		}
+		s.runFor(longWait)
+		for _, owner := range s.nodes {
+			if s.checker.loadDurableRecord(owner.current, scenarioKey).RecheckUnixMilli == 0 {
+				reportViolation("retention", "%s has recorded no re-check in the highest epoch of its log, expected one", owner.id)
+			}
+		}
 	})
 }
