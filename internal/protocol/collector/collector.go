@@ -66,6 +66,8 @@ type Collector struct {
 	// endpointLinks serve lookups at the seeds, and calls with an Endpoint.
 	endpointLinks map[linkAddress]*Link
 	lookups       lookupState
+	// acceptedPlacements outlasts the Directory's placements, which any lookup replaces.
+	acceptedPlacements acceptedPlacements
 	// attempts has the open attempts, and byID indexes them.
 	attempts []*attempt
 	byID     map[clientwire.RequestID]*attempt
@@ -93,6 +95,8 @@ func New(config Config) *Collector {
 		endpointLinks:  make(map[linkAddress]*Link),
 		byID:           make(map[clientwire.RequestID]*attempt),
 		verifiedProofs: make(map[certificate.Evidence]struct{}),
+
+		acceptedPlacements: make(acceptedPlacements),
 	}
 }
 

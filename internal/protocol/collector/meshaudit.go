@@ -36,11 +36,11 @@ func (s *meshAuditState) needsAudit(a *attempt, deciding quorum.Slots) bool {
 	return !slices.ContainsFunc(slices.Collect(deciding.All()), func(slot int) bool { return a.votes[slot].Checkpoint == s.checkpoint })
 }
 
-// startMeshAudit asks the deciding owners for the mesh's checkpoint. A failure holds only a, because they may lag.
-func (c *Collector) startMeshAudit(a *attempt, deciding quorum.Slots) {
+// startMeshAudit asks the deciding owners for checkpoint. A failure holds only a, because they may lag.
+func (c *Collector) startMeshAudit(a *attempt, deciding quorum.Slots, checkpoint clientwire.Checkpoint) {
 	c.changePhase(a, phaseAuditing)
 	a.audit = auditProgress{isMeshAudit: true}
-	c.sendAudit(a, deciding, c.encode(&clientwire.AuditRequest{ID: a.id, Checkpoint: c.meshAudit.checkpoint}))
+	c.sendAudit(a, deciding, c.encode(&clientwire.AuditRequest{ID: a.id, Checkpoint: checkpoint}))
 }
 
 // findCountedQuarantine returns a quarantine that the client saw before it asked for the deciding votes, if they

@@ -1,0 +1,79 @@
+package collector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+func TestAcceptanceAtAnotherGroupNeedsTheCheckpointOfTheEpoch(t *testing.T) {
+	type step struct {
+		group                                     topology.GroupID
+		restoreID                                 uint64
+		isRefusal, isAuditExpected, hasCheckpoint bool
+		expected                                  certificate.Reason
+	}
+	const accepted, held = certificate.ReasonQuorumMet, certificate.ReasonRollbackDetected
+	for name, steps := range map[string][]step{
+		"same group": {{expected: accepted}},
+		"compaction": {{group: 1, isRefusal: true, expected: certificate.ReasonBelowThreshold}, {group: 1, isAuditExpected: true, expected: held}},
+		"rollback and restore": {
+			{group: 1, isAuditExpected: true, expected: held},
+			{group: 1, isAuditExpected: true, expected: held},
+			{group: 1, restoreID: 1, expected: accepted},
+			{group: 0, restoreID: 1, isAuditExpected: true, expected: held},
+		},
+		"restore and rollback": {{restoreID: 1, expected: accepted}, {group: 1, restoreID: 1, isAuditExpected: true, expected: held}},
+		"false placement":      {{group: 1, isAuditExpected: true, hasCheckpoint: true, expected: accepted}, {group: 1, expected: accepted}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const epoch, checkpointSize = 7, 5
+			h := newConnectedHarness(t)
+			for _, step := range append([]step{{expected: accepted}}, steps...) {
+				h.advanceTime(time.Second) // ends the pause after a hold
+				h.takeRequests()
+				h.Directory.addPlacement(clientwire.Placement{Committee: "payments", Epoch: epoch, Stripes: topology.Stripes{step.group}})
+				call := h.startCallInEpoch(epoch, false, time.Minute)
+				for _, to := range selectRequests[*clientwire.VoteRequest](h.takeRequests())[:3] {
+					vote := h.buildEndorsement(to)
+					vote.Checkpoint.Size, vote.RestoreID = checkpointSize, step.restoreID
+					if step.isRefusal {
+						refuseVote(vote, false)
+					}
+					h.reply(to, vote)
+				}
+				audits := selectRequests[*clientwire.AuditRequest](h.takeRequests())
+				require.Equal(t, "has an audit", len(audits) > 0, step.isAuditExpected)
+				for _, to := range audits {
+					require.Equal(t, "audited checkpoint size", to.message.(*clientwire.AuditRequest).Checkpoint.Size, checkpointSize)
+					h.reply(to, &clientwire.AuditReply{ID: to.id, HasCheckpoint: step.hasCheckpoint})
+				}
+				h.requireReason(call, step.expected)
+			}
+		})
+	}
+}
+
+// A verifier that forwards a request names only the group of its key.
+func TestStripesOfACallAreNoPlacementOfItsEpoch(t *testing.T) {
+	h := newConnectedHarness(t)
+	for group := range topology.GroupID(2) {
+		call := new(testCall)
+		call.Call = Call{
+			Certificate: &certificate.Certificate{Key: certificate.Key{Committee: "payments", Epoch: 7, Round: uint64(group)}, Signatures: make([]certificate.Signature, 1)},
+			Stripes:     topology.Stripes{group}, Deadline: h.now.Add(time.Minute), Done: func(*certificate.Result, error) { call.isDone = true },
+		}
+		h.takeRequests()
+		h.Start(&call.Call)
+		for _, to := range selectRequests[*clientwire.VoteRequest](h.takeRequests())[:3] {
+			vote := h.buildEndorsement(to)
+			vote.Checkpoint.Size = 5
+			h.reply(to, vote)
+		}
+		h.requireReason(call, certificate.ReasonQuorumMet)
+	}
+}
