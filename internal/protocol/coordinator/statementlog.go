@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"golang.org/x/time/rate"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -16,7 +18,11 @@ type statementLog struct {
 	count uint64
 	// limiter bounds the disk's growth from clients' requests, because only a later prune reclaims an overwritten entry.
 	limiter *rate.Limiter
+	// refillDeadline ends the time in which a peer's statementCopy may overwrite entries.
+	refillDeadline time.Time
 }
+
+func (l *statementLog) getFirstIndex() uint64 { return l.count - min(l.count, statementLogLength) }
 
 func (l *statementLog) Code(c *codec.Coder) { codec.Uint(c, &l.count) }
 
@@ -35,7 +41,7 @@ func (c *Coordinator) LoadStatements() {
 	l := &c.statementLog
 	l.limiter = admission.NewWriteLimiter()
 	c.host.Load(statementLogKey, l)
-	for index := l.count - min(l.count, statementLogLength); index < l.count; index++ {
+	for index := l.getFirstIndex(); index < l.count; index++ {
 		var entry statementLogEntry
 		if !c.host.Load(getStatementLogEntryKey(index), &entry) {
 			continue // A salvage has lost it.

@@ -107,8 +107,12 @@ func (c *Coordinator) handleStatements(from host.Peer, m *wire.Statements) {
 	if !c.replica.IsServing() || c.host.IsBacklogged() {
 		return
 	}
-	for index := range m.Certificates {
-		c.addStatements(&m.Certificates[index], true)
+	if c.host.Layout.Group(from.Node) == c.host.Group {
+		c.joinCopiedStatements(m)
+	} else {
+		for index := range m.Certificates {
+			c.addStatements(&m.Certificates[index], true)
+		}
 	}
 	c.host.SendWhenDurable(from, &wire.StatementsReply{ID: m.ID})
 }

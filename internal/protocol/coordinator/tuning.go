@@ -99,6 +99,8 @@ const (
 	maxCachedStatementsPerKey = 128
 	// statementLogLength certificates take about as many statements as a generation, and bound the reads of a start.
 	statementLogLength = 1 << 13
+	// statementRefillDuration is ample for a copy of statementLogLength entries from each peer.
+	statementRefillDuration = time.Minute
 	// maxLocatedKeysPerTick and maxTransferCertificateCount bound the time that a transfer takes from other requests.
 	maxLocatedKeysPerTick, maxTransferCertificateCount = 1024, 64
 )

@@ -5,7 +5,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 )
 
-// Statements transfers statements without a record to the group that now owns their keys. It depends on the sender's whole registry log.
+// Statements transfers statements without a record to the group that now owns their keys, or copies them to a restarted owner of the sender's group.
+// It depends on the sender's whole registry log.
 type Statements struct {
 	Dependency
 	ID           RequestID

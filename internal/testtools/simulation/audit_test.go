@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 )
 
 // requireAlarm also requires that the alarm lasts.
@@ -109,5 +110,30 @@ func TestAlarmHoldsAtAnotherGroupThatLostARegistryEntry(t *testing.T) {
 		s.waitUntilSettled()
 		s.requireAlarm(witness, certificateX)
 		s.requireAlarm(witness, s.moveToGroup(certificateX, 1-s.getKeyOwners()[0].group))
+	})
+}
+
+func TestClientHoldsAtTheNewGroupOfAnEpochThatARollbackErased(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		witness, lost := s.addConnectedService(serviceConfig{}), certificateX
+		lost.key.Epoch = 2
+		registerEpochs := func(names ...string) {
+			for _, name := range names {
+				s.applyUpdate(buildCommitteeUpdate(registry.Committee{Name: name, Epoch: 2, Threshold: 7, StripeCount: 1}, selectSigners(1, 10)))
+			}
+			s.runFor(longWait)
+		}
+		backup := s.backUpMesh()
+		registerEpochs(lost.key.Committee, "other")
+		firstGroup := s.checker.locateKey(lost.key)
+		s.requireReason(witness.submit(lost), certificate.ReasonQuorumMet)
+		s.rollBackMesh(backup, s.nodes...)
+		s.waitUntilSettled()
+		registerEpochs("other", lost.key.Committee)
+		if s.checker.locateKey(lost.key) == firstGroup {
+			s.t.Fatalf("the key is in group %d again, so the scenario did not reach its situation", firstGroup)
+		}
+		lost.digest = certificateY.digest
+		s.requireAlarm(witness, lost)
 	})
 }
