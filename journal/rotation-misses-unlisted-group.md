@@ -11,6 +11,14 @@ The revocations that those nodes report, and those of `client/` while one is sil
 The added nodes may be a thief's. Their replies cannot discard those of the backup's nodes, their errors and books are ignored, and a group that is inactive or has no records
 needs no majority. For any other, `--reinstate` lets the rotation proceed. It never revokes a majority of such a group, which may be healthy and unknown to the operator's list.
 
+**Corrected.** A second tester, a model, found three faults in the first version:
+
+| Fault | Correction | Test and script in `topology/` |
+|---|---|---|
+| With group 0's majority and the key lost, a `--reinstate` of its survivors revoked a running added group, whose replacement lost the records. | An added group with a running majority needs no `--reinstate`. The check of the other added groups precedes every question. | `TestRotationRevokesNoRunningGroupThatItsBackupLacks`, `rotation_revokes_healthy_added_group.py` |
+| With an added group's majority revoked, the only list that succeeded reinstated those keys. | An added node with a revocation in the discarded book keeps that state, and need not be named. | `TestRotationKeepsTheRevokedMajorityOfAGroupThatItsBackupLacks`, `rotation_forces_reinstatement_of_revoked_key.py` |
+| A silent inactive group did not count, so a revocation of `client/` was undone. | Its nodes are asked too. | `TestRotationKeepsAClientRevocationThatASilentInactiveGroupMayHave`, `rotation_ignores_silent_inactive_group.py` |
+
 **Limit.** A revocation that only a stopped group without records has, and `client/` lacks, is [still undone](rotation-misses-minority-revocation.md).
 
 **Cost.** One status call to each added node. With such a group down, the rotation needs `--reinstate`.

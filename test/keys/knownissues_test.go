@@ -28,6 +28,19 @@ func TestKnownIssueRotationLosesARevocationThatNoAnsweringNodeHas(t *testing.T) 
 	expectKnownIssue(t, !old.readKeys(4).IsRevoked(0))
 }
 
+func TestKnownIssueTopologyChangeAdoptsAThiefsAddressBook(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	owner, thief := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	thief.runCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.KillNodes(4)
+	owner.runCommand(exitSuccess, "topology", "replace", "node-4")
+	owner.rotateAuthority(exitSuccess, "--yes")
+	rotated, err := meshdirectory.LoadMesh(owner.directory)
+	require.NoError(t, err)
+	expectKnownIssue(t, len(rotated.AddressBook.Nodes) == 10 && !rotated.AddressBook.GetKeys(5).IsRevoked(0))
+}
+
 func TestKnownIssueTopologyChangeAdoptsAThiefsReplacement(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)

@@ -93,7 +93,8 @@ func TestUnreadyNodeRejectsTheAddressesOfARotationWithoutItsRetirement(t *testin
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
 	mesh.RegisterCommittee("eur") // This commits the earlier writes.
 	mesh.KillNodes(meshtest.ListOwners(0)...)
-	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8,node-9").RequireText("generation 2")
+	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8,node-9").
+		RequireText("node-0 has not confirmed generation 2", "before it starts: unavailable") // The warning has the node's error.
 	meshtest.RequireNoError(t, mesh.Start(0, 1, 2, 3))
 	loaded, err := meshdirectory.LoadMesh(old.directory)
 	meshtest.RequireNoError(t, err)

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
@@ -28,11 +30,7 @@ func startUnreadyNodes(t *testing.T, mesh *meshtest.Mesh, nodes ...topology.Node
 func TestRotationNeedsAMajorityOfAGroupThatItsBackupLacks(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	old := takeBackup(t, mesh)
-	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
-	mesh.StartNodes(meshtest.ListOwners(1)...)
-	mesh.RunCommand(exitSuccess, "topology", "activate")
-	mesh.RegisterCommittee("eur")
+	old := addUsedGroup(t, mesh)
 	current := backup{t: t, directory: copyAdminDirectory(t, mesh)}
 	mesh.KillNodes(0, 1, 2, 3, 4, 9)
 	current.runCommand(exitSuccess, "identity", "revoke", "node-9", "--force", "--yes")
@@ -115,4 +113,52 @@ func waitForReceivedLog(t *testing.T, mesh *meshtest.Mesh) {
 			return nil
 		})
 	}
+}
+
+// addUsedGroup returns a backup that lacks group 1, which has an epoch.
+func addUsedGroup(t *testing.T, mesh *meshtest.Mesh) backup {
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.StartNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	mesh.RegisterCommittee("eur")
+	return old
+}
+
+func (b backup) listRevokedOwners(group topology.GroupID) []topology.NodeID {
+	return slices.DeleteFunc(meshtest.ListOwners(group), func(node topology.NodeID) bool { return !b.readKeys(node).IsRevoked(0) })
+}
+
+func TestRotationRevokesNoRunningGroupThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := addUsedGroup(t, mesh)
+	mesh.KillNodes(2, 3, 4)
+	require.NoError(t, os.Remove(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--reinstate", "node-0,node-1").RequireText("generation 2")
+	require.Equal(t, "revoked nodes", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{2, 3, 4})
+}
+
+func TestRotationKeepsTheRevokedMajorityOfAGroupThatItsBackupLacks(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := addUsedGroup(t, mesh)
+	mesh.KillNodes(7, 8, 9)
+	for _, node := range []string{"node-7", "node-8", "node-9"} {
+		mesh.RunCommand(exitSuccess, "identity", "revoke", node, "--force", "--yes")
+	}
+	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6")
+	require.Equal(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{7, 8, 9})
+}
+
+func TestRotationKeepsAClientRevocationThatASilentInactiveGroupMayHave(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	clientDirectory := meshdirectory.GetClientDirectory(old.directory)
+	require.NoError(t, os.CopyFS(clientDirectory, os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
+	writeFile(t, filepath.Join(clientDirectory, credentials.RevokedNodesFile), []byte(`{"formatVersion": 1, "minKeyGenerations": {"node-4": 5}}`))
+	old.rotateAuthority(exitSuccess, "--yes")
+	require.Equal(t, "revoked nodes", old.listRevokedOwners(0), []topology.NodeID{4})
 }

@@ -149,11 +149,6 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		}
 		result.Warnings = append(result.Warnings, warning)
 	}
-	for _, group := range plan.adoptedGroups {
-		if err := a.mesh.ForgetAdoptedGroup(group); err != nil {
-			return nil, fmt.Errorf("the rotation is complete, but the next one would ask about group %d again: %w", group, err)
-		}
-	}
 	return result, nil
 }
 

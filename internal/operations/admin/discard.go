@@ -23,10 +23,6 @@ type rotationPlan struct {
 	usedGroups []topology.GroupID
 	// retiredGroups are rightly retired in a discarded book.
 	retiredGroups []topology.GroupID
-	// adoptedGroups are in the admin directory's book only because it has adopted an earlier one, so they count as a discarded book's.
-	adoptedGroups []topology.GroupID
-	// inactiveGroups are the adoptedGroups that the registry has not activated.
-	inactiveGroups []topology.GroupID
 }
 
 // fetchDiscardedBooks returns the nodes' address books that the admin directory lacks.
@@ -55,24 +51,25 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		return nil, err
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
-	if options.DiscardNewerAddressBook {
-		plan.adoptedGroups = a.mesh.ListAdoptedGroups()
-	}
-	if len(books)+len(plan.adoptedGroups) > 0 {
-		plan.classifyGroups(a.layout, joinAddressBooks(books), a.fetchGroupStates(ctx, statuses, joinAddressBooks(books), recoveryKey))
+	discarded := joinAddressBooks(books)
+	if len(books) > 0 {
+		plan.classifyGroups(a.layout, discarded, a.fetchGroupStates(ctx, statuses, discarded, recoveryKey))
 	}
 	observations := joinObservations(statuses)
 	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
-	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, statuses)
-	// A group without records may be a thief's that never runs again.
+	ownNodeCount := len(a.addresses)
+	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, discarded, statuses)
+	// An added group without records may be a thief's that never runs again. One that answers needs no confirmation of its keys.
+	answering := a.listAnsweringGroups(statuses)
 	required := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool {
-		return slices.Contains(plan.unusedGroups, a.layout.Group(status.node))
+		group := a.layout.Group(status.node)
+		return int(status.node) >= ownNodeCount && (!slices.Contains(plan.usedGroups, group) || slices.Contains(answering, group))
 	})
 	if !a.areActiveGroupsVisible(ctx, required) {
 		if err := a.checkReinstatedNodes(required, books, options.ReinstatedNodes); err != nil {
 			return nil, err
 		}
-		if err := a.revokeUnconfirmedKeys(ctx, plan, required, options); err != nil {
+		if err := a.revokeUnconfirmedKeys(ctx, plan, discarded, required, options); err != nil {
 			return nil, err
 		}
 	}
@@ -81,9 +78,6 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	}
 	if len(plan.retiredGroups) > 0 {
 		plan.book.Retire(a.layout, plan.retiredGroups, observations)
-	}
-	if err := plan.removeAdoptedGroups(ctx, a.layout, options.Confirm); err != nil {
-		return nil, err
 	}
 	if len(plan.usedGroups) > 0 {
 		if err := options.Confirm(ctx, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+
@@ -101,14 +95,11 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 // classifyGroups appends to p.book the groups of discarded that may be activated, and decides what becomes of each.
 func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topology.AddressBook, states groupStates) {
 	ownCount := len(p.book.Nodes) / layout.Replicas
-	for group := range topology.GroupID(max(ownCount, len(discarded.Nodes)/layout.Replicas)) {
-		isAdded, isAdopted := int(group) >= ownCount, slices.Contains(p.adoptedGroups, group)
+	for group := range topology.GroupID(len(discarded.Nodes) / layout.Replicas) {
 		if states.isInactive(group) {
-			if isAdopted {
-				p.inactiveGroups = append(p.inactiveGroups, group)
-			}
-			continue
+			break
 		}
+		isAdded := int(group) >= ownCount
 		if isAdded {
 			for _, address := range discarded.Nodes[layout.Owner(group, 0):][:layout.Replicas] {
 				address.Keys, address.MinProgress = topology.KeyState{}, topology.Progress{}
@@ -119,44 +110,20 @@ func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topolog
 		case p.book.IsRetired(layout, group):
 		case discarded.IsRetired(layout, group) && states.retirable[group]:
 			p.retiredGroups = append(p.retiredGroups, group)
-		case (isAdded || isAdopted) && states.unused[group]:
+		case isAdded && states.unused[group]:
 			p.unusedGroups = append(p.unusedGroups, group)
-		case isAdded || isAdopted:
+		case isAdded:
 			p.usedGroups = append(p.usedGroups, group)
 		}
 	}
 }
 
-// removeAdoptedGroups asks first, because the operator's own second copy may have added them. It drops the
-// inactiveGroups, or revokes their keys if a later group needs their IDs. RotateAuthority retires the unused ones.
-func (p *rotationPlan) removeAdoptedGroups(ctx context.Context, layout topology.Layout, confirm ConfirmFunc) error {
-	removed := slices.DeleteFunc(slices.Clone(p.adoptedGroups), func(group topology.GroupID) bool {
-		return !slices.Contains(p.inactiveGroups, group) && !slices.Contains(p.unusedGroups, group)
-	})
-	if len(removed) == 0 {
-		return nil
-	}
-	clockGeneration := meshdirectory.WaitForNextClockGeneration()
-	for _, group := range slices.Backward(p.inactiveGroups) {
-		firstNode := int(layout.Owner(group, 0))
-		if firstNode+layout.Replicas == len(p.book.Nodes) {
-			p.book.Nodes = p.book.Nodes[:firstNode]
-			continue
-		}
-		for slot := range layout.Replicas {
-			keys := &p.book.Nodes[firstNode+slot].Keys
-			*keys = topology.KeyState{MinGeneration: max(clockGeneration, keys.MinGeneration+1), AwaitsReplacement: true, MayStillRun: true}
-		}
-	}
-	return confirm(ctx, fmt.Sprintf("the rotation removes the nodes of groups %v, which another copy of the admin directory has added and which have no records", removed))
-}
-
-// surveyAddedNodes returns a copy of a that has addresses, which extend its own, and statuses with those of the added nodes.
+// surveyAddedNodes returns a copy of a that has the addresses of planned and the further ones of discarded, and statuses with those of the added nodes.
 // These may be a thief's, so their replies discard none of statuses, and neither their errors nor their books stop the rotation.
-func (a *Admin) surveyAddedNodes(ctx context.Context, addresses []topology.Address, statuses []statusReply) (*Admin, []statusReply) {
+func (a *Admin) surveyAddedNodes(ctx context.Context, planned []topology.Address, discarded *topology.AddressBook, statuses []statusReply) (*Admin, []statusReply) {
 	extended := &Admin{Observer: a.Observer, mesh: a.mesh, identity: a.identity}
-	extended.addresses = slices.Clone(addresses)
-	joined := slices.Concat(statuses, extended.fetchStatuses(ctx, listNodeRange(topology.NodeID(len(a.addresses)), len(addresses)-len(a.addresses))))
+	extended.addresses = slices.Concat(planned, discarded.Nodes[min(len(planned), len(discarded.Nodes)):])
+	joined := slices.Concat(statuses, extended.fetchStatuses(ctx, listNodeRange(topology.NodeID(len(a.addresses)), len(extended.addresses)-len(a.addresses))))
 	extended.discardRevokedReplies(joined)
 	copy(joined, statuses)
 	return extended, joined
@@ -205,7 +172,7 @@ func (a *Admin) checkReinstatedNodes(statuses []statusReply, books []*topology.A
 
 // revokeUnconfirmedKeys revokes the nodes that are not reinstated. Nodes let a later generation drop revocations, so the
 // rotation would otherwise undo those that this copy of the admin directory lacks. A node that answers may have missed its own.
-func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, statuses []statusReply, options RotationOptions) error {
+func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, discarded *topology.AddressBook, statuses []statusReply, options RotationOptions) error {
 	const advice = "start the nodes, which need not become ready, or name in --reinstate every node whose newest key from this admin directory was neither stolen nor revoked"
 	if len(options.ReinstatedNodes) == 0 {
 		return errors.New("no majority of a group answers, so the rotation could undo a revocation that this admin directory lacks; " + advice)
@@ -214,6 +181,9 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, s
 	reported := a.joinReportedGenerations(statuses)
 	generation := max(meshdirectory.WaitForNextClockGeneration(), topology.KeyGeneration(topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1)))
 	for _, status := range statuses {
+		if slices.Contains(plan.usedGroups, a.layout.Group(status.node)) && discarded.GetKeys(status.node).MinGeneration > 0 {
+			continue // keepRevocations keeps that revocation, which naming the node would undo.
+		}
 		if keys := &plan.book.Nodes[status.node].Keys; !errors.Is(status.err, errRetired) && !slices.Contains(options.ReinstatedNodes, status.node) {
 			*keys = topology.KeyState{MinGeneration: max(generation, keys.MinGeneration+1, reported[status.node]+1), AwaitsReplacement: true, MayStillRun: true}
 			revoked = append(revoked, status.node)
@@ -222,14 +192,20 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, s
 	if len(revoked) == 0 {
 		return nil
 	}
+	for _, group := range plan.usedGroups {
+		omitted := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return !slices.Contains(revoked, owner) })
+		valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
+			return slices.Contains(omitted, owner) || discarded.GetKeys(owner).AwaitsReplacement
+		})
+		if len(omitted) > 0 && len(valid) < a.layout.Majority() {
+			return fmt.Errorf("the rotation would revoke %v, and leave group %d of the discarded address book without a majority; "+
+				"start its nodes, or also name %v in --reinstate and afterwards replace those whose keys were stolen or never yours", revoked, group, omitted)
+		}
+	}
 	question := fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked)
 	for _, node := range revoked {
 		group := a.layout.Group(node)
 		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() {
-			if slices.Contains(plan.usedGroups, group) {
-				return fmt.Errorf("the rotation would revoke %v, and leave group %d of the discarded address book without a majority; "+
-					"start its nodes, or name %v in --reinstate and afterwards replace those whose keys were stolen, replaced or never yours", revoked, group, a.listOwners(group))
-			}
 			// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
 			if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
 				return options.Confirm(ctx, fmt.Sprintf("%s, and leaves group %d without a majority until you replace them and restore it", question, group))

@@ -112,10 +112,14 @@ func (a *Admin) adoptAddressBook(ctx context.Context) ([]statusReply, error) {
 // isMeshVisible reports whether a majority of every unretired group has answered, and so
 // a node with each change that has reached a majority of any group.
 func (a *Admin) isMeshVisible(statuses []statusReply) bool {
-	answering := a.listGroupsWithMajority(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status != nil })
+	answering := a.listAnsweringGroups(statuses)
 	return !slices.ContainsFunc(statuses, func(status statusReply) bool {
 		return !errors.Is(status.err, errRetired) && !slices.Contains(answering, a.layout.Group(status.node))
 	})
+}
+
+func (a *Admin) listAnsweringGroups(statuses []statusReply) []topology.GroupID {
+	return a.listGroupsWithMajority(statuses, func(status *qcmeshv1.GetStatusResponse) bool { return status != nil })
 }
 
 // withVolatileAddressBook returns a copy of a that adopts and merges address books only in memory.

@@ -125,12 +125,6 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 				"if %s has never run, move that directory away", directory, requested.FirstNode, id)
 		}
 	}
-	// An interrupted adoption or rotation may have left a record with the ID of a new group.
-	for group := topology.GroupID(requested.FirstNode / m.Genesis.Replicas); group < m.countGroups(&m.AddressBook); group++ {
-		if err := m.ForgetAdoptedGroup(group); err != nil {
-			return err
-		}
-	}
 	content, err := json.Marshal(requested)
 	if err != nil {
 		return err

@@ -57,9 +57,6 @@ func (m *Mesh) AdoptAddressBook(signed authority.Signed) error {
 		m.AddressBook = *book
 		return nil
 	}
-	if err := m.recordAdoptedGroups(book); err != nil {
-		return err
-	}
 	if err := atomicfile.WriteDurably(filepath.Join(GetAdminDirectory(m.Directory), config.AddressBookFile), signed); err != nil {
 		return err
 	}
