@@ -95,9 +95,10 @@ func (f *File) ListMarkers() []wire.Progress {
 }
 
 // raiseMarker durably renames the marker to highest. It runs before Write returns, so no acknowledgement is ahead of the marker.
+// It also repeats a failed rename, and replaces a deleted marker.
 func (f *File) raiseMarker() {
 	m := &f.marker
-	if !m.progress.IsBefore(f.highest) {
+	if !m.progress.IsBefore(f.highest) && !m.isDeleted() {
 		return
 	}
 	path := f.getMarkerPath(f.highest)
@@ -108,8 +109,15 @@ func (f *File) raiseMarker() {
 	if err == nil {
 		m.path, err = path, syncDirectory(filepath.Dir(path))
 	}
-	m.progress = f.highest
+	if err == nil {
+		m.progress = f.highest
+	}
 	f.logMarkerError(err)
+}
+
+func (m *marker) isDeleted() bool {
+	_, err := os.Lstat(m.path)
+	return m.path != "" && errors.Is(err, os.ErrNotExist)
 }
 
 // logMarkerError logs only the first error. The anchor works without its marker, as in a directory that is read-only or full.

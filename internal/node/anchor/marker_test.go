@@ -132,3 +132,20 @@ func TestValueOutlivesABootedBackupsAnchorInAnOpenFile(t *testing.T) {
 	require.NoError(t, file.Close())
 	require.Equal(t, "the overwritten value is listed", slices.Contains(openFile(t, path).ListMarkers(), lost), true)
 }
+
+func TestRepairRestoresTheMarker(t *testing.T) {
+	latest := wire.Progress{Incarnation: 7, Position: 20}
+	for name, writeWithFault := range map[string]func(*File) error{
+		"deleted marker": func(file *File) error { return errors.Join(file.Write(latest), os.Remove(file.getMarkerPath(latest))) },
+		"failed rename": func(file *File) error {
+			obstacle := file.getMarkerPath(latest)
+			return errors.Join(os.Mkdir(obstacle, 0o700), file.Write(latest), os.Remove(obstacle))
+		},
+	} {
+		path := filepath.Join(t.TempDir(), "anchor")
+		file := openFile(t, path)
+		require.NoError(t, errors.Join(file.Write(wire.Progress{Incarnation: 7, Position: 10}), writeWithFault(file)))
+		require.NoError(t, errors.Join(file.Write(wire.Progress{}), file.closeFile(), os.Remove(path)))
+		require.Equal(t, "progress after a "+name, reopenAndRead(t, path), latest)
+	}
+}
