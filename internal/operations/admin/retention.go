@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -31,7 +32,7 @@ type RetentionResult struct {
 	InUseEpochs []SupersededEpoch `json:"inUseEpochs"`
 	// YoungerEpochCount counts the epochs whose successors have no acceptance that is old enough.
 	YoungerEpochCount int `json:"youngerEpochCount"`
-	// SkippedCommittees have an epoch on a group that did not answer, or changed during every check. SkipCause is the error of one of them.
+	// SkippedCommittees have an epoch on a group that did not answer, or changed during every check. SkipCause is the error of the first.
 	SkippedCommittees []string `json:"skippedCommittees,omitempty"`
 	SkipCause         error    `json:"-"`
 	// Export is nil if no file was written.
@@ -108,7 +109,7 @@ func (r *retentionRun) selectEpochs(sequences []epochSequence) *RetentionResult 
 	var cause error
 	for _, sequence := range sequences {
 		if err := r.findFailure(r.state, sequence); err != nil {
-			skipped, cause = append(skipped, sequence[0].Committee), err
+			skipped, cause = append(skipped, sequence[0].Committee), cmp.Or(cause, err)
 		} else {
 			measured = append(measured, sequence)
 		}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func splitByCommittee(epochs []SupersededEpoch) (first, second []SupersededEpoch
 
 // skipCommittee removes from result.Epochs those of name that are not pruned.
 func (r *retentionRun) skipCommittee(result *RetentionResult, name string, cause error) {
-	result.SkippedCommittees, result.SkipCause = append(result.SkippedCommittees, name), cause
+	result.SkippedCommittees, result.SkipCause = append(result.SkippedCommittees, name), cmp.Or(result.SkipCause, cause)
 	result.Epochs = slices.DeleteFunc(slices.Clone(result.Epochs), func(epoch SupersededEpoch) bool {
 		return epoch.Committee == name && !r.state.FindEpochByID(epoch.id).IsPruned(registry.AllRounds)
 	})

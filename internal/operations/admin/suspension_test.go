@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -39,4 +40,12 @@ func TestPartlyPrunedEpochExpiresOnlyOnceItIsSealed(t *testing.T) {
 	require.Equal(t, "epochs in use", listEpochNumbers(classifyEpochs(listEpochSequences(log.State), ages, 90*day).InUseEpochs), []uint64{1})
 	log.Apply(&registry.Update{Seals: []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}}})
 	require.Equal(t, "expired epochs", listEpochNumbers(classifyEpochs(listEpochSequences(log.State), ages, 90*day).Epochs), []uint64{1})
+}
+
+func TestSkipCauseBelongsToTheFirstSkippedCommittee(t *testing.T) {
+	run, result := new(retentionRun), new(RetentionResult)
+	for _, name := range []string{"eur", "usd"} {
+		run.skipCommittee(result, name, errors.New(name))
+	}
+	require.Equal(t, "cause", result.SkipCause.Error(), result.SkippedCommittees[0])
 }
