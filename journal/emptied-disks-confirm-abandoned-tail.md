@@ -10,7 +10,7 @@
 The log sizes and stale marks are the same in both cases: one longer log, a minority of lost disks, and intact peers with shorter logs. The waiting node's status would also advise emptying the only copy of that entry.
 
 **Fix.** The disk has other evidence. Only a salvage leaves such entries, and every release's salvage skips 2^40 log positions, which no prune undoes. A store that ends below that was never salvaged, and keeps the count.
-Any other store needs peers that show its log. In group 0, its status advises `restore --group 0` if emptying it would make a stale majority. That restore keeps the records, and gives every node the longer log before it seals.
+Any other store needs peers that show its log. Its status advises `restore --group 0`, or [`--all` in another group](tail-remedy-drops-acceptance.md), if emptying it would make a stale majority. That restore keeps the records, and gives every node the longer log before it seals.
 
 **Cost.** The group in the script now holds until a restore. So does a group whose real last entry of a884166 is left only on a store that was salvaged or has written 1 TiB.
 

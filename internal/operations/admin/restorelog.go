@@ -70,7 +70,7 @@ func (p *logApprover) checkRegistryGroupHolds(ctx context.Context, longest *qcme
 		}
 	}
 	return fmt.Errorf("the unchecked disks of %v have %d registry log entries, and no running, checked owner of group 0 has as many; "+
-		"if those disks are from a rehearsal, start their nodes empty; if group 0 was rolled back, run `qcmesh restore --all`", holders, longest.GetSize())
+		"if those disks are from a rehearsal, start their nodes empty; otherwise keep those disks, and run `qcmesh restore --all`", holders, longest.GetSize())
 }
 
 func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) bool {

@@ -60,8 +60,11 @@ func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
 	case r.log.HasUnconfirmedTail() && !r.lacksRestoreOrder():
 		remedy := "empty this node's data directory"
 		// With a stale majority either remedy needs a restore, and this one keeps the records.
-		if h.Layout.Group(h.ID) == topology.RegistryGroup && (r.getKnownStale()|bitset.Only(h.Slot)).Count() >= h.Layout.Majority() {
+		if (r.getKnownStale() | bitset.Only(h.Slot)).Count() >= h.Layout.Majority() {
 			remedy = "run `qcmesh restore --group 0`"
+			if h.Group != topology.RegistryGroup { // Only a restore that includes the registry group approves a log.
+				remedy = "run `qcmesh restore --all`"
+			}
 		}
 		return fmt.Sprintf("more nodes with a registry log of %d entries: an earlier release wrote the last ones, and a restore may have abandoned them; "+
 			"if all nodes run and most have fewer, %s", h.Registry.Size(), remedy), false

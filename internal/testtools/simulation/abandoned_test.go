@@ -16,7 +16,7 @@ import (
 func (s *scenario) restoreWithDamagedSurvivor(backup meshBackup, survivor *node) {
 	backup.damagedSurvivor = survivor
 	s.rollBackMesh(backup, s.nodes...)
-	s.applyUpdate(s.orderRestores(1))
+	s.applyUpdate(s.orderRestores(s.getGroupCount()))
 	s.waitUntilSettled()
 }
 

@@ -204,6 +204,32 @@ func TestEmptiedDisksConfirmNoTailOfASalvagedStore(t *testing.T) {
 	})
 }
 
+func TestUnconfirmedTailOutsideTheRegistryGroupKeepsItsDisk(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		survivor, emptied := s.nodes[9], s.nodes[7:9]
+		pruned := s.buildEarlierReleasesDisk(survivor)
+		pruned.pruned = storage.KeySet{{}}
+		s.restores.isForkExpected = true
+		survivor.restartFrom(pruned)
+		s.runFor(longWait)
+		images := map[topology.NodeID]image{}
+		for _, n := range emptied {
+			n.crash()
+			images[n.id] = n.current.image
+			n.restartFrom(emptyImage)
+		}
+		s.runFor(5 * longWait)
+		if status := survivor.getProcess().verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore --all") {
+			reportViolation("registry", "%s waits for %q, expected the advice to keep its disk", survivor.id, status.WaitingFor)
+		}
+		for _, n := range emptied {
+			n.restartFrom(images[n.id])
+		}
+		survivor.restartFrom(emptyImage)
+		s.waitForRecovery(s.nodes...)
+	})
+}
+
 func TestKnownIssueSalvagedMajorityConfirmsAbandonedEntries(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		first, second := s.nodes[2], s.nodes[1]
