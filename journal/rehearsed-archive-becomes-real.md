@@ -13,7 +13,8 @@ A dispute ends the command, which names the nodes. `--confirm-log` replays the u
 **Rejected.** Omitting disputed updates. The same files arise when the other machines are rolled back, and the omitted epoch could then be registered again.
 
 **What cannot be fixed.** A rehearsal's disk that is not known stale is checked, and its log counts (`TestKnownIssueRestoreContinuesARehearsalThatIsNotKnownStale`). The machines are then equal, byte for byte, to those
-of a mesh that lived through the rehearsal and had four machines rolled back. The nodes spread that log before any command runs. The same equality holds if half of the archives are a rehearsal's.
+of a mesh that lived through the rehearsal and had four machines rolled back. The nodes spread that log before any command runs. The same equality holds if half of the archives are a rehearsal's (`TestKnownIssueRestoreReplaysHalfOfTheArchives`).
+A [later fix](rehearsed-update-file-becomes-real.md) extends the rule to updates that no log is known to have held.
 
 **Cost.** A restore downloads the archives twice. It needs `--confirm-log` if most of group 0's machines were rolled back whole, no intact disk is left, and this copy of `admin/` never saw a later update.
 

@@ -168,3 +168,94 @@ func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {
 	waitForAnswers(t, mesh)
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("replayed 0 updates")
 }
+
+// removeReceivedMatches deletes the files of the stopped nodes' received-updates/ that match pattern.
+func removeReceivedMatches(t *testing.T, mesh *meshtest.Mesh, pattern string, nodes ...topology.NodeID) {
+	t.Helper()
+	for _, id := range nodes {
+		paths, err := filepath.Glob(filepath.Join(getReceivedDirectory(mesh, id), pattern))
+		meshtest.RequireNoError(t, err)
+		for _, path := range paths {
+			meshtest.RequireNoError(t, os.Remove(path))
+		}
+	}
+}
+
+func TestRestoreDisputesUpdatesInArchivesWithoutEntries(t *testing.T) {
+	t.Parallel()
+	for name, removeFiles := range map[string]func(*testing.T, *meshtest.Mesh){
+		"killed rehearsal": func(t *testing.T, mesh *meshtest.Mesh) { removeReceivedMatches(t, mesh, "*.entry", 0) },
+		"upgraded mesh":    func(t *testing.T, mesh *meshtest.Mesh) { removeReceivedMatches(t, mesh, "*", 1, 2, 3, 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+			mesh.RegisterCommittee("eur")
+			waitForReceivedItems(t, mesh, 1)
+			mesh.KillNodes(nodes...)
+			directories := []string{meshdirectory.GetAdminDirectory(mesh.Directory), config.GetDataDirectory(mesh.Directory, 0)}
+			for _, id := range nodes[1:] {
+				directories = append(directories, config.GetDataDirectory(mesh.Directory, id), getReceivedDirectory(mesh, id))
+			}
+			endRehearsal := backUpDirectories(t, directories...)
+			mesh.StartNodes(nodes...)
+			rehearsed := mesh.RegisterCommittee("rehearsed")
+			waitForReceivedItems(t, mesh, 2)
+			mesh.KillNodes(nodes...)
+			endRehearsal()
+			removeFiles(t, mesh)
+			meshtest.RequireNoError(t, mesh.Start(nodes...))
+			waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+			mesh.RunCommand(exitError, "restore", "--dry-run").RequireText("received-updates/ of [node-0]", "--confirm-log node-0")
+			mesh.RunCommand(exitSuccess, "restore", "--dry-run", "--confirm-log", "node-0").RequireText(rehearsed.Name)
+			mesh.RunCommand(exitError, "restore").RequireText("received-updates/ of [node-0]")
+			mesh.RunCommand(exitSuccess, "restore", "--confirm-log", "node-0").RequireText("2 committees need a new epoch")
+			mesh.RequireReason(meshtest.SignFirst(rehearsed, 1), certificate.ReasonSealed)
+		})
+	}
+}
+
+func TestRestoreContinuesTheLogOfAMovedSurvivor(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"unconfirmed": nil, "confirmed": {"--confirm-log", "node-4"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+			mesh.RegisterCommittee("eur")
+			waitForReceivedItems(t, mesh, 1)
+			mesh.KillNodes(nodes...)
+			rollBackImages := backUpDirectories(t, listNodeDirectories(mesh, nodes[:4]...)...)
+			mesh.StartNodes(nodes...)
+			mesh.KillNodes(4)
+			mesh.RunCommand(exitSuccess, "topology", "replace", "node-4", "--host", "127.0.0.2")
+			mesh.StartNodes(4)
+			rollBackJournal := backUpDirectories(t, filepath.Join(meshdirectory.GetAdminDirectory(mesh.Directory), "journal"))
+			committee := mesh.RegisterCommittee("usd")
+			waitForReceivedItems(t, mesh, 2)
+			mesh.KillNodes(nodes...)
+			rollBackImages()
+			rollBackJournal()
+			meshtest.RequireNoError(t, mesh.Start(nodes...))
+			waitForAnswers(t, mesh)
+			mesh.RunCommand(exitSuccess, append([]string{"restore", "--all"}, flags...)...)
+			mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
+		})
+	}
+}
+
+func TestKnownIssueRestoreReplaysHalfOfTheArchives(t *testing.T) {
+	t.Parallel()
+	mesh, rehearsed := startWithRehearsedDisk(t, "received-updates")
+	nodes := meshtest.ListOwners(0)
+	mesh.KillNodes(nodes...)
+	removeDataDirectories(t, mesh, nodes...)
+	removeReceivedMatches(t, mesh, "*", 1, 2, 3)
+	meshtest.RequireNoError(t, mesh.Start(nodes...))
+	waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+	mesh.RunCommand(exitSuccess, "restore")
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	if state.FindEpoch(rehearsed.Name, rehearsed.Epoch) == nil {
+		t.Error("the rehearsal's epoch is not registered; remove this known issue from README.md, and invert its test")
+	}
+}

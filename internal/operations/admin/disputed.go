@@ -1,15 +1,18 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -20,23 +23,23 @@ var errDisputedUpdates = errors.New("the registry owners disagree about this mes
 
 // archiveSurvey compares the registry owners' received-updates/ before a restore copies any of them to the journal.
 //
-// An owner saves an update before it votes for it, so a majority has each chosen one. An update is disputed if a log has held it
-// according to some owners, but more owners have kept other entries and no trace of it. It is then a rehearsal's, or the others
-// were rolled back. Only the operator can tell: a replay would make a rehearsal real, and an omission could reopen a real epoch.
+// An owner saves an update before it votes for it, so a majority has each chosen one. An update is disputed if some owners have
+// a file of it, but more owners have other files or a log, and no file of it. It is then a rehearsal's, or the others were rolled back,
+// or only the owner that received it has saved it. Only the operator can tell: a replay would make a rehearsal real, and an omission could reopen a real epoch.
 type archiveSurvey struct {
 	admin *Admin
 	index *journalIndex
 	// holders has the slots of the owners with any file of each update that the journal lacks.
 	holders map[updateHash]bitset.Set
-	// logSizes has the size of a log that ended with the update, for those of holders that a log has held.
+	// logSizes has the size of the shortest log that may have the update, for those of holders that a restore would replay.
 	logSizes map[updateHash]uint64
-	// archiveOwners has the slots of the owners with at least one entry file.
-	archiveOwners bitset.Set
+	// nonemptyOwners has the slots of the owners with an update file, an entry file or a log entry.
+	nonemptyOwners bitset.Set
 }
 
-// checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in confirmed.
-// It reports whether it has relied on confirmed.
-func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply, confirmed []topology.NodeID) (usesConfirmation bool, err error) {
+// checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in options.ConfirmedLogs.
+// It reports whether it has relied on that option.
+func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply, options RestoreOptions) (usesConfirmation bool, err error) {
 	index, err := a.readJournalIndex()
 	if err != nil {
 		return false, err
@@ -45,24 +48,60 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 	if err := a.readReceivedPages(ctx, statuses, s.addPage); err != nil {
 		return false, err
 	}
-	maps.DeleteFunc(s.logSizes, func(hash updateHash, _ uint64) bool {
-		return (s.archiveOwners &^ s.holders[hash]).Count() <= s.holders[hash].Count()
-	})
+	var confirmedSlots bitset.Set
+	for _, owner := range a.listOwners(topology.RegistryGroup) {
+		slot := bitset.Only(a.layout.Slot(owner))
+		if findStatus(statuses, owner).response.GetCheckpoint().GetSize() > 0 { // An earlier release may have left it no files.
+			s.nonemptyOwners |= slot
+		}
+		if slices.Contains(options.ConfirmedLogs, owner) {
+			confirmedSlots |= slot
+		}
+	}
+	for hash, holders := range s.holders {
+		if s.logSizes[hash] == 0 || (s.nonemptyOwners&^holders).Count() <= holders.Count() {
+			delete(s.logSizes, hash)
+		} else if holders&confirmedSlots != 0 {
+			delete(s.logSizes, hash)
+			usesConfirmation = true
+		}
+	}
 	if len(s.logSizes) == 0 {
-		return false, nil
+		return usesConfirmation, nil
 	}
-	if err := a.waitUntil(ctx, func() error { return s.removeCheckedUpdates(ctx, a.fetchStatuses(ctx, listAnswering(statuses))) }); err != nil {
-		return false, err
+	nodes := listAnswering(statuses)
+	if !options.DryRun { // No peer can check the disk of a node that has moved since the backup without its address.
+		if _, err := a.publishAddressBook(ctx); err != nil {
+			return false, err
+		}
 	}
-	return len(s.logSizes) > 0, s.checkConfirmed(confirmed)
+	if err := a.waitUntil(ctx, func() error { return s.removeCheckedUpdates(ctx, a.fetchStatuses(ctx, nodes)) }); err != nil {
+		return false, errors.Join(err, s.checkUndisputed())
+	}
+	return usesConfirmation, s.checkUndisputed()
+}
+
+// isReplayable reports whether signed could add a fact to the registry. Commands also send updates that only wait for a barrier
+// or announce a key. Those are in no journal, and may be in no log. A restore reports superseded signatures instead of replaying them.
+func (s *archiveSurvey) isReplayable(signed authority.Signed) bool {
+	var update registry.Update
+	if !s.admin.hasCurrentSignature(signed) || s.admin.mesh.Genesis.Anchor.Open(signed, &update) != nil {
+		return false
+	}
+	update.Restores = nil
+	return !bytes.Equal(codec.Append(nil, &update), codec.Append(nil, new(registry.Update)))
 }
 
 // addPage ignores damaged files and superseded signatures, which collectReceivedFiles reports.
 func (s *archiveSurvey) addPage(owner topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse) error {
 	slot := bitset.Only(s.admin.layout.Slot(owner))
 	for _, signed := range page.SignedUpdates {
+		s.nonemptyOwners |= slot
 		if hash := hashUpdate(signed); s.index.updateNames[hash] == "" {
 			s.holders[hash] |= slot
+			if s.logSizes[hash] == 0 && s.isReplayable(signed) {
+				s.logSizes[hash] = 1
+			}
 		}
 	}
 	for _, received := range page.Entries {
@@ -70,14 +109,14 @@ func (s *archiveSurvey) addPage(owner topology.NodeID, page *qcmeshv1.ListReceiv
 		if received.Checkpoint == nil || codec.Decode(received.Entry, &entry) != nil {
 			continue
 		}
-		s.archiveOwners |= slot
+		s.nonemptyOwners |= slot
 		for _, signed := range entry.Updates {
 			hash := hashUpdate(signed)
 			if s.index.updateNames[hash] != "" {
 				continue
 			}
 			s.holders[hash] |= slot
-			if s.logSizes[hash] == 0 && s.admin.hasCurrentSignature(signed) && s.admin.mesh.Genesis.Anchor.IsAuthentic(signed, new(registry.Update)) {
+			if s.logSizes[hash] <= 1 && s.admin.hasCurrentSignature(signed) && s.admin.mesh.Genesis.Anchor.IsAuthentic(signed, new(registry.Update)) {
 				s.logSizes[hash] = received.Checkpoint.Size
 			}
 		}
@@ -112,26 +151,22 @@ func (s *archiveSurvey) removeCheckedUpdates(ctx context.Context, statuses []sta
 	return nil
 }
 
-func (s *archiveSurvey) checkConfirmed(confirmed []topology.NodeID) error {
-	var confirmedSlots, disputedSlots bitset.Set
-	for _, owner := range s.listOwners(s.archiveOwners) {
-		if slices.Contains(confirmed, owner) {
-			confirmedSlots |= bitset.Only(s.admin.layout.Slot(owner))
-		}
-	}
-	disputedCount := 0
+func (s *archiveSurvey) checkUndisputed() error {
+	var disputedSlots bitset.Set
 	for hash := range s.logSizes {
-		if s.holders[hash]&confirmedSlots == 0 {
-			disputedCount, disputedSlots = disputedCount+1, disputedSlots|s.holders[hash]
-		}
+		disputedSlots |= s.holders[hash]
 	}
-	if disputedCount == 0 {
+	if disputedSlots == 0 {
 		return nil
 	}
-	nodes := s.listOwners(disputedSlots)
+	var names []string
+	for _, owner := range s.listOwners(disputedSlots) {
+		names = append(names, owner.String())
+	}
 	return fmt.Errorf("%w: received-updates/ of %v has %d updates that the journal, the checked logs and more other owners lack; "+
-		"if those nodes' files are from a rehearsal, move their data/ and received-updates/ away, and start them again; "+
-		"if the other owners were rolled back or replaced, merge the other journals, or pass --confirm-log %s", errDisputedUpdates, nodes, disputedCount, nodes[0])
+		"if a node's received-updates/ is from a rehearsal, stop the node, move that directory away, and data/ too if it is the rehearsal's, and start it again; "+
+		"if another copy of admin/ sent those updates to this mesh, merge its journal, or pass --confirm-log %s",
+		errDisputedUpdates, names, len(s.logSizes), strings.Join(names, ","))
 }
 
 func (s *archiveSurvey) listOwners(slots bitset.Set) []topology.NodeID {

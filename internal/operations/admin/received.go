@@ -55,8 +55,8 @@ func (a *Admin) collectReceivedFiles(ctx context.Context, statuses []statusReply
 func (r *receivedFiles) checkProofsLogged(state *registry.State) error {
 	for _, proof := range listNewProofs(state, r.proofs) {
 		if restoreID, wasLogged := r.restoreIDs[proof.PublicKey]; wasLogged && restoreID >= state.GetRestoreID(topology.RegistryGroup) {
-			return fmt.Errorf("%w: its registry log lacks the proof against %s, which it has held according to received-updates/; "+
-				"block clients and run `qcmesh restore --all`", ErrRolledBack, proof.PublicKey)
+			return fmt.Errorf("%w: its registry log lacks the proof against %s, which it has held according to received-updates/; %s",
+				ErrRolledBack, proof.PublicKey, rollbackAdvice)
 		}
 	}
 	return nil

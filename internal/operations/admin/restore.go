@@ -98,7 +98,7 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if err := cmp.Or(a.checkRestoreParticipants(statuses, groups, options.Replaced), a.checkReplacedMachines(groups, options.ConfirmedStopped)); err != nil {
 		return nil, err
 	}
-	usesConfirmation, err := a.checkDisputedUpdates(ctx, statuses, options.ConfirmedLogs)
+	usesConfirmation, err := a.checkDisputedUpdates(ctx, statuses, options)
 	if err != nil {
 		return nil, err
 	}
