@@ -1,15 +1,19 @@
 package keys
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -161,4 +165,37 @@ func TestRotationKeepsAClientRevocationThatASilentInactiveGroupMayHave(t *testin
 	writeFile(t, filepath.Join(clientDirectory, credentials.RevokedNodesFile), []byte(`{"formatVersion": 1, "minKeyGenerations": {"node-4": 5}}`))
 	old.rotateAuthority(exitSuccess, "--yes")
 	require.Equal(t, "revoked nodes", old.listRevokedOwners(0), []topology.NodeID{4})
+}
+
+func TestRepeatedRotationRetiresTheDiscardedGroupUnlessItHasRecords(t *testing.T) {
+	t.Parallel()
+	for _, hasRecords := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasRecords=", hasRecords), func(t *testing.T) {
+			t.Parallel()
+			mesh := meshtest.StartMesh(t, 5)
+			old := takeBackup(t, mesh)
+			mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+			mesh.StartNodes(meshtest.ListOwners(1)...)
+			mesh.RunCommand(exitSuccess, "topology", "activate")
+			// An unusable journal ends the command after it has published the address book.
+			journalPath := filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "journal")
+			require.NoError(t, os.RemoveAll(journalPath))
+			writeFile(t, journalPath, nil)
+			old.rotateAuthority(exitError).RequireText("generation 2", "groups [1] of the discarded address book are still active")
+			require.NoError(t, os.Remove(journalPath))
+
+			expectedText := "had no records, and are retired"
+			if hasRecords {
+				owner, err := admin.Open(old.directory)
+				require.NoError(t, err)
+				owner.Timeout = meshtest.Timeout
+				_, err = owner.Apply(t.Context(), demo.NewCommittee(meshdirectory.DefaultMesh, "eur").BuildUpdate())
+				require.NoError(t, errors.Join(err, owner.Close()))
+				expectedText = "groups [1] of the discarded address book stay"
+			}
+			old.rotateAuthority(exitSuccess).RequireText(expectedText)
+			require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), !hasRecords)
+			require.Equal(t, "warnings of a later rotation", strings.Contains(old.rotateAuthority(exitSuccess).Stderr, "discarded address book"), false)
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -117,7 +118,7 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		return nil, err
 	}
 	plan, err := a.planRotation(ctx, options, recoveryKey)
-	if err != nil {
+	if err := cmp.Or(err, ctx.Err()); err != nil { // The plan takes a canceled call for a stopped node.
 		return nil, err
 	}
 	nextRecoveryKey := recoveryKey
@@ -131,6 +132,9 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		chain[len(chain)-1].RecoveryKey == authority.GetPublicKey(nextRecoveryKey) {
 		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
+	if err := a.mesh.RecordDiscardedGroups(plan.unusedGroups); err != nil {
+		return nil, err
+	}
 	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, plan.book.Nodes); err != nil {
 		return nil, err
 	}
@@ -138,6 +142,9 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 	if err := a.logGeneration(ctx, a.mesh.Authority); err != nil {
 		for _, warning := range result.Warnings {
 			a.ReportProgress("warning: %s", warning)
+		}
+		if pending := slices.Concat(plan.unusedGroups, plan.keptGroups); len(pending) > 0 {
+			a.ReportProgress("warning: groups %v of the discarded address book are still active; run this command again before you register an epoch", pending)
 		}
 		return nil, fmt.Errorf("the admin directory has the key of generation %d, but the registry log does not confirm it; "+
 			"a restore, or this command with the current recovery key, completes the rotation: %w", result.Generation, err)
@@ -149,7 +156,11 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		}
 		result.Warnings = append(result.Warnings, warning)
 	}
-	return result, nil
+	if len(plan.keptGroups) > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("groups %v of the discarded address book stay, because they may have got records since the interrupted rotation; "+
+			"unless those machines are yours, replace their nodes and restore them", plan.keptGroups))
+	}
+	return result, a.mesh.ForgetDiscardedGroups()
 }
 
 // logGeneration stores an empty update, from which the log learns signer's chain. It then

@@ -23,6 +23,8 @@ type rotationPlan struct {
 	usedGroups []topology.GroupID
 	// retiredGroups are rightly retired in a discarded book.
 	retiredGroups []topology.GroupID
+	// keptGroups were unusedGroups of an interrupted rotation, and may have records by now.
+	keptGroups []topology.GroupID
 }
 
 // fetchDiscardedBooks returns the nodes' address books that the admin directory lacks.
@@ -52,8 +54,10 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
 	discarded := joinAddressBooks(books)
-	if len(books) > 0 {
-		plan.classifyGroups(a.layout, discarded, a.fetchGroupStates(ctx, statuses, discarded, recoveryKey))
+	if pending := a.mesh.ListDiscardedGroups(); len(books) > 0 || len(pending) > 0 {
+		states := a.fetchGroupStates(ctx, statuses, discarded, recoveryKey)
+		plan.classifyGroups(a.layout, discarded, states)
+		plan.classifyPendingGroups(a.layout, pending, states)
 	}
 	observations := joinObservations(statuses)
 	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
@@ -63,7 +67,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	answering := a.listAnsweringGroups(statuses)
 	required := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool {
 		group := a.layout.Group(status.node)
-		return int(status.node) >= ownNodeCount && (!slices.Contains(plan.usedGroups, group) || slices.Contains(answering, group))
+		return slices.Contains(plan.unusedGroups, group) || int(status.node) >= ownNodeCount && (!slices.Contains(plan.usedGroups, group) || slices.Contains(answering, group))
 	})
 	if !a.areActiveGroupsVisible(ctx, required) {
 		if err := a.checkReinstatedNodes(required, books, options.ReinstatedNodes); err != nil {
@@ -114,6 +118,19 @@ func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topolog
 			p.unusedGroups = append(p.unusedGroups, group)
 		case isAdded:
 			p.usedGroups = append(p.usedGroups, group)
+		}
+	}
+}
+
+// classifyPendingGroups decides what becomes of the groups that an interrupted rotation did not retire.
+func (p *rotationPlan) classifyPendingGroups(layout topology.Layout, pending []topology.GroupID, states groupStates) {
+	for _, group := range pending {
+		switch {
+		case p.book.IsRetired(layout, group), slices.Contains(p.retiredGroups, group):
+		case states.unused[group]:
+			p.unusedGroups = append(p.unusedGroups, group)
+		default:
+			p.keptGroups = append(p.keptGroups, group)
 		}
 	}
 }
