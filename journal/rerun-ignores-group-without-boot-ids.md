@@ -9,7 +9,7 @@ Without that run, it fails and asks for `--all`.
 
 **Fix.** Such a node counts as restarted. One that answers only the second run is excused if another owner of its group has kept its boot ID, so that a rerun still works after three owners were paused (`restore/restore_rerun_fails.py`).
 
-**Limit.** Three owners that were down for the first run look like paused ones if another has run throughout. Their rollback is hidden only if that owner and the witnesses missed the lost period. The rerun says that it seals nothing more.
+That also excused owners that were down, which [a later fix](rerun-excuses-restarted-owner.md) ended.
 
 **Cost.** The rerun needs `--group` or `--all` if a majority of another group is down, or a whole group was down for the first run. So it does for an order of an earlier release, unless that order has every group.
 

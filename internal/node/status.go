@@ -81,6 +81,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		Group:                uint32(v.Group),
 		Incarnation:          uint64(replica.Incarnation),
 		BootId:               uint64(replica.Boot),
+		BootAgeMillis:        uint64(max(v.Now.Sub(v.StartTime).Milliseconds(), 0)),
 		NeedsRestore:         replica.NeedsRestore,
 		KnownStale:           replica.KnownStale,
 		LogUnchecked:         v.Log.IsUnchecked(),

@@ -58,6 +58,8 @@ type Verifier struct {
 	Replica     *replica.Replica
 	Coordinator *coordinator.Coordinator
 	Voter       *voter.Voter
+	// StartTime is when the replica chose its boot ID.
+	StartTime time.Time
 
 	keyGeneration topology.KeyGeneration
 	decoder       wire.Decoder
@@ -80,7 +82,7 @@ type deferredMessage struct {
 // New loads a verifier from its store and starts recovery. The caller must
 // Flush it and check Err.
 func New(config Config, now time.Time) *Verifier {
-	v := &Verifier{Host: host.New(config.Host, now), keyGeneration: config.KeyGeneration, lastTick: now}
+	v := &Verifier{Host: host.New(config.Host, now), StartTime: now, keyGeneration: config.KeyGeneration, lastTick: now}
 	v.links, v.handleMessage = make(map[host.Peer]*acceptedLink), v.handleVerifiedMessage
 	v.loadOwnStore(config)
 	v.stopIfRevoked()

@@ -112,6 +112,24 @@ func TestReplacementBesideAWaitingOneWaitsForTheAnchorPath(t *testing.T) {
 	waitUntilWaitingFor(t, mesh, 4, "anchorPath")
 }
 
+func TestOfflineReplacementThatHasUsedAnAnchorPathIsNotCheckedAgain(t *testing.T) {
+	t.Parallel()
+	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	mesh.KillNodes(owners...)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	path := filepath.Join(config.GetNodeDirectory(mesh.Directory, 4), config.SettingsFile)
+	settings := readFile(t, path)
+	setAnchorPaths(t, mesh, 4)
+	mesh.StartNodes(owners...)
+	committee := mesh.RegisterCommittee("payments")
+	mesh.KillNodes(0, 1)
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet) // needs node-4's anchor
+	mesh.StartNodes(0, 1)
+	mesh.KillNodes(4)
+	writeFile(t, path, settings)
+	mesh.StartNodes(4)
+}
+
 func TestOfflineReplacementThatHasBeenActiveIsRefilled(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)

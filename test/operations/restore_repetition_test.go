@@ -124,3 +124,14 @@ func TestRestoreResumesNoRunThatAnotherGroupDidNotAnswer(t *testing.T) {
 	mesh.StartNodes(stopped...)
 	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
 }
+
+// Two owners of group 1 run throughout. The order has no boot ID of the others, which start after it.
+func TestRestoreResumesNoRunThatAMajorityWasDownFor(t *testing.T) {
+	t.Parallel()
+	mesh, stopped := meshtest.StartMesh(t, 15), meshtest.ListOwners(1)[:3]
+	mesh.KillNodes(stopped...)
+	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{Groups: []topology.GroupID{2}, Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe }})
+	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
+	mesh.StartNodes(stopped...)
+	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
+}

@@ -1,10 +1,13 @@
 package operations
 
 import (
+	"context"
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -18,6 +21,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 	"github.com/wilhaven/qcmesh/proto/qcmesh/v1/qcmeshv1connect"
 )
@@ -189,8 +193,8 @@ func TestRetireNeedsTheReportsOfTheGroupThatLosesItsWitnesses(t *testing.T) {
 	mesh.RunCommand(exitError, "topology", "retire", "2").RequireText("group 2 is the witness of group 1")
 }
 
-func TestRetireWaitsForTheTransferOfStatements(t *testing.T) {
-	t.Parallel()
+// startMeshWithBlockedTransfer returns a mesh whose drained group 1 has statements for group 2, which has no majority.
+func startMeshWithBlockedTransfer(t *testing.T) *meshtest.Mesh {
 	mesh := meshtest.StartMesh(t, 15)
 	committee := mesh.RegisterCommittee("eur")
 	pruneEpoch(mesh, committee)
@@ -200,8 +204,35 @@ func TestRetireWaitsForTheTransferOfStatements(t *testing.T) {
 	}
 	mesh.KillNodes(10, 11, 12)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
+	return mesh
+}
+
+func TestRetireWaitsForTheTransferOfStatements(t *testing.T) {
+	t.Parallel()
+	mesh := startMeshWithBlockedTransfer(t)
 	mesh.RequireTimeoutText("has not sent its statements", "topology", "retire", "1", "--timeout=2s")
 	mesh.KillNodes(13, 14)
 	mesh.StartNodes(meshtest.ListOwners(2)...)
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
+}
+
+func TestRetireKeepsWaitingForNodesThatStopAnswering(t *testing.T) {
+	t.Parallel()
+	mesh, isKilled := startMeshWithBlockedTransfer(t), false
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	operator := mesh.OpenAdmin()
+	operator.ReportProgress = func(format string, arguments ...any) {
+		switch {
+		case !strings.Contains(fmt.Sprintf(format, arguments...), "has not sent its statements"):
+		case isKilled:
+			cancel()
+		default:
+			mesh.KillNodes(meshtest.ListOwners(1)...)
+			isKilled = true
+		}
+	}
+	_, err := operator.RetireGroups(ctx, []topology.GroupID{1})
+	require.ErrorContains(t, err, "has not sent its statements")
+	mesh.RunCommand(exitSuccess, "topology", "retire", "1").RequireText("node-5")
 }

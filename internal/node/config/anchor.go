@@ -15,15 +15,15 @@ func (c *Node) GetAnchorPath() string {
 	return cmp.Or(c.AnchorPath, filepath.Join(filepath.Dir(c.DataDirectory), anchorFile))
 }
 
-// GetActivationPath returns the path of an empty file which shows that this replacement has been active without an anchorPath.
+// GetActivationPath returns the path of an empty file which shows that this replacement has been active, or has used an anchorPath.
 // Its name has the key's generation, so no backup of the replaced machine has it.
 func (c *Node) GetActivationPath() string {
 	return filepath.Join(filepath.Dir(c.DataDirectory), fmt.Sprint("activated-v1-", c.Credentials.Identity().KeyGeneration))
 }
 
-// NeedsAnchorPathCheck reports whether the node must wait for an operator if another node has an anchorPath.
+// NeedsAnchorPathCheck reports whether the node, unless it has an anchorPath, must wait for an operator if another node has one.
 func (c *Node) NeedsAnchorPathCheck() bool {
-	return c.IsAnchorPathUnknown && c.AnchorPath == "" && !atomicfile.IsPresent(c.GetActivationPath())
+	return c.IsAnchorPathUnknown && !atomicfile.IsPresent(c.GetActivationPath())
 }
 
 // resolveAnchorPath checks the anchorPath of a node's config.json, which may be empty.

@@ -85,13 +85,17 @@ func (o *Observer) startTimeout(ctx context.Context) (context.Context, context.C
 	return context.WithTimeoutCause(ctx, o.Timeout, fmt.Errorf("timeout after %s", o.Timeout))
 }
 
-// waitUntil repeats check until it passes, or fails with errRejected.
+// waitUntil repeats check until it passes, or fails with errRejected. It never
+// succeeds once ctx is done, because canceled calls look like stopped nodes to check.
 func (o *Observer) waitUntil(ctx context.Context, check func() error) error {
 	timeout, cancel := o.startTimeout(ctx)
 	defer cancel()
 	for progress := time.Tick(progressInterval); ; {
 		failure := check()
-		if failure == nil || errors.Is(failure, errRejected) || errors.Is(failure, errUnprovenLog) {
+		if failure == nil {
+			return context.Cause(ctx)
+		}
+		if errors.Is(failure, errRejected) || errors.Is(failure, errUnprovenLog) {
 			return failure
 		}
 		select {

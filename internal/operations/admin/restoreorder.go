@@ -41,6 +41,8 @@ type orderRecord struct {
 	Plan           RestoreResult `json:"plan"`
 	// BootIDs has those of the nodes that answered for the plan. Earlier releases omit it.
 	BootIDs map[topology.NodeID]uint64 `json:"bootIds,omitempty"`
+	// PlanTime is when BootIDs was filled. Earlier releases omit it.
+	PlanTime time.Time `json:"planTime,omitzero"`
 	// minNextEpochID exceeds the epoch IDs of those nodes' orphans.
 	minNextEpochID uint32
 }
@@ -118,7 +120,7 @@ func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error
 // checkNotRestarted fails if a group that a rerun of order would not seal may have been rolled back since.
 func (a *Admin) checkNotRestarted(order *orderRecord, statuses []statusReply) error {
 	for _, group := range a.listGroups() {
-		restarted := order.listPossiblyRestarted(a.listOwners(group), statuses)
+		restarted := order.listPossiblyRestarted(a.listOwners(group), statuses, time.Now())
 		if !slices.Contains(order.Plan.Groups, group) && len(restarted) >= a.layout.Majority() {
 			return fmt.Errorf("the interrupted restore %d of groups %v has stored its seal, but %v of group %d have restarted since, or did not answer", order.ID, order.Plan.Groups, restarted, group)
 		}
@@ -127,15 +129,17 @@ func (a *Admin) checkNotRestarted(order *orderRecord, statuses []statusReply) er
 }
 
 // listPossiblyRestarted returns those of one group's owners that may have restarted since the plan. It omits an owner that answers
-// only now, as after a pause, if another owner has run throughout: the group has then had no start from rolled-back machines alone.
-func (o *orderRecord) listPossiblyRestarted(owners []topology.NodeID, statuses []statusReply) []topology.NodeID {
+// only now, as after a pause, if its boot is older than the plan. In case the clock has gone back, another owner must also have run throughout.
+func (o *orderRecord) listPossiblyRestarted(owners []topology.NodeID, statuses []statusReply, now time.Time) []topology.NodeID {
 	getBootID := func(owner topology.NodeID) uint64 { return findStatus(statuses, owner).response.GetBootId() }
 	hasSameBoot := func(owner topology.NodeID) bool { return getBootID(owner) != 0 && getBootID(owner) == o.BootIDs[owner] }
 	if !slices.ContainsFunc(owners, hasSameBoot) {
 		return owners
 	}
+	planAge := now.Sub(o.PlanTime)
 	return slices.DeleteFunc(owners, func(owner topology.NodeID) bool {
-		return hasSameBoot(owner) || o.BootIDs[owner] == 0 && getBootID(owner) != 0
+		bootAge := time.Duration(findStatus(statuses, owner).response.GetBootAgeMillis()) * time.Millisecond
+		return hasSameBoot(owner) || o.BootIDs[owner] == 0 && planAge >= 0 && bootAge > planAge
 	})
 }
 
@@ -195,7 +199,7 @@ func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners 
 	for _, order := range orders {
 		id, incarnation = max(id, order.ID), max(incarnation, order.MinIncarnation)
 	}
-	chosen := &orderRecord{FormatVersion: orderFormatVersion, BootIDs: map[topology.NodeID]uint64{}}
+	chosen := &orderRecord{FormatVersion: orderFormatVersion, BootIDs: map[topology.NodeID]uint64{}, PlanTime: time.Now()}
 	for _, status := range statuses {
 		id, incarnation = max(id, status.response.GetRestoreId()), max(incarnation, status.response.GetIncarnation())
 		chosen.BootIDs[status.node], chosen.minNextEpochID = status.response.GetBootId(), max(chosen.minNextEpochID, status.response.GetMinNextEpochId())

@@ -137,14 +137,32 @@ func (a *Admin) waitForTransfers(ctx context.Context, statuses []statusReply, re
 			logSize = max(logSize, status.response.Checkpoint.GetSize())
 		}
 	}
+	lastAnswers := answerCache{}
+	lastAnswers.merge(statuses)
 	return a.waitUntil(ctx, func() error {
 		for _, group := range retiring {
-			if err := checkTransfers(a.fetchStatuses(ctx, a.listOwnersOfGroups([]topology.GroupID{group})), logSize); err != nil {
-				return fmt.Errorf("%w; start the groups that remain, or stop group %d to retire it without those statements", err, group)
+			if err := checkTransfers(lastAnswers.merge(a.fetchStatuses(ctx, a.listOwners(group))), logSize); err != nil {
+				return fmt.Errorf("%w; start the groups that remain, or stop group %d and run the command again to retire it without those statements", err, group)
 			}
 		}
 		return nil
 	})
+}
+
+// answerCache has each node's last status, so that a node which misses a poll does not count as stopped.
+type answerCache map[topology.NodeID]statusReply
+
+// merge records the answers in statuses, and returns statuses with each failure replaced by its node's last answer, if any.
+func (c answerCache) merge(statuses []statusReply) []statusReply {
+	merged := slices.Clone(statuses)
+	for index, status := range statuses {
+		if status.err == nil {
+			c[status.node] = status
+		} else if last, hasAnswered := c[status.node]; hasAnswered {
+			merged[index] = last
+		}
+	}
+	return merged
 }
 
 // checkTransfers fails if one of owners, which are the statuses of one group, can still transfer statements.

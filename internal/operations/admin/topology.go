@@ -134,9 +134,11 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 		return nil, err
 	}
 	var warnings []string
-	var rejection error
-	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() { warnings, rejection = a.publishChange(ctx, statuses) })
-	if err := cmp.Or(err, rejection); err != nil {
+	ids, err := a.mesh.AddNodes(nodeCount, hosts, func() (err error) {
+		warnings, err = a.publishChange(ctx, statuses)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	if warning := describeMissingAnchorPath(statuses); warning != "" {

@@ -32,8 +32,8 @@ type addition struct {
 
 // AddNodes writes the directories of nodeCount nodes in new groups, and a new
 // address book, and then calls publish. If hosts is empty, it uses the mesh's
-// current hosts. After an interrupted call, an equal one returns the same nodes.
-func (m *Mesh) AddNodes(nodeCount int, hosts []Host, publish func()) (ids []topology.NodeID, err error) {
+// current hosts. After an interrupted or failed call, an equal one returns the same nodes.
+func (m *Mesh) AddNodes(nodeCount int, hosts []Host, publish func() error) (ids []topology.NodeID, err error) {
 	adminDirectory := GetAdminDirectory(m.Directory)
 	requested := addition{FormatVersion: additionFormatVersion, NodeCount: nodeCount, Hosts: hosts}
 	err = atomicfile.WithDirectoryLock(adminDirectory, func() error {
@@ -41,7 +41,9 @@ func (m *Mesh) AddNodes(nodeCount int, hosts []Host, publish func()) (ids []topo
 			return err
 		}
 		ids = m.ListNodes()[requested.FirstNode:][:nodeCount]
-		publish()
+		if err := publish(); err != nil {
+			return err
+		}
 		return m.removePendingAddition()
 	})
 	return ids, err

@@ -77,24 +77,38 @@ func TestIssueClientOverwritesNoOtherFile(t *testing.T) {
 func TestAnOldAdminDirectoryChangesNoAddressBook(t *testing.T) {
 	mesh, backup := createSmallMesh(t), t.TempDir()
 	require.NoError(t, ReplaceDirectory(backup, GetAdminDirectory(mesh.Directory)))
-	_, err := mesh.AddNodes(1, nil, func() {})
+	_, err := mesh.AddNodes(1, nil, skipPublication)
 	require.NoError(t, err)
 	require.NoError(t, ReplaceDirectory(GetAdminDirectory(mesh.Directory), backup))
 	mesh, err = LoadMesh(mesh.Directory)
 	require.NoError(t, err)
 	require.ErrorContains(t, mesh.ReplaceNode(0, Host{}), "the admin directory is out of date")
-	_, err = mesh.AddNodes(1, nil, func() {})
+	_, err = mesh.AddNodes(1, nil, skipPublication)
 	require.ErrorContains(t, err, "the admin directory is out of date")
+}
+
+func skipPublication() error { return nil }
+
+func TestAnUnpublishedAdditionIsReturnedAgain(t *testing.T) {
+	mesh := createSmallMesh(t)
+	_, err := mesh.AddNodes(1, nil, func() error { return os.ErrDeadlineExceeded })
+	require.ErrorContains(t, err, os.ErrDeadlineExceeded.Error())
+	if ids, err := mesh.AddNodes(1, nil, skipPublication); err != nil || ids[0] != 2 {
+		t.Errorf("added nodes are %v with error %v, expected node-2", ids, err)
+	}
 }
 
 func TestAnActivatedAdditionIsNotReturnedAgain(t *testing.T) {
 	mesh := createSmallMesh(t)
 	var pending []byte
-	_, err := mesh.AddNodes(1, nil, func() { pending, _ = os.ReadFile(mesh.getPendingAdditionPath()) })
+	_, err := mesh.AddNodes(1, nil, func() (err error) {
+		pending, err = os.ReadFile(mesh.getPendingAdditionPath())
+		return err
+	})
 	require.NoError(t, err)
 	require.NoError(t, atomicfile.WriteDurably(mesh.getPendingAdditionPath(), pending))
 	require.NoError(t, mesh.FinishPendingAddition())
-	if ids, err := mesh.AddNodes(1, nil, func() {}); err != nil || ids[0] != 3 {
+	if ids, err := mesh.AddNodes(1, nil, skipPublication); err != nil || ids[0] != 3 {
 		t.Errorf("added nodes are %v with error %v, expected node-3", ids, err)
 	}
 }
@@ -111,7 +125,7 @@ func TestConcurrentCommandsRunOneAtATime(t *testing.T) {
 			}
 			mesh, err := LoadMesh(directory)
 			if err == nil {
-				_, err = mesh.AddNodes(1, nil, func() {})
+				_, err = mesh.AddNodes(1, nil, skipPublication)
 			}
 			if err != nil {
 				t.Error(err)

@@ -2310,8 +2310,10 @@ type GetStatusResponse struct {
 	LogUnchecked bool `protobuf:"varint,80,opt,name=log_unchecked,json=logUnchecked,proto3" json:"log_unchecked,omitempty"`
 	// Exceeds the epoch IDs of the node's salvaged records that its log lacks.
 	MinNextEpochId uint32 `protobuf:"varint,81,opt,name=min_next_epoch_id,json=minNextEpochId,proto3" json:"min_next_epoch_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How long the node has had this boot_id, by its monotonic clock.
+	BootAgeMillis uint64 `protobuf:"varint,100,opt,name=boot_age_millis,json=bootAgeMillis,proto3" json:"boot_age_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2550,6 +2552,13 @@ func (x *GetStatusResponse) GetLogUnchecked() bool {
 func (x *GetStatusResponse) GetMinNextEpochId() uint32 {
 	if x != nil {
 		return x.MinNextEpochId
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetBootAgeMillis() uint64 {
+	if x != nil {
+		return x.BootAgeMillis
 	}
 	return 0
 }
@@ -2970,7 +2979,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xb6\t\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xde\t\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3008,7 +3017,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x12unresponsive_peers\x18= \x03(\tR\x11unresponsivePeers\x120\n" +
 	"\x14has_pending_transfer\x18Z \x01(\bR\x12hasPendingTransfer\x12#\n" +
 	"\rlog_unchecked\x18P \x01(\bR\flogUnchecked\x12)\n" +
-	"\x11min_next_epoch_id\x18Q \x01(\rR\x0eminNextEpochId\"d\n" +
+	"\x11min_next_epoch_id\x18Q \x01(\rR\x0eminNextEpochId\x12&\n" +
+	"\x0fboot_age_millis\x18d \x01(\x04R\rbootAgeMillis\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
