@@ -98,6 +98,27 @@ func TestReplacementsOfAllNodesWaitForTheAnchorPathOfTheirDisks(t *testing.T) {
 	mesh.StartNodes(owners...)
 }
 
+// The two ready owners have no anchorPath, which says nothing about the other three.
+func TestReplacementBesideAReadyMinorityWaitsForTheAnchorPathOfItsDisk(t *testing.T) {
+	t.Parallel()
+	mesh, lost := meshtest.StartMesh(t, 5), []topology.NodeID{2, 3, 4}
+	for _, id := range lost {
+		mesh.KillNodes(id)
+		setAnchorPaths(t, mesh, id)
+		mesh.StartNodes(id)
+	}
+	mesh.RegisterCommittee("payments")
+	mesh.KillNodes(lost...)
+	data, backup := config.GetDataDirectory(mesh.Directory, 4), filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.Rename(data, backup))
+	require.NoError(t, os.RemoveAll(config.GetNodeDirectory(mesh.Directory, 4)))
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4").RequireText("anchorPath")
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.Rename(backup, data))
+	require.NoError(t, mesh.Start(4))
+	waitUntilWaitingFor(t, mesh, 4, "anchorPath")
+}
+
 func TestReplacementBesideAWaitingOneWaitsForTheAnchorPath(t *testing.T) {
 	t.Parallel()
 	mesh, peers := meshtest.StartMesh(t, 5), []topology.NodeID{0, 1, 2}

@@ -101,7 +101,7 @@ type NodeSettings struct {
 	Listen topology.Address `json:"listen"`
 	// AnchorPath, if relative, starts at the node's directory.
 	AnchorPath string `json:"anchorPath,omitempty"`
-	// IsAnchorPathUnknown means that `topology replace` could ask no node whether the hosts set AnchorPath.
+	// IsAnchorPathUnknown means that `topology replace` could ask no majority of the group whether the hosts set AnchorPath.
 	IsAnchorPathUnknown bool `json:"isAnchorPathUnknown,omitempty"`
 }
 

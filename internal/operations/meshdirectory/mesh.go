@@ -27,7 +27,7 @@ type Mesh struct {
 	IsReadOnly bool
 	// IsAddressBookCurrent is set if the nodes have confirmed that AddressBook lacks none of their revocations, or a rotation overrides them.
 	IsAddressBookCurrent bool
-	// IsAnchorPathUnknown is set if no node has told a replacement whether the hosts use the anchorPath setting.
+	// IsAnchorPathUnknown is set if no majority of its group has told a replacement whether the hosts use the anchorPath setting.
 	IsAnchorPathUnknown bool
 	// ReportedGenerations has the minimum key generations that nodes enforce, or that a silent one may. A revocation exceeds them.
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration

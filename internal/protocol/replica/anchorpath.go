@@ -29,7 +29,7 @@ func (r *Replica) loadAnchorPathUse() {
 	}
 }
 
-// checkAnchorPath makes the check that `topology replace` could not make while no node ran.
+// checkAnchorPath makes the check that `topology replace` could not make without a ready majority.
 func (r *Replica) checkAnchorPath(isAnchorPathUsed bool) {
 	if isAnchorPathUsed && r.isAnchorPathUnchecked() && !r.recovery.isFencing {
 		r.anchor.lacksPath = true
