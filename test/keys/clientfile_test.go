@@ -42,3 +42,16 @@ func TestActivationDropsAnAbandonedRevocationOnceAllNodesAnswer(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	require.Equal(t, "revocation of node-2", current.isRevokedInNewIdentity("node-2"), false)
 }
+
+// The first run was killed after it had written the address book.
+func TestRerunOfANodesRevocationWritesTheClientFile(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	directory := meshdirectory.GetClientDirectory(mesh.Directory)
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
+	require.NoError(t, os.Remove(filepath.Join(directory, credentials.RevokedNodesFile)))
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
+	revoked, err := credentials.ReadRevokedNodes(directory)
+	require.NoError(t, err)
+	require.Equal(t, "revocation of node-4", revoked["node-4"] > 0, true)
+}

@@ -11,11 +11,11 @@ import (
 )
 
 // revokeNode revokes the keys of a node through the address book, so it does not
-// need the registry group. Running it again only publishes the book again.
+// need the registry group. Running it again only updates the client directory and publishes the book again.
 func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm ConfirmFunc) (warnings []string, err error) {
 	if _, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
 		if a.addresses[id].Keys.AwaitsReplacement {
-			return nil, nil
+			return nil, a.mesh.UpdateClientDirectory()
 		}
 		if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
 			return nil, err

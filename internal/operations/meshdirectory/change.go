@@ -132,10 +132,8 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 	if err := os.Remove(m.getPendingVersionPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {
-		if err := m.writeEndpoints(directory); err != nil {
-			return err
-		}
+	if err := m.UpdateClientDirectory(); err != nil {
+		return err
 	}
 	return parallel.RunEach(m.ListNodes(), func(id topology.NodeID) error {
 		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
@@ -143,6 +141,14 @@ func (m *Mesh) changeAddressBookAs(signer authority.Signer, change func() error)
 		}
 		return nil
 	})
+}
+
+// UpdateClientDirectory writes the address book's endpoints and revocations to the mesh's client directory, if there is one.
+func (m *Mesh) UpdateClientDirectory() error {
+	if directory := GetClientDirectory(m.Directory); atomicfile.IsPresent(directory) {
+		return m.writeEndpoints(directory)
+	}
+	return nil
 }
 
 // ListPlacementWarnings names each group that would lose its majority with one
