@@ -9,3 +9,8 @@
 **Cost.** `evidence list` and `evidence export` list the proofs once more.
 
 **Tests.** `TestJournalFollowerRepeatsAFailedCompletion`, `TestJournalFollowerRepeatsOnlyARequestedCompletionAtItsClose`, `TestEvidenceCommandsCompleteTheJournalAfterAnOutage`.
+
+**A second tester**, a model, found two more cases. With `evidence export | head`, SIGPIPE ended the copy (`clients/evidence_reader_dies_before_journal_copy.py`). These commands now ignore that signal once they have
+proofs, and exit 2 after the copy (`TestEvidenceCommandsCompleteTheJournalAfterTheirReaderEnds`).
+
+**Open.** The copy reads the proofs from the mesh again, so a rollback in that moment loses one that was printed (`open/watch_loses_printed_proof.py`). Saving the printed page instead was not tried.

@@ -16,10 +16,13 @@ needs no majority. For any other, `--reinstate` lets the rotation proceed. It ne
 | Fault | Correction | Test and script in `topology/` |
 |---|---|---|
 | With group 0's majority and the key lost, a `--reinstate` of its survivors revoked a running added group, whose replacement lost the records. | An added group with a running majority needs no `--reinstate`. The check of the other added groups precedes every question. | `TestRotationRevokesNoRunningGroupThatItsBackupLacks`, `rotation_revokes_healthy_added_group.py` |
-| With an added group's majority revoked, the only list that succeeded reinstated those keys. | An added node with a revocation in the discarded book keeps that state, and need not be named. | `TestRotationKeepsTheRevokedMajorityOfAGroupThatItsBackupLacks`, `rotation_forces_reinstatement_of_revoked_key.py` |
+| With an added group's majority revoked, the only list that succeeded reinstated those keys. | An added node that is already revoked need not be named. | `TestRotationKeepsTheRevokedMajorityOfAGroupThatItsBackupLacks`, `rotation_forces_reinstatement_of_revoked_key.py` |
 | A silent inactive group did not count, so a revocation of `client/` was undone. | Its nodes are asked too. | `TestRotationKeepsAClientRevocationThatASilentInactiveGroupMayHave`, `rotation_ignores_silent_inactive_group.py` |
 
-**Limit.** A revocation that only a stopped group without records has, and `client/` lacks, is [still undone](rotation-misses-minority-revocation.md).
+A third, also a model, found two more (`TestSilentAddedGroupNeedsAConfirmationOfOnlyItsOwnKeys`). A silent added group demanded a list of the backup's own nodes too, so a replaced one was either reinstated or revoked
+(`rotation_with_silent_added_group_revokes_own_nodes.py`); the list now covers only that group. The second correction had exempted replaced nodes too, whose newest key may be revoked (`rotation_skips_replaced_added_node.py`).
+
+**Limit.** A revocation that `client/` lacks, and that only a stopped added group has, unless that group has records and the node is its own, is [still undone](rotation-misses-minority-revocation.md).
 
 **Cost.** One status call to each added node. With such a group down, the rotation needs `--reinstate`.
 

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os/signal"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
@@ -74,6 +76,7 @@ func (f *journalFollower) serveRequests(ctx context.Context) {
 
 // requestCompletion follows a read that returned proofs.
 func (f *journalFollower) requestCompletion() {
+	signal.Ignore(syscall.SIGPIPE) // The end of the output's reader must let close finish.
 	f.isRequested.Store(true)
 	select {
 	case f.requests <- struct{}{}:

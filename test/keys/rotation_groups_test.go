@@ -199,3 +199,17 @@ func TestRepeatedRotationRetiresTheDiscardedGroupUnlessItHasRecords(t *testing.T
 		})
 	}
 }
+
+func TestSilentAddedGroupNeedsAConfirmationOfOnlyItsOwnKeys(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := addUsedGroup(t, mesh)
+	mesh.KillNodes(4, 9)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-9")
+	mesh.StartNodes(4)
+	mesh.KillNodes(5, 6, 7, 8)
+	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-5,node-6,node-7,node-8").RequireText("revokes [node-9],")
+	require.Equal(t, "nodes with a revoked key", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{4, 9})
+	require.Equal(t, "revocations of the replacements", []bool{old.readKeys(4).AwaitsReplacement, old.readKeys(9).AwaitsReplacement}, []bool{false, true})
+}

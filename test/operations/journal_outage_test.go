@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -45,5 +46,31 @@ func checkJournalAfterOutage(t *testing.T, subcommand string) {
 	// On a slow machine the last copy can time out too.
 	if len(paths) == 0 && !strings.Contains(string(laterWarnings), "the journal") {
 		t.Errorf("the journal has no proofs and the later warnings are %q, expected one of them", laterWarnings)
+	}
+}
+
+func TestEvidenceCommandsCompleteTheJournalAfterTheirReaderEnds(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	ids := equivocate(mesh, mesh.RegisterCommittee("eur"))
+	client, endpoints := mesh.OpenClient()
+	receiveProofs(t, openEvidenceStream(t, client.Service(endpoints[0]), ""), ids)
+	for _, subcommand := range []string{"list", "export", "watch"} {
+		directory := t.TempDir()
+		adminDirectory := meshdirectory.GetAdminDirectory(directory)
+		meshtest.RequireNoError(t, os.CopyFS(adminDirectory, os.DirFS(meshdirectory.GetAdminDirectory(mesh.Directory))))
+		reader, writer, err := os.Pipe()
+		meshtest.RequireNoError(t, errors.Join(err, reader.Close()))
+		var warnings strings.Builder
+		command := exec.CommandContext(meshtest.NewContext(t), mesh.Executable, "evidence", subcommand, "--directory", directory)
+		command.Stdout, command.Stderr = writer, &warnings
+		if err := errors.Join(command.Run(), writer.Close()); command.ProcessState.ExitCode() != exitError {
+			t.Fatalf("evidence %s ended with %v, expected exit status %d", subcommand, err, exitError)
+		}
+		paths, err := filepath.Glob(filepath.Join(adminDirectory, "journal", "*.proofs"))
+		meshtest.RequireNoError(t, err)
+		if len(paths) == 0 && !strings.Contains(warnings.String(), "the journal") {
+			t.Errorf("after evidence %s the journal has no proofs and the warnings are %q, expected one of them", subcommand, &warnings)
+		}
 	}
 }

@@ -61,15 +61,9 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	}
 	observations := joinObservations(statuses)
 	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
-	ownNodeCount := len(a.addresses)
+	ownNodeCount := len(statuses)
 	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, discarded, statuses)
-	// An added group without records may be a thief's that never runs again. One that answers needs no confirmation of its keys.
-	answering := a.listAnsweringGroups(statuses)
-	required := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool {
-		group := a.layout.Group(status.node)
-		return slices.Contains(plan.unusedGroups, group) || int(status.node) >= ownNodeCount && (!slices.Contains(plan.usedGroups, group) || slices.Contains(answering, group))
-	})
-	if !a.areActiveGroupsVisible(ctx, required) {
+	if required := a.listUnconfirmedNodes(ctx, plan, statuses[:ownNodeCount], statuses[ownNodeCount:]); len(required) > 0 {
 		if err := a.checkReinstatedNodes(required, books, options.ReinstatedNodes); err != nil {
 			return nil, err
 		}
@@ -94,6 +88,22 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 			"add the nodes that only a thief revoked to --reinstate", revoked))
 	}
 	return plan, ctx.Err()
+}
+
+// listUnconfirmedNodes returns the statuses of the nodes whose keys only --reinstate can confirm: all of own if one of
+// their groups has no majority, and those of each such group in added. A group without records may be a thief's that never runs again.
+func (a *Admin) listUnconfirmedNodes(ctx context.Context, plan *rotationPlan, own, added []statusReply) (unconfirmed []statusReply) {
+	own = slices.DeleteFunc(slices.Clone(own), func(status statusReply) bool { return slices.Contains(plan.unusedGroups, a.layout.Group(status.node)) })
+	if !a.areActiveGroupsVisible(ctx, own) {
+		unconfirmed = own
+	}
+	answering := a.listAnsweringGroups(added)
+	for _, status := range added {
+		if group := a.layout.Group(status.node); slices.Contains(plan.usedGroups, group) && !slices.Contains(answering, group) && !errors.Is(status.err, errRetired) {
+			unconfirmed = append(unconfirmed, status)
+		}
+	}
+	return unconfirmed
 }
 
 // classifyGroups appends to p.book the groups of discarded that may be activated, and decides what becomes of each.
@@ -198,9 +208,6 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, d
 	reported := a.joinReportedGenerations(statuses)
 	generation := max(meshdirectory.WaitForNextClockGeneration(), topology.KeyGeneration(topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1)))
 	for _, status := range statuses {
-		if slices.Contains(plan.usedGroups, a.layout.Group(status.node)) && discarded.GetKeys(status.node).MinGeneration > 0 {
-			continue // keepRevocations keeps that revocation, which naming the node would undo.
-		}
 		if keys := &plan.book.Nodes[status.node].Keys; !errors.Is(status.err, errRetired) && !slices.Contains(options.ReinstatedNodes, status.node) {
 			*keys = topology.KeyState{MinGeneration: max(generation, keys.MinGeneration+1, reported[status.node]+1), AwaitsReplacement: true, MayStillRun: true}
 			revoked = append(revoked, status.node)
@@ -210,19 +217,18 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, d
 		return nil
 	}
 	for _, group := range plan.usedGroups {
-		omitted := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return !slices.Contains(revoked, owner) })
-		valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
-			return slices.Contains(omitted, owner) || discarded.GetKeys(owner).AwaitsReplacement
-		})
-		if len(omitted) > 0 && len(valid) < a.layout.Majority() {
+		// Nodes that are already revoked need not be named, which would undo their revocations.
+		unrevoked := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return discarded.GetKeys(owner).AwaitsReplacement })
+		omitted := slices.DeleteFunc(slices.Clone(unrevoked), func(owner topology.NodeID) bool { return !slices.Contains(revoked, owner) })
+		if len(omitted) > 0 && len(unrevoked)-len(omitted) < a.layout.Majority() {
 			return fmt.Errorf("the rotation would revoke %v, and leave group %d of the discarded address book without a majority; "+
-				"start its nodes, or also name %v in --reinstate and afterwards replace those whose keys were stolen or never yours", revoked, group, omitted)
+				"start its nodes, or also name %v in --reinstate and afterwards replace those whose keys were stolen, replaced or never yours", revoked, group, omitted)
 		}
 	}
 	question := fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked)
 	for _, node := range revoked {
 		group := a.layout.Group(node)
-		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() {
+		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() && !slices.Contains(plan.usedGroups, group) {
 			// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
 			if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
 				return options.Confirm(ctx, fmt.Sprintf("%s, and leaves group %d without a majority until you replace them and restore it", question, group))
