@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -276,7 +277,12 @@ func TestCopyIncludesRecordsOfUnknownEpoch(t *testing.T) {
 		s.network.removeFilter(lag)
 		s.network.removeFilter(partition)
 
-		// A already has the mark, so it acknowledges without a write.
+		// A already has the mark, so it acknowledges without a write, unless that is the epoch's first re-check in a second.
+		other := s.moveToGroup(x, 1)
+		for range 2 {
+			s.runFor(2 * time.Second)
+			s.expectVerdict(a.getProcess().submit(other), certificate.VerdictAccept)
+		}
 		backup := b.current.image
 		s.expectVerdict(a.getProcess().submit(x), certificate.VerdictAccept)
 		b.restartFrom(backup)
