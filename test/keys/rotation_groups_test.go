@@ -213,3 +213,18 @@ func TestSilentAddedGroupNeedsAConfirmationOfOnlyItsOwnKeys(t *testing.T) {
 	require.Equal(t, "nodes with a revoked key", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{4, 9})
 	require.Equal(t, "revocations of the replacements", []bool{old.readKeys(4).AwaitsReplacement, old.readKeys(9).AwaitsReplacement}, []bool{false, true})
 }
+
+func TestRotationWithAWrongRecoveryKeyRecordsNoDiscardedGroup(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := takeBackup(t, mesh)
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.StartNodes(meshtest.ListOwners(1)...)
+	mesh.RunCommand(exitSuccess, "topology", "activate")
+	wrong := backup{t, filepath.Join(t.TempDir(), "wrong.pem"), old.directory}
+	meshtest.RunCommand(t, exitSuccess, "keygen", "--output", wrong.recoveryPath)
+	wrong.rotateAuthority(exitError).RequireText("recovery key")
+	old.runCommand(exitSuccess, "topology", "activate")
+	old.runCommand(exitSuccess, "authority", "rotate", "--recovery-key", old.recoveryPath)
+	require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), false)
+}

@@ -132,10 +132,7 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		chain[len(chain)-1].RecoveryKey == authority.GetPublicKey(nextRecoveryKey) {
 		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
-	if err := a.mesh.RecordDiscardedGroups(plan.unusedGroups); err != nil {
-		return nil, err
-	}
-	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, plan.book.Nodes); err != nil {
+	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, plan.book.Nodes, plan.unusedGroups); err != nil {
 		return nil, err
 	}
 	result := a.publishGeneration(ctx)

@@ -105,8 +105,8 @@ func syncKeyFile(path string) error {
 var syncPath = atomicfile.SyncDirectory
 
 // RotateAuthority replaces the authority key with a new one that recoveryKey authorizes, and
-// writes an address book of nodes that names it. It does not need the old key.
-func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, nodes []topology.Address) error {
+// writes an address book of nodes that names it. It does not need the old key. The caller retires discardedGroups.
+func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, nodes []topology.Address, discardedGroups []topology.GroupID) error {
 	directory := GetAdminDirectory(m.Directory)
 	nextPath := m.getNextKeyPath()
 	return atomicfile.WithDirectoryLock(directory, func() error {
@@ -130,6 +130,9 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, 
 		}
 		chain, err := m.Genesis.Anchor.Extend(m.Authority.Chain, recoveryKey, authority.GetPublicKey(key), authority.GetPublicKey(nextRecoveryKey))
 		if err != nil {
+			return err
+		}
+		if err := m.recordDiscardedGroups(discardedGroups); err != nil {
 			return err
 		}
 		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}, nodes); err != nil {
@@ -166,7 +169,7 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 	}
 	// The key of the interrupted command may have been copied or lost since.
 	m.Authority.Chain = logged
-	return m.RotateAuthority(recoveryKey, recoveryKey, m.AddressBook.Nodes)
+	return m.RotateAuthority(recoveryKey, recoveryKey, m.AddressBook.Nodes, nil)
 }
 
 func (m *Mesh) getNextKeyPath() string {

@@ -14,8 +14,8 @@ func (m *Mesh) getDiscardedGroupPath(group topology.GroupID) string {
 	return filepath.Join(GetAdminDirectory(m.Directory), fmt.Sprintf("group-%d.discarded", group))
 }
 
-// RecordDiscardedGroups must precede the address book that makes groups the admin directory's own.
-func (m *Mesh) RecordDiscardedGroups(groups []topology.GroupID) error {
+// recordDiscardedGroups must precede the address book that makes groups the admin directory's own.
+func (m *Mesh) recordDiscardedGroups(groups []topology.GroupID) error {
 	for _, group := range groups {
 		if err := atomicfile.WriteDurably(m.getDiscardedGroupPath(group), nil); err != nil {
 			return err
