@@ -12,7 +12,7 @@ The receiver compares and saves them. They overwrite entries only for a minute a
 **Open.** Readiness does not wait for the copy. A statement is still lost if all owners that have it lose their disks before their copies end (`TestKnownIssueRefillsOutrunTheCopyOfStatements`).
 Closing that needs the ring in the fence's reply, which changes the peer protocol and lengthens each recovery. That was not attempted.
 
-**Cost.** After a restart, each pair of the restarted owner and a peer exchanges up to 8,192 certificates in both directions, which are read on the event loop, 64 at a time.
+**Cost.** After a restart, each pair of the restarted owner and a peer exchanges up to 8,192 certificates in both directions, which are read on the event loop, at most 64 at a time.
 A statement that has left the receiver's cache is added and saved again while its ring has room, which evicts others earlier.
 
 **Tests.** `TestStatementsWithoutARecordOutliveTheRefillOfEveryOwner`, `TestCopiedStatementsOverwriteNoEntryOfAnIntactDisk`, `evidence/refill_loses_unrecorded_statement.py`.

@@ -14,7 +14,18 @@ type statementCopy struct {
 	// The entries from nextIndex to endIndex have not been read yet.
 	nextIndex, endIndex uint64
 	request             *wire.Statements
-	nextSend            time.Time
+	firstSend, nextSend time.Time
+	// A request ends with the certificate that reaches signatureLimit, so the first one has a single certificate.
+	signatureCount, signatureLimit int
+	// backoff is added to resendInterval. It is 0 until the first reply, because a recovering peer drops requests.
+	backoff time.Duration
+}
+
+// recordReply sizes the next request for a latency of statementCopyLatency, so that calls get through a slow link.
+func (s *statementCopy) recordReply(now time.Time) {
+	latency := max(now.Sub(s.firstSend), statementCopyLatency/2)
+	s.signatureLimit = int(time.Duration(s.signatureCount) * statementCopyLatency / latency)
+	s.request, s.backoff = nil, min(2*latency, maxStatementCopyBackoff)
 }
 
 // driveStatementCopies starts a copy after each recovery of a peer, and after this node's start, which may have interrupted one.
@@ -37,14 +48,16 @@ func (c *Coordinator) advanceStatementCopy(slot int) {
 	s.nextIndex = max(s.nextIndex, c.statementLog.getFirstIndex())
 	if s.request == nil && s.nextIndex < s.endIndex {
 		s.request, s.nextSend = &wire.Statements{Dependency: h.DependOn(h.Registry.Size()), ID: h.NewRequestID()}, h.Now
-		for end := min(s.endIndex, s.nextIndex+maxTransferCertificateCount); s.nextIndex < end; s.nextIndex++ {
+		s.firstSend, s.signatureCount = h.Now, 0
+		for end := min(s.endIndex, s.nextIndex+maxTransferCertificateCount); s.nextIndex < end && s.signatureCount < max(s.signatureLimit, 1); s.nextIndex++ {
 			if entry := new(statementLogEntry); h.Load(getStatementLogEntryKey(s.nextIndex), entry) {
 				s.request.Certificates = append(s.request.Certificates, entry.Certificate)
+				s.signatureCount += len(entry.Signatures)
 			}
 		}
 	}
 	if s.request != nil && h.IsDue(s.nextSend) {
-		s.nextSend = h.Now.Add(resendInterval)
+		s.nextSend, s.backoff = h.Now.Add(resendInterval+s.backoff), min(2*s.backoff, maxStatementCopyBackoff)
 		h.Send(h.GetOwner(h.Group, slot), s.request)
 	}
 }
@@ -52,7 +65,7 @@ func (c *Coordinator) advanceStatementCopy(slot int) {
 func (c *Coordinator) handleStatementCopyReply(from host.Peer, m *wire.StatementsReply) {
 	slot := c.host.Layout.Slot(from.Node)
 	if s := &c.statementCopies[slot]; s.request != nil && s.request.ID == m.ID {
-		s.request = nil
+		s.recordReply(c.host.Now)
 		c.advanceStatementCopy(slot)
 	}
 }

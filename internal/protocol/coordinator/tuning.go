@@ -101,6 +101,9 @@ const (
 	statementLogLength = 1 << 13
 	// statementRefillDuration is ample for a copy of statementLogLength entries from each peer.
 	statementRefillDuration = time.Minute
+	// statementCopyLatency is the target for a statementCopy's requests, and so about the delay that they add to a slow link.
+	statementCopyLatency    = 400 * time.Millisecond
+	maxStatementCopyBackoff = 8 * time.Second
 	// maxLocatedKeysPerTick and maxTransferCertificateCount bound the time that a transfer takes from other requests.
 	maxLocatedKeysPerTick, maxTransferCertificateCount = 1024, 64
 )

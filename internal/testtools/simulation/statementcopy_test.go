@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -85,6 +86,33 @@ func TestCopiedStatementsOverwriteNoEntryOfAnIntactDisk(t *testing.T) {
 		s.nodes[0].getProcess().verifier.Load(storage.Key{Space: host.SpaceStatements}, &count)
 		if count != fullStatementLog {
 			s.t.Fatalf("%s has saved %d certificates, expected %d", s.nodes[0].id, count, fullStatementLog)
+		}
+	})
+}
+
+func TestCopyOfStatementsFitsASlowLink(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		const certificateCount, latency = 70, time.Second
+		s.applyUpdate(buildPruneUpdate(registry.AllRounds))
+		s.runFor(longWait)
+		saved := certificateX
+		for range certificateCount {
+			saved.key.Round++
+			s.requireReason(s.drawProcess(0).submit(saved), certificate.ReasonSealed)
+		}
+		s.runFor(longWait)
+		s.nodes[0].crash()
+		s.nodes[0].start()
+		for range 5 {
+			requests := s.holdPackets(hasType[*wire.Statements])
+			s.runFor(latency)
+			for _, p := range requests.held {
+				if count := len(p.message.(*wire.Statements).Certificates); count > 2 {
+					s.t.Fatalf("a request has %d certificates at a latency of %s, expected at most 2", count, latency)
+				}
+			}
+			s.network.removeFilter(requests)
+			s.waitForRecovery(s.nodes[0])
 		}
 	})
 }
