@@ -39,6 +39,13 @@ func (p acceptedPlacements) findContradicted(a *attempt, deciding quorum.Slots) 
 		earlier.stripes.Locate(key) != a.flow.group.id && findCommonRestoreID(a.votes, deciding) <= earlier.restoreID
 }
 
+// recordLostPlacement follows a failed audit of a checkpoint. The registry log that has lost the epoch is that of all groups.
+func (c *Collector) recordLostPlacement(a *attempt, deciding quorum.Slots) {
+	if _, isContradicted := c.acceptedPlacements.findContradicted(a, deciding); isContradicted {
+		c.recordLostQuarantine(seenQuarantine{restoreID: c.acceptedPlacements[getEpochName(a.call.Certificate.Key)].restoreID})
+	}
+}
+
 // rememberPlacement follows rememberRegistry, which sets the restore ID.
 func (c *Collector) rememberPlacement(a *attempt, deciding quorum.Slots) {
 	if a.call.directoryStripes == nil || a.votes[deciding.First()].Verdict != certificate.VerdictAccept {
@@ -46,7 +53,7 @@ func (c *Collector) rememberPlacement(a *attempt, deciding quorum.Slots) {
 	}
 	key := a.call.Certificate.Key
 	earlier, isKnown := c.acceptedPlacements[getEpochName(key)]
-	if isKnown && earlier.stripes.Locate(key) == a.flow.group.id && findCommonRestoreID(a.votes, deciding) <= earlier.restoreID {
+	if isKnown && earlier.stripes.Locate(key) == a.flow.group.id && c.meshAudit.restoreID <= earlier.restoreID {
 		return
 	}
 	if !isKnown && len(c.acceptedPlacements) == maxRememberedPlacements {

@@ -15,6 +15,7 @@ func TestAcceptanceAtAnotherGroupNeedsTheCheckpointOfTheEpoch(t *testing.T) {
 		group                                     topology.GroupID
 		restoreID                                 uint64
 		isRefusal, isAuditExpected, hasCheckpoint bool
+		isOtherEpoch                              bool
 		expected                                  certificate.Reason
 	}
 	const accepted, held = certificate.ReasonQuorumMet, certificate.ReasonRollbackDetected
@@ -27,13 +28,22 @@ func TestAcceptanceAtAnotherGroupNeedsTheCheckpointOfTheEpoch(t *testing.T) {
 			{group: 1, restoreID: 1, expected: accepted},
 			{group: 0, restoreID: 1, isAuditExpected: true, expected: held},
 		},
+		"restore seen in another epoch": {
+			{group: 1, restoreID: 1, isOtherEpoch: true, expected: accepted},
+			{expected: accepted},
+			{group: 1, restoreID: 1, isAuditExpected: true, expected: held},
+		},
 		"restore and rollback": {{restoreID: 1, expected: accepted}, {group: 1, restoreID: 1, isAuditExpected: true, expected: held}},
 		"false placement":      {{group: 1, isAuditExpected: true, hasCheckpoint: true, expected: accepted}, {group: 1, expected: accepted}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const epoch, checkpointSize = 7, 5
+			const checkpointSize = 5
 			h := newConnectedHarness(t)
 			for _, step := range append([]step{{expected: accepted}}, steps...) {
+				epoch := uint64(7)
+				if step.isOtherEpoch {
+					epoch++
+				}
 				h.advanceTime(time.Second) // ends the pause after a hold
 				h.takeRequests()
 				h.Directory.addPlacement(clientwire.Placement{Committee: "payments", Epoch: epoch, Stripes: topology.Stripes{step.group}})
@@ -53,6 +63,8 @@ func TestAcceptanceAtAnotherGroupNeedsTheCheckpointOfTheEpoch(t *testing.T) {
 					h.reply(to, &clientwire.AuditReply{ID: to.id, HasCheckpoint: step.hasCheckpoint})
 				}
 				h.requireReason(call, step.expected)
+				require.Equal(t, "IsRolledBack", h.IsRolledBack(step.group, step.restoreID), step.expected == held)
+				require.Equal(t, "IsRolledBack with a later restore", h.IsRolledBack(step.group, step.restoreID+1), false)
 			}
 		})
 	}
