@@ -2,8 +2,10 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -13,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // backUpDirectories returns a function that gives directories their present content again.
@@ -37,6 +40,24 @@ func listNodeDirectories(mesh *meshtest.Mesh, ids ...topology.NodeID) (directori
 	return directories
 }
 
+// waitForDurableStarts waits until the disk and the anchor of each node have its current incarnation. A node is ready before that.
+func waitForDurableStarts(t *testing.T, mesh *meshtest.Mesh, ids ...topology.NodeID) {
+	t.Helper()
+	verifier, endpoints := mesh.OpenClient()
+	for _, id := range ids {
+		meshtest.WaitUntil(t, func() error {
+			status, err := verifier.Service(endpoints[id]).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
+			isCurrent := func(o *qcmeshv1.Observation) bool {
+				return o.NodeId == id.String() && o.Incarnation == status.Incarnation
+			}
+			if err == nil && !slices.ContainsFunc(status.Observations, isCurrent) {
+				return fmt.Errorf("%s has no durable progress in incarnation %d", id, status.Incarnation)
+			}
+			return err
+		})
+	}
+}
+
 // startWithRehearsedDisk returns a mesh that waits for a restore, and the committee that only a rehearsal
 // has registered. node-0 has data/ and subdirectories from that rehearsal, and the next two nodes have empty disks.
 func startWithRehearsedDisk(t *testing.T, subdirectories ...string) (*meshtest.Mesh, *demo.Committee) {
@@ -58,6 +79,7 @@ func startWithRehearsedDisk(t *testing.T, subdirectories ...string) (*meshtest.M
 	endRehearsal()
 	for range 2 { // The real group starts more often than the rehearsal's.
 		mesh.StartNodes(nodes...)
+		waitForDurableStarts(t, mesh, nodes...)
 		mesh.KillNodes(nodes...)
 	}
 	removeDataDirectories(t, mesh, 1, 2)
@@ -161,6 +183,7 @@ func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {
 	mesh.KillNodes(nodes...)
 	rollBackData := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, 0), config.GetDataDirectory(mesh.Directory, 1))
 	mesh.StartNodes(nodes...)
+	waitForDurableStarts(t, mesh, nodes...)
 	mesh.KillNodes(nodes...)
 	rollBackImages()
 	rollBackData()
