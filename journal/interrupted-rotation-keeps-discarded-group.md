@@ -9,6 +9,7 @@
 
 A second tester, a model, found that a run with a wrong recovery key left that file, and a later rotation retired an adopted group (`failed_rotation_leaves_discarded_record.py`).
 The file is now written after the key's check (`TestRotationWithAWrongRecoveryKeyRecordsNoDiscardedGroup`).
+A failed write of the book left it too (`full_disk_rotation_leaves_discarded_record.py`), so only a run with `--discard-address-book` acts on it (`TestRotationWithoutDiscardRetiresNoRecordedGroup`).
 
 **Limit.** An epoch that is registered between the two runs can be placed on that group. A failed first run says so; a killed one cannot.
 

@@ -9,3 +9,4 @@
 **Cost.** The [limits on those writes](recheck-write-limit.md) now also apply to current epochs: one per epoch and second, and beyond 64 epochs in a second one per epoch and hour. Such a re-check waits for a commit.
 
 **Tests.** `TestRecheckIsRecordedBeforeTheSuccessorIsKnown`. Two earlier tests asserted that the highest epoch has no record of a re-check, which was the bug, and lost that assertion.
+The new write also hid two mutants from `TestCopyIncludesRecordsOfUnknownEpoch`, which now uses up that second's write on another key. A tester found that this first version no longer caught a restart that forgets skipped orphans; that is now a mutant too.

@@ -22,6 +22,11 @@ needs no majority. For any other, `--reinstate` lets the rotation proceed. It ne
 A third, also a model, found two more (`TestSilentAddedGroupNeedsAConfirmationOfOnlyItsOwnKeys`). A silent added group demanded a list of the backup's own nodes too, so a replaced one was either reinstated or revoked
 (`rotation_with_silent_added_group_revokes_own_nodes.py`); the list now covers only that group. The second correction had exempted replaced nodes too, whose newest key may be revoked (`rotation_skips_replaced_added_node.py`).
 
+A fourth found that no list then kept a replaced node of that group running with its old key revoked (`rotation_revokes_running_added_replacements.py`, `rotation_reinstates_replaced_added_majority.py`).
+Naming such a node now confirms only its newest key (`TestNamingAReplacedNodeOfASilentAddedGroupKeepsItsOldKeyRevoked`). The first script follows the manual's list, and changed with it.
+
+**Open.** An own node that the list omits stays valid if only an added group is silent (`open/rotation_ignores_omitted_own_node.py`). Revoking it was the third tester's first find.
+
 **Limit.** A revocation that `client/` lacks, and that only a stopped added group has, unless that group has records and the node is its own, is [still undone](rotation-misses-minority-revocation.md).
 
 **Cost.** One status call to each added node. With such a group down, the rotation needs `--reinstate`.

@@ -55,3 +55,16 @@ func TestRerunOfANodesRevocationWritesTheClientFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "revocation of node-4", revoked["node-4"] > 0, true)
 }
+
+func TestRerunOfANodesRevocationPublishesItDespiteAnUnwritableClientFile(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	require.NoError(t, os.MkdirAll(filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), credentials.RevokedNodesFile, "obstacle"), 0o700))
+	for range 2 {
+		mesh.RunCommand(exitError, "identity", "revoke", "node-4", "--force").RequireText(credentials.RevokedNodesFile)
+	}
+	loaded, err := meshdirectory.LoadMesh(mesh.Directory)
+	require.NoError(t, err)
+	_, _, status := waitForNodeStatus(t, loaded, 0)
+	require.Equal(t, "revocations at node-0", len(status.KeyRevocations), 1)
+}

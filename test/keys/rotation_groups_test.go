@@ -228,3 +228,25 @@ func TestRotationWithAWrongRecoveryKeyRecordsNoDiscardedGroup(t *testing.T) {
 	old.runCommand(exitSuccess, "authority", "rotate", "--recovery-key", old.recoveryPath)
 	require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), false)
 }
+
+func TestNamingAReplacedNodeOfASilentAddedGroupKeepsItsOldKeyRevoked(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old := addUsedGroup(t, mesh)
+	mesh.KillNodes(9)
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-9")
+	mesh.KillNodes(5, 6, 7, 8)
+	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-5,node-6,node-7,node-8,node-9")
+	require.Equal(t, "nodes with a revoked key", old.listRevokedOwners(1), []topology.NodeID{9})
+	require.Equal(t, "revocation of the replacement", old.readKeys(9).AwaitsReplacement, false)
+}
+
+func TestRotationWithoutDiscardRetiresNoRecordedGroup(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 10)
+	old := takeBackup(t, mesh)
+	writeFile(t, filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "group-1.discarded"), nil)
+	meshtest.RunCommand(t, exitSuccess, "--directory", old.directory, "authority", "rotate", "--recovery-key", old.recoveryPath).RequireText("groups [1]", "--discard-address-book")
+	require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), false)
+	old.rotateAuthority(exitSuccess).RequireText("are retired")
+}

@@ -157,6 +157,11 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		result.Warnings = append(result.Warnings, fmt.Sprintf("groups %v of the discarded address book stay, because they may have got records since the interrupted rotation; "+
 			"unless those machines are yours, replace their nodes and restore them", plan.keptGroups))
 	}
+	if pending := a.mesh.ListDiscardedGroups(); len(pending) > 0 && !options.DiscardNewerAddressBook {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("an interrupted rotation has not retired groups %v; "+
+			"run this command with --discard-address-book or, if they are yours, delete admin/group-N.discarded", pending))
+		return result, nil
+	}
 	return result, a.mesh.ForgetDiscardedGroups()
 }
 

@@ -54,7 +54,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
 	discarded := joinAddressBooks(books)
-	if pending := a.mesh.ListDiscardedGroups(); len(books) > 0 || len(pending) > 0 {
+	if pending := a.mesh.ListDiscardedGroups(); options.DiscardNewerAddressBook && len(books)+len(pending) > 0 {
 		states := a.fetchGroupStates(ctx, statuses, discarded, recoveryKey)
 		plan.classifyGroups(a.layout, discarded, states)
 		plan.classifyPendingGroups(a.layout, pending, states)
@@ -63,7 +63,8 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
 	ownNodeCount := len(statuses)
 	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, discarded, statuses)
-	if required := a.listUnconfirmedNodes(ctx, plan, statuses[:ownNodeCount], statuses[ownNodeCount:]); len(required) > 0 {
+	required := a.listUnconfirmedNodes(ctx, plan, statuses[:ownNodeCount], statuses[ownNodeCount:])
+	if len(required) > 0 {
 		if err := a.checkReinstatedNodes(required, books, options.ReinstatedNodes); err != nil {
 			return nil, err
 		}
@@ -83,7 +84,13 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 			return nil, err
 		}
 	}
-	if revoked := plan.keepRevocations(joinAddressBooks(books), options.ReinstatedNodes); len(revoked) > 0 {
+	// The list must name a replaced node of a silent added group to confirm its newest key, which reinstates no earlier one.
+	reinstated := slices.DeleteFunc(slices.Clone(options.ReinstatedNodes), func(node topology.NodeID) bool {
+		keys := discarded.GetKeys(node)
+		return keys.MinGeneration > 0 && !keys.AwaitsReplacement && !keys.MinGeneration.IsRetired() && slices.Contains(plan.usedGroups, a.layout.Group(node)) &&
+			slices.ContainsFunc(required, func(status statusReply) bool { return status.node == node })
+	})
+	if revoked := plan.keepRevocations(joinAddressBooks(books), reinstated); len(revoked) > 0 {
 		return plan, options.Confirm(ctx, fmt.Sprintf("the keys that the discarded address book revokes for %v stay revoked; "+
 			"add the nodes that only a thief revoked to --reinstate", revoked))
 	}
@@ -222,7 +229,7 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, d
 		omitted := slices.DeleteFunc(slices.Clone(unrevoked), func(owner topology.NodeID) bool { return !slices.Contains(revoked, owner) })
 		if len(omitted) > 0 && len(unrevoked)-len(omitted) < a.layout.Majority() {
 			return fmt.Errorf("the rotation would revoke %v, and leave group %d of the discarded address book without a majority; "+
-				"start its nodes, or also name %v in --reinstate and afterwards replace those whose keys were stolen, replaced or never yours", revoked, group, omitted)
+				"start its nodes, or also name %v in --reinstate and afterwards replace those whose newest keys were stolen or never yours", revoked, group, omitted)
 		}
 	}
 	question := fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked)

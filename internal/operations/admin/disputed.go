@@ -165,7 +165,7 @@ func (s *archiveSurvey) checkUndisputed() error {
 	}
 	return fmt.Errorf("%w: received-updates/ of %v has %d updates that the journal, the checked logs and more other owners lack; "+
 		"if a node's received-updates/ is from a rehearsal, stop the node, move that directory away, and data/ too if it is the rehearsal's, and start it again; "+
-		"if another copy of admin/ sent those updates to this mesh, merge its journal, or pass --confirm-log %s",
+		"if an interrupted restore or another copy of admin/ sent those updates to this mesh, or the journal is old, merge the newest journal, or pass --confirm-log %s",
 		errDisputedUpdates, names, len(s.logSizes), strings.Join(names, ","))
 }
 

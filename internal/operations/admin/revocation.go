@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,9 +14,11 @@ import (
 // revokeNode revokes the keys of a node through the address book, so it does not
 // need the registry group. Running it again only updates the client directory and publishes the book again.
 func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm ConfirmFunc) (warnings []string, err error) {
+	var clientErr error // It must not keep the revocation from the nodes.
 	if _, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
 		if a.addresses[id].Keys.AwaitsReplacement {
-			return nil, a.mesh.UpdateClientDirectory()
+			clientErr = a.mesh.UpdateClientDirectory()
+			return nil, nil
 		}
 		if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
 			return nil, err
@@ -36,7 +39,7 @@ func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm Conf
 	}
 	warnings = append(warnings, fmt.Sprintf("group %d lacks an owner, and cannot start after a power loss, until you run `qcmesh topology replace %s`",
 		a.layout.Group(id), id))
-	return warnings, a.waitForAddressBook(ctx, running)
+	return warnings, errors.Join(a.waitForAddressBook(ctx, running), clientErr)
 }
 
 func listAnswering(statuses []statusReply) []topology.NodeID {

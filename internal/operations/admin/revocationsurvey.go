@@ -41,10 +41,10 @@ func (o *Observer) learnRevocations(ctx context.Context, replicas int, needsMajo
 	for _, id := range o.listNodes() {
 		survey.endpoints = append(survey.endpoints, o.addresses[id].API)
 	}
-	ctx, cancel := o.startTimeout(ctx)
+	timeout, cancel := o.startTimeout(ctx)
 	defer cancel()
 	if err := o.waitUntil(ctx, func() error {
-		survey.askEndpoints(ctx)
+		survey.askEndpoints(timeout)
 		nodeCount, majority := survey.countNodes()
 		switch {
 		case nodeCount >= majority, nodeCount > 0 && !needsMajority:

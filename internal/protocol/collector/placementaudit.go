@@ -53,7 +53,12 @@ func (c *Collector) rememberPlacement(a *attempt, deciding quorum.Slots) {
 	}
 	key := a.call.Certificate.Key
 	earlier, isKnown := c.acceptedPlacements[getEpochName(key)]
-	if isKnown && earlier.stripes.Locate(key) == a.flow.group.id && c.meshAudit.restoreID <= earlier.restoreID {
+	if isKnown && earlier.stripes.Locate(key) == a.flow.group.id && findCommonRestoreID(a.votes, deciding) <= earlier.restoreID {
+		// This verdict may be from a rolled-back log, so only a restore of its own group replaces the checkpoint.
+		if earlier.restoreID < c.meshAudit.restoreID {
+			earlier.restoreID = c.meshAudit.restoreID
+			c.acceptedPlacements[epochName{strings.Clone(key.Committee), key.Epoch}] = earlier
+		}
 		return
 	}
 	if !isKnown && len(c.acceptedPlacements) == maxRememberedPlacements {

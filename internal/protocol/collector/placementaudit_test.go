@@ -89,3 +89,23 @@ func TestStripesOfACallAreNoPlacementOfItsEpoch(t *testing.T) {
 		h.requireReason(call, certificate.ReasonQuorumMet)
 	}
 }
+
+func TestRestoreOfAnotherGroupReplacesNoPlacementsCheckpoint(t *testing.T) {
+	h := newConnectedHarness(t)
+	for _, step := range []struct {
+		epoch, restoreID, checkpointSize uint64
+		group                            topology.GroupID
+	}{{7, 0, 5, 0}, {8, 1, 6, 1}, {7, 0, 7, 0}} {
+		h.takeRequests()
+		h.Directory.addPlacement(clientwire.Placement{Committee: "payments", Epoch: step.epoch, Stripes: topology.Stripes{step.group}})
+		call := h.startCallInEpoch(step.epoch, false, time.Minute)
+		for _, to := range selectRequests[*clientwire.VoteRequest](h.takeRequests())[:3] {
+			vote := h.buildEndorsement(to)
+			vote.Checkpoint.Size, vote.RestoreID = step.checkpointSize, step.restoreID
+			h.reply(to, vote)
+		}
+		h.requireReason(call, certificate.ReasonQuorumMet)
+	}
+	placement := h.acceptedPlacements[epochName{"payments", 7}]
+	require.Equal(t, "checkpoint size and restore ID", []uint64{placement.checkpoint.Size, placement.restoreID}, []uint64{5, 1})
+}

@@ -277,13 +277,14 @@ func TestCopyIncludesRecordsOfUnknownEpoch(t *testing.T) {
 		s.network.removeFilter(lag)
 		s.network.removeFilter(partition)
 
+		backup := b.current.image
+
 		// A already has the mark, so it acknowledges without a write, unless that is the epoch's first re-check in a second.
 		other := s.moveToGroup(x, 1)
 		for range 2 {
 			s.runFor(2 * time.Second)
 			s.expectVerdict(a.getProcess().submit(other), certificate.VerdictAccept)
 		}
-		backup := b.current.image
 		s.expectVerdict(a.getProcess().submit(x), certificate.VerdictAccept)
 		b.restartFrom(backup)
 		s.waitForRecovery(b)

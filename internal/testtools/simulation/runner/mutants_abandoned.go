@@ -33,6 +33,9 @@ func init() {
 		mutant{"abandoned: cursors that stay beyond skipped orphans", []edit{
 			{"protocol/replica/copier.go", "r.rewindForOrphans()", ""},
 		}},
+		mutant{"abandoned: a restart forgets skipped orphans", []edit{
+			{"protocol/replica/replica.go", "h.Load(skippedOrphansKey, &r.skippedOrphans)", ""},
+		}},
 		mutant{"abandoned: proofs behind damage are dropped", []edit{
 			{"protocol/registrylog/salvage.go", "l.adoptProofs(s.proofs)", ""},
 		}},
