@@ -8,6 +8,6 @@
 
 **Fix.** If the votes contradict a remembered placement, the failure marks the client's groups as a lost quarantine does, until they report a later restore.
 
-**Cost.** Reads and health also fail after a false alarm: at a group added after the restore, or if a node sent a false placement and the true owners lag. A restart of the gateway ends that.
+**Cost.** Reads and health also fail after a false alarm: at a group added after the restore, or if a node sent a false placement and the true owners lag. A restart of the gateway ends that, and so does [a passed audit](cached-placement-causes-false-alarm.md).
 
 **Tests.** `TestAcceptanceAtAnotherGroupNeedsTheCheckpointOfTheEpoch`, `clients/reads_ignore_moved_epoch.py`.

@@ -11,3 +11,6 @@
 **Cost.** About six more round trips per copy, and a later resend of a dropped request. With a round trip above 400 ms, a request has one certificate. A refilled owner whose ring is full takes copies only for a minute, so on a slow link it can miss the newest.
 
 **Tests.** `TestCopyOfStatementsFitsASlowLink`, `evidence/statement_copy_fills_slow_link.py`.
+
+Another tester, a model, found that a request of one signature never grew at a round trip above 200 ms, so refills a minute apart lost statements (`evidence/statement_copy_never_grows.py`).
+The size is now rounded up (`TestCopyOfSingleSignaturesGrowsBelowTheTargetLatency`).

@@ -79,6 +79,9 @@ func (c *Collector) rememberRegistry(a *attempt, deciding quorum.Slots) {
 	if g := a.flow.group; !g.lacksQuarantine(restoreID) {
 		g.lostQuarantine = nil
 	}
+	if g := a.flow.group; !g.lacksPlacement(restoreID) {
+		g.lostPlacements = nil
+	}
 	if restoreID > s.restoreID {
 		*s = meshAuditState{restoreID: restoreID, quarantines: s.quarantines}
 	}

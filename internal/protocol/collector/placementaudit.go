@@ -41,9 +41,33 @@ func (p acceptedPlacements) findContradicted(a *attempt, deciding quorum.Slots) 
 
 // recordLostPlacement follows a failed audit of a checkpoint. The registry log that has lost the epoch is that of all groups.
 func (c *Collector) recordLostPlacement(a *attempt, deciding quorum.Slots) {
-	if _, isContradicted := c.acceptedPlacements.findContradicted(a, deciding); isContradicted {
-		c.recordLostQuarantine(seenQuarantine{restoreID: c.acceptedPlacements[getEpochName(a.call.Certificate.Key)].restoreID})
+	checkpoint, isContradicted := c.acceptedPlacements.findContradicted(a, deciding)
+	restoreID := c.acceptedPlacements[getEpochName(a.call.Certificate.Key)].restoreID
+	for _, g := range c.groups {
+		if isContradicted && g.audit.restoreID <= restoreID {
+			if g.lostPlacements == nil {
+				g.lostPlacements = make(map[clientwire.Checkpoint]uint64)
+			}
+			g.lostPlacements[checkpoint] = max(g.lostPlacements[checkpoint], restoreID)
+		}
 	}
+}
+
+// forgetLostPlacement follows a passed audit of checkpoint, which shows that the group only lagged.
+func (c *Collector) forgetLostPlacement(checkpoint clientwire.Checkpoint) {
+	for _, g := range c.groups {
+		delete(g.lostPlacements, checkpoint)
+	}
+}
+
+// lacksPlacement reports whether g has lost a placement that the restore with restoreID does not account for.
+func (g *group) lacksPlacement(restoreID uint64) bool {
+	for _, lostAt := range g.lostPlacements {
+		if lostAt >= restoreID {
+			return true
+		}
+	}
+	return false
 }
 
 // rememberPlacement follows rememberRegistry, which sets the restore ID.

@@ -33,6 +33,7 @@ func TestAcceptanceAtAnotherGroupNeedsTheCheckpointOfTheEpoch(t *testing.T) {
 			{expected: accepted},
 			{group: 1, restoreID: 1, isAuditExpected: true, expected: held},
 		},
+		"lagging group":        {{group: 1, isAuditExpected: true, expected: held}, {group: 1, isAuditExpected: true, hasCheckpoint: true, expected: accepted}},
 		"restore and rollback": {{restoreID: 1, expected: accepted}, {group: 1, restoreID: 1, isAuditExpected: true, expected: held}},
 		"false placement":      {{group: 1, isAuditExpected: true, hasCheckpoint: true, expected: accepted}, {group: 1, expected: accepted}},
 	} {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -24,7 +25,7 @@ type statementCopy struct {
 // recordReply sizes the next request for a latency of statementCopyLatency, so that calls get through a slow link.
 func (s *statementCopy) recordReply(now time.Time) {
 	latency := max(now.Sub(s.firstSend), statementCopyLatency/2)
-	s.signatureLimit = int(time.Duration(s.signatureCount) * statementCopyLatency / latency)
+	s.signatureLimit = int(math.Ceil(float64(s.signatureCount) * float64(statementCopyLatency) / float64(latency))) // Truncation would keep 1 at 1.
 	s.request, s.backoff = nil, min(2*latency, maxStatementCopyBackoff)
 }
 
