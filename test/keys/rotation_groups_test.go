@@ -31,7 +31,7 @@ func startUnreadyNodes(t *testing.T, mesh *meshtest.Mesh, nodes ...topology.Node
 	}
 }
 
-func TestRotationNeedsAMajorityOfAGroupThatItsBackupLacks(t *testing.T) {
+func TestRotationAsksAGroupThatItsBackupLacks(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	old := addUsedGroup(t, mesh)
@@ -41,15 +41,12 @@ func TestRotationNeedsAMajorityOfAGroupThatItsBackupLacks(t *testing.T) {
 	mesh.KillNodes(5, 6, 7, 8)
 	startUnreadyNodes(t, mesh, meshtest.ListOwners(0)...)
 	before := old.readAddressBook()
-	rotate := func(options ...string) meshtest.Output {
-		return old.rotateAuthority(exitError, append(options, "--yes", "--timeout", "3s")...)
-	}
-	rotate().RequireText("could undo a revocation")
-	rotate("--reinstate", "node-0,node-1,node-2,node-3,node-4").RequireText("group 1 of the discarded address book without a majority")
+	old.rotateAuthority(exitError, "--timeout", "3s").RequireText("groups [1] of the discarded address book have no running majority", "--yes")
 	require.Equal(t, "address book", old.readAddressBook(), before)
-	// The holder of a stolen key cannot block the rotation with a group that never answers.
-	rotate("--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8").RequireText("revokes [node-9]", "generation 2")
-	require.Equal(t, "revocations of node-8 and node-9", []bool{old.readKeys(8).IsRevoked(0), old.readKeys(9).IsRevoked(0)}, []bool{false, true})
+	startUnreadyNodes(t, mesh, 5, 6, 7, 8)
+	require.NoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), meshtest.ListOwners(0)...))
+	old.rotateAuthority(exitSuccess, "--yes")
+	require.Equal(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{9})
 }
 
 func TestRotationOnOldDisksKeepsARetirement(t *testing.T) {
@@ -151,7 +148,7 @@ func TestRotationKeepsTheRevokedMajorityOfAGroupThatItsBackupLacks(t *testing.T)
 	for _, node := range []string{"node-7", "node-8", "node-9"} {
 		mesh.RunCommand(exitSuccess, "identity", "revoke", node, "--force", "--yes")
 	}
-	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6")
+	old.rotateAuthority(exitSuccess, "--yes")
 	require.Equal(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{7, 8, 9})
 }
 
@@ -200,18 +197,19 @@ func TestRepeatedRotationRetiresTheDiscardedGroupUnlessItHasRecords(t *testing.T
 	}
 }
 
-func TestSilentAddedGroupNeedsAConfirmationOfOnlyItsOwnKeys(t *testing.T) {
+func TestRotationKeepsTheReplacementsOfASilentAddedGroup(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	old := addUsedGroup(t, mesh)
-	mesh.KillNodes(4, 9)
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-9")
+	mesh.KillNodes(4, 8, 9)
+	for _, node := range []string{"node-4", "node-8", "node-9"} {
+		mesh.RunCommand(exitSuccess, "topology", "replace", node)
+	}
 	mesh.StartNodes(4)
-	mesh.KillNodes(5, 6, 7, 8)
-	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-5,node-6,node-7,node-8").RequireText("revokes [node-9],")
+	mesh.KillNodes(5, 6, 7)
+	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-8")
 	require.Equal(t, "nodes with a revoked key", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{4, 9})
-	require.Equal(t, "revocations of the replacements", []bool{old.readKeys(4).AwaitsReplacement, old.readKeys(9).AwaitsReplacement}, []bool{false, true})
+	require.Equal(t, "revocations of the replacements", []bool{old.readKeys(4).AwaitsReplacement, old.readKeys(9).AwaitsReplacement}, []bool{false, false})
 }
 
 func TestRotationWithAWrongRecoveryKeyRecordsNoDiscardedGroup(t *testing.T) {
@@ -227,18 +225,6 @@ func TestRotationWithAWrongRecoveryKeyRecordsNoDiscardedGroup(t *testing.T) {
 	old.runCommand(exitSuccess, "topology", "activate")
 	old.runCommand(exitSuccess, "authority", "rotate", "--recovery-key", old.recoveryPath)
 	require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), false)
-}
-
-func TestNamingAReplacedNodeOfASilentAddedGroupKeepsItsOldKeyRevoked(t *testing.T) {
-	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
-	old := addUsedGroup(t, mesh)
-	mesh.KillNodes(9)
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-9")
-	mesh.KillNodes(5, 6, 7, 8)
-	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-5,node-6,node-7,node-8,node-9")
-	require.Equal(t, "nodes with a revoked key", old.listRevokedOwners(1), []topology.NodeID{9})
-	require.Equal(t, "revocation of the replacement", old.readKeys(9).AwaitsReplacement, false)
 }
 
 func TestRotationWithoutDiscardRetiresNoRecordedGroup(t *testing.T) {

@@ -60,15 +60,22 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		plan.classifyPendingGroups(a.layout, pending, states)
 	}
 	observations := joinObservations(statuses)
+	// A group without records may be a thief's that never runs again.
+	required := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return slices.Contains(plan.unusedGroups, a.layout.Group(status.node)) })
 	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
-	ownNodeCount := len(statuses)
 	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, discarded, statuses)
-	required := a.listUnconfirmedNodes(ctx, plan, statuses[:ownNodeCount], statuses[ownNodeCount:])
-	if len(required) > 0 {
+	if !a.areActiveGroupsVisible(ctx, required) {
 		if err := a.checkReinstatedNodes(required, books, options.ReinstatedNodes); err != nil {
 			return nil, err
 		}
-		if err := a.revokeUnconfirmedKeys(ctx, plan, discarded, required, options); err != nil {
+		if err := a.revokeUnconfirmedKeys(ctx, plan, required, options); err != nil {
+			return nil, err
+		}
+	}
+	answering := a.listAnsweringGroups(statuses)
+	if silent := slices.DeleteFunc(slices.Clone(plan.usedGroups), func(group topology.GroupID) bool { return slices.Contains(answering, group) }); len(silent) > 0 {
+		if err := options.Confirm(ctx, fmt.Sprintf("groups %v of the discarded address book have no running majority, so the rotation undoes "+
+			"any revocation that only they have and client/ lacks; start their nodes, or repeat such revocations afterwards", silent)); err != nil {
 			return nil, err
 		}
 	}
@@ -84,33 +91,11 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 			return nil, err
 		}
 	}
-	// The list must name a replaced node of a silent added group to confirm its newest key, which reinstates no earlier one.
-	reinstated := slices.DeleteFunc(slices.Clone(options.ReinstatedNodes), func(node topology.NodeID) bool {
-		keys := discarded.GetKeys(node)
-		return keys.MinGeneration > 0 && !keys.AwaitsReplacement && !keys.MinGeneration.IsRetired() && slices.Contains(plan.usedGroups, a.layout.Group(node)) &&
-			slices.ContainsFunc(required, func(status statusReply) bool { return status.node == node })
-	})
-	if revoked := plan.keepRevocations(joinAddressBooks(books), reinstated); len(revoked) > 0 {
+	if revoked := plan.keepRevocations(joinAddressBooks(books), options.ReinstatedNodes); len(revoked) > 0 {
 		return plan, options.Confirm(ctx, fmt.Sprintf("the keys that the discarded address book revokes for %v stay revoked; "+
 			"add the nodes that only a thief revoked to --reinstate", revoked))
 	}
 	return plan, ctx.Err()
-}
-
-// listUnconfirmedNodes returns the statuses of the nodes whose keys only --reinstate can confirm: all of own if one of
-// their groups has no majority, and those of each such group in added. A group without records may be a thief's that never runs again.
-func (a *Admin) listUnconfirmedNodes(ctx context.Context, plan *rotationPlan, own, added []statusReply) (unconfirmed []statusReply) {
-	own = slices.DeleteFunc(slices.Clone(own), func(status statusReply) bool { return slices.Contains(plan.unusedGroups, a.layout.Group(status.node)) })
-	if !a.areActiveGroupsVisible(ctx, own) {
-		unconfirmed = own
-	}
-	answering := a.listAnsweringGroups(added)
-	for _, status := range added {
-		if group := a.layout.Group(status.node); slices.Contains(plan.usedGroups, group) && !slices.Contains(answering, group) && !errors.Is(status.err, errRetired) {
-			unconfirmed = append(unconfirmed, status)
-		}
-	}
-	return unconfirmed
 }
 
 // classifyGroups appends to p.book the groups of discarded that may be activated, and decides what becomes of each.
@@ -206,7 +191,7 @@ func (a *Admin) checkReinstatedNodes(statuses []statusReply, books []*topology.A
 
 // revokeUnconfirmedKeys revokes the nodes that are not reinstated. Nodes let a later generation drop revocations, so the
 // rotation would otherwise undo those that this copy of the admin directory lacks. A node that answers may have missed its own.
-func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, discarded *topology.AddressBook, statuses []statusReply, options RotationOptions) error {
+func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, statuses []statusReply, options RotationOptions) error {
 	const advice = "start the nodes, which need not become ready, or name in --reinstate every node whose newest key from this admin directory was neither stolen nor revoked"
 	if len(options.ReinstatedNodes) == 0 {
 		return errors.New("no majority of a group answers, so the rotation could undo a revocation that this admin directory lacks; " + advice)
@@ -223,19 +208,10 @@ func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, d
 	if len(revoked) == 0 {
 		return nil
 	}
-	for _, group := range plan.usedGroups {
-		// Nodes that are already revoked need not be named, which would undo their revocations.
-		unrevoked := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return discarded.GetKeys(owner).AwaitsReplacement })
-		omitted := slices.DeleteFunc(slices.Clone(unrevoked), func(owner topology.NodeID) bool { return !slices.Contains(revoked, owner) })
-		if len(omitted) > 0 && len(unrevoked)-len(omitted) < a.layout.Majority() {
-			return fmt.Errorf("the rotation would revoke %v, and leave group %d of the discarded address book without a majority; "+
-				"start its nodes, or also name %v in --reinstate and afterwards replace those whose newest keys were stolen or never yours", revoked, group, omitted)
-		}
-	}
 	question := fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked)
 	for _, node := range revoked {
 		group := a.layout.Group(node)
-		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() && !slices.Contains(plan.usedGroups, group) {
+		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() {
 			// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
 			if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
 				return options.Confirm(ctx, fmt.Sprintf("%s, and leaves group %d without a majority until you replace them and restore it", question, group))

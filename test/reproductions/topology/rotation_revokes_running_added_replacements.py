@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1, whose node-8 and node-9 were replaced since and run. node-5 dies, and node-6 and node-7 are paused.
-# The backup rotates, if necessary with the list of docs/keys.md: the nodes of group 1 "whose newest key was neither stolen nor revoked".
+# The backup rotates, if necessary with the list of docs/keys.md: the nodes of group 1 "that were never revoked or replaced".
 # Expected: group 1 decides again once node-6 and node-7 continue and node-5 is replaced. CONTROL=1 pauses no node.
 from topology.revoke_support import *
 
@@ -25,7 +25,7 @@ def run_test(work_directory):
     mesh.stop_nodes([5])
     for node in () if IS_CONTROL else (6, 7):
         mesh.processes[node].send_signal(signal.SIGSTOP)
-    if run_verbose(backup, *rotation).returncode and run_verbose(backup, *rotation, "--reinstate", format_nodes(range(5, 10))).returncode:
+    if run_verbose(backup, *rotation).returncode and run_verbose(backup, *rotation, "--reinstate", format_nodes([5, 6, 7])).returncode:
         raise RuntimeError("setup: the rotation failed")
     for node in (6, 7):
         mesh.processes[node].send_signal(signal.SIGCONT)
