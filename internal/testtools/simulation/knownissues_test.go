@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -105,4 +106,13 @@ func TestKnownIssueSupersededCopiesAndAnEmptyDiskForceARestore(t *testing.T) {
 		})
 		s.runSupersededMajority()
 	})
+}
+
+// The schedule depends on every message, so a change of the protocol can also end this failure.
+func TestKnownIssueAlternatingOldDisksForceARestore(t *testing.T) {
+	t.Parallel()
+	actual, isViolation := errors.AsType[*violation](RunSchedule(50092257, nil).Err)
+	if !isViolation || actual.property != "progress" {
+		t.Fatal("the schedule no longer fails its progress check; update the known issues in README.md")
+	}
 }
