@@ -9,5 +9,8 @@ In the runs with faults, every 8 s one node in 30 was killed and as many were pa
 | 600 | 5,000 | 40 | 80, 80 | 628,216 | 0, 0 | 336 | 33.6 |
 | 1,000 | 3,000 | 30 | 99, 99 | 285,361 | 0, 0 | 620 | 30.3 |
 
+The second row was repeated at f588a2b: 628,216 checked requests, no violation or unresolved request, a p99 of 554 ms, and 39.0 s to stored evidence.
+A repetition of the third sent no load, because its registration ended after `--start-at`.
+
 The slow evidence under faults was not traced.
 A first run with 1,000 sent no load, because its registration took longer than the 20 s before `--start-at`.
