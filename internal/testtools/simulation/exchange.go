@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,8 @@ type exchange struct {
 	served *call
 	// isDecided means that a verdict has used the votes.
 	isDecided bool
+	// alternatives is set if that verdict was inferred. It has every exchange that explains the verdict.
+	alternatives []*exchange
 	// provenAtAudit is set only for an audit that no vote has caused. It has, for each exchange whose verdict
 	// the audit may have fixed, proven at that time. It applies only to a verdict that a reply to this audit delivers.
 	provenAtAudit map[*exchange]signerSet
@@ -66,7 +69,7 @@ func (s *service) observeAudit(id clientwire.RequestID) {
 func (s *service) collectUnusedMajorities() map[*exchange]signerSet {
 	proven := map[*exchange]signerSet{}
 	for _, e := range s.exchanges {
-		if !e.isDecided && len(e.voters) >= s.mesh.layout.Majority() {
+		if (!e.isDecided || e.alternatives != nil) && len(e.voters) >= s.mesh.layout.Majority() {
 			proven[e] = e.proven
 		}
 	}
@@ -100,23 +103,47 @@ func (s *service) observeReply(sender *node, message clientwire.Message) {
 	}
 }
 
-// findUnusedMajority returns one of candidates for c that has a majority of votes and no verdict, or nil. Calls
-// may be identical, so it prefers the earliest that explains the result, which leaves most to the others.
+// findUnusedMajority returns one of candidates for c that has a majority of votes and no verdict, or nil. Calls may be
+// identical, so an exchange that explains the result may have been paired with another verdict, which then moves.
 func (s *service) findUnusedMajority(c *call, candidates map[*exchange]signerSet) (found *exchange) {
+	var explanations []*exchange
 	for _, id := range slices.Sorted(maps.Keys(s.exchanges)) {
 		e := s.exchanges[id]
 		proven, isCandidate := candidates[e]
-		if !isCandidate || e.submission != c.submission || e.startEvent < c.startEvent || e.isDecided || s.countVoters(e) < s.mesh.layout.Majority() {
+		if !isCandidate || e.submission != c.submission || e.startEvent < c.startEvent || s.countVoters(e) < s.mesh.layout.Majority() {
 			continue
 		}
-		found = e
-		if !slices.ContainsFunc(c.result.Signers, func(signer certificate.SignerResult) bool {
-			return signer.Status == certificate.SignerStatusCounted && proven&findSignerByKey(signer.PublicKey) != 0
-		}) {
-			break
+		if proven&findCountedSigners(c.result) == 0 {
+			explanations = append(explanations, e)
+		} else if !e.isDecided {
+			found = e
 		}
 	}
-	return found
+	return cmp.Or(pairVerdict(explanations, map[*exchange]bool{}), found)
+}
+
+// pairVerdict gives a verdict one of explanations, or returns nil. It is the search for an augmenting path in a bipartite matching.
+func pairVerdict(explanations []*exchange, visited map[*exchange]bool) *exchange {
+	for _, e := range explanations {
+		if visited[e] {
+			continue
+		}
+		visited[e] = true
+		if !e.isDecided || pairVerdict(e.alternatives, visited) != nil {
+			e.isDecided, e.alternatives = true, explanations
+			return e
+		}
+	}
+	return nil
+}
+
+func findCountedSigners(result *certificate.Result) (counted signerSet) {
+	for _, signer := range result.Signers {
+		if signer.Status == certificate.SignerStatusCounted {
+			counted |= findSignerByKey(signer.PublicKey)
+		}
+	}
+	return counted
 }
 
 func (s *service) countVoters(e *exchange) int {
@@ -137,6 +164,10 @@ func (s *service) countReachedOwners(c *call) int {
 	m, e := s.mesh, s.current
 	if e == nil || e.submission != c.submission || e.startEvent < c.startEvent {
 		return 0
+	}
+	if !s.isCurrentInferred {
+		pairVerdict(e.alternatives, map[*exchange]bool{e: true})
+		e.alternatives = nil
 	}
 	e.isDecided = true
 	if served := e.served; served != nil && served.result.Verdict == c.result.Verdict {

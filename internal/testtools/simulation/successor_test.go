@@ -250,8 +250,7 @@ func TestRestoredMeshOfAnEarlierReleaseStartsWithALaggingNode(t *testing.T) {
 				s.waitUntilSettled()
 				s.runFor(longWait)
 				s.nodes[2].crash()
-				s.applyUpdate(buildScenarioEpoch(2))
-				s.runFor(longWait)
+				s.applyAtFirstOwner(buildScenarioEpoch(2))
 				s.nodes[0].crash()
 				s.nodes[1].crash()
 				for index, n := range s.nodes {
