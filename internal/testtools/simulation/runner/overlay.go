@@ -34,20 +34,28 @@ func verifyWithoutCache(`},
 	{"signature/combined.go", "b.verifier.ForceNoPublicKeyExpansion().AddWithOptions(publicKey[:], message, signature[:], zip215Options)", ""},
 }
 
-// buildSimulator compiles the simulator's tests with edits applied, and returns
-// the path of the binary. It writes only to outputDirectory.
-func buildSimulator(outputDirectory string, edits []edit) (string, error) {
+// findSourceDirectory returns the path of the module's directory internal.
+func findSourceDirectory() (string, error) {
 	goModPath, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
-	sourceDirectory := filepath.Join(filepath.Dir(strings.TrimSpace(string(goModPath))), "internal")
+	return filepath.Join(filepath.Dir(strings.TrimSpace(string(goModPath))), "internal"), nil
+}
+
+// buildSimulator compiles the simulator's tests with edits applied, and returns
+// the path of the binary. It writes only to outputDirectory.
+func buildSimulator(outputDirectory string, edits []edit) (string, error) {
+	sourceDirectory, err := findSourceDirectory()
+	if err != nil {
+		return "", err
+	}
 	overlayPath, err := writeOverlay(sourceDirectory, outputDirectory, edits)
 	if err != nil {
 		return "", err
 	}
 	binary := filepath.Join(outputDirectory, "simulation.test")
-	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binary, filepath.Join(sourceDirectory, "testtools", "simulation"))
+	build := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binary, filepath.Join(sourceDirectory, "testtools", "simulation"))
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go test -c: %w\n%s", err, output)
 	}
