@@ -10,7 +10,7 @@
 
 A later tester, a model, found the same race with SIGHUP and SIGQUIT, in 2 of 600 runs each. SIGHUP now has the default action too, unless `nohup` ignores it (`connectors/sign_after_hangup.py`, `TestSignLeavesFatalSignalsToTheKernel`).
 For SIGQUIT that failed in 41 of 2,000 runs, because other threads run until the core dump starts. It keeps Go's handler, and `sign` always waits for handlers (`connectors/sign_after_quit.py`).
-**Open:** a build with cgo cannot wait for them, and signed in 15 of 4,500 runs under load (`open/sign_after_quit_with_cgo.py`).
+A build with cgo could not wait for them, and signed in 15 of 4,500 runs under load. All of this was later [replaced by `--payload-size`](decisions/payload-size.md), with its tests.
 
 **Cost.** An interrupted `sign` ends by the signal, and can leave a hidden temporary file. A pipe does not tell its reader that its writer failed, so an exporter that dies alone still needs the caller's own check.
 

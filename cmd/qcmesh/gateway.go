@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -13,20 +15,24 @@ import (
 
 func newGatewayCommand(global *globalOptions) *cobra.Command {
 	var clientDirectory, address string
+	var trustsLocalUsers bool
 	command := &cobra.Command{
 		Use:   "gateway --listen unix:PATH",
 		Short: "Serve the API to local programs, without TLS, through the Go client",
 		Long: "Serve qcmesh.v1.VerifierService as gRPC and JSON, without TLS, through the Go client,\n" +
-			"until SIGINT or SIGTERM. Whoever can connect acts with the client identity: only this\n" +
-			"user on a Unix socket, but every user of this machine on a loopback port.",
+			"until SIGINT or SIGTERM. Only this user can connect to the socket, or replace it.\n" +
+			"With --trust-local-users it may listen on a loopback port, where every user of this\n" +
+			"machine can act with the client identity, or answer while the gateway is down.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := client.LoadConfig(cmp.Or(clientDirectory, meshdirectory.GetClientDirectory(global.directory)))
 			if err != nil {
 				return err
 			}
-			listener, err := gateway.Listen(address)
-			if err != nil {
+			listener, err := gateway.Listen(address, trustsLocalUsers)
+			if errors.Is(err, gateway.ErrOpenToLocalUsers) {
+				return fmt.Errorf("%w; use unix:PATH in a directory that only this user can change, or pass --trust-local-users", err)
+			} else if err != nil {
 				return err
 			}
 			return gateway.Serve(command.Context(), listener, config, newServerLogger(command, slog.LevelInfo))
@@ -34,6 +40,7 @@ func newGatewayCommand(global *globalOptions) *cobra.Command {
 	}
 	command.Flags().StringVar(&clientDirectory, "client-directory", "", "`directory` of the client identity (default DIRECTORY/client)")
 	command.Flags().StringVar(&address, "listen", "", "`address` to listen on: unix:PATH or a loopback HOST:PORT")
+	command.Flags().BoolVar(&trustsLocalUsers, "trust-local-users", false, "allow a port, or a socket in a directory that other users can change")
 	requireFlags(command, "listen")
 	return command
 }

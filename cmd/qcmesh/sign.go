@@ -1,17 +1,18 @@
 package main
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/base/textfile"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -23,6 +24,7 @@ type signOptions struct {
 	digest                                   []byte
 	mesh, message                            string
 	payloadPath, certificatePath, outputPath string
+	payloadSize                              uint64
 	external                                 externalSigning
 }
 
@@ -36,11 +38,8 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 			"  qcmesh sign --certificate release.json --print-bytes > statement.bin\n" +
 			"  qcmesh sign --certificate release.json --output release.json --public-key d.der --signature d.sig",
 		RunE: func(command *cobra.Command, keyPaths []string) (err error) {
-			// A signal must end the process. It also ends the writer of a piped payload, whose
-			// end of file would otherwise make this command sign a truncated release.
-			if err := makeSignalsFatal(); err != nil {
-				return err
-			}
+			// This command has no context to cancel, so the first signal ends it.
+			signal.Reset(syscall.SIGINT, syscall.SIGTERM)
 			if err := options.external.validate(keyPaths); err != nil {
 				return err
 			}
@@ -53,13 +52,8 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 			if err := certificate.ValidateName("--mesh", options.mesh); err != nil {
 				return err
 			}
-			if command.Flags().Changed("payload") {
-				if options.digest, err = hashPayload(command.Context(), options.payloadPath); err != nil {
-					return err
-				}
-				if err := waitForSignalHandlers(); err != nil {
-					return err
-				}
+			if err := options.readPayload(command); err != nil {
+				return err
 			}
 			if options.external.printsBytes {
 				unsigned, err := options.buildCertificate(command)
@@ -77,6 +71,7 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 	flags.BytesBase64Var(&options.digest, "digest", nil, "sign this 32-byte head digest, in `base64`")
 	flags.StringVar(&options.message, "message", "", "sign the SHA-256 digest of this `text`")
 	flags.StringVar(&options.payloadPath, "payload", "", "sign the SHA-256 digest of this `file`")
+	flags.Var((*decimal)(&options.payloadSize), "payload-size", "sign only if --payload has this many `bytes`; required for a pipe")
 	flags.StringVar(&options.certificatePath, "certificate", "", "add signatures to the certificate in this `file`")
 	flags.StringVar(&options.outputPath, "output", "", "`file` for the certificate; replaces only a certificate (default standard output)")
 	options.external.addFlags(command)
@@ -126,18 +121,17 @@ func (o *signOptions) buildCertificate(command *cobra.Command) (*certificate.Cer
 	return unsigned, apiconvert.CopyField(unsigned.HeadDigest[:], o.digest, "--digest")
 }
 
-// hashPayload fails if ctx has ended, since the payload may then be incomplete.
-func hashPayload(ctx context.Context, path string) ([]byte, error) {
-	payload, err := textfile.Open(path)
-	if err != nil {
-		return nil, err
+// readPayload sets the digest from --payload, if that flag is given.
+func (o *signOptions) readPayload(command *cobra.Command) (err error) {
+	switch isSet := command.Flags().Changed; {
+	case isSet("payload") && isSet("payload-size"):
+		o.digest, err = hashPayload(o.payloadPath, &o.payloadSize)
+	case isSet("payload"):
+		o.digest, err = hashPayload(o.payloadPath, nil)
+	case isSet("payload-size"):
+		err = errors.New("--payload-size needs --payload")
 	}
-	defer payload.Close()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, payload); err != nil {
-		return nil, err
-	}
-	return hash.Sum(nil), context.Cause(ctx)
+	return err
 }
 
 // checkEarlierSignatures is the only check of the mesh name, which a certificate does not state.

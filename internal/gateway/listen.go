@@ -21,10 +21,15 @@ const (
 	maxSocketPathBytes = len(syscall.RawSockaddrUnix{}.Path) - 1
 )
 
-// Listen listens on address, which is unix:PATH or a loopback HOST:PORT.
-func Listen(address string) (net.Listener, error) {
+// ErrOpenToLocalUsers means that another user of this machine could listen on an address
+// while the gateway is down, and answer "accept" to its callers.
+var ErrOpenToLocalUsers = errors.New("another local user could answer in the gateway's place")
+
+// Listen listens on address, which is unix:PATH or a loopback HOST:PORT. Unless trustsLocalUsers, it
+// returns ErrOpenToLocalUsers for a port, and for a path whose directory other users can change.
+func Listen(address string, trustsLocalUsers bool) (net.Listener, error) {
 	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
-		return listenUnix(path)
+		return listenUnix(path, trustsLocalUsers)
 	}
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || port == "" {
@@ -33,6 +38,9 @@ func Listen(address string) (net.Listener, error) {
 	ip, isLoopback := parseLoopbackHost(host)
 	if !isLoopback {
 		return nil, fmt.Errorf("listen host is %q, expected localhost or a loopback IP address: the gateway has no TLS or authentication", host)
+	}
+	if !trustsLocalUsers {
+		return nil, fmt.Errorf("every local user can call or bind the port %s: %w", address, ErrOpenToLocalUsers)
 	}
 	return net.Listen("tcp", net.JoinHostPort(ip.String(), port))
 }
@@ -68,12 +76,17 @@ func newLockedListener(listener net.Listener, path string, lock *flock.Flock) (n
 	})}, nil
 }
 
-func listenUnix(path string) (net.Listener, error) {
+func listenUnix(path string, trustsLocalUsers bool) (net.Listener, error) {
 	switch {
 	case path == "" || path[0] == '@':
 		return nil, fmt.Errorf("socket path is %q, expected a file name: an abstract socket has no permissions", path)
 	case len(path) > maxSocketPathBytes:
 		return nil, fmt.Errorf("socket path %s has %d bytes, expected at most %d", path, len(path), maxSocketPathBytes)
+	}
+	if !trustsLocalUsers {
+		if err := checkSocketDirectory(path); err != nil {
+			return nil, fmt.Errorf("socket %s: %w", path, err)
+		}
 	}
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() != fs.ModeSocket {
 		return nil, fmt.Errorf("%s exists and is not a socket", path)

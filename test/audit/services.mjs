@@ -14,7 +14,7 @@ function startProcess(mesh, id, binary, commandArguments) {
 }
 
 export function startGateway(mesh, port) {
-  const child = startProcess(mesh, 'gateway', mesh.binary, ['gateway', '--listen', `127.0.0.1:${port}`]);
+  const child = startProcess(mesh, 'gateway', mesh.binary, ['gateway', '--trust-local-users', '--listen', `127.0.0.1:${port}`]);
   child.stdout.resume();
   const sendCall = (method, request) => mesh.client.postJson(`http://127.0.0.1:${port}/qcmesh.v1.VerifierService/${method}`, request);
   return { id: 'gateway', path: 'gateway', child, sendCall };

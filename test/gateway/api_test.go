@@ -191,7 +191,7 @@ func TestRevokedIdentityIsPermissionDenied(t *testing.T) {
 	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
 	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
 	mesh.RunCommand(0, "identity", "issue", "bank-7/payments", "--output", directory)
-	conn := dialGateway(t, meshtest.StartGateway(t, directory, "127.0.0.1:0"))
+	conn := dialGateway(t, meshtest.StartGateway(t, directory, "127.0.0.1:0", "--trust-local-users"))
 	waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_QUORUM_MET)
 	mesh.RunCommand(0, "identity", "revoke", "bank-7/payments")
 	meshtest.WaitUntil(t, func() error {

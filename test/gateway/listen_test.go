@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -94,9 +95,58 @@ func TestInvalidListenAddressesAreRefused(t *testing.T) {
 	}
 }
 
+func TestPortNeedsTrustInLocalUsers(t *testing.T) {
+	t.Parallel()
+	clientDirectory := createClientDirectory(t)
+	for _, address := range []string{"localhost:0", "127.0.0.1:0", "[::1]:0"} {
+		requireListenError(t, clientDirectory, address, "pass --trust-local-users")
+	}
+}
+
+func TestSocketThatOtherUsersCanReplaceNeedsTrustInLocalUsers(t *testing.T) {
+	t.Parallel()
+	const otherID = 65534
+	clientDirectory := createClientDirectory(t)
+	for _, test := range []struct {
+		name, socketPath, changedDirectory string
+		mode                               fs.FileMode
+		userID, groupID                    int
+		isRefused                          bool
+	}{
+		{"readable directory", "a/b/s", "a/b", 0o755, -1, -1, false},
+		{"sticky ancestor", "a/b/s", "a", fs.ModeSticky | 0o777, -1, -1, false},
+		{"private link", "c/link/s", "c", 0o755, -1, -1, false},
+		{"private group", "a/b/s", "a/b", 0o775, -1, 0, false},
+		{"writable directory", "a/b/s", "a/b", 0o777, -1, -1, true},
+		{"sticky directory", "a/b/s", "a/b", fs.ModeSticky | 0o777, -1, -1, true},
+		{"writable ancestor", "a/b/s", "a", 0o777, -1, -1, true},
+		{"replaceable link", "c/link/s", "c", 0o777, -1, -1, true},
+		{"link below a writable ancestor", "c/link/s", "a", 0o777, -1, -1, true},
+		{"writable parent of a link's target", "c/link/../s", "a", fs.ModeSticky | 0o777, -1, -1, true},
+		{"shared group", "a/b/s", "a/b", 0o770, -1, otherID, true},
+		{"ancestor of another user", "a/b/s", "a", 0o755, otherID, -1, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if os.Geteuid() != 0 && max(test.userID, test.groupID) >= 0 {
+				t.Skip("chown needs root")
+			}
+			root := filepath.Dir(meshtest.NewSocketPath(t))
+			changed, address := filepath.Join(root, test.changedDirectory), "unix:"+root+"/"+test.socketPath
+			meshtest.RequireNoError(t, errors.Join(os.MkdirAll(root+"/a/b", 0o700), os.Mkdir(root+"/c", 0o700), os.Symlink("../a/b", root+"/c/link"),
+				os.Chown(changed, test.userID, test.groupID), os.Chmod(changed, test.mode)))
+			var flags []string
+			if test.isRefused {
+				requireListenError(t, clientDirectory, address, "pass --trust-local-users")
+				flags = append(flags, "--trust-local-users")
+			}
+			requireServing(t, meshtest.StartGateway(t, clientDirectory, address, flags...))
+		})
+	}
+}
+
 func TestLoopbackPortRefusesWebPages(t *testing.T) {
 	t.Parallel()
-	gateway := meshtest.StartGateway(t, createClientDirectory(t), "localhost:0")
+	gateway := meshtest.StartGateway(t, createClientDirectory(t), "localhost:0", "--trust-local-users")
 	const statusServed = http.StatusBadRequest // the request has no certificate
 	for _, test := range []struct {
 		name, value    string

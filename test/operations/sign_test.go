@@ -1,10 +1,9 @@
 package operations
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -24,7 +23,7 @@ func TestSignUsesStandardInputAndOutput(t *testing.T) {
 	keyPath := generateKeyFile(t)
 	expected, err := newSignProcess(t, "--message", release, keyPath).Output()
 	meshtest.RequireNoError(t, err)
-	command := newSignProcess(t, "--payload", "-", "--output", "-", keyPath)
+	command := newSignProcess(t, "--payload", "-", "--payload-size", strconv.Itoa(len(release)), "--output", "-", keyPath)
 	command.Stdin = strings.NewReader(release)
 	actual, err := command.Output()
 	meshtest.RequireNoError(t, err)
@@ -36,7 +35,7 @@ func TestInterruptedSignSignsNoTruncatedPayload(t *testing.T) {
 	keyPath := generateKeyFile(t)
 	for _, argument := range []string{keyPath, "--print-bytes"} {
 		var output strings.Builder
-		command := newSignProcess(t, "--payload", "/dev/stdin", argument)
+		command := newSignProcess(t, "--payload", "/dev/stdin", "--payload-size", strconv.Itoa(4<<20), argument)
 		command.Stdout = &output
 		payload, err := command.StdinPipe()
 		meshtest.RequireNoError(t, err)
@@ -52,22 +51,37 @@ func TestInterruptedSignSignsNoTruncatedPayload(t *testing.T) {
 	}
 }
 
-func TestSignLeavesFatalSignalsToTheKernel(t *testing.T) {
+// The writer of a pipe can fail without any signal to its reader.
+func TestSignRefusesAPipedPayloadWithoutItsExactSize(t *testing.T) {
 	t.Parallel()
-	command := newSignProcess(t, "--payload", "-", generateKeyFile(t))
-	payload, err := command.StdinPipe()
-	meshtest.RequireNoError(t, err)
-	meshtest.RequireNoError(t, command.Start())
-	// The size exceeds a pipe's capacity, so the command is reading once Write returns.
-	_, err = payload.Write(make([]byte, 2<<20))
-	meshtest.RequireNoError(t, err)
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", command.Process.Pid))
-	meshtest.RequireNoError(t, errors.Join(err, payload.Close(), command.Wait()))
-	_, rest, _ := strings.Cut(string(status), "SigCgt:")
-	var caught uint64
-	_, err = fmt.Sscanf(rest, "%x", &caught)
-	meshtest.RequireNoError(t, err)
-	for _, number := range []syscall.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM} {
-		meshtest.RequireEqual(t, "has a handler for "+number.String(), caught&(1<<(number-1)) != 0, false)
+	keyPath := generateKeyFile(t)
+	for expectedError, arguments := range map[string][]string{
+		"--payload - is not a regular file":          {"--payload", "-", keyPath},
+		"--payload /dev/stdin is not a regular file": {"--payload", "/dev/stdin", "--print-bytes"},
+		"has 7 bytes, expected 14":                   {"--payload", "-", "--payload-size", "14", keyPath},
+		"has 7 bytes, expected 0":                    {"--payload", "-", "--payload-size", "0", keyPath},
+		"has 3 bytes, expected 7":                    {"--payload", meshtest.WriteFile(t, "payload", "pay"), "--payload-size", "7", keyPath},
+		"--payload-size needs --payload":             {"--message", "pay 100", "--payload-size", "7", keyPath},
+	} {
+		var errorOutput strings.Builder
+		command := newSignProcess(t, arguments...)
+		command.Stdin, command.Stderr = strings.NewReader("pay 100"), &errorOutput
+		if output, err := command.Output(); err == nil || len(output) > 0 || !strings.Contains(errorOutput.String(), expectedError) {
+			t.Errorf("%s: error is %v (%q) and output is %q, expected %q without output", command, err, &errorOutput, output, expectedError)
+		}
 	}
+}
+
+func TestSignNeedsNoSizeForAFileOnStandardInput(t *testing.T) {
+	t.Parallel()
+	expected, err := newSignProcess(t, "--message", "pay 100", "--print-bytes").Output()
+	meshtest.RequireNoError(t, err)
+	payload, err := os.Open(meshtest.WriteFile(t, "payload", "pay 100"))
+	meshtest.RequireNoError(t, err)
+	defer payload.Close()
+	command := newSignProcess(t, "--payload", "-", "--print-bytes")
+	command.Stdin = payload
+	actual, err := command.Output()
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "signed bytes", string(actual), string(expected))
 }

@@ -28,9 +28,10 @@ func NewSocketPath(t testing.TB) string {
 }
 
 // StartGateway returns a listening gateway, which is killed when the test ends.
-func StartGateway(t testing.TB, clientDirectory, listenAddress string) *Gateway {
+func StartGateway(t testing.TB, clientDirectory, listenAddress string, flags ...string) *Gateway {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), GetExecutable(t), "gateway", "--client-directory", clientDirectory, "--listen", listenAddress)
+	command.Args = append(command.Args, flags...)
 	log, err := command.StderrPipe()
 	RequireNoError(t, err)
 	RequireNoError(t, command.Start())

@@ -33,7 +33,7 @@ def run_calls(directory):
     with open(f"{directory}/bodies.json", "w") as file:
         json.dump([sign_certificate("bank", 1, number, "head", signers[:7]) for pair in zip(*rounds) for number in pair], file)
     address = f"127.0.0.1:{BASE_PORT + 190}"
-    gateway = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--listen", address], stderr=subprocess.DEVNULL)
+    gateway = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--trust-local-users", "--listen", address], stderr=subprocess.DEVNULL)
     mesh.processes["gateway"] = gateway
     time.sleep(2)
     is_finished = threading.Event()

@@ -56,7 +56,7 @@ def run_outage(directory):
     mesh, signers = Mesh(f"{directory}/mesh", 3, 3), create_signers("bank")
     mesh.start_until_ready(range(3))
     mesh.register_committee("bank", 1, signers)
-    mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--listen", f"127.0.0.1:{BASE_PORT + 190}"], stderr=subprocess.DEVNULL)
+    mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--trust-local-users", "--listen", f"127.0.0.1:{BASE_PORT + 190}"], stderr=subprocess.DEVNULL)
     time.sleep(2)
     mesh.stop_nodes([1, 2])
     outcomes, latencies = asyncio.run(run_workers(json.dumps({"certificate": sign_certificate("bank", 1, 1, "head", signers[:7])}).encode()))

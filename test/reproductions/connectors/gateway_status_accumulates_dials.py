@@ -9,7 +9,7 @@ def count_descriptors(directory):
     mesh.start_until_ready(range(3))
     if not os.environ.get("CONTROL"):
         mesh.processes[2].send_signal(signal.SIGSTOP)
-    gateway = mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--listen", address])
+    gateway = mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--trust-local-users", "--listen", address])
     time.sleep(2)
     connection = http.client.HTTPConnection(address, timeout=10)
     for _ in range(1000):

@@ -10,7 +10,7 @@ def run_calls(directory):
     mesh.start_until_ready(range(3))
     mesh.register_committee("bank", 1, signers)
     address = ("127.0.0.1", BASE_PORT + 190)
-    mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--listen", "%s:%d" % address], stderr=subprocess.DEVNULL)
+    mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--trust-local-users", "--listen", "%s:%d" % address], stderr=subprocess.DEVNULL)
     body = json.dumps({"certificate": sign_certificate("bank", 1, 1, "head", signers[:7])}).encode()
     time.sleep(2)
     connections, latencies = [] if os.environ.get("CONTROL") else [socket.create_connection(address) for _ in range(2040)], []

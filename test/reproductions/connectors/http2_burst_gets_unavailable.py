@@ -26,7 +26,7 @@ def run_burst(directory):
     mesh.start_until_ready(range(3))
     mesh.register_committee("bank", 1, signers)
     address = f"127.0.0.1:{BASE_PORT + 190}"
-    mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--listen", address], stderr=subprocess.DEVNULL)
+    mesh.processes["gateway"] = subprocess.Popen([os.environ.get("GATEWAY", QCMESH), "gateway", "--directory", mesh.directory, "--trust-local-users", "--listen", address], stderr=subprocess.DEVNULL)
     with open(f"{directory}/bodies.json", "w") as file:
         json.dump([sign_certificate("bank", 1, number + 1, "head", signers[:7]) for number in range(CALL_COUNT)], file)
     mesh.stop_nodes([1, 2])

@@ -32,7 +32,7 @@ def run_test(work_directory):
         result = subprocess.run([QCMESH, "status", "--directory", f"{work_directory}/{copy}"], text=True, capture_output=True)
         print(f"status from {copy} exits {result.returncode}:", result.stdout, result.stderr)
     lost_context, lost_generation = mesh.load_tls_context(f"{mesh.directory}/nodes/node-3"), mesh.get_status(3)["keyGeneration"]
-    mesh.processes["gateway"] = subprocess.Popen([QCMESH, "gateway", "--directory", f"{work_directory}/current", "--listen", f"127.0.0.1:{BASE_PORT + 190}"])
+    mesh.processes["gateway"] = subprocess.Popen([QCMESH, "gateway", "--directory", f"{work_directory}/current", "--trust-local-users", "--listen", f"127.0.0.1:{BASE_PORT + 190}"])
     time.sleep(2)
     require_condition(lambda: decide_at_gateway(1) == ACCEPT, "an acceptance at the gateway")
     mesh.stop_nodes([3] if IS_CONTROL else NODES)
