@@ -11,7 +11,7 @@ import (
 
 // Requests allocate almost nothing, so after a prune, a refill or a burst the
 // garbage collector may not run for minutes, and the node would stay at its peak size.
-// See journal/registry-snapshots.md.
+// See journal/decisions/registry-snapshots.md.
 const (
 	allocationSampleInterval = time.Second
 	// An interval that allocates less than maxQuietBytes is quiet. The others form a

@@ -7,7 +7,7 @@ import (
 
 const (
 	// A run is merged with all newer runs once they hold mergeRatio times its entries.
-	// See journal/storage-index.md.
+	// See journal/decisions/storage-index.md.
 	mergeRatio = 3
 	// cursorLeafCount is the number of leaf blocks that a merge reads from a run at once.
 	cursorLeafCount = 32

@@ -17,7 +17,7 @@ const maxDirectSize = 64 << 10
 
 // directFile collects writes, and passes them to the device in one request that is durable when it
 // completes. With io_uring no thread blocks meanwhile, so Go's scheduler need not start another.
-// See journal/direct-commit.md.
+// See journal/decisions/direct-commit.md.
 //
 // It must not extend the file: before Linux 6.7, ext4 could complete such a write before the new
 // size was durable (kernel commit 91562895f803).

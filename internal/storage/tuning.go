@@ -9,7 +9,7 @@ import (
 type limits struct {
 	segmentSize Position
 	// A commit with less than maxJournalCommitSize bytes goes to the journal while that has room.
-	// See journal/commit-journal.md.
+	// See journal/decisions/commit-journal.md.
 	maxJournalCommitSize Position
 	// The journal starts with one journalStepSize, and grows by such steps with the log.
 	journalStepSize, maxJournalSize int64

@@ -10,7 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/loadgen"
 )
 
-// The defaults are the best settings found; see journal/references.md.
+// The defaults are the best settings found; see journal/decisions/references.md.
 const (
 	packedConcurrency = 4
 	plainConcurrency  = 2048

@@ -21,7 +21,7 @@ const (
 )
 
 // etcdTuning is passed in the environment, so that a caller can override each
-// value. journal/references.md has the measurements.
+// value. journal/decisions/references.md has the measurements.
 var etcdTuning = []string{
 	"ETCD_QUOTA_BACKEND_BYTES=68719476736",
 	"ETCD_MAX_TXN_OPS=4096",

@@ -1,6 +1,6 @@
 // Command commit compares ways to make a log write durable: through the page cache with fdatasync
 // or with O_DIRECT|O_DSYNC, on a growing, an allocated or a prewritten file. Allocation and
-// prewriting are part of the measured time. The results are in journal/storage-commit.md.
+// prewriting are part of the measured time. The results are in journal/decisions/storage-commit.md.
 package main
 
 import (

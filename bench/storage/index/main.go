@@ -1,6 +1,6 @@
 // Command index runs a verifier's storage workload on one of three designs: the product's log with
 // sorted runs, a log with Pebble as its index, and a log without an index as the lower bound.
-// It checks every answer. The results are in journal/storage-index.md.
+// It checks every answer. The results are in journal/decisions/storage-index.md.
 package main
 
 import (

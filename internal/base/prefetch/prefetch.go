@@ -2,7 +2,7 @@
 //
 // The event loop works through batches whose memory another core has written.
 // Asking for the next element while it handles this one hides those misses; see
-// journal/event-loop.md.
+// journal/decisions/event-loop.md.
 package prefetch
 
 import "unsafe"

@@ -10,7 +10,7 @@ import (
 )
 
 // maxNamingEdgeCount bounds the search for a lowest common ancestor, which only
-// provides a name, to about 0.2 ms. See journal/lineage-index.md.
+// provides a name, to about 0.2 ms. See journal/decisions/lineage-index.md.
 const maxNamingEdgeCount = 4096
 
 // Relate computes the relations among up to certificate.MaxMembers nodes. The

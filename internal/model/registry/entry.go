@@ -35,7 +35,7 @@ const (
 	// MaxGroupCount bounds Update.GroupCount and Committee.StripeCount.
 	MaxGroupCount = 1 << 14
 	// DefaultStripeCount applies to a committee whose StripeCount is 0.
-	// It keeps the busiest of 120 groups near 1.2 times the mean (journal/scaling.md).
+	// It keeps the busiest of 120 groups near 1.2 times the mean (journal/decisions/scaling.md).
 	// It is part of the log format: another value would move the keys of existing epochs.
 	DefaultStripeCount = 48
 	// AllRounds is the ThroughRound of a range that covers a whole epoch.

@@ -27,7 +27,7 @@ type group struct {
 //
 // A hash of the epoch and the group breaks ties. Breaking them by group ID would
 // cycle through a few fixed sets, in which two busy committees that share one
-// group share all (journal/lineage.md).
+// group share all (journal/decisions/lineage.md).
 func (s *State) placeStripes(epochID uint32, stripeCount int) topology.Stripes {
 	// A rank orders by load (32 bits), then hash, then group ID (the low bits).
 	const groupMask = MaxGroupCount - 1

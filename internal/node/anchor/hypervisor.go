@@ -41,7 +41,7 @@ const (
 const noDescriptor = -1
 
 // Hypervisor reads the signals by which a hypervisor reports that it has loaded the machine's memory.
-// All methods but Close are safe for concurrent use. See journal/hypervisor-signals.md.
+// All methods but Close are safe for concurrent use. See journal/decisions/hypervisor-signals.md.
 type Hypervisor struct {
 	page []byte // The VMClock page, or nil.
 	// At most one of these points into page. A snapshot changes both, and a live migration only marker.

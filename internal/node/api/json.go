@@ -15,7 +15,7 @@ var jsonOutput = protojson.MarshalOptions{EmitDefaultValues: true}
 // Connect's default it rejects unknown fields, since a misspelled "round" would
 // otherwise mean round 0, and it writes zero values such as a weight of 0.
 //
-// The messages of Verify avoid protojson's reflection; see journal/stock-clients.md.
+// The messages of Verify avoid protojson's reflection; see journal/decisions/stock-clients.md.
 type strictJSON string
 
 func (c strictJSON) Name() string { return string(c) }

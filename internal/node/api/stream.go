@@ -23,7 +23,7 @@ const (
 	// before it stops being read.
 	maxStreamRequests = 1024
 	// streamBufferBytes has room for several messages. A stream keeps its two buffers and its two channels while it is idle,
-	// and the memory budget discounts idle streams, so they must stay small. See journal/busy-streams-exceed-memory.md.
+	// and the memory budget discounts idle streams, so they must stay small. See journal/bugs/busy-streams-exceed-memory.md.
 	streamBufferBytes = 4 << 10
 
 	// The memory of an unanswered request and its result.

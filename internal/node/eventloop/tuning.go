@@ -8,7 +8,7 @@ import (
 
 // The loop is behind while it has worked for maxBusyDuration without a wait, or if CPU work
 // took more than maxInlineShare of the last loadInterval. Below these, waking another thread
-// costs more than it saves. journal/request-path.md has the measurements.
+// costs more than it saves. journal/decisions/request-path.md has the measurements.
 const (
 	maxBusyDuration = 4 * time.Millisecond
 	loadInterval    = 50 * time.Millisecond

@@ -41,7 +41,7 @@ func (s hostShare) drawEnvironment() (environment []string) {
 
 // enableBatchScheduling keeps a node from preempting the one that has just sent it a
 // message, and has more to send. Later threads and child processes inherit the policy.
-// A failure costs only speed. See journal/many-processes.md.
+// A failure costs only speed. See journal/decisions/many-processes.md.
 func enableBatchScheduling() {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {

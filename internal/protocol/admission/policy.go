@@ -8,7 +8,7 @@
 //     in debt is not read, so its excess waits in its own sockets, unparsed (rate.go).
 //
 // The package has no goroutine, clock or I/O, so the simulator runs it too. All
-// methods are safe for concurrent use. journal/isolation.md has the measurements.
+// methods are safe for concurrent use. journal/decisions/isolation.md has the measurements.
 package admission
 
 import (

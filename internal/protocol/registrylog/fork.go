@@ -17,7 +17,7 @@ import (
 // A restore of the registry group continues the longest surviving log, and so
 // abandons every entry that existed only on other disks. Of two different logs,
 // the one with the earlier restore is therefore obsolete. Any other difference is
-// a split view, which no node can resolve. See journal/stray-copies.md.
+// a split view, which no node can resolve. See journal/decisions/stray-copies.md.
 type forkState struct {
 	// suspected is a split view between this node and a peer that are both recovering.
 	// The recovery continues. Its success clears suspected, and so do suspectedUntil and a matching log at suspectedNode.

@@ -13,7 +13,7 @@ import (
 
 // proofChecker verifies proofs off the event loop, one batch at a time and in the
 // order of arrival. A proof arrives from several peers, and that order lets the
-// first copy's result serve all of them. See journal/proof-verification.md.
+// first copy's result serve all of them. See journal/decisions/proof-verification.md.
 type proofChecker struct {
 	queue       []proofCheck
 	queuedCount int // of proofs

@@ -17,7 +17,7 @@ import (
 // what is missing, and its fixed target lets it end under continuous writes.
 //
 // The copies from several peers fetch disjoint keys at the same time, so each
-// record crosses the network once. See journal/growing-history.md.
+// record crosses the network once. See journal/decisions/growing-history.md.
 type source struct {
 	isCopying bool
 	startTime time.Time

@@ -13,7 +13,7 @@ import (
 //
 // Peers and witnesses send their recovery replies to that address, so a stray
 // copy reserves no incarnation, and therefore fences nothing. The probe only lets
-// it exit with a reason. See journal/stray-copies.md.
+// it exit with a reason. See journal/decisions/stray-copies.md.
 type addressCheck struct {
 	// isProbing means that no reservation reply has arrived for addressProbeInterval.
 	isProbing bool

@@ -30,7 +30,7 @@ const (
 	maxBootCount = 32
 )
 
-// Copies of records (copier.go). journal/growing-history.md has the measurements.
+// Copies of records (copier.go). journal/decisions/growing-history.md has the measurements.
 const (
 	// antiEntropyDelay lets the requests in flight arrive before records are compared.
 	antiEntropyDelay = 100 * time.Millisecond

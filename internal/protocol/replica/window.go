@@ -4,7 +4,7 @@ import "time"
 
 // copyWindow sizes a copy's requests by the latency of its replies: they grow additively
 // and shrink by half. With fixed sizes and intervals, the replies to resent requests fill a
-// slow link. The zero value starts with the smallest requests. See journal/growing-history.md.
+// slow link. The zero value starts with the smallest requests. See journal/decisions/growing-history.md.
 type copyWindow struct {
 	// extraCount is the number of records per fetch above minFetchCount.
 	extraCount int

@@ -3,7 +3,7 @@
 //
 // A certificate's subject holds the name as its common name and the role as its
 // organizational unit. That of a replacement node has the key generation as its
-// serial number attribute. Keys are ECDSA P-256; journal/tls-key-type.md says why.
+// serial number attribute. Keys are ECDSA P-256; journal/decisions/tls-key-type.md says why.
 package credentials
 
 import (

@@ -37,7 +37,7 @@ func GetReplicas(leaf *x509.Certificate) (int, error) {
 }
 
 // delegatedKey signs receipts in place of one TLS key pair, at less than half of its
-// cost; see journal/receipts.md. It exists only in memory.
+// cost; see journal/decisions/receipts.md. It exists only in memory.
 type delegatedKey struct {
 	keyPair    *tls.Certificate
 	privateKey ed25519.PrivateKey

@@ -27,7 +27,7 @@ const (
 // NewConn and Wake may be called on other goroutines.
 //
 // The goroutine parks in Go's network poller. Its system calls are raw ones, because an ordinary
-// one would wake the runtime's monitor thread. So an event wakes one thread. See journal/request-path.md.
+// one would wake the runtime's monitor thread. So an event wakes one thread. See journal/decisions/request-path.md.
 type Poller struct {
 	// BeforeFrames, if set, runs after each read and before the handler gets its frames.
 	BeforeFrames func()

@@ -13,7 +13,7 @@ type geometry struct {
 	columnCount, columnStride          int
 }
 
-// journal/signature-verification.md compares these shapes with others.
+// journal/decisions/signature-verification.md compares these shapes with others.
 var (
 	// cachedGeometry takes 51 additions and 16 doublings with a table of 4.5 KiB.
 	cachedGeometry = geometry{combCount: 3, toothCount: 5, toothStride: 17, columnCount: 17, columnStride: 1}

@@ -38,7 +38,7 @@ func isOnSubmittingThread() bool {
 //
 // The kernel completes a write on the thread that submitted it, and cannot do so while that thread
 // waits for a disk. Go gives the thread to other goroutines as soon as the submitter waits.
-// See journal/direct-commit.md.
+// See journal/decisions/direct-commit.md.
 func RunBlocking(call func() error) error {
 	// The lock keeps other goroutines off this thread: those that would submit, and the one below.
 	runtime.LockOSThread()

@@ -7,7 +7,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// The windows cover the 253 bits of a scalar. journal/load-keys.md has the timings.
+// The windows cover the 253 bits of a scalar. journal/decisions/load-keys.md has the timings.
 const (
 	windowBits  = 11
 	windowCount = 23

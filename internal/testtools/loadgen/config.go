@@ -75,7 +75,7 @@ type Config struct {
 	SprayAt time.Duration
 	// RetryWithoutBackoff makes clients resend at once after a hold. It is off
 	// because it amplifies overload; turn it on to test admission control. See
-	// journal/load-generator.md.
+	// journal/decisions/load-generator.md.
 	RetryWithoutBackoff bool
 	// Coordinated is client.Config.Coordinated.
 	Coordinated bool

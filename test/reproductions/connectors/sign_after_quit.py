@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # `qcmesh sign --payload -` gets SIGQUIT, and only after kill() has returned does its input end.
-# Expected (journal/sign-after-interrupt.md): no signature of the truncated payload. CONTROL=1 sends SIGHUP.
+# Expected (journal/bugs/sign-after-interrupt.md): no signature of the truncated payload. CONTROL=1 sends SIGHUP.
 import resource
 from harness import *
 

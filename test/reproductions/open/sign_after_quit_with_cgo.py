@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # In a build with cgo, which is what README's `go install` gives where a C compiler exists,
 # `qcmesh sign --payload -` gets SIGQUIT, and only after kill() has returned does its input end.
-# Expected (journal/sign-after-interrupt.md): no signature of the truncated payload. CONTROL=1 sends SIGHUP.
+# Expected (journal/bugs/sign-after-interrupt.md): no signature of the truncated payload. CONTROL=1 sends SIGHUP.
 import multiprocessing, resource
 from harness import *
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1, which has a record and keeps running. The authority key and three machines of group 0 are lost.
 # The backup rotates with --reinstate for its two remaining nodes, as docs/keys.md says: "every node whose newest key from this admin/ was neither stolen nor revoked".
-# Expected (journal/rotation-misses-unlisted-group.md): it "never revokes a majority of such a group". CONTROL=1 also names group 1.
+# Expected (journal/bugs/rotation-misses-unlisted-group.md): it "never revokes a majority of such a group". CONTROL=1 also names group 1.
 from topology.revoke_support import *
 
 

@@ -1,6 +1,6 @@
 # Reading check
 
-Can a newcomer follow one certificate through the code from [the architecture page](../docs/architecture.md)? A model that had written
+Can a newcomer follow one certificate through the code from [the architecture page](../../docs/architecture.md)? A model that had written
 none of the code tried it at `6456f88`, for direct votes and for coordination. It read that page first, and then the source of the client,
 the collector, the node and the state machines, but no other page and no journal entry. It had also seen a style review, which names some of
 the same comments. The same model made the fixes below, so no second reader has checked them.

@@ -15,7 +15,7 @@ So the protection against memory snapshots was off nearly everywhere, and nothin
 | The log record "crng reseeded due to virtual machine fork" | Used. It needs `CAP_SYSLOG` on most distributions, and follows an interrupt, so a request can precede it. |
 
 A live migration changes the marker, and VMGenID too if the destination draws a new one. Marking the disk as stale, as the counter does, would then turn the migration of three owners into a
-restore, which is permanent. So both cause a recovery, as a [pause](resumed-process.md) does, which asks the anchor, the peers and the witnesses. One mutant ignores the marker, and gets a second acceptance.
+restore, which is permanent. So both cause a recovery, as a [pause](../bugs/resumed-process.md) does, which asks the anchor, the peers and the witnesses. One mutant ignores the marker, and gets a second acceptance.
 Another marks the disk as stale, and fails `TestPauseOfAWholeMeshNeedsNoRestore`. The price is that a revert of all machines of a mesh stays unnoticed, as a revert of all disks does.
 
 ## Not run

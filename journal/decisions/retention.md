@@ -10,7 +10,7 @@
 | The modification time of the journal file | Chosen at first. The first release wrote these files too. A copy or a repair makes the time later, which only delays a prune. |
 
 File times can also be too early, and epochs can be registered far ahead. We believed that a scan for marks within the retention period
-made both harmless. It did not, so ages now come from the successor's first acceptance: see [retention-wrong-ages.md](retention-wrong-ages.md).
+made both harmless. It did not, so ages now come from the successor's first acceptance: see [retention-wrong-ages.md](../bugs/retention-wrong-ages.md).
 
 ## Export
 

@@ -55,5 +55,5 @@ The first version failed 34 of 400 schedules, and the second 9 of 25,000. All we
 
 - After a rollback of the whole mesh with no restore, a later disk's record of its peers' reports shows them their rollback, and they
   stop although that node is only recovering. That is deliberate: they have lost acknowledged records.
-- Two more limits turned out to be bugs: an abandoned log that returns [during a restore](newer-disk-during-restore.md), and
-  [damage that hides a fork](orphaned-records.md). A stray copy could also [change the registry](stray-copy-changes-registry.md).
+- Two more limits turned out to be bugs: an abandoned log that returns [during a restore](../bugs/newer-disk-during-restore.md), and
+  [damage that hides a fork](../bugs/orphaned-records.md). A stray copy could also [change the registry](../bugs/stray-copy-changes-registry.md).

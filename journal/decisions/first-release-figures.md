@@ -2,7 +2,7 @@
 
 This was docs/performance.md at bbf142f, less its title. Its figures describe the design with a coordinator on every path.
 
-Every run has TLS, fsync and five replicas on, uses the default mix of [`qcmesh load`](../docs/testing.md) unless stated, and passed the history
+Every run has TLS, fsync and five replicas on, uses the default mix of [`qcmesh load`](../../docs/testing.md) unless stated, and passed the history
 checker. Latency runs from the scheduled send time. CPU is summed over all verifiers, per new certificate. A rate is *sustained* if every
 request is answered and p99 is under 250 ms. Figures without a range are single runs.
 
@@ -16,7 +16,7 @@ All machines are shared AMD EPYC virtual machines with AVX-512 IFMA. Repeats dif
 ## 600 verifiers on the fleet
 
 `qcmesh load --rate 40000 --clients 2000 --duration 440s --warm-up 10s` in 25 shards, at commit 0e8326f. The table covers the first 300 s, and the faults
-below followed. The reference is [plain replication](../bench/README.md) of 700 bytes for 30 s on the same machines, with no TLS, signatures or coordinator.
+below followed. The reference is [plain replication](../../bench/README.md) of 700 bytes for 30 s on the same machines, with no TLS, signatures or coordinator.
 
 | | p50 ms | p99 ms | p99.9 ms | Maximum ms | CPU µs, whole run | Mean RSS at its end |
 |---|--:|--:|--:|--:|--:|--:|
@@ -91,7 +91,7 @@ The busy-host column repeats the comparison at 70119e1, with 12 load CPUs, when 
 | AVX2 | 67 to 96 | 52 to 53 |
 | curve25519-voi batch (309020d) | 220 to 230 | 151 to 153 |
 
-The command is `go test -run '^$' -bench VerifyBatch -cpu 1 ./internal/signature/comb`, at 0293d11. [Registry](../docs/registry.md#cost) has the cost of lineage.
+The command is `go test -run '^$' -bench VerifyBatch -cpu 1 ./internal/signature/comb`, at 0293d11. [Registry](../../docs/registry.md#cost) has the cost of lineage.
 
 ### Sprays and overload
 

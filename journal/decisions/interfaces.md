@@ -1,7 +1,7 @@
 # The cost of each protocol and each kind of request
 
 `qcmesh load` uses only the Go client, so gRPC, JSON, the commands and the reads had never been timed.
-`bench/cmd/interfaces` times them and checks every answer; [bench/README.md](../bench/README.md) explains its tables.
+`bench/cmd/interfaces` times them and checks every answer; [bench/README.md](../../bench/README.md) explains its tables.
 
 The figures are from an otherwise idle 32-core AMD EPYC virtual machine **without AVX-512**, with ten verifiers of
 three threads each. Before and after are commits eef6ac8 and 7d4e541, three alternating runs each, as the median and

@@ -1,7 +1,7 @@
 # Independent check
 
 The simulator and `qcmesh check` were written together with the product, so they could share its misreadings. This is a
-model-written check, by a model that wrote none of the product. It wrote the first version of [test/audit](../test/audit/README.md)
+model-written check, by a model that wrote none of the product. It wrote the first version of [test/audit](../../test/audit/README.md)
 from the specification and the docs alone, then read the request path. It never read the load generator, the chaos tool or their
 checker. The same model wrote the fixes below.
 
@@ -117,7 +117,7 @@ violation in 86,566 events.
 ## Third check, at `70119e1`
 
 This is a model-written check, by a model that wrote none of the product. **It found no broken safety promise.** The promises are the 18 rows
-of the [audit's list](../test/audit/README.md#promises), plus the 2 s bound on a response. It did not check the API's other limits, gRPC, power loss,
+of the [audit's list](../../test/audit/README.md#promises), plus the 2 s bound on a response. It did not check the API's other limits, gRPC, power loss,
 duplicated nodes, full disks, P6 at scale, P7's storage bound or P8's speed. Up to seven meshes shared eight cores.
 
 | Seed | Run | Nodes | Events | Acceptances | Keys with racing quorums | Violations | Slowest response, ms |
@@ -280,7 +280,7 @@ and caught 26 of 26 doctored records.
 This is a model-written check, by a model that wrote only the fixes below. It extended the audit from JSON at verifiers to the gateway and both
 modes of the Go client, and added receipts and seven operator mistakes. **No run accepted two digests, counted a quarantined signer or lost an
 acceptance.** It found one broken promise of the API, which is fixed. The promises are the 21 rows of the
-[audit's list](../test/audit/README.md#promises), which also names what is left out, P9 included. Up to three meshes shared six cores of a busy machine.
+[audit's list](../../test/audit/README.md#promises), which also names what is left out, P9 included. Up to three meshes shared six cores of a busy machine.
 
 | Commit | Seeds | Nodes | Seconds of faults | `Verify` calls | Violations |
 |---|---|--:|--:|--:|--:|

@@ -27,4 +27,4 @@ message, so it is safe. Comparing the restore IDs of the nodes' state was reject
 
 **Test.** `TestAbandonedDiskWithHigherIncarnationsMarksNoDiskAsStale`.
 
-If the clock returns too, the abandoned restore has the higher ID; see [rehearsed restores](rehearsed-restore-outranks-mesh.md).
+If the clock returns too, the abandoned restore has the higher ID; see [rehearsed restores](../bugs/rehearsed-restore-outranks-mesh.md).

@@ -19,6 +19,6 @@ An extended attribute was rejected by reasoning, because `cp -a`, `tar` and `rsy
 
 **Cost.** At most ten renames a second, off the event loop. A copy of a running node's directory can find that the marker has vanished.
 
-**Limit.** The marker misses an image from the last 100 ms before the lost write. A tool that also deletes the marker is a [rollback of the machine](undetectable-rollbacks.md).
+**Limit.** The marker misses an image from the last 100 ms before the lost write. A tool that also deletes the marker is a [rollback of the machine](../decisions/undetectable-rollbacks.md).
 
 **Test.** `TestOlderCopyOfTheDirectoryDoesNotLowerTheAnchor`.

@@ -17,4 +17,4 @@
 An auditor has no journal. The command now keeps the checkpoint of its last run in the client directory, and sets the same fields if the log lacks it and has no later restore.
 A directory that is read-only gives a warning. Test: `TestAuditorsExposureIsIncompleteAfterARollbackPastItsLastRun`.
 
-`open/auditor_exposure_after_rollback.py` stays open. Its auditor saw nothing of the lost period, and the nodes have [the state of a plain restart](undetectable-rollbacks.md), after which the list is complete.
+`open/auditor_exposure_after_rollback.py` stays open. Its auditor saw nothing of the lost period, and the nodes have [the state of a plain restart](../decisions/undetectable-rollbacks.md), after which the list is complete.

@@ -21,13 +21,13 @@ state and gets the same messages. A node must then act alike in both. If one his
 
 The last row is the reverse case: the mesh holds, because to decide would break P1 inside the fault model. Anchors do not help, since images include them, and reports do not, since they follow the acknowledgement.
 
-Apart from clocks, only memory outside the rolled-back machines separates the histories. That is an `anchorPath` on another volume, a hypervisor's signal, or a [running client](rollback-alarm-cleared.md).
+Apart from clocks, only memory outside the rolled-back machines separates the histories. That is an `anchorPath` on another volume, a hypervisor's signal, or a [running client](../bugs/rollback-alarm-cleared.md).
 
 ## Making the second history impossible
 
 **Before witnesses.** Whatever `topology activate` records, the images lack it. They can be older than the command by any time, and an acceptance before it is lost in the same way.
 
-**A memory snapshot.** [The guarantees](../docs/guarantees.md#availability) say that three owners decide if a client reaches them, even if they do not reach one another, and that clocks may be wrong by any amount.
+**A memory snapshot.** [The guarantees](../../docs/guarantees.md#availability) say that three owners decide if a client reaches them, even if they do not reach one another, and that clocks may be wrong by any amount.
 So let no owner reach another. Nodes 0, 1 and 2 must accept one client's digest. Node 2 is reverted, and a second client asks nodes 2, 3 and 4. No message of the first request has reached that client or nodes 3 and 4,
 and node 2 has forgotten it. All four have the same state as if the first request had never been made and node 2's clock were slow, and in that history they must accept. A fix must therefore
 give up one of those promises: with four of five votes a group stops when two nodes are down, and the other choices make an owner's vote depend on its peers or on their clocks.
@@ -42,7 +42,7 @@ So it was not kept.
 
 **An unwitnessed period.** Group 0's witnesses fail at time T, when the group's machines are imaged. The group must accept, because it decides whatever other groups do. It cannot store that anywhere
 but on its own machines: a mesh of two groups has no others, and the client may exit. After the rollback, every disk is as a power loss of the whole mesh at T would have left it, and
-[that mesh must start without a restore](../docs/failures.md#whole-mesh-power-loss). A note on the group's disks that the witnesses are down does not help, because the images can precede it.
+[that mesh must start without a restore](../../docs/failures.md#whole-mesh-power-loss). A note on the group's disks that the witnesses are down does not help, because the images can precede it.
 A fix must therefore stop a group whose witnesses are down, or ask for a restore after every power loss.
 
 A group could vote only while its witnesses answer. This was built: an owner served only if three witnesses had answered within 1 s.
@@ -71,6 +71,6 @@ Two uses of that were considered, and neither was built:
 |---|---|---|
 | `SavedMachinesForceARestore` | Three machines are saved, and loaded later. Their peers hear nothing meanwhile. | They are saved, accept behind a partition, and are reverted. The generation counter changes alike. |
 | `BackupWithMoreBootsForcesARestore` | A copy of an image is booted twice. The group starts once from its own disks, which equal the image. One node gets the copy's disk. | The group starts twice and accepts. It returns to the image and starts once. One node gets its latest disk back. |
-| `rehearsed_addition_spreads_address_book` | See [its entry](rehearsed-group-holds-mesh.md). | |
+| `rehearsed_addition_spreads_address_book` | See [its entry](../bugs/rehearsed-group-holds-mesh.md). | |
 
 The hold costs a restore, and the alternative costs a second digest, so the hold stays.

@@ -7,7 +7,7 @@
 **Fix, for replacements with a backup of `data/`.** Each store records whether its last start had the setting, and a replacement waits if so. The record has its own version, and a node that never had the setting writes none.
 
 **Still open, for empty disks.** `admin/` and the new machines are then the same as those of a mesh that never used the setting, so any rule treats both alike. Holding would stop the documented recovery of every mesh
-with default settings. The later rollback is then [one that no node can notice](undetectable-rollbacks.md). The command warns, and copies the setting if the directories beside `admin/` have it.
+with default settings. The later rollback is then [one that no node can notice](../decisions/undetectable-rollbacks.md). The command warns, and copies the setting if the directories beside `admin/` have it.
 
 **Not built.** Commands could note in `admin/` that a node has reported the setting. That would help only if such a command ran after the setting was added, and if that copy of `admin/` survived.
 

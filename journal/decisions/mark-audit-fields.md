@@ -18,7 +18,7 @@ and the join kept the fields that it saw first.
 ## Cost
 
 With an owner down, `GetRecord` takes 100 to 200 ms, because the coordinator checks its deadlines every 100 ms. If that owner has the
-earliest mark, the read shows the next one, [unless an earlier read has saved it](order-dependent-details.md). Verdicts never use these fields.
+earliest mark, the read shows the next one, [unless an earlier read has saved it](../bugs/order-dependent-details.md). Verdicts never use these fields.
 
 A client still sees its own identity and time, which released programs may rely on. It learns from an empty field only that
 somebody asked earlier, which the mark itself already says.

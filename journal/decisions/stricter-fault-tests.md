@@ -24,7 +24,7 @@ The tests of io_uring and of interrupted commands skipped when the kernel refuse
 
 Two relaxations stay, because each follows a deliberate change of the product:
 
-- `republishAddressBook` runs `topology activate` after the faults: see [the open issue](node-misses-move-of-all-peers.md). It reaches only a node that has heard of the newer book on an unverified link,
+- `republishAddressBook` runs `topology activate` after the faults: see [the open issue](../bugs/node-misses-move-of-all-peers.md). It reaches only a node that has heard of the newer book on an unverified link,
   so every other node must get the book by gossip. Requiring that the node's status names the command failed 836 of 12,000 schedules. A ready node has no such status, which is the likely cause.
 - `capacity_test.go` no longer tests an adaptive hard limit, which the product has lost. It tests the fixed one.
 
