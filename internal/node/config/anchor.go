@@ -3,16 +3,32 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 )
 
-const anchorFile = "anchor.bin"
+const (
+	// undeclaredAnchorDirectory is in the node's directory.
+	undeclaredAnchorDirectory = "anchor"
+	legacyAnchorFile          = "anchor.bin"
+)
 
-// GetAnchorPath returns the path of the node's anchor, which by default is beside its data directory.
+// IsAnchorDeclared reports whether config.json states that GetAnchorDirectory is never snapshotted, backed up or restored.
+func (c *Node) IsAnchorDeclared() bool { return c.DeclaredDirectory != "" }
+
+// GetAnchorDirectory returns the directory of this node's journal and received updates. It may not exist yet.
+func (c *Node) GetAnchorDirectory() string {
+	if !c.IsAnchorDeclared() {
+		return filepath.Join(c.getNodeDirectory(), undeclaredAnchorDirectory)
+	}
+	return filepath.Join(c.DeclaredDirectory, cmp.Or(c.AnchorSubdirectory, c.ID.String()))
+}
+
+// GetAnchorPath returns where an earlier release kept the node's anchor.bin.
 func (c *Node) GetAnchorPath() string {
-	return cmp.Or(c.AnchorPath, filepath.Join(filepath.Dir(c.DataDirectory), anchorFile))
+	return cmp.Or(c.AnchorPath, filepath.Join(c.getNodeDirectory(), legacyAnchorFile))
 }
 
 // GetActivationPath returns the path of an empty file which shows that this replacement has been active, or has used an anchorPath.
@@ -26,26 +42,50 @@ func (c *Node) NeedsAnchorPathCheck() bool {
 	return c.IsAnchorPathUnknown && !atomicfile.IsPresent(c.GetActivationPath())
 }
 
-// resolveAnchorPath checks the anchorPath of a node's config.json, which may be empty.
-func resolveAnchorPath(nodeDirectory, dataDirectory, anchorPath string) (string, error) {
-	if anchorPath != "" && !filepath.IsAbs(anchorPath) {
-		anchorPath = filepath.Join(nodeDirectory, anchorPath)
+func (c *Node) getNodeDirectory() string { return filepath.Dir(c.DataDirectory) }
+
+// setAnchorSettings checks and resolves the paths of settings. It needs c.DataDirectory.
+func (c *Node) setAnchorSettings(settings *NodeSettings) error {
+	c.DeclaredDirectory, c.AnchorSubdirectory = c.resolveSetting(settings.AnchorDirectory), settings.AnchorSubdirectory
+	c.AnchorPath = c.resolveSetting(settings.AnchorPath)
+	if name := c.AnchorSubdirectory; name != "" && (name == "." || !filepath.IsLocal(name) || name != filepath.Base(name)) {
+		return fmt.Errorf("anchorSubdirectory is %q, expected one path element", name)
 	}
-	path := (&Node{AnchorPath: anchorPath, DataDirectory: dataDirectory}).GetAnchorPath()
-	target, err := filepath.EvalSymlinks(path)
-	if err != nil && atomicfile.IsPresent(path) {
-		return "", fmt.Errorf("anchorPath %s is a symbolic link without a target; name the file itself: %w", path, err)
+	for _, setting := range []struct{ name, path string }{{"anchorDirectory", c.GetAnchorDirectory()}, {"anchorPath", c.GetAnchorPath()}} {
+		target, err := resolveLinks(setting.path)
+		if err != nil {
+			return fmt.Errorf("%s: %w", setting.name, err)
+		}
+		// The store reports an unusable data directory.
+		dataDirectory, _ := resolveLinks(c.DataDirectory)
+		if relative, err := filepath.Rel(dataDirectory, target); err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("%s %s is inside the data directory, so a rollback would include it", setting.name, setting.path)
+		}
 	}
-	relative, err := filepath.Rel(resolveDirectory(dataDirectory), resolveDirectory(filepath.Dir(cmp.Or(target, path))))
-	if err == nil && filepath.IsLocal(relative) {
-		return "", fmt.Errorf("anchorPath %s is inside the data directory, so a rollback would include it", path)
-	}
-	return anchorPath, nil
+	return nil
 }
 
-// resolveDirectory returns an absolute path, without symbolic links if directory exists.
-func resolveDirectory(directory string) string {
-	absolute, _ := filepath.Abs(directory)
-	resolved, _ := filepath.EvalSymlinks(absolute)
-	return cmp.Or(resolved, absolute)
+// resolveSetting starts a relative path at the node's directory. An empty path stays empty.
+func (c *Node) resolveSetting(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(c.getNodeDirectory(), path)
+}
+
+// resolveLinks returns the absolute form of path, in which the part that exists has no symbolic links.
+func resolveLinks(path string) (string, error) {
+	absolute, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	resolved, err := filepath.EvalSymlinks(absolute)
+	if err == nil {
+		return resolved, nil
+	}
+	if _, linkErr := os.Readlink(absolute); linkErr == nil {
+		return "", fmt.Errorf("%s is a symbolic link without a target: %w", path, err)
+	}
+	parent, err := resolveLinks(filepath.Dir(absolute))
+	return filepath.Join(parent, filepath.Base(absolute)), err
 }

@@ -99,7 +99,12 @@ type NodeSettings struct {
 	// Node is empty in a directory that the first release wrote.
 	Node   string           `json:"node,omitempty"`
 	Listen topology.Address `json:"listen"`
-	// AnchorPath, if relative, starts at the node's directory.
+	// AnchorDirectory declares a directory that is never snapshotted, backed up or restored.
+	// If it is relative, it starts at the node's directory.
+	AnchorDirectory string `json:"anchorDirectory,omitempty"`
+	// AnchorSubdirectory is the node's part of AnchorDirectory, by default its ID. A replacement has a new one.
+	AnchorSubdirectory string `json:"anchorSubdirectory,omitempty"`
+	// AnchorPath locates the anchor.bin of an earlier release. If it is relative, it starts at the node's directory.
 	AnchorPath string `json:"anchorPath,omitempty"`
 	// IsAnchorPathUnknown means that `topology replace` could ask no majority of the group whether the hosts set AnchorPath.
 	IsAnchorPathUnknown bool `json:"isAnchorPathUnknown,omitempty"`
@@ -138,6 +143,10 @@ type Node struct {
 	// FingerprintKey is random, and the same on all nodes.
 	FingerprintKey [FingerprintKeyBytes]byte
 	DataDirectory  string
+	// DeclaredDirectory is the resolved anchorDirectory, or empty; see GetAnchorDirectory.
+	DeclaredDirectory string
+	// AnchorSubdirectory is empty for the default.
+	AnchorSubdirectory string
 	// AnchorPath is empty for the default; see GetAnchorPath.
 	AnchorPath          string
 	IsAnchorPathUnknown bool
@@ -169,8 +178,7 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 		DataDirectory:       GetDataDirectory(meshDirectory, id),
 		IsAnchorPathUnknown: settings.IsAnchorPathUnknown,
 	}
-	config.AnchorPath, err = resolveAnchorPath(directory, config.DataDirectory, settings.AnchorPath)
-	if err != nil {
+	if err := config.setAnchorSettings(&settings); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, SettingsFile), err)
 	}
 	config.SignedAddressBook, err = ReadAddressBook(directory, config.Genesis.Anchor, &config.AddressBook)
