@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -19,10 +20,12 @@ type initFlags struct {
 func (f *initFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&f.options.NodeCount, "nodes", 0, "number of verifiers, a multiple of --replicas (default one group)")
-	flags.IntVar(&f.options.Replicas, "replicas", meshdirectory.DefaultReplicas, "number of owners in a group")
+	flags.IntVar(&f.options.Replicas, "replicas", meshdirectory.DefaultReplicas, "number of owners in a group; without --hosts it is 5 if only 5 divides --nodes")
 	flags.StringVar(&f.options.Mesh, "mesh", meshdirectory.DefaultMesh, "mesh name, which every statement's signature covers")
 	flags.IntVar(&f.options.BasePort, "base-port", meshdirectory.DefaultBasePort, "first port on each host; a node uses three")
 	flags.StringVar(&f.hostsPath, "hosts", "", "`file` with one \"host [site]\" per line (default 127.0.0.1)")
+	flags.StringVar(&f.options.AnchorDirectory, "anchor-directory", "",
+		"declare that this `directory` of every host is never snapshotted, backed up or restored, and keep the anchors there")
 }
 
 func (f *initFlags) initMesh(command *cobra.Command, directory string) (err error) {
@@ -35,6 +38,14 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 	if !command.Flags().Changed("nodes") {
 		options.NodeCount = options.Replicas
 	}
+	if !command.Flags().Changed("replicas") {
+		if options.Replicas, err = meshdirectory.ChooseReplicas(options.NodeCount, f.hostsPath != ""); err != nil {
+			return err
+		}
+	}
+	if command.Flags().Changed("anchor-directory") && options.AnchorDirectory == "" {
+		return errors.New("--anchor-directory must not be empty")
+	}
 	if f.hostsPath != "" {
 		options.Hosts, err = meshdirectory.ReadHosts(f.hostsPath)
 		if err != nil {
@@ -45,10 +56,15 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 		return err
 	}
 	mesh, err := meshdirectory.LoadMesh(directory)
-	if err == nil {
-		printWarnings(mesh.ListPlacementWarnings())
+	if err != nil {
+		return err
 	}
-	return err
+	warnings := mesh.ListPlacementWarnings()
+	if f.hostsPath != "" && options.AnchorDirectory == "" {
+		warnings = append(warnings, "without --anchor-directory the anchors are undeclared: "+admin.UndeclaredAnchorAdvice)
+	}
+	printWarnings(warnings)
+	return nil
 }
 
 func newInitCommand(global *globalOptions) *cobra.Command {

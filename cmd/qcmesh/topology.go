@@ -84,7 +84,7 @@ func newActivateCommand(global *globalOptions) *cobra.Command {
 func newReplaceCommand(global *globalOptions) *cobra.Command {
 	var host meshdirectory.Host
 	command := &cobra.Command{Use: "replace NODE", Short: "Prepare a stopped node to start on a new host with an empty disk", Args: cobra.ExactArgs(1)}
-	confirm := addConfirmationFlag(command, "continue even if the group may lose a majority of its disks, or the node its anchorPath")
+	confirm := addConfirmationFlag(command, "continue even if the group may lose a majority of its disks")
 	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
 	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {

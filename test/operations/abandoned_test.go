@@ -87,7 +87,7 @@ func waitForStoredEvidence(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID
 	t.Helper()
 	observer := mesh.OpenAdmin()
 	meshtest.WaitUntil(t, func() error {
-		node := observer.FetchStatus(t.Context()).Groups[id/meshdirectory.DefaultReplicas].Nodes[id%meshdirectory.DefaultReplicas]
+		node := observer.FetchStatus(t.Context()).Groups[id/meshdirectory.PreviousDefaultReplicas].Nodes[id%meshdirectory.PreviousDefaultReplicas]
 		if node.StoredEvidenceCount != 3 {
 			return fmt.Errorf("%s has %d stored proofs, expected 3", id, node.StoredEvidenceCount)
 		}

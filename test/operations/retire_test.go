@@ -89,7 +89,7 @@ func requirePrunedKeyOverJSON(t *testing.T, config *tls.Config, endpoint string,
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "retiredGroups", mesh.RetiredGroups, []uint32{1})
 	for index, node := range mesh.Nodes { // The first release's client finds owners by index.
-		if node.Group != uint32(index/meshdirectory.DefaultReplicas) || !slices.Contains(runningEndpoints, node.Endpoint) {
+		if node.Group != uint32(index/meshdirectory.PreviousDefaultReplicas) || !slices.Contains(runningEndpoints, node.Endpoint) {
 			t.Errorf("nodes[%d] is %v, expected the group of that index and an endpoint that runs", index, node)
 		}
 	}

@@ -26,7 +26,7 @@ func (f *fixture) requireStoreIsRefused(meshDirectory string, id, owner topology
 func TestReleasedStoreOfAnotherNodeIsRefusedAndStaysUsable(t *testing.T) {
 	runOnFixtures(t, []string{"mesh"}, func(t *testing.T, mesh *fixture) {
 		for _, id := range allNodes {
-			const replicas = meshdirectory.DefaultReplicas
+			const replicas = meshdirectory.PreviousDefaultReplicas
 			peer, sameSlot := id-id%replicas+(id+1)%replicas, (id+replicas)%(2*replicas)
 			peerText, groupText := "belongs to "+id.String(), "belongs to "+id.String()
 			if mesh.release == firstRelease {

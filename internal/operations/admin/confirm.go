@@ -7,7 +7,6 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // ConfirmFunc asks the operator about a drastic, permanent step. The clause damage says
@@ -16,21 +15,7 @@ type ConfirmFunc func(ctx context.Context, damage string) error
 
 // confirmReplacement assumes that a revoked or replaced owner has an empty disk unless it is ready.
 func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {
-	anchorPath, err := a.mesh.ReadAnchorPath(id)
-	if err != nil {
-		return err
-	}
-	// A node that is not ready may itself be a replacement that lacks the setting, and a ready minority may never have had it.
-	group, warning := a.layout.Group(id), describeMissingAnchorPath(statuses)
-	isGroupReady := slices.Contains(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), group)
-	a.mesh.IsAnchorPathUnknown = anchorPath == "" && warning == "" && !isGroupReady
-	if warning != "" && anchorPath == "" {
-		if err := confirm(ctx, warning); err != nil {
-			return err
-		}
-	} else if a.mesh.IsAnchorPathUnknown {
-		a.ReportProgress("warning: %s", unknownAnchorPathWarning)
-	}
+	group := a.layout.Group(id)
 	stale := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
 		status := findStatus(statuses, owner).response
 		return owner == id || status.GetReady() || !status.GetKnownStale() && a.addresses[owner].Keys.MinGeneration == 0
@@ -39,19 +24,6 @@ func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, 
 		return nil
 	}
 	return confirm(ctx, fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id)))
-}
-
-const unknownAnchorPathWarning = "too few nodes are ready, so if the hosts use the anchorPath setting, add it to each new config.json before its node starts"
-
-// describeMissingAnchorPath returns "" unless a node has an anchorPath. Operators may
-// set it on the hosts, where no command can read that of a dead machine.
-func describeMissingAnchorPath(statuses []statusReply) string {
-	for _, status := range statuses {
-		if status.response.GetHasAnchorPath() {
-			return fmt.Sprintf("a new config.json lacks the anchorPath setting that %s uses, and its node cannot notice a rollback of its machine until you add one", status.node)
-		}
-	}
-	return ""
 }
 
 func (a *Admin) confirmNodeRevocation(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {

@@ -141,12 +141,7 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	if err != nil {
 		return nil, err
 	}
-	if warning := describeMissingAnchorPath(statuses); warning != "" {
-		warnings = append(warnings, warning)
-	} else if len(listAnswering(statuses)) == 0 {
-		warnings = append(warnings, unknownAnchorPathWarning)
-	}
-	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: slices.Concat(warnings, a.listSigningWarnings(ids), a.listAnchorWarnings(ids))}, nil
 }
 
 // finishActivatedAddition forgets an interrupted addition if a restore, or another copy of
@@ -216,7 +211,19 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
-	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: slices.Concat(warnings, a.listSigningWarnings(ids), a.listAnchorWarnings(ids))}, nil
+}
+
+// UndeclaredAnchorAdvice says what undeclared anchors mean.
+const UndeclaredAnchorAdvice = "after a power loss, or a restart while a site is down, such nodes wait for `qcmesh resume`. " +
+	`To let them recover unattended, set "anchorDirectory" in their config.json to a directory that is never snapshotted, backed up or restored`
+
+// listAnchorWarnings says so if the new directories of ids declare no anchors.
+func (a *Admin) listAnchorWarnings(ids []topology.NodeID) []string {
+	if directory, err := a.mesh.FindNodeAnchorDirectory(ids[0]); err != nil || directory != "" {
+		return nil
+	}
+	return []string{"the new directories declare no anchors: " + UndeclaredAnchorAdvice}
 }
 
 // listSigningWarnings says so if the new directories of ids have no certificates yet.

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	nodeCount     = 10
+	nodeCount     = 2 * meshdirectory.DefaultReplicas
 	runTimeout    = 2 * time.Minute
 	minRetryDelay = 20 * time.Millisecond
 )

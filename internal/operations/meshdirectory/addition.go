@@ -105,6 +105,10 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 		requested.FirstNode = pending.FirstNode
 		return nil
 	}
+	anchorDirectory, err := m.FindAnchorDirectory()
+	if err != nil {
+		return err
+	}
 	m.AddressBook.Nodes, err = m.placeAddedNodes(requested)
 	if err != nil {
 		return err
@@ -137,7 +141,7 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 	if err := atomicfile.WriteDurably(m.getPendingAdditionPath(), content); err != nil {
 		return err
 	}
-	return m.createNodes(topology.NodeID(requested.FirstNode))
+	return m.createNodes(topology.NodeID(requested.FirstNode), anchorDirectory)
 }
 
 func (m *Mesh) placeAddedNodes(requested *addition) ([]topology.Address, error) {

@@ -41,7 +41,7 @@ func (m *Mesh) checkReachable(host Host) error {
 // address, and an empty site is that of the host if it is known, and otherwise the
 // node's. The previous directory is renamed, never deleted.
 func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
-	anchorPath, err := m.ReadAnchorPath(id)
+	anchorDirectory, err := m.FindNodeAnchorDirectory(id)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,8 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 			return err
 		}
 		// A formatted disk would claim that the node never acknowledged a record.
-		return m.writeNode(id, anchorPath)
+		// The journal of the replaced node may be in anchorDirectory, so the subdirectory is new too.
+		return m.writeNode(id, config.NodeSettings{AnchorDirectory: anchorDirectory, AnchorSubdirectory: fmt.Sprintf("%s.%d", id, generation)})
 	})
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ func TestEachMissingOrForeignFileIsNamed(t *testing.T) {
 func TestAnotherNodesConfigurationIsRejected(t *testing.T) {
 	mesh := createSmallMesh(t)
 	for _, settings := range []config.NodeSettings{{Node: "node-1"}, {Listen: getListenAddress(mesh.AddressBook.Nodes[1])}} {
-		settings.MeshSettings = mesh.settings
+		settings.MeshSettings = mesh.settings.MeshSettings
 		require.NoError(t, writeSettings(config.GetNodeDirectory(mesh.Directory, 0), settings))
 		_, err := config.Load(mesh.Directory, 0)
 		require.ErrorContains(t, err, "is the configuration of node-1, expected that of node-0")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -21,9 +22,12 @@ import (
 // Defaults for the zero values of Options.
 const (
 	DefaultMesh     = "local"
-	DefaultReplicas = 5
+	DefaultReplicas = 6
 	DefaultBasePort = 7000
 )
+
+// PreviousDefaultReplicas is the default group size of earlier releases.
+const PreviousDefaultReplicas = 5
 
 // LoopbackHost is the host of a mesh without a hosts file.
 const LoopbackHost = "127.0.0.1"
@@ -39,11 +43,27 @@ const (
 type Options struct {
 	Directory string
 	NodeCount int
-	Replicas  int
-	Mesh      string
-	BasePort  int
+	// Replicas defaults to ChooseReplicas.
+	Replicas int
+	Mesh     string
+	BasePort int
 	// Hosts defaults to 127.0.0.1.
 	Hosts []Host
+	// AnchorDirectory declares the nodes' anchors. By default, only a mesh without Hosts has declared ones.
+	AnchorDirectory string
+}
+
+// ChooseReplicas returns the default group size for nodeCount nodes. Groups of five tolerate
+// no silent rollback, so only a mesh without a hosts file gets them by default.
+func ChooseReplicas(nodeCount int, hasHosts bool) (int, error) {
+	switch {
+	case nodeCount%DefaultReplicas == 0:
+		return DefaultReplicas, nil
+	case nodeCount%PreviousDefaultReplicas == 0 && !hasHosts:
+		return PreviousDefaultReplicas, nil
+	}
+	return 0, fmt.Errorf("node count is %d, expected a positive multiple of the replica count %d; for groups of five, which tolerate no silent rollback, pass --replicas 5",
+		nodeCount, DefaultReplicas)
 }
 
 func listSubdirectories(meshDirectory string) []string {
@@ -91,7 +111,7 @@ func Init(options Options) error {
 		}
 		actual, err := LoadMesh(options.Directory)
 		if err == nil && (actual.settings.Mesh != mesh.settings.Mesh || actual.settings.Replicas != mesh.settings.Replicas ||
-			!slices.Equal(actual.AddressBook.Nodes, mesh.AddressBook.Nodes)) {
+			!reflect.DeepEqual(actual.settings.AnchorDirectory, mesh.settings.AnchorDirectory) || !slices.Equal(actual.AddressBook.Nodes, mesh.AddressBook.Nodes)) {
 			return fmt.Errorf("%w, from an interrupted init with other options; it is complete now", existsError)
 		}
 		return err
@@ -129,7 +149,16 @@ func moveStagedDirectories(meshDirectory string) error {
 }
 
 func generateMesh(options Options) (*Mesh, error) {
-	replicas, basePort := cmp.Or(options.Replicas, DefaultReplicas), cmp.Or(options.BasePort, DefaultBasePort)
+	anchorDirectory, err := chooseAnchorDirectory(options)
+	if err != nil {
+		return nil, err
+	}
+	replicas, basePort := options.Replicas, cmp.Or(options.BasePort, DefaultBasePort)
+	if replicas == 0 {
+		if replicas, err = ChooseReplicas(options.NodeCount, len(options.Hosts) > 0); err != nil {
+			return nil, err
+		}
+	}
 	if len(options.Hosts) == 0 {
 		options.Hosts = []Host{{Name: LoopbackHost}}
 	}
@@ -168,7 +197,7 @@ func generateMesh(options Options) (*Mesh, error) {
 		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
 		CA:          issuer.WithReplicas(replicas),
 		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
-		settings:    settings,
+		settings:    adminSettings{MeshSettings: settings, AnchorDirectory: &anchorDirectory},
 	}, nil
 }
 
@@ -183,6 +212,6 @@ func (m *Mesh) writeInitialFiles() error {
 		writeSettings(adminDirectory, m.settings),
 		m.writeAddressBook(adminDirectory),
 		m.IssueClient(GetClientDirectory(m.Directory), credentials.RoleClient.String()),
-		m.createNodes(0),
+		m.createNodes(0, *m.settings.AnchorDirectory),
 	)
 }

@@ -13,26 +13,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-func TestReplacementKeepsTheAnchorPath(t *testing.T) {
-	const anchorPath = "/anchors/node-1.bin"
-	mesh := createSmallMesh(t)
-	directory := config.GetNodeDirectory(mesh.Directory, 1)
-	require.NoError(t, mesh.ReplaceNode(1, Host{})) // leaves a renamed directory without the setting
-	var settings config.NodeSettings
-	require.NoError(t, config.ReadSettings(directory, &settings))
-	settings.AnchorPath = anchorPath
-	require.NoError(t, writeSettings(directory, settings))
-	for _, isInterrupted := range []bool{false, true} {
-		if isInterrupted {
-			require.NoError(t, moveAside(directory, "replaced-10"))
-		}
-		require.NoError(t, mesh.ReplaceNode(1, Host{}))
-		node, err := config.Load(mesh.Directory, 1)
-		require.NoError(t, err)
-		require.Equal(t, "anchor path", node.GetAnchorPath(), anchorPath)
-	}
-}
-
 func TestRerunRevokesTheKeyOfAnInterruptedChange(t *testing.T) {
 	for id, change := range map[topology.NodeID]func(*Mesh) error{
 		1: func(mesh *Mesh) error { return mesh.ReplaceNode(1, Host{}) },

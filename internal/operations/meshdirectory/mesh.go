@@ -27,15 +27,13 @@ type Mesh struct {
 	IsReadOnly bool
 	// IsAddressBookCurrent is set if the nodes have confirmed that AddressBook lacks none of their revocations, or a rotation overrides them.
 	IsAddressBookCurrent bool
-	// IsAnchorPathUnknown is set if no majority of its group has told a replacement whether the hosts use the anchorPath setting.
-	IsAnchorPathUnknown bool
 	// ReportedGenerations has the minimum key generations that nodes enforce, or that a silent one may. A revocation exceeds them.
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
 	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
 	FetchedBooks []*topology.AddressBook
 	// interruptedVersionCount is the number of versions that the current change skips, because interrupted commands have reserved them.
 	interruptedVersionCount uint64
-	settings                config.MeshSettings
+	settings                adminSettings
 }
 
 // LoadMesh reads the admin directory of meshDirectory.
@@ -82,7 +80,7 @@ func ReadMeshName(meshDirectory string) (string, error) {
 	if !HasAdminDirectory(meshDirectory) {
 		return DefaultMesh, nil
 	}
-	var settings config.MeshSettings
+	var settings adminSettings
 	err := config.ReadSettings(GetAdminDirectory(meshDirectory), &settings)
 	return settings.Mesh, err
 }
@@ -119,17 +117,17 @@ func (m *Mesh) writeAddressBook(directory string) error {
 
 // createNodes writes the directories of the nodes from first on, with formatted
 // data directories. Only a node of a new group may start from a formatted disk.
-func (m *Mesh) createNodes(first topology.NodeID) error {
+func (m *Mesh) createNodes(first topology.NodeID, anchorDirectory string) error {
 	return parallel.RunEach(m.ListNodes()[first:], func(id topology.NodeID) error {
-		if err := m.writeNode(id, ""); err != nil {
+		if err := m.writeNode(id, config.NodeSettings{AnchorDirectory: anchorDirectory}); err != nil {
 			return err
 		}
 		return storage.Format(config.GetDataDirectory(m.Directory, id))
 	})
 }
 
-// writeNode writes a node's identity and configuration, but no data directory.
-func (m *Mesh) writeNode(id topology.NodeID, anchorPath string) error {
+// writeNode writes a node's identity and configuration, but no data directory. Of settings it takes the anchor fields.
+func (m *Mesh) writeNode(id topology.NodeID, settings config.NodeSettings) error {
 	directory, address := config.GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
 	hosts := []string{GetHost(address).Name}
 	if hosts[0] == LoopbackHost {
@@ -139,8 +137,7 @@ func (m *Mesh) writeNode(id topology.NodeID, anchorPath string) error {
 	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
 		return err
 	}
-	settings := config.NodeSettings{MeshSettings: m.settings, Node: id.String(), Listen: getListenAddress(address), AnchorPath: anchorPath}
-	settings.IsAnchorPathUnknown = m.IsAnchorPathUnknown
+	settings.MeshSettings, settings.Node, settings.Listen = m.settings.MeshSettings, id.String(), getListenAddress(address)
 	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
 }
 

@@ -3,7 +3,8 @@
 //
 //	nodes/node-0/       config.json, address-book.bin, ca.pem, cert.pem, key.pem
 //	nodes/node-0/data/  the store
-//	nodes/node-0/anchor.bin  the store's progress, which reveals a rollback of data/
+//	nodes/node-0/anchor/  the journal and received-updates/, unless anchorDirectory is set
+//	anchors/node-0/     the same, in a mesh without a hosts file
 //	client/             config.json, ca.pem, cert.pem, key.pem
 //	admin/              config.json, address-book.bin, ca.pem, cert.pem, key.pem,
 //	                    ca-key.pem, authority-key.pem, journal/, issued/

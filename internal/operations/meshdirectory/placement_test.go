@@ -34,29 +34,35 @@ func countNodes(addresses []topology.Address) (perHost, perSite []int) {
 
 func TestPlaceNodesSpreadsGroupsAndLoad(t *testing.T) {
 	for _, test := range []struct {
-		siteSizes                      []int
-		nodeCount, maxMembers, maxLoad int
+		siteSizes                                []int
+		replicas, nodeCount, maxMembers, maxLoad int
 	}{
-		{[]int{1}, 10, 5, 10},
-		{[]int{3}, 15, 2, 5},
-		{[]int{7}, 600, 1, 86},
-		{[]int{8, 2}, 50, 1, 5},
-		{[]int{1, 1, 1}, 15, 2, 5},
-		{[]int{2, 4, 4}, 10, 1, 1},
-		{[]int{2, 2, 2}, 30, 1, 5},
-		{[]int{6, 7, 7}, 600, 1, 30},
-		{[]int{200, 200, 200}, 600, 1, 1},
-		{[]int{1, 2, 3, 4}, 100, 1, 10},
-		{[]int{10, 1, 1}, 20, 2, 6}, // The site rule wins over distinct hosts and even load.
+		{[]int{1}, 5, 10, 5, 10},
+		{[]int{3}, 5, 15, 2, 5},
+		{[]int{7}, 5, 600, 1, 86},
+		{[]int{8, 2}, 5, 50, 1, 5},
+		{[]int{1, 1, 1}, 5, 15, 2, 5},
+		{[]int{2, 4, 4}, 5, 10, 1, 1},
+		{[]int{2, 2, 2}, 5, 30, 1, 5},
+		{[]int{6, 7, 7}, 5, 600, 1, 30},
+		{[]int{200, 200, 200}, 5, 600, 1, 1},
+		{[]int{1, 2, 3, 4}, 5, 100, 1, 10},
+		{[]int{10, 1, 1}, 5, 20, 2, 6}, // The site rule wins over distinct hosts and even load.
+		{[]int{1, 1, 1}, 6, 12, 2, 4},
+		{[]int{2, 2, 2}, 6, 6, 1, 1},
+		{[]int{4, 4, 4}, 6, 600, 1, 50},
+		{[]int{200, 200, 200}, 6, 600, 1, 1},
+		{[]int{3, 3, 3, 3}, 6, 12, 1, 1},
+		{[]int{10, 1, 1}, 6, 24, 2, 8},
 	} {
-		addresses, err := PlaceNodes(nil, generateHosts(test.siteSizes...), test.nodeCount, DefaultReplicas, DefaultBasePort)
+		addresses, err := PlaceNodes(nil, generateHosts(test.siteSizes...), test.nodeCount, test.replicas, DefaultBasePort)
 		if err != nil {
 			t.Fatal(err)
 		}
 		if perHost, _ := countNodes(addresses); slices.Max(perHost) != test.maxLoad {
 			t.Errorf("%+v: nodes per host are %v", test, perHost)
 		}
-		for group := range slices.Chunk(addresses, DefaultReplicas) {
+		for group := range slices.Chunk(addresses, test.replicas) {
 			if perHost, perSite := countNodes(group); slices.Max(perHost) > test.maxMembers || len(test.siteSizes) >= 3 && slices.Max(perSite) > 2 {
 				t.Errorf("%+v: a group has %v members per host and %v per site", test, perHost, perSite)
 			}
@@ -74,7 +80,7 @@ func TestPlaceNodesSpreadsGroupsAndLoad(t *testing.T) {
 
 func TestReplaceNodeKeepsOldDataAndWarnsAboutASiteMajority(t *testing.T) {
 	directory := t.TempDir()
-	if err := Init(Options{Directory: directory, NodeCount: 5, Hosts: generateHosts(2, 2, 1)}); err != nil {
+	if err := Init(Options{Directory: directory, NodeCount: 5, Replicas: 5, Hosts: generateHosts(2, 2, 1)}); err != nil {
 		t.Fatal(err)
 	}
 	mesh, err := LoadMesh(directory)
@@ -127,7 +133,7 @@ func FuzzParseHosts(f *testing.F) {
 		if err != nil {
 			return
 		}
-		addresses, err := PlaceNodes(nil, hosts, 10, DefaultReplicas, DefaultBasePort)
+		addresses, err := PlaceNodes(nil, hosts, 12, DefaultReplicas, DefaultBasePort)
 		if err != nil || slices.ContainsFunc(addresses, func(address topology.Address) bool { return !slices.Contains(hosts, GetHost(address)) }) {
 			t.Fatalf("hosts %v give addresses %v with error %v", hosts, addresses, err)
 		}

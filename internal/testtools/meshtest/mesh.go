@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -21,18 +19,33 @@ import (
 
 const logTailBytes = 800
 
-// Mesh is a running mesh with groups of five. Its methods end the test on failure.
+// Mesh is a running mesh. Its methods end the test on failure.
 type Mesh struct {
 	*supervisor.Supervisor
 	t testing.TB
 }
 
 // StartMesh returns a ready mesh that lasts until the test ends. A failed test
-// prints the end of each node's log.
+// prints the end of each node's log. The anchors are declared. The groups have
+// six owners if six divides nodeCount, and otherwise five.
 func StartMesh(t testing.TB, nodeCount int) *Mesh {
 	t.Helper()
+	return StartMeshWith(t, meshdirectory.Options{NodeCount: nodeCount})
+}
+
+// StartUndeclaredMesh is StartMesh with undeclared anchors, as after `init --hosts`.
+func StartUndeclaredMesh(t testing.TB, nodeCount int) *Mesh {
+	t.Helper()
+	replicas, err := meshdirectory.ChooseReplicas(nodeCount, false)
+	RequireNoError(t, err)
+	return StartMeshWith(t, meshdirectory.Options{NodeCount: nodeCount, Replicas: replicas, Hosts: []meshdirectory.Host{{Name: meshdirectory.LoopbackHost}}})
+}
+
+// StartMeshWith is StartMesh for any options but the base port.
+func StartMeshWith(t testing.TB, options meshdirectory.Options) *Mesh {
+	t.Helper()
 	executable := GetExecutable(t)
-	temporary, err := supervisor.StartTemporaryMesh(NewContext(t), executable, meshdirectory.Options{NodeCount: nodeCount})
+	temporary, err := supervisor.StartTemporaryMesh(NewContext(t), executable, options)
 	RequireNoError(t, err)
 	t.Cleanup(func() { RequireNoError(t, temporary.Close()) })
 	return superviseMesh(t, &temporary.Supervisor)
@@ -64,9 +77,20 @@ func NewContext(t testing.TB) context.Context {
 	return ctx
 }
 
-// ListOwners returns the nodes of groups.
+// ListOwners returns the nodes of groups in a mesh with groups of five.
 func ListOwners(groups ...topology.GroupID) []topology.NodeID {
-	layout := topology.Layout{Replicas: meshdirectory.DefaultReplicas}
+	return listOwners(topology.Layout{Replicas: meshdirectory.PreviousDefaultReplicas}, groups)
+}
+
+// ListOwners returns the nodes of groups, for any group size.
+func (m *Mesh) ListOwners(groups ...topology.GroupID) []topology.NodeID {
+	m.t.Helper()
+	mesh, err := meshdirectory.LoadMeshWithoutKeys(m.Directory)
+	RequireNoError(m.t, err)
+	return listOwners(topology.Layout{Replicas: mesh.Genesis.Replicas}, groups)
+}
+
+func listOwners(layout topology.Layout, groups []topology.GroupID) []topology.NodeID {
 	var owners []topology.NodeID
 	for _, group := range groups {
 		for slot := range layout.Replicas {
@@ -183,40 +207,9 @@ func (m *Mesh) KillNodes(ids ...topology.NodeID) {
 	}
 }
 
-// RemoveAnchor deletes the anchor of a stopped node and its markers, as the loss of its machine would.
-func (m *Mesh) RemoveAnchor(id topology.NodeID) {
-	m.t.Helper()
-	path := filepath.Join(config.GetNodeDirectory(m.Directory, id), "anchor.bin")
-	markers, err := filepath.Glob(path + ".*-*")
-	RequireNoError(m.t, err)
-	for _, file := range append(markers, path) {
-		RequireNoError(m.t, os.Remove(file))
-	}
-}
-
 // StartNodes starts stopped nodes and waits until they are ready.
 func (m *Mesh) StartNodes(ids ...topology.NodeID) {
 	m.t.Helper()
 	RequireNoError(m.t, m.Start(ids...))
 	RequireNoError(m.t, m.WaitUntilReady(NewContext(m.t), ids...))
-}
-
-// BackUpDisks kills the nodes, copies their data and makes them ready again. The
-// returned function kills them and starts them from the copies, without waiting.
-func (m *Mesh) BackUpDisks(ids ...topology.NodeID) (rollBack func()) {
-	m.t.Helper()
-	backupDirectory := m.t.TempDir()
-	m.KillNodes(ids...)
-	for _, id := range ids {
-		RequireNoError(m.t, meshdirectory.ReplaceDirectory(filepath.Join(backupDirectory, id.String()), config.GetDataDirectory(m.Directory, id)))
-	}
-	m.StartNodes(ids...)
-	return func() {
-		m.t.Helper()
-		m.KillNodes(ids...)
-		for _, id := range ids {
-			RequireNoError(m.t, meshdirectory.ReplaceDirectory(config.GetDataDirectory(m.Directory, id), filepath.Join(backupDirectory, id.String())))
-		}
-		RequireNoError(m.t, m.Start(ids...))
-	}
 }

@@ -1,0 +1,109 @@
+package anchordirectory
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/fstest"
+
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+var content = fstest.MapFS{"journal-1": {Data: []byte("commits")}, "received-updates/1.bin": {Data: []byte("update")}}
+
+// startNode returns a node that has run with declaredDirectory.
+func startNode(t *testing.T, declaredDirectory string) *config.Node {
+	t.Helper()
+	node := &config.Node{DataDirectory: filepath.Join(t.TempDir(), "data"), DeclaredDirectory: declaredDirectory}
+	require.NoError(t, os.Mkdir(node.DataDirectory, 0o700))
+	require.NoError(t, Prepare(node))
+	require.NoError(t, os.CopyFS(node.GetAnchorDirectory(), content))
+	require.NoError(t, SaveLocation(node))
+	return node
+}
+
+func requireContent(t *testing.T, directory string) {
+	t.Helper()
+	for name, file := range content {
+		actual, err := fs.ReadFile(os.DirFS(directory), name)
+		require.NoError(t, err)
+		require.Equal(t, name, actual, file.Data)
+	}
+}
+
+func requireEmpty(t *testing.T, directory string) {
+	t.Helper()
+	names, err := listContent(directory)
+	require.NoError(t, err)
+	require.Equal(t, "content of "+directory, names, nil)
+}
+
+func TestContentFollowsTheSetting(t *testing.T) {
+	node, first := startNode(t, ""), t.TempDir()
+	for _, declaredDirectory := range []string{first, t.TempDir(), first, ""} {
+		source := node.GetAnchorDirectory()
+		node.DeclaredDirectory = declaredDirectory
+		for range 2 {
+			require.NoError(t, Prepare(node))
+			require.NoError(t, SaveLocation(node))
+			requireContent(t, node.GetAnchorDirectory())
+			requireEmpty(t, source)
+			require.Equal(t, "IsMoved before a recovery", IsMoved(node.GetAnchorDirectory()), true)
+		}
+	}
+	require.NoError(t, ClearMoved(node.GetAnchorDirectory()))
+	require.NoError(t, Prepare(node))
+	require.Equal(t, "IsMoved after a recovery", IsMoved(node.GetAnchorDirectory()), false)
+}
+
+func TestInterruptedMoveIsFinished(t *testing.T) {
+	for name, test := range map[string]struct {
+		targetFiles       fstest.MapFS
+		removedSourceFile string
+	}{
+		"before the copy":    {fstest.MapFS{}, "none"},
+		"during the copy":    {fstest.MapFS{"journal-1": {Data: []byte("com")}}, "none"},
+		"during the removal": {fstest.MapFS{"journal-1": content["journal-1"], "received-updates/1.bin": content["received-updates/1.bin"], movedFile: {}}, "journal-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startNode(t, "")
+			source := node.GetAnchorDirectory()
+			node.DeclaredDirectory = t.TempDir()
+			test.targetFiles[movingFile] = &fstest.MapFile{Data: []byte(source)}
+			require.NoError(t, os.CopyFS(node.GetAnchorDirectory(), test.targetFiles))
+			require.NoError(t, os.RemoveAll(filepath.Join(source, test.removedSourceFile)))
+			require.NoError(t, Prepare(node))
+			requireContent(t, node.GetAnchorDirectory())
+			requireEmpty(t, source)
+			require.Equal(t, "IsMoved", IsMoved(node.GetAnchorDirectory()), true)
+		})
+	}
+}
+
+// A machine returns to an image from before the declaration, and gets the setting again.
+func TestOldJournalNeverReplacesTheDeclaredOne(t *testing.T) {
+	node := startNode(t, "")
+	source := node.GetAnchorDirectory()
+	node.DeclaredDirectory = t.TempDir()
+	require.NoError(t, os.CopyFS(node.GetAnchorDirectory(), fstest.MapFS{"journal-2": {}}))
+	require.NoError(t, Prepare(node))
+	names, err := listContent(node.GetAnchorDirectory())
+	require.NoError(t, err)
+	require.Equal(t, "declared content", names, []string{"journal-2"})
+	requireContent(t, source)
+}
+
+func TestCopyOfTheDataDirectoryTakesNoJournal(t *testing.T) {
+	original := startNode(t, t.TempDir())
+	copied := &config.Node{DataDirectory: filepath.Join(t.TempDir(), "data"), DeclaredDirectory: t.TempDir()}
+	require.NoError(t, os.CopyFS(copied.DataDirectory, os.DirFS(original.DataDirectory)))
+	replacement := *original
+	replacement.AnchorSubdirectory = "node-0.7"
+	for _, node := range []*config.Node{copied, &replacement} {
+		require.NoError(t, Prepare(node))
+		requireEmpty(t, node.GetAnchorDirectory())
+		requireContent(t, original.GetAnchorDirectory())
+	}
+}
