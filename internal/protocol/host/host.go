@@ -75,7 +75,7 @@ type Config struct {
 	Genesis     registry.Genesis
 	Store       Store
 	Environment Environment
-	Machine     Machine
+	Machine     AnchorFile
 	Archive     Archive
 	Random      *rand.Rand
 	Logger      *slog.Logger

@@ -19,9 +19,9 @@ const MaxPauseDuration = 2 * time.Second
 // MaxStopCount bounds the incarnations that a disk and an anchor each list. An anchor that is older makes the disk known stale.
 const MaxStopCount = 256
 
-// Machine is what a node can learn about a rollback from outside its store. All its
+// AnchorFile is what a node can learn about a rollback from outside its store. All its
 // methods but WriteAnchor and the two lists run for every batch of events, so they may not need a system call.
-type Machine interface {
+type AnchorFile interface {
 	// ReadAnchor returns the last value of WriteAnchor, also of an earlier process.
 	// On a new or rolled-back machine it returns an earlier value, or zero.
 	ReadAnchor() (wire.Progress, error)
@@ -38,6 +38,48 @@ type Machine interface {
 	// GetDisruptionMarker is like GetGeneration, but also changes when nothing was lost,
 	// as in a long pause or a live migration.
 	GetDisruptionMarker() uint64
+}
+
+// AnchorState says how a store compared with its journal when it was opened.
+type AnchorState uint8
+
+const (
+	// AnchorMissing means that the anchor directory had no journal, as on a new machine.
+	AnchorMissing AnchorState = iota
+	// AnchorMismatched means that the store's log does not end within the journal, with the journal's hash.
+	AnchorMismatched
+	// AnchorCopied means that the journal matches, but has another birth time than it records, or lies beside a second journal.
+	AnchorCopied
+	// AnchorMatched includes a store whose salvage has identified all that it lost (storage.Damage).
+	AnchorMatched
+	// AnchorEarlierRelease means that a release without such a journal wrote the store, and that the anchor directory had none.
+	AnchorEarlierRelease
+)
+
+// Anchor is what a start has found outside its store.
+type Anchor struct {
+	// State must outlast a crash until the start's first commit, which records it, is durable. It may last until ReleaseAnchor.
+	State AnchorState
+	// IsDeclared means that the configuration promises that the anchor directory is never snapshotted, backed up or restored.
+	IsDeclared bool
+	// EarlierProgress has the values of an earlier release's anchor.bin and of its markers, in any State, until ReleaseAnchor.
+	EarlierProgress []wire.Progress
+}
+
+// Machine is what a node can learn about a rollback from outside its store.
+type Machine interface {
+	// GetAnchor returns the same value throughout one start.
+	GetAnchor() Anchor
+	// GetDisruptionMarker returns a value that changes whenever the process may have been resumed from a memory snapshot:
+	// after a pause or a clock step above MaxPauseDuration, and at each signal of the hypervisor. It runs for every batch of
+	// events, so it may not need a system call.
+	GetDisruptionMarker() uint64
+	// HasLaterFrame reads the journal from the device, and reports whether it has a commit or a name that this process has not
+	// written. It runs off the event loop, after a disruption. The node calls Store.Commit only after it has returned.
+	HasLaterFrame() (bool, error)
+	// ReleaseAnchor durably deletes what made State differ from AnchorMatched, and the files of EarlierProgress. It runs off the
+	// event loop, when a recovery has copied its peers, and before the node becomes active.
+	ReleaseAnchor() error
 }
 
 // ReseedRandom mixes the time into Random and the request IDs. A process that is resumed

@@ -16,10 +16,14 @@ type Status struct {
 	WaitingFor string
 	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish.
 	NeedsRestore bool
-	Incarnation  quorum.Incarnation
-	Boot         wire.BootID
-	KnownStale   bool
-	RestoreID    uint64
+	// NeedsResume is set if a registry.ResumeStatement for the owners that run would end the recovery.
+	NeedsResume bool
+	// Trust is quorum.Trusted in an active node.
+	Trust       quorum.Trust
+	Incarnation quorum.Incarnation
+	Boot        wire.BootID
+	KnownStale  bool
+	RestoreID   uint64
 }
 
 // GetStatus returns the replica's current status.
