@@ -96,7 +96,8 @@ func (n *node) switchOffIsolatedCopy() {
 func (n *node) startStray(content image) *process {
 	n.mesh.logf("%s gets a stray copy", n.id)
 	n.mesh.mark(strayCopy)
-	return startProcess(n, &disk{image: content, placement: placement{addressBook: n.addressBook, keyGeneration: n.keyGeneration}})
+	unlisted := placement{addressBook: n.addressBook, keyGeneration: n.keyGeneration}
+	return startProcess(n, &disk{image: content, placement: unlisted, machine: buildImagedMachine(content, host.AnchorMatched)})
 }
 
 // switchOff stops the copy on d for good.
@@ -115,7 +116,7 @@ func (p *process) detectRepeatedRecovery() {
 		return
 	}
 	m.logf("%s recovers again", p)
-	if p.disk != n.current && !n.isStale() && m.countStale(n.group)+1 >= m.layout.Majority() {
+	if p.disk != n.current && !n.isStale() && !m.canBeDuplicated(n) {
 		p.verifier.Fail(host.ErrSuperseded)
 		return
 	}
@@ -153,12 +154,12 @@ func (g *faultGenerator) startStrays(p *process) {
 	}
 }
 
-// replaceMachine is `topology replace` of the first release, which kept the old
+// moveNode is `topology replace` of the first release, which kept the old
 // key valid: the node gets a new address and an empty disk. The old machine may
 // start again, and few nodes may learn the address.
-func (g *faultGenerator) replaceMachine(p *process) {
+func (g *faultGenerator) moveNode(p *process) {
 	n := p.node
-	if len(n.disks) > 1 || !g.canBecomeStale(n) || n.keyGeneration > 0 {
+	if n.hasCopy() || !g.canBeDuplicated(n) || n.keyGeneration > 0 {
 		return
 	}
 	g.mark(replacedMachine)

@@ -92,9 +92,6 @@ func (k *checker) checkResult(c *call) {
 		k.mesh.liars.checkResult(c)
 		return
 	}
-	if c.result.Reason == certificate.ReasonRollbackDetected && !k.mesh.restores.isRolledBack {
-		reportViolation("the rollback audit", "%s raised a false alarm for %s", c.decider, c.submission)
-	}
 	if c.isDecided() {
 		c.reachedCount = c.decider.countReachedOwners(c)
 	}

@@ -26,9 +26,6 @@ type exchange struct {
 	isDecided bool
 	// alternatives is set if that verdict was inferred. It has every exchange that explains the verdict.
 	alternatives []*exchange
-	// provenAtAudit is set only for an audit that no vote has caused. It has, for each exchange whose verdict
-	// the audit may have fixed, proven at that time. It applies only to a verdict that a reply to this audit delivers.
-	provenAtAudit map[*exchange]signerSet
 }
 
 type exchangeLog struct {
@@ -54,28 +51,6 @@ func (s *service) observeRequest(id clientwire.RequestID, sent *certificate.Cert
 	return s.openCalls[index].submission
 }
 
-// observeAudit continues, under a new ID, the exchange whose votes caused the audit.
-// The verdict is fixed by then, so later replies to the old ID belong to neither.
-func (s *service) observeAudit(id clientwire.RequestID) {
-	if s.current != nil && s.current.provenAtAudit == nil {
-		s.exchanges[id] = new(*s.current)
-	} else { // The audit precedes a re-check, or follows a lookup or a timeout.
-		s.exchanges[id] = &exchange{provenAtAudit: s.collectUnusedMajorities()}
-	}
-	s.mesh.mark(auditedGroup)
-}
-
-// collectUnusedMajorities returns the proven signers of each exchange that has a majority of votes and no verdict.
-func (s *service) collectUnusedMajorities() map[*exchange]signerSet {
-	proven := map[*exchange]signerSet{}
-	for _, e := range s.exchanges {
-		if (!e.isDecided || e.alternatives != nil) && len(e.voters) >= s.mesh.layout.Majority() {
-			proven[e] = e.proven
-		}
-	}
-	return proven
-}
-
 func (s *service) observeResponse(id clientwire.RequestID, served *call) {
 	s.current = s.exchanges[id]
 	s.current.served = served
@@ -98,22 +73,19 @@ func (s *service) observeReply(sender *node, message clientwire.Message) {
 		for _, proof := range reply.Evidence {
 			s.exchanges[reply.ID].proven |= findSignerByKey(proof.PublicKey)
 		}
-	case *clientwire.AuditReply:
-		s.current = s.exchanges[reply.ID]
 	}
 }
 
-// findUnusedMajority returns one of candidates for c that has a majority of votes and no verdict, or nil. Calls may be
+// findUnusedMajority returns an exchange for c that has a majority of votes and no verdict, or nil. Calls may be
 // identical, so an exchange that explains the result may have been paired with another verdict, which then moves.
-func (s *service) findUnusedMajority(c *call, candidates map[*exchange]signerSet) (found *exchange) {
+func (s *service) findUnusedMajority(c *call) (found *exchange) {
 	var explanations []*exchange
 	for _, id := range slices.Sorted(maps.Keys(s.exchanges)) {
 		e := s.exchanges[id]
-		proven, isCandidate := candidates[e]
-		if !isCandidate || e.submission != c.submission || e.startEvent < c.startEvent || s.countVoters(e) < s.mesh.layout.Majority() {
+		if e.isDecided && e.alternatives == nil || e.submission != c.submission || e.startEvent < c.startEvent || s.countVoters(e) < s.mesh.layout.Majority() {
 			continue
 		}
-		if proven&findCountedSigners(c.result) == 0 {
+		if e.proven&findCountedSigners(c.result) == 0 {
 			explanations = append(explanations, e)
 		} else if !e.isDecided {
 			found = e
@@ -154,12 +126,7 @@ func (s *service) countVoters(e *exchange) int {
 // certificate, for a request that left after c began.
 func (s *service) countReachedOwners(c *call) int {
 	if s.current == nil { // The verdict has waited for a lookup, or for further votes.
-		s.current, s.isCurrentInferred = s.findUnusedMajority(c, s.collectUnusedMajorities()), true
-	} else if candidates := s.current.provenAtAudit; candidates != nil {
-		s.current, s.isCurrentInferred = s.findUnusedMajority(c, candidates), true
-		if s.current != nil {
-			s.current.proven = candidates[s.current]
-		}
+		s.current, s.isCurrentInferred = s.findUnusedMajority(c), true
 	}
 	m, e := s.mesh, s.current
 	if e == nil || e.submission != c.submission || e.startEvent < c.startEvent {

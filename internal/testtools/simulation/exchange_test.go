@@ -17,9 +17,9 @@ func TestCheckerPairsIdenticalCallsWithTheExchangesThatExplainThem(t *testing.T)
 		}
 		findExchange := func(status certificate.SignerStatus) *exchange {
 			result := &certificate.Result{Signers: []certificate.SignerResult{{PublicKey: signers[1].publicKey, Status: status}}}
-			return client.findUnusedMajority(&call{submission: certificateX, result: result}, client.collectUnusedMajorities())
+			return client.findUnusedMajority(&call{submission: certificateX, result: result})
 		}
-		findExchange(certificate.SignerStatusEvidencePending).isDecided = true
+		findExchange(certificate.SignerStatusEvidencePending)
 		require.Equal(t, "proven signers of the verdict that counts signer 1", findExchange(certificate.SignerStatusCounted).proven, 0)
 		require.Equal(t, "exchange of a third verdict", findExchange(certificate.SignerStatusEvidencePending), nil)
 	})

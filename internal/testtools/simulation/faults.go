@@ -30,7 +30,12 @@ var faultKinds = []func(*faultGenerator, *process){
 	(*faultGenerator).pauseProcess,
 	(*faultGenerator).rollBackDisk,
 	(*faultGenerator).rollBackData,
-	(*faultGenerator).losePower,
+	(*faultGenerator).rollBackFiles,
+	(*faultGenerator).loseAnchor,
+	(*faultGenerator).moveAnchor,
+	(*faultGenerator).loseSite,
+	(*faultGenerator).disruptProcesses,
+	(*faultGenerator).replaceTemporarily,
 	(*faultGenerator).revertToSnapshot,
 	(*faultGenerator).swapDisks,
 	(*faultGenerator).upgradeNode,
@@ -39,7 +44,7 @@ var faultKinds = []func(*faultGenerator, *process){
 	(*faultGenerator).damageDisk,
 	(*faultGenerator).duplicateDisk,
 	(*faultGenerator).startStrays,
-	(*faultGenerator).replaceMachine,
+	(*faultGenerator).moveNode,
 	(*faultGenerator).revokeMachine,
 	(*faultGenerator).blockSync,
 	(*faultGenerator).failDisk,
@@ -64,13 +69,21 @@ func startFaults(m *mesh, duration time.Duration) {
 		maxDowntime:      drawElement(m.random, 0, 5*ms, duration/4),
 	}
 	m.conditions = conditions{
-		maxNetworkDelay: drawElement(m.random, ms/4, ms, 5*ms),
-		maxSyncDelay:    drawElement(m.random, ms/4, ms, 10*ms),
-		maxOffloadDelay: drawElement(m.random, ms/10, 2*ms),
-		lossRate:        drawElement(m.random, 0, 0, 0.02, 0.2),
-		duplicationRate: drawElement(m.random, 0, 0.1),
-		longDelayRate:   drawElement(m.random, 0, 0.02, 0.2),
-		batchRate:       drawElement(m.random, 0, 0.3),
+		maxNetworkDelay:   drawElement(m.random, ms/4, ms, 5*ms),
+		maxSyncDelay:      drawElement(m.random, ms/4, ms, 10*ms),
+		maxOffloadDelay:   drawElement(m.random, ms/10, 2*ms),
+		lossRate:          drawElement(m.random, 0, 0, 0.02, 0.2),
+		duplicationRate:   drawElement(m.random, 0, 0.1),
+		longDelayRate:     drawElement(m.random, 0, 0.02, 0.2),
+		batchRate:         drawElement(m.random, 0, 0.3),
+		checkpointLagRate: drawElement(m.random, 0, 0.5, 0.95),
+	}
+	m.bound = m.drawFaultBound(g.targetGroup)
+	switch {
+	case m.bound.silent != nil:
+		g.mix = append(g.mix, (*faultGenerator).revertSilently, (*faultGenerator).revertSilently)
+	case m.bound.unbounded != nil:
+		g.mix = append(g.mix, (*faultGenerator).rollBackDisk, (*faultGenerator).eraseDisk)
 	}
 	for range 2 + m.random.IntN(5) {
 		g.mix = append(g.mix, drawElement(m.random, faultKinds...))
@@ -103,6 +116,14 @@ func (g *faultGenerator) startTriggers(end time.Duration) {
 
 // stopFaults repairs the network and the disks, and starts every node.
 func (m *mesh) stopFaults() {
+	for _, n := range m.nodes {
+		n.isDown = false
+	}
+	m.repairEnvironment()
+}
+
+// repairEnvironment is stopFaults, except for the nodes that must stay down.
+func (m *mesh) repairEnvironment() {
 	m.logf("the faults stop")
 	m.conditions, m.network.onSend = healthyConditions, nil
 	m.network.removeFilters()
@@ -138,7 +159,7 @@ func (g *faultGenerator) injectFault(p *process) {
 	if p != nil && p.isRunning() && !p.disk.isStray() && !g.isRetired(p.node.group) {
 		drawElement(g.random, g.mix...)(g, p)
 		staleCount := g.countStale(p.node.group)
-		g.markIf(maximumStaleDisks, staleCount > 0 && staleCount == g.layout.Majority()-1)
+		g.markIf(maximumStaleDisks, staleCount > 0 && staleCount == g.layout.Replicas-g.layout.Majority())
 	}
 }
 
@@ -161,11 +182,6 @@ func (g *faultGenerator) crashGroup(p *process) {
 func (g *faultGenerator) pauseProcess(p *process) {
 	g.logf("%s pauses", p)
 	p.pause(g.drawDuration(g.maxFaultDuration))
-}
-
-// canBecomeStale keeps the stale disks of n's group below W.
-func (g *faultGenerator) canBecomeStale(n *node) bool {
-	return n.isStale() || g.countStale(n.group)+1 < g.layout.Majority()
 }
 
 func (g *faultGenerator) replaceDisk(n *node, content image, situation Situation) {
@@ -219,7 +235,7 @@ func (m *mesh) drawSalvage(content image) image {
 
 func (g *faultGenerator) duplicateDisk(p *process) {
 	n := p.node
-	if len(n.disks) == 1 && g.canBecomeStale(n) {
+	if !n.hasCopy() && g.canBeDuplicated(n) {
 		n.duplicate(n.drawBackup())
 		// The superseded copy keeps running for as long as nobody tells it.
 		g.addFilter(func(p *packet) bool { return p.to.Node == n.id && hasType[*wire.Superseded](p) })

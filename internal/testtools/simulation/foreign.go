@@ -48,7 +48,7 @@ func (m *mesh) requireRejection(id topology.NodeID, isOtherMesh bool, content im
 	p := &process{mesh: m, node: m.nodes[id], disk: &disk{image: content}}
 	p.store = openStore(p)
 	config := protocol.Config{AddressBook: m.nodes[id].addressBook, Host: host.Config{
-		ID: id, Genesis: m.genesis, Store: p.store, Environment: inertEnvironment{}, Machine: new(machine),
+		ID: id, Genesis: m.genesis, Store: p.store, Environment: inertEnvironment{}, Machine: p,
 		Random: rand.New(rand.NewPCG(0, 0)), Logger: slog.New(slog.DiscardHandler),
 	}}
 	if isOtherMesh {
@@ -84,9 +84,13 @@ func (g *faultGenerator) swapDisks(p *process) {
 	}
 }
 
-// upgradeNode restarts p on its own disk without an identity or an anchor.
+// upgradeNode restarts p on its own disk, as that of the first release: without an identity, a journal or an anchor.bin.
 func (g *faultGenerator) upgradeNode(p *process) {
+	if p.node.isStale() || p != p.node.findVoter() {
+		return
+	}
 	g.mark(adoptedDisk)
 	g.crashProcess(p)
-	p.disk.image, p.disk.machine = p.disk.removeIdentity(), machine{}
+	p.disk.image = p.disk.removeIdentity()
+	p.disk.downgradeMachine()
 }

@@ -1,57 +1,155 @@
 package simulation
 
 import (
-	"slices"
-
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// machine is what surrounds a data directory. It implements host.Machine.
+// journal is an anchor journal, as its last frame. It is never modified, so a copy of the pointer is a snapshot.
+type journal struct {
+	// content is the store after the frame.
+	content image
+	// previous is nil in the header, which names the checkpoint that the journal continues.
+	previous *journal
+	// finding is the worst state that a start has found since the last recovery.
+	finding host.AnchorState
+}
+
+// hasEndOf reports whether the log of content ends within j, with the same hash.
+func (j *journal) hasEndOf(content *image) bool {
+	if content.origin == storage.OriginSalvaged { // A salvage must name what it has lost.
+		return j != nil && content.damage != nil && j.content.hash == content.hash
+	}
+	for ; j != nil; j = j.previous {
+		if j.content.end == content.end && j.content.hash == content.hash {
+			return true
+		}
+	}
+	return false
+}
+
+// machine is what surrounds a data directory.
 type machine struct {
-	// anchors has every value that the anchor had, oldest first.
-	anchors                      []wire.Progress
-	generation, disruptionMarker uint64
-	// markers are set by a scenario, and last until the next write of the anchor.
-	markers []wire.Progress
+	// journal is nil if the anchor directory has none. keptJournal is one that a start has found mismatched.
+	journal, keptJournal *journal
+	// earlierProgress is the anchor.bin of an earlier release, and isEarlierRelease means that such a release wrote the store.
+	earlierProgress  []wire.Progress
+	isEarlierRelease bool
+	disruptionMarker uint64
+	// incarnation is the last that has recovered on the machine, or 0 after a rollback of the anchor directory.
+	// Only the operator knows it.
+	incarnation quorum.Incarnation
 }
 
-func (m *machine) getAnchor() wire.Progress {
-	if len(m.anchors) == 0 {
-		return wire.Progress{}
+// buildImagedMachine returns a machine that has returned to content together with its anchor directory.
+// finding is AnchorMatched for an image of the volume, and AnchorCopied for a copy of its files.
+func buildImagedMachine(content image, finding host.AnchorState) machine {
+	if content.end == 0 {
+		return machine{}
 	}
-	return m.anchors[len(m.anchors)-1]
+	return machine{journal: &journal{content: content, finding: finding}}
 }
 
-func (m *machine) ReadAnchor() (wire.Progress, error) { return m.getAnchor(), nil }
-
-func (m *machine) ListMarkers() []wire.Progress { return m.markers }
-
-func (m *machine) ListEarlierAnchors() []wire.Progress {
-	return wire.MergeEnds(host.MaxStopCount, slices.Clone(m.anchors))
-}
-
-func (m *machine) WriteAnchor(progress wire.Progress) error {
-	if progress.IsBefore(m.getAnchor()) {
-		reportViolation("the anchor", "lowered from %+v to %+v", m.getAnchor(), progress)
+// openJournal compares the data directory with the journal, replays it, and writes a checkpoint.
+func (d *disk) openJournal() host.AnchorState {
+	m, finding := &d.machine, host.AnchorMissing
+	if m.keptJournal.hasEndOf(&d.image) {
+		m.journal, m.keptJournal = m.keptJournal, nil
 	}
-	m.anchors, m.markers = append(m.anchors, progress), nil
+	switch {
+	case m.journal.hasEndOf(&d.image):
+		if finding = m.journal.finding; d.end < m.journal.content.end {
+			d.image = m.journal.content
+		}
+	case m.journal != nil:
+		if finding = min(m.journal.finding, host.AnchorMismatched); m.keptJournal == nil {
+			m.keptJournal = m.journal
+		}
+	case m.isEarlierRelease:
+		finding = host.AnchorEarlierRelease
+	}
+	m.journal, m.isEarlierRelease = &journal{content: d.image, finding: finding}, false
+	return finding
+}
+
+// writeFrame makes content durable. It continues the journal that the process remembers, so after a revert
+// of its memory it overwrites the later frames.
+func (s *store) writeFrame(content image) {
+	p := s.process
+	s.journal = &journal{content: content, previous: s.journal, finding: s.journal.finding}
+	if !p.mesh.drawBool(p.mesh.checkpointLagRate) {
+		s.journal.previous = nil
+	}
+	p.disk.image, p.disk.machine.journal = content, s.journal
+}
+
+// GetAnchor implements host.Machine.
+func (p *process) GetAnchor() host.Anchor { return p.anchor }
+
+// GetDisruptionMarker implements host.Machine.
+func (p *process) GetDisruptionMarker() uint64 { return p.disk.machine.disruptionMarker }
+
+// HasLaterFrame implements host.Machine.
+func (p *process) HasLaterFrame() (bool, error) {
+	hasLaterFrame := p.disk.machine.journal != p.store.journal
+	p.mesh.markIf(laterFrame, hasLaterFrame)
+	return hasLaterFrame, nil
+}
+
+// ReleaseAnchor implements host.Machine.
+func (p *process) ReleaseAnchor() error {
+	m := &p.disk.machine
+	p.store.journal = &journal{content: p.disk.image, finding: host.AnchorMatched}
+	m.journal, m.keptJournal, m.earlierProgress = p.store.journal, nil, nil
 	return nil
 }
 
-func (m *machine) GetGeneration() uint64 { return m.generation }
-
-func (m *machine) GetDisruptionMarker() uint64 { return m.disruptionMarker }
-
-// revertAnchor keeps the first count values.
-func (m *machine) revertAnchor(count int) { m.anchors = slices.Clip(m.anchors[:count]) }
-
-// replaceData is replaceDisk on the same machine, so the anchor stays.
-func (n *node) replaceData(content image) {
-	kept := n.disks[0].machine
+// getMachine returns the machine of the node's current disk, or of its first.
+func (n *node) getMachine() machine {
 	if n.current != nil {
-		kept = n.current.machine
+		return n.current.machine
 	}
-	n.replaceDisk(content)
-	n.disks[0].machine = kept
+	return n.disks[0].machine
+}
+
+// replaceMachine crashes the node and leaves it with one disk that holds content, on replacement.
+func (n *node) replaceMachine(content image, replacement machine) {
+	n.crash()
+	n.mesh.logf("%s gets a disk with end %d and origin %d", n.id, content.end, content.origin)
+	n.disks, n.current = nil, nil
+	n.addDisk(content).machine = replacement
+}
+
+// replaceData keeps the anchor directory.
+func (n *node) replaceData(content image) {
+	n.crash()
+	n.replaceMachine(content, n.getMachine())
+}
+
+// replaceDisk returns the node's whole machine to content. An empty disk is that of a new machine. An undeclared
+// anchor returns too. A declared one stays, because the declaration is true, and so does that of a damaged disk.
+func (n *node) replaceDisk(content image) {
+	n.crash()
+	kept := n.getMachine()
+	isCurrent := kept.journal != nil && kept.journal.content.hash == content.hash
+	if content.end == 0 || !n.mesh.hasDeclaredAnchors && !isCurrent {
+		kept = buildImagedMachine(content, host.AnchorMatched)
+	}
+	n.replaceMachine(content, kept)
+}
+
+// addCopy adds a second machine, which has a copy of the anchor directory unless that is declared.
+func (n *node) addCopy(content image) *disk {
+	added := n.addDisk(content)
+	if !n.mesh.hasDeclaredAnchors {
+		added.machine = buildImagedMachine(content, host.AnchorMatched)
+	}
+	return added
+}
+
+// downgradeMachine leaves a crashed node's machine as an earlier release does.
+func (d *disk) downgradeMachine(anchors ...wire.Progress) {
+	d.machine = machine{isEarlierRelease: true, earlierProgress: anchors, incarnation: d.machine.incarnation}
 }

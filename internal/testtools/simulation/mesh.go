@@ -8,7 +8,8 @@
 //	go run ./internal/testtools/simulation/runner -mutants                   break each safety rule in turn
 //
 // checker.go tests every answer against a model, invariants.go tests the nodes'
-// state, and schedule.go requires progress once the faults stop.
+// state, and schedule.go requires progress once the faults stop. faultmodel.go bounds the
+// faults, and operator.go says when a recovery may wait for a command.
 package simulation
 
 import (
@@ -70,6 +71,8 @@ type meshConfig struct {
 	replicas, groupCount int
 	// addedGroupCount of the groups run from the start but are not in the genesis.
 	addedGroupCount int
+	// hasUndeclaredAnchors leaves the declaration out of every node's configuration.
+	hasUndeclaredAnchors bool
 }
 
 // conditions are the background behaviour of the network, disks and processors.
@@ -79,6 +82,8 @@ type conditions struct {
 	lossRate, duplicationRate, longDelayRate float64
 	// batchRate is the probability that a process takes its next events as one batch.
 	batchRate float64
+	// checkpointLagRate is the probability that no checkpoint follows a commit.
+	checkpointLagRate float64
 }
 
 var healthyConditions = conditions{
@@ -101,9 +106,10 @@ type mesh struct {
 	addressBook topology.AddressBook
 	restores    restoreHistory
 	// archivingSlots has, for each encoded entry, the registry owners that have archived it.
-	archivingSlots map[string]quorum.Slots
-	// hasAskedForRestore is set if a status request could have seen NeedsRestore.
-	hasAskedForRestore bool
+	archivingSlots     map[string]quorum.Slots
+	hasDeclaredAnchors bool
+	operator
+	bound faultBound
 
 	// processes has every process ever started, indexed by its link minus 1.
 	processes []*process
@@ -129,7 +135,9 @@ func newMesh(config meshConfig, random *rand.Rand, trace io.Writer) *mesh {
 		genesis: registry.Genesis{
 			Anchor: meshAuthority.Anchor(), Replicas: config.replicas, GroupCount: config.groupCount - config.addedGroupCount,
 		},
-		trace: trace,
+		trace:              trace,
+		hasDeclaredAnchors: !config.hasUndeclaredAnchors,
+		operator:           operator{alertedGroups: make(map[topology.GroupID]bool)},
 	}
 	m.network.mesh, m.checker = m, newChecker(m)
 	for id := range topology.NodeID(config.replicas * config.groupCount) {
@@ -164,13 +172,15 @@ func (m *mesh) runFor(duration time.Duration) {
 }
 
 // runUntil runs events until check returns nil, or reports its last error.
-func (m *mesh) runUntil(check func() error) {
+func (m *mesh) runUntil(check func() error) { m.runUntilTimeout(progressTimeout, check) }
+
+func (m *mesh) runUntilTimeout(timeout time.Duration, check func() error) {
 	start := m.now
 	for err := check(); err != nil; err = check() {
-		if m.now-start > progressTimeout {
-			reportViolation("progress", "after %v: %v", progressTimeout, err)
+		if m.now-start >= timeout {
+			reportViolation("progress", "after %v: %v", timeout, err)
 		}
-		m.runFor(pollInterval + (m.now-start)/4)
+		m.runFor(min(pollInterval+(m.now-start)/4, start+timeout-m.now))
 	}
 }
 

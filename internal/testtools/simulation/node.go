@@ -41,8 +41,12 @@ type node struct {
 	backups []image
 	// routes has one bit per sending node: the copy that the address leads it to.
 	routes uint64
-	// omitsVoteEnd makes the votes those of the previous release, which have no log position.
-	omitsVoteEnd bool
+	// foreignFence is the highest fence that another disk than the current one has sent.
+	foreignFence quorum.Incarnation
+	// original is the machine that is switched off while a substitute has its address, or nil.
+	original *disk
+	// isDown keeps the node from starting.
+	isDown bool
 }
 
 func (n *node) addDisk(content image) *disk {
@@ -61,26 +65,18 @@ func (n *node) removeDisk(d *disk) {
 	}
 }
 
-// replaceDisk crashes the node and leaves it with one disk that holds content.
-func (n *node) replaceDisk(content image) {
-	n.crash()
-	n.mesh.logf("%s gets a disk with end %d and origin %d", n.id, content.end, content.origin)
-	n.disks, n.current = nil, nil
-	n.addDisk(content)
-}
-
 // duplicate starts a second process from content, which takes over the node's
 // address, and returns it.
 func (n *node) duplicate(content image) *process {
 	n.routes = ^uint64(0)
 	n.mesh.logf("%s is duplicated", n.id)
-	return startProcess(n, n.addDisk(content))
+	return startProcess(n, n.addCopy(content))
 }
 
 // start runs a process on each disk that has none.
 func (n *node) start() {
 	for _, d := range n.disks {
-		if d.process == nil {
+		if d.process == nil && !n.isDown {
 			startProcess(n, d)
 		}
 	}
@@ -100,11 +96,10 @@ func (n *node) restartProcess() {
 }
 
 // isStale reports whether the node counts toward its group's bound: it has lost
-// its current disk, a replaced machine still has one, or another of its disks has
-// yet to recover. A superseded copy
-// that still runs counts only in a group of two, where one peer holds its fence.
+// its current disk, another disk has fenced that one, a replaced machine still has one, or another
+// of its disks has yet to recover. A superseded copy that still runs counts only in a group of two, where one peer holds its fence.
 func (n *node) isStale() bool {
-	return n.current == nil || slices.ContainsFunc(n.disks, func(d *disk) bool {
+	return n.current == nil || n.foreignFence > n.incarnation || slices.ContainsFunc(n.disks, func(d *disk) bool {
 		return n.hasReplaced(d) || d != n.current && (d.process == nil || !d.process.hasRecovered || n.mesh.layout.Replicas == 2)
 	})
 }

@@ -30,6 +30,7 @@ type process struct {
 	disk     *disk
 	store    *store
 	verifier *protocol.Verifier
+	anchor   host.Anchor
 	link     uint32
 	// forwarder is nil until the process first asks for votes.
 	forwarder *service
@@ -69,16 +70,17 @@ func startProcess(n *node, d *disk) *process {
 	m := n.mesh
 	p := &process{mesh: m, node: n, disk: d, clockBase: m.drawClockBase()}
 	m.processes = append(m.processes, p)
+	p.anchor = host.Anchor{State: d.openJournal(), IsDeclared: m.hasDeclaredAnchors, EarlierProgress: d.machine.earlierProgress}
 	d.process, p.link, p.store = p, uint32(len(m.processes)), openStore(p)
 	for _, other := range n.disks {
 		if len(n.disks) > 1 && other.process != nil {
 			other.process.hadDuplicate = true
 		}
 	}
-	m.logf("%s starts", p)
+	m.logf("%s starts with the anchor %+v", p, p.anchor)
 	p.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
-			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: &d.machine, Archive: p,
+			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: p, Archive: p,
 			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		},
 		Coordinator:       coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
@@ -119,7 +121,7 @@ func (p *process) runEvent(handle func()) {
 	p.stepCount = 0
 	v.StartBatch(p.getTime())
 	handle()
-	m.hasAskedForRestore = m.hasAskedForRestore || v.Replica.IsBusy() && v.Replica.GetStatus().NeedsRestore
+	m.observeStatus(p)
 	v.Flush()
 	m.checker.observeLog(p)
 	p.checkOwnKey()
@@ -178,7 +180,7 @@ func (p *process) pause(duration time.Duration) {
 
 // handleSync records that synced is on the disk and tells the verifier.
 func (p *process) handleSync(synced image) {
-	p.disk.image = synced
+	p.store.writeFrame(synced)
 	if !p.disk.isStray() {
 		p.node.backups = append(p.node.backups, synced)
 	}
@@ -195,7 +197,7 @@ func (p *process) detectRecovery() {
 	activeCount := m.countOwners(n.group, func(owner *node) bool { return owner != n && owner.findVoter() != nil })
 	m.markIf(coldStart, n.isStale() && activeCount < m.layout.RecoveryQuorum())
 	m.markIf(twoActiveCopies, n.findVoter() != nil)
-	p.hasRecovered = true
+	p.hasRecovered, p.disk.machine.incarnation = true, incarnation
 	// A copy with a revoked key cannot supersede its replacement, whatever its incarnation.
 	if incarnation > n.incarnation || n.current == nil && (!p.hadDuplicate || p.disk.keyGeneration > n.incarnationKeyGeneration) {
 		n.current, n.incarnation, n.incarnationKeyGeneration = p.disk, incarnation, p.disk.keyGeneration
@@ -211,7 +213,7 @@ func (p *process) beginExit(err error) {
 	switch {
 	case isSuperseded && p.isKeyRevoked():
 		m.mark(revokedCopy)
-	case isSuperseded && p.activationEnd != 0 && !p.hadDuplicate:
+	case isSuperseded && p.activationEnd != 0 && !p.hadDuplicate && p.resumeCount == 0:
 		reportViolation("fencing", "%s was superseded, although it was the only copy", p)
 	case isSuperseded:
 		m.mark(supersededCopy)

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -40,7 +42,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 			if owner.findVoter() != nil {
 				reportViolation("P5", "%s recovered although %d disks of its group are stale", owner.id, len(owners))
 			}
-			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !status.NeedsRestore {
+			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !status.NeedsRestore && !status.NeedsResume {
 				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", owner.id, status.WaitingFor)
 			}
 		}
@@ -75,6 +77,40 @@ func (m *mesh) runRestore(group topology.GroupID) {
 	m.waitUntilSettled()
 	m.mark(restoredGroup)
 	m.markIf(restoredRegistryGroup, group == topology.RegistryGroup)
+}
+
+// restoreIfAsked waits until owners have recovered, or have asked for a command for so long that no true statement helps.
+// It then restores their group.
+func (m *mesh) restoreIfAsked(owners []*node) {
+	var isAsked bool
+	m.runFor(maxOutageDuration)
+	m.runUntil(func() error {
+		isAsked = slices.ContainsFunc(owners, func(n *node) bool {
+			p := n.findProcess(0)
+			status := p.verifier.Replica.GetStatus()
+			return status.NeedsRestore || status.NeedsResume
+		})
+		if slices.ContainsFunc(owners, func(n *node) bool { return n.findProcess(0).isPaused || n.findProcess(0).isExiting }) {
+			return errors.New("an owner is paused or exits")
+		}
+		if isAsked {
+			return nil
+		}
+		return checkActive(owners)
+	})
+	if isAsked {
+		m.restoreGroup(owners[0].group)
+		m.mark(restoredAfterFaults)
+	}
+}
+
+// restoreGroup ends the hold of a group whose disks have no abandoned registry entries.
+func (m *mesh) restoreGroup(group topology.GroupID) {
+	m.stopFaults()
+	m.runUntil(m.checker.checkLogsEqual)
+	restore := registry.Restore{ID: m.restores.chooseID(), Group: group}
+	m.orderRestore(restore)
+	m.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
 }
 
 // approveLogs lets the logs of nodes spread from stale disks, as `qcmesh restore` does once the journal has confirmed them.

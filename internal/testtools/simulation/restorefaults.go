@@ -8,9 +8,9 @@ import (
 )
 
 // RunRestoreSchedule is RunSchedule with a restore whose backups are damaged, and during which stray copies run.
-func RunRestoreSchedule(seed uint64, trace io.Writer) Outcome {
+func RunRestoreSchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(seed, ^seed))
-	m := newMesh(meshConfig{replicas: drawElement(random, 3, 5), groupCount: drawElement(random, 1, 2, 2, 3)}, random, trace)
+	m := newMesh(drawMeshConfig(random, replicas), random, trace)
 	m.restores.combinesFaults = true
 	err := catchViolation(func() {
 		w := &workload{mesh: m}
@@ -18,7 +18,9 @@ func RunRestoreSchedule(seed uint64, trace io.Writer) Outcome {
 		m.waitUntilSettled()
 		m.applyUpdate(w.addCommittee().update)
 		w.runFaults()
-		w.runRestoreAndFaults()
+		if !m.bound.isExceeded {
+			w.runRestoreAndFaults()
+		}
 	})
 	return Outcome{Err: err, Coverage: m.coverage, EventCount: m.eventCount}
 }

@@ -12,20 +12,17 @@ type processSnapshot struct {
 	process       *process
 	memory        *memoryImage
 	disk          image
-	anchorCount   int
+	journal       *journal
 	relocationEnd storage.Position
 }
 
-// resumeEvidence is what tells a resumed process about the snapshot, besides other nodes.
-type resumeEvidence int
-
-const (
-	noLocalEvidence resumeEvidence = iota
-	changedGeneration
-	retainedAnchor
-	// changedMarker is what a long pause also causes.
-	changedMarker
-)
+// resumption is what can tell a resumed process about the snapshot, besides other nodes. With the zero value, it is silent.
+type resumption struct {
+	// hasSignal is a pause, a step of the clock or a signal of the hypervisor.
+	hasSignal bool
+	// keepsAnchor leaves the anchor directory out of the snapshot.
+	keepsAnchor bool
+}
 
 // isIdle reports whether p is active and has no closure waiting, which a memoryImage
 // could not restore.
@@ -38,35 +35,32 @@ func (p *process) isIdle() bool {
 func (p *process) takeSnapshot() *processSnapshot {
 	p.mesh.logf("%s is saved in a snapshot", p)
 	return &processSnapshot{
-		process: p, memory: captureMemory(p.verifier), disk: p.disk.image, anchorCount: len(p.disk.machine.anchors), relocationEnd: p.store.relocationEnd,
+		process: p, memory: captureMemory(p.verifier), disk: p.disk.image, journal: p.store.journal, relocationEnd: p.store.relocationEnd,
 	}
 }
 
 // resumeProcess replaces the node's only process with the snapshot, which must be from the
 // same disk. The node is stale until it has restarted and recovered.
-func (s *processSnapshot) resumeProcess(evidence resumeEvidence) {
+func (s *processSnapshot) resumeProcess(kind resumption) {
 	p := s.process
 	m, machine := p.mesh, &p.disk.machine
-	m.logf("%s is resumed from its snapshot with evidence %d", p, evidence)
+	m.logf("%s is resumed from its snapshot with %+v", p, kind)
 	if !p.isRunning() {
 		p.node.crash()
 		p.disk.process = p
 	}
 	p.stopConnections()
 	s.memory.restoreMemory()
-	p.disk.image, p.store.image, p.store.relocationEnd = s.disk, s.disk, s.relocationEnd
+	p.disk.image, p.store.image, p.store.relocationEnd, p.store.journal = s.disk, s.disk, s.relocationEnd, s.journal
 	p.store.records, p.store.isSyncing = slices.Clip(s.disk.records), false
 	p.resumeCount++
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
 	p.node.current = nil
-	if evidence == changedGeneration {
-		machine.generation++
-	}
-	if evidence == changedMarker {
+	if kind.hasSignal {
 		machine.disruptionMarker++
 	}
-	if evidence != retainedAnchor {
-		machine.revertAnchor(s.anchorCount)
+	if !kind.keepsAnchor {
+		machine.journal, machine.keptJournal, machine.incarnation = s.journal, nil, 0
 	}
 	p.runEvent(func() {})
 }
@@ -92,11 +86,7 @@ func (g *faultGenerator) revertToSnapshot(p *process) {
 		if n := p.node; len(n.disks) > 1 || n.findVoter() != p || !g.canBecomeStale(n) {
 			return
 		}
-		evidence := drawElement(g.random, changedGeneration, changedMarker)
-		if len(p.disk.machine.anchors) > snapshot.anchorCount && g.drawBool(0.5) {
-			evidence = retainedAnchor
-		}
 		g.mark(resumedSnapshot)
-		snapshot.resumeProcess(evidence)
+		snapshot.resumeProcess(resumption{hasSignal: true, keepsAnchor: g.hasDeclaredAnchors || g.drawBool(0.3)})
 	})
 }

@@ -90,16 +90,11 @@ func (w *workload) runRetirement() {
 }
 
 // bootRetiredNodes starts the owners of groups from old disks, with their old address
-// books. A group whose witnesses are retired too keeps its anchors: a rollback of
-// both groups' whole machines is outside the fault model.
+// books.
 func (m *mesh) bootRetiredNodes(groups []topology.GroupID) {
 	for _, group := range groups {
-		replace := (*node).replaceDisk
-		if m.isRetired(group + 1) {
-			replace = (*node).replaceData
-		}
 		for _, n := range m.getOwners(group) {
-			replace(n, n.drawBackup())
+			n.replaceDisk(n.drawBackup())
 			m.schedule(m.drawDuration(witnessDelay/10), n.start)
 		}
 	}

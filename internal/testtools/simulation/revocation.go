@@ -59,10 +59,10 @@ func (n *node) replaceKeys(isMoved bool) authority.Signed {
 }
 
 // revokeMachine replaces a node, perhaps after revoking it. Unlike after
-// replaceMachine, the old machine may never have stopped.
+// moveNode, the old machine may never have stopped.
 func (g *faultGenerator) revokeMachine(p *process) {
 	n := p.node
-	if len(n.disks) > 1 || !g.canBecomeStale(n) {
+	if n.hasCopy() || !g.canBeDuplicated(n) {
 		return
 	}
 	books := []authority.Signed{n.revokeKeys(), n.replaceKeys(g.drawBool(0.5))}

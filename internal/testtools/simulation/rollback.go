@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,30 +21,52 @@ func (g *faultGenerator) rollBackData(p *process) {
 	}
 }
 
-// losePower stops p's group or the whole mesh, and loses the anchors' last updates.
-func (g *faultGenerator) losePower(p *process) {
-	for _, n := range drawElement(g.random, g.getOwners(p.node.group), g.nodes) {
-		n.crash()
-		for _, d := range n.disks {
-			d.machine.revertAnchor(g.random.IntN(len(d.machine.anchors) + 1))
-		}
+// rollBackFiles copies a backup of the data directory and the anchor directory into place, even if that is declared.
+func (g *faultGenerator) rollBackFiles(p *process) {
+	if n := p.node; g.canBecomeStale(n) {
+		g.mark(copiedAnchor)
+		content := n.drawBackup()
+		n.replaceMachine(content, buildImagedMachine(content, host.AnchorCopied))
 		g.scheduleStart(n)
 	}
 }
 
-// runRandomRollback takes a settled mesh through one of the rollbacks in this file.
+// loseAnchor deletes the journal, and with it the commits since the last checkpoint.
+func (g *faultGenerator) loseAnchor(p *process) {
+	if n := p.node; g.canBecomeStale(n) {
+		g.mark(missingAnchor)
+		header := p.store.journal
+		for header.previous != nil {
+			header = header.previous
+		}
+		n.replaceMachine(header.content, machine{})
+		g.scheduleStart(n)
+	}
+}
+
+// moveAnchor restarts p with a copy of its latest journal.
+func (g *faultGenerator) moveAnchor(p *process) {
+	g.crashProcess(p)
+	moved := *p.disk.machine.journal
+	moved.finding = min(moved.finding, host.AnchorCopied)
+	p.disk.machine.journal = &moved
+}
+
+// runRandomRollback takes a settled mesh through one of the rollbacks in this file, or through an outage.
 func (m *mesh) runRandomRollback() {
 	group := topology.GroupID(m.random.IntN(m.genesis.GroupCount))
-	owners := m.getOwners(group)
-	switch m.random.IntN(3) {
+	owners, replace := m.getOwners(group), drawElement(m.random, (*node).replaceData, (*node).replaceDisk)
+	switch m.random.IntN(5) {
 	case 0:
-		m.runAnchoredRollback(group, drawElement(m.random, owners[:m.layout.Majority()], owners))
+		m.runRollback(group, drawElement(m.random, owners[:m.layout.Majority()], owners), replace)
 	case 1:
-		m.runAnchoredRollback(group, m.nodes)
+		m.runRollback(group, m.nodes, replace)
 	case 2:
-		if m.layout.Replicas > 1 {
+		if m.layout.Replicas > 2 {
 			m.runReportedResume(drawElement(m.random, owners...))
 		}
+	default:
+		m.runOutage(group, m.random.IntN(siteCount), outageKinds[drawElement(m.random, slices.Sorted(maps.Keys(outageKinds))...)])
 	}
 }
 
@@ -58,19 +81,19 @@ func (m *mesh) acceptNextKey(s submission) submission {
 	return s
 }
 
-// runAnchoredRollback gives nodes, which include a majority of group, data directories
+// runRollback gives nodes, which include a majority of group, data directories or machines
 // that lack an acceptance. The group must hold, also across restarts and message loss. Once
-// the right directories are back, the mesh must return without a restore.
-func (m *mesh) runAnchoredRollback(group topology.GroupID, nodes []*node) {
-	backups, latest := make([]image, len(nodes)), make([]image, len(nodes))
+// the right ones are back, the mesh must return without a restore.
+func (m *mesh) runRollback(group topology.GroupID, nodes []*node, replace func(*node, image)) {
+	backups, latest := make([]image, len(nodes)), make([]disk, len(nodes))
 	for index, n := range nodes {
 		backups[index] = n.drawBackup()
 	}
 	accepted := m.acceptInNewEpoch(group)
 	for index, n := range nodes {
 		n.crash()
-		latest[index] = n.current.image
-		n.replaceData(backups[index])
+		latest[index] = *n.current
+		replace(n, backups[index])
 	}
 	m.lossRate, m.longDelayRate = drawElement(m.random, 0, 0.2), drawElement(m.random, 0, 0.2)
 	for _, n := range nodes {
@@ -85,13 +108,17 @@ func (m *mesh) runAnchoredRollback(group topology.GroupID, nodes []*node) {
 		n.crash()
 	}
 	for index, n := range nodes {
-		n.replaceData(latest[index])
+		returned := n.getMachine()
+		if returned.incarnation == 0 { // The anchor was rolled back too.
+			returned = latest[index].machine
+		}
+		n.replaceMachine(latest[index].image, returned)
 		n.start()
 	}
 	m.waitUntilSettled()
 	m.acceptNextKey(accepted)
-	m.mark(anchoredMajorityRollback)
-	m.markIf(anchoredMeshRollback, len(nodes) == len(m.nodes))
+	m.mark(majorityRollback)
+	m.markIf(meshRollback, len(nodes) == len(m.nodes))
 }
 
 // requireHold waits until the stale owners ask for a restore. Their group must not decide accepted.
@@ -133,7 +160,7 @@ func (m *mesh) runReportedResume(n *node) {
 	snapshot := m.takeIdleSnapshots(n)[0]
 	m.acceptNextKey(earlier)
 	m.runFor(witnessDelay)
-	snapshot.resumeProcess(noLocalEvidence)
+	snapshot.resumeProcess(resumption{})
 	snapshot.process.reconnectToGroup()
 	m.waitForResumeError(snapshot.process)
 	m.waitUntilSettled()

@@ -120,15 +120,6 @@ func rollBackMachines(nodes []*node, backups []image) {
 	}
 }
 
-// restoreGroup ends the hold of a group, so that the scenario can settle.
-func (s *scenario) restoreGroup(group topology.GroupID) {
-	s.stopFaults()
-	s.runUntil(s.checker.checkLogsEqual)
-	restore := registry.Restore{ID: s.restores.chooseID(), Group: group}
-	s.orderRestore(restore)
-	s.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
-}
-
 // runActivationScenario has active groups up to last, and one more that script may activate.
 // Group last reports to group 0 before that, and to the added group afterwards.
 func runActivationScenario(t *testing.T, last topology.GroupID, script func(*scenario)) {

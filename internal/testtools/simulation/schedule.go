@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,13 +22,13 @@ type Outcome struct {
 
 // RunSchedule runs the random schedule of seed: requests under faults, and then
 // a repaired mesh that must settle and decide every certificate. Some schedules
-// then restore a group or the mesh, and repeat both phases; others retire groups. If trace is not
-// nil, it receives one line per event. Schedules may run concurrently.
-func RunSchedule(seed uint64, trace io.Writer) Outcome {
+// then restore a group or the mesh, and repeat both phases; others retire groups. If replicas is 0, the seed
+// chooses the group size. If trace is not nil, it receives one line per event. Schedules may run concurrently.
+func RunSchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(seed, seed))
-	config := meshConfig{replicas: drawElement(random, 3, 5), groupCount: drawElement(random, 1, 1, 2, 2, 3)}
+	config := drawMeshConfig(random, replicas)
 	if random.IntN(16) == 0 {
-		config.replicas = drawElement(random, 1, 2, 4, 7)
+		config.replicas = cmp.Or(replicas, drawElement(random, 1, 2, 4, 7))
 	}
 	if config.groupCount > 1 && random.IntN(8) == 0 {
 		config.addedGroupCount = 1
@@ -36,6 +37,13 @@ func RunSchedule(seed uint64, trace io.Writer) Outcome {
 	m.logf("%+v", config)
 	err := catchViolation(m.runSchedule)
 	return Outcome{Err: err, Coverage: m.coverage, EventCount: m.eventCount}
+}
+
+func drawMeshConfig(random *rand.Rand, replicas int) meshConfig {
+	return meshConfig{
+		replicas: cmp.Or(replicas, drawElement(random, 3, 5, 5, 6, 6, 6)), groupCount: drawElement(random, 1, 1, 2, 2, 3),
+		hasUndeclaredAnchors: random.IntN(3) == 0,
+	}
 }
 
 func catchViolation(run func()) (err error) {
@@ -65,10 +73,13 @@ func (m *mesh) runSchedule() {
 	}
 
 	w.runFaults()
+	if m.bound.isExceeded {
+		return // Older backups are from before a restore.
+	}
 	if m.hasAskedForRestore {
 		reportViolation("restore", "a node asked for a restore within the bound on stale disks")
 	}
-	if m.drawBool(0.15) {
+	if m.drawBool(0.25) {
 		m.runRandomRollback()
 		m.compareVerdicts(w.submissions)
 	}
@@ -79,8 +90,6 @@ func (m *mesh) runSchedule() {
 		switch {
 		case m.getGroupCount() > 1 && m.drawBool(0.2):
 			w.runRetirement()
-		case m.drawBool(0.05):
-			m.runUnnoticedRollback()
 		case m.drawBool(0.1):
 			w.runFalseVotes()
 		}
@@ -112,7 +121,13 @@ func (w *workload) runFaults() {
 	w.start(duration)
 	m.runFor(duration)
 
+	if m.drawBool(0.15) {
+		m.endFaultsWithoutSite()
+	}
 	m.stopFaults()
+	if m.bound.isExceeded {
+		m.restoreIfAsked(m.bound.unbounded)
+	}
 	accused := m.checker.logged.accused
 	m.waitUntilSettled()
 	m.markIf(evidenceAfterFaults, m.checker.logged.accused != accused)

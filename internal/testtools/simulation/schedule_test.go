@@ -19,6 +19,7 @@ const (
 var (
 	firstSeed     = flag.Uint64("seed", 1, "the seed of the first random schedule")
 	scheduleCount = flag.Uint64("schedules", quickScheduleCount, "the number of random schedules")
+	groupSize     = flag.Int("replicas", 0, "the group size of every random schedule, or 0 for a mix")
 	isReplay      = flag.Bool("replay", false, "run only the first schedule, and print its events")
 )
 
@@ -29,7 +30,7 @@ func TestRandomSchedules(t *testing.T) {
 	}
 	for situation, count := range reachedCounts {
 		t.Logf("%8d schedules: %s", count, Situation(situation))
-		if count == 0 && *scheduleCount >= quickScheduleCount {
+		if count == 0 && *scheduleCount >= quickScheduleCount && *groupSize == 0 {
 			t.Errorf("no schedule reached: %s", Situation(situation))
 		}
 	}
@@ -40,9 +41,9 @@ func TestRestoresWithDamageAndStrayCopies(t *testing.T) {
 }
 
 // runSchedules returns the number of schedules that reached each situation.
-func runSchedules(t *testing.T, run func(uint64, io.Writer) Outcome, seedCount uint64) (reachedCounts [situationCount]int) {
+func runSchedules(t *testing.T, run func(uint64, int, io.Writer) Outcome, seedCount uint64) (reachedCounts [situationCount]int) {
 	if *isReplay {
-		if err := run(*firstSeed, os.Stdout).Err; err != nil {
+		if err := run(*firstSeed, *groupSize, os.Stdout).Err; err != nil {
 			t.Fatal(err)
 		}
 		return reachedCounts
@@ -73,7 +74,7 @@ func runSchedules(t *testing.T, run func(uint64, io.Writer) Outcome, seedCount u
 		workers.Go(func() {
 			for count := startedCount.Add(1); count <= seedCount; count = startedCount.Add(1) {
 				seed := *firstSeed + count - 1
-				addOutcome(seed, run(seed, nil))
+				addOutcome(seed, run(seed, *groupSize, nil))
 			}
 		})
 	}
@@ -86,12 +87,12 @@ func runSchedules(t *testing.T, run func(uint64, io.Writer) Outcome, seedCount u
 func TestSeedDeterminesEveryEvent(t *testing.T) {
 	for seed := range uint64(10) {
 		var first, second bytes.Buffer
-		RunSchedule(seed, &first)
-		traced := RunSchedule(seed, &second)
+		RunSchedule(seed, *groupSize, &first)
+		traced := RunSchedule(seed, *groupSize, &second)
 		if !bytes.Equal(first.Bytes(), second.Bytes()) {
 			t.Errorf("seed %d gave two different traces", seed)
 		}
-		if untraced := RunSchedule(seed, nil); untraced.EventCount != traced.EventCount {
+		if untraced := RunSchedule(seed, *groupSize, nil); untraced.EventCount != traced.EventCount {
 			t.Errorf("seed %d has %d events without a trace and %d with one", seed, untraced.EventCount, traced.EventCount)
 		}
 	}

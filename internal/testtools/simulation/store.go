@@ -5,16 +5,23 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const recordHeaderSize = 32
+const (
+	recordHeaderSize = 32
+	hashMultiplier   = 0x9e3779b97f4a7c15
+)
 
 var errInjected = errors.New("injected disk error")
 
 type logRecord struct {
 	storage.Summary
 	value []byte
+	// previousHash is the image's hash before the record.
+	previousHash uint64
 }
 
 // image is the content of a disk. Copies of an image share memory, so its
@@ -22,8 +29,10 @@ type logRecord struct {
 type image struct {
 	records []logRecord
 	end     storage.Position
-	origin  storage.Origin
-	pruned  storage.KeySet
+	// hash chains every write up to end. Damage leaves it unchanged.
+	hash   uint64
+	origin storage.Origin
+	pruned storage.KeySet
 	// damage is known only to the first start after a salvage.
 	damage *storage.Damage
 	// hasSalvageGap means that some start has salvaged the store.
@@ -66,7 +75,9 @@ func (i image) damageRecords(isLost func(*logRecord) bool) image {
 // writes; the durable image is the disk's.
 type store struct {
 	image
-	process       *process
+	process *process
+	// journal is the anchor journal as this process has last written it.
+	journal       *journal
 	openedDamage  *storage.Damage
 	relocationEnd storage.Position
 	// buffer holds the result of Get, and is overwritten when that expires.
@@ -80,7 +91,7 @@ type store struct {
 
 func openStore(p *process) *store {
 	p.disk.hasSalvageGap = p.disk.hasSalvageGap || p.disk.origin == storage.OriginSalvaged
-	s := &store{image: p.disk.image, process: p}
+	s := &store{image: p.disk.image, process: p, journal: p.disk.machine.journal}
 	s.records = slices.Clip(s.records)
 	s.openedDamage, s.damage, p.disk.damage = s.damage, nil, nil
 	return s
@@ -189,7 +200,8 @@ func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.P
 	if len(s.records) >= maxRecordCount {
 		reportViolation("progress", "%s has written more than %d records", s.process, maxRecordCount)
 	}
-	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value)})
+	s.records = append(s.records, logRecord{storage.Summary{Key: key, Fingerprint: fingerprint, Position: s.end}, bytes.Clone(value), s.hash})
+	s.hash = xxhash.Sum64(value) ^ (s.hash+key.Round+uint64(key.Space))*hashMultiplier
 	s.end += storage.Position(recordHeaderSize + len(value))
 	clear(s.buffer)
 	return s.end
@@ -221,11 +233,17 @@ func (s *store) crash() {
 	m, d := s.process.mesh, s.process.disk
 	unsyncedCount := len(s.records) - len(d.records)
 	lostCount := drawElement(m.random, unsyncedCount, m.random.IntN(unsyncedCount+1))
-	d.records, d.end = s.records[:len(s.records)-lostCount], s.end
-	if lostCount > 0 {
-		d.end = s.records[len(d.records)].Position
-		m.mark(lostUnsyncedWrites)
+	m.markIf(lostUnsyncedWrites, lostCount > 0)
+	if lostCount == unsyncedCount || d.machine.journal != s.journal { // The writes of a resumed process have not left its memory.
+		return
 	}
+	kept := d.image
+	kept.records, kept.end, kept.hash = s.records[:len(s.records)-lostCount], s.end, s.hash
+	if lostCount > 0 {
+		firstLost := &s.records[len(kept.records)]
+		kept.end, kept.hash = firstLost.Position, firstLost.previousHash
+	}
+	s.writeFrame(kept)
 }
 
 func (s *store) ScanSummaries(buffer []storage.Summary, from, to storage.Position, limit int) ([]storage.Summary, storage.Position, error) {
@@ -262,7 +280,7 @@ func (s *store) Prune(keys storage.KeySet) {
 	p, pruned := s.process, s.pruned.Union(keys)
 	s.pruned, p.disk.pruned = pruned, pruned
 	p.schedule(p.mesh.drawDuration(50*p.mesh.maxSyncDelay), func() {
-		if !s.isSyncBlocked {
+		if !s.isSyncBlocked && p.disk.machine.journal == s.journal {
 			s.removePrefix(p.mesh.random.IntN(len(p.disk.records) + 1))
 		}
 	})

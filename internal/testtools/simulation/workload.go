@@ -111,7 +111,8 @@ func (w *workload) addSubmission(key certificate.Key, digestNumber int) submissi
 }
 
 func (w *workload) sendUpdate(update *registry.Update) {
-	if p := w.drawProcess(topology.RegistryGroup); p != nil {
+	// The commands place no epoch on a group before its first start.
+	if p := w.drawProcess(topology.RegistryGroup); p != nil && (len(update.Committees) == 0 || w.hasStarted()) {
 		p.proposeUpdate(update)
 	}
 }

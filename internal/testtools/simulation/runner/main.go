@@ -1,7 +1,7 @@
 // Runner builds variants of the simulator with a source overlay and runs them.
 // Production code has no trace of a variant. Run it inside the module:
 //
-//	go run ./internal/testtools/simulation/runner -schedules 1000000 -seed 1
+//	go run ./internal/testtools/simulation/runner -schedules 1000000 -seed 1 -replicas 6
 //	go run ./internal/testtools/simulation/runner -mutants
 //
 // GOMAXPROCS limits the cores. To use several machines, give each its own range
@@ -20,6 +20,7 @@ import (
 var (
 	firstSeed     = flag.Uint64("seed", 1, "the seed of the first random schedule")
 	scheduleCount = flag.Uint64("schedules", 5000, "the number of random schedules, per mutant if -mutants is set")
+	groupSize     = flag.Int("replicas", 0, "the group size of every random schedule, or 0 for a mix")
 	isMutating    = flag.Bool("mutants", false, "require a violation from each mutant")
 	mutantFilter  = regexp.MustCompile("")
 	isRecording   = flag.Bool("record", false, "with -mutants, save the test that detects each mutant in detectors.json")
@@ -59,7 +60,7 @@ func runVariants() error {
 
 func buildCommand(binary string, arguments ...string) *exec.Cmd {
 	command := exec.Command(binary, append(arguments,
-		"-seed", strconv.FormatUint(*firstSeed, 10), "-schedules", strconv.FormatUint(*scheduleCount, 10))...)
+		"-seed", strconv.FormatUint(*firstSeed, 10), "-schedules", strconv.FormatUint(*scheduleCount, 10), "-replicas", strconv.Itoa(*groupSize))...)
 	// The live heap is a few megabytes, so the default would collect constantly.
 	command.Env = append(os.Environ(), "GOGC=1000", "GOMEMLIMIT=512MiB")
 	return command

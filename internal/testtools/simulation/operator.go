@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+)
+
+// operatorDelay bounds the time from a node's request for `qcmesh resume` to the command.
+const operatorDelay = 5 * time.Millisecond
+
+// operator runs `qcmesh resume`, only where the design requires it, and only with a true statement.
+// Every other recovery must end unattended.
+type operator struct {
+	// isOperatorAbsent makes the groups wait.
+	isOperatorAbsent bool
+	// alertedGroups have a command scheduled.
+	alertedGroups map[topology.GroupID]bool
+	// hasAskedForRestore is set if a status request could have seen NeedsRestore.
+	hasAskedForRestore bool
+}
+
+// observeStatus is the monitoring of p.
+func (m *mesh) observeStatus(p *process) {
+	if !p.verifier.Replica.IsBusy() || p.disk.isStray() {
+		return
+	}
+	o, group, status := &m.operator, p.node.group, p.verifier.Replica.GetStatus()
+	if status.NeedsRestore && !o.hasAskedForRestore {
+		m.logf("%s waits for %s", p, status.WaitingFor)
+		o.hasAskedForRestore = true
+	}
+	if status.NeedsResume && !o.isOperatorAbsent && !o.alertedGroups[group] {
+		o.alertedGroups[group] = true
+		m.schedule(m.drawDuration(operatorDelay), func() {
+			delete(o.alertedGroups, group)
+			if !o.isOperatorAbsent && m.countVoters(group) < m.layout.Majority() {
+				m.resumeGroup(group, (*process).deservesStatement)
+			}
+		})
+	}
+}
+
+func (m *mesh) countVoters(group topology.GroupID) int {
+	return m.countOwners(group, func(owner *node) bool { return owner.findVoter() != nil })
+}
+
+// deservesStatement reports whether no declaration covers p's anchor, its machine was not rolled back, and its node has no other.
+func (p *process) deservesStatement() bool {
+	isVouched := p.anchor.IsDeclared && (p.anchor.State == host.AnchorMatched || p.hasBeenActive)
+	return !isVouched && p.disk.machine.incarnation == p.node.incarnation && len(p.node.disks) == 1
+}
+
+// resumeGroup signs a statement for the unvouched processes of group that isNamed selects.
+func (m *mesh) resumeGroup(group topology.GroupID, isNamed func(*process) bool) {
+	statement := &registry.ResumeStatement{Group: group}
+	var named []*process
+	for _, owner := range m.getOwners(group) {
+		if p := owner.findProcess(0); p != nil && !p.isPaused && isNamed(p) {
+			if status := p.verifier.Replica.GetStatus(); status.Trust == quorum.Unvouched {
+				named, statement.BootIDs = append(named, p), append(statement.BootIDs, uint64(status.Boot))
+			}
+		}
+	}
+	if len(named) == 0 {
+		return
+	}
+	m.logf("the operator resumes %v", named)
+	m.mark(resumedGroup)
+	signed := meshAuthority.Sign(statement)
+	for _, p := range named {
+		p.schedule(m.drawDuration(m.maxNetworkDelay), func() {
+			// The node rejects the statement if a pause has changed its boot ID, and then asks again.
+			p.runEvent(func() { _ = p.verifier.Replica.Resume(signed) })
+		})
+	}
+}
