@@ -1,6 +1,7 @@
 package registrylog
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -16,8 +17,9 @@ type proposerState struct {
 	request *wire.Proposal
 	since   time.Time
 	tally   quorum.Tally
-	// highest is the highest accepted pair in the phase 1 votes.
-	highest wire.AcceptorState
+	// promises has the phase 1 votes, and valueHash is that of the value in phase 2.
+	promises  promiseSet
+	valueHash [sha256.Size]byte
 	// prepared is a ballot that passed phase 1 at an earlier index, so the next entry can
 	// start with phase 2. No value has been proposed with it for that entry, except in
 	// request. It is zero if there is no such ballot.
@@ -58,7 +60,6 @@ func (l *Log) driveProposer() {
 		l.startPhase(p.prepared, l.buildEntry())
 	default:
 		p.lastRound = max(p.lastRound, l.advanceAcceptor().Promised.Round) + 1
-		p.highest = wire.AcceptorState{}
 		l.startPhase(wire.Ballot{Round: p.lastRound, Slot: uint8(h.Slot), Incarnation: h.Vector[h.Slot]}, nil)
 	}
 }
@@ -83,6 +84,7 @@ func (l *Log) pollForWork() bool {
 func (l *Log) startPhase(ballot wire.Ballot, value []byte) {
 	h := l.host
 	l.proposer.since, l.proposer.tally = h.Now, quorum.Tally{}
+	l.proposer.promises, l.proposer.valueHash = promiseSet{}, sha256.Sum256(value)
 	l.proposer.request = &wire.Proposal{
 		Dependency: h.DependOn(h.Registry.Size()), ID: h.NewRequestID(), Ballot: ballot, Value: value,
 	}
@@ -97,12 +99,13 @@ func (l *Log) sendProposal() {
 func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 	h, p := l.host, &l.proposer
 	request := p.request
-	if request == nil || m.ID != request.ID || request.Checkpoint.Size != h.Registry.Size() {
+	if request == nil || m.ID != request.ID || request.Checkpoint.Size != h.Registry.Size() || m.State.Index != h.Registry.Size() {
 		return
 	}
+	isPhase2 := len(request.Value) > 0
 	// Test the promise, not the accepted ballot: recovery can copy an accepted
 	// pair to an acceptor that had promised not to vote for it.
-	if m.State.Promised != request.Ballot {
+	if m.State.Promised != request.Ballot || isPhase2 && m.ValueHash != p.valueHash {
 		// Reusing the ballot would propose a second value for this index.
 		p.prepared = wire.Ballot{}
 		p.request, p.lastRound = nil, max(p.lastRound, m.State.Promised.Round)
@@ -110,23 +113,39 @@ func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 		l.observeBallot(m.State.Promised)
 		return
 	}
-	p.tally.Add(h.Layout.Slot(from.Node), &m.Vector)
-	if p.highest.Accepted.IsBefore(m.State.Accepted) {
-		p.highest = m.State
+	if slot := h.Layout.Slot(from.Node); p.tally.Add(slot, &m.Vector) {
+		p.promises[slot] = m.State
 	}
 	if p.tally.GetValid().Count() < h.Layout.Majority() {
 		return
 	}
-	l.contention.recordLatency(h.Now.Sub(p.since))
-	switch {
-	case len(request.Value) > 0:
+	if isPhase2 {
+		l.contention.recordLatency(h.Now.Sub(p.since))
 		p.prepared = request.Ballot
 		l.appendEntry(request.Value)
-	case p.highest.HasValue():
-		l.startPhase(request.Ballot, p.highest.Value)
-	default:
-		l.startPhase(request.Ballot, l.buildEntry())
+	} else {
+		l.endPhase1()
 	}
+}
+
+// endPhase1 starts phase 2, unless the promises of a majority leave two values that may have been chosen.
+func (l *Log) endPhase1() {
+	h, p := l.host, &l.proposer
+	valid := p.tally.GetValid()
+	value, isDecided := p.promises.selectValue(h.Layout, valid)
+	// A restore abandons chosen entries anyway, and replays them from the archives.
+	if !isDecided && !l.isRestorePending() {
+		if valid.Count() == h.Layout.Replicas {
+			h.Logger.Error("a reverted proposer has left two values for one registry entry, and either may have been chosen; "+
+				"unless a node has that entry, run `qcmesh restore --all`", "index", h.Registry.Size())
+		}
+		return
+	}
+	if value == nil {
+		value = l.buildEntry()
+	}
+	l.contention.recordLatency(h.Now.Sub(p.since))
+	l.startPhase(p.request.Ballot, value)
 }
 
 // buildEntry batches this node's work. The entry is empty if the only work was

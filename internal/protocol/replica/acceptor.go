@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
@@ -24,6 +25,11 @@ func (r *Replica) recoverAcceptor() {
 		r.log.DiscardAcceptedValue()
 	}
 	for _, register := range r.recovery.acceptors {
+		// A silently reverted proposer can give one ballot two values. If this disk has one of them, the join keeps
+		// that. Otherwise it may have lost its vote for either, and a copy of the wrong one would outvote a chosen value.
+		if slices.ContainsFunc(r.recovery.acceptors, func(other wire.AcceptorState) bool { return register.ConflictsWith(&other) }) {
+			register.Value = nil
+		}
 		r.log.JoinAcceptorState(&register)
 	}
 }

@@ -1,7 +1,9 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -9,7 +11,8 @@ import (
 )
 
 // Ballot orders Paxos proposals. It includes the proposer's incarnation because
-// a proposer on an old disk could otherwise use one ballot for two values.
+// a proposer on an old disk could otherwise use one ballot for two values. A
+// proposer that is silently reverted keeps its incarnation, and still can.
 type Ballot struct {
 	Round       uint64
 	Slot        uint8
@@ -34,11 +37,18 @@ type AcceptorState struct {
 	Index    uint64
 	Promised Ballot
 	Accepted Ballot
-	Value    []byte
+	// Value is empty, although Accepted is set, if a recovery found two values for that
+	// ballot and could not tell which of them this acceptor had accepted.
+	Value []byte
 }
 
 // HasValue reports whether the register has accepted a value.
 func (s *AcceptorState) HasValue() bool { return s.Accepted != Ballot{} }
+
+// ConflictsWith reports whether s and other have different values for one index and ballot.
+func (s *AcceptorState) ConflictsWith(other *AcceptorState) bool {
+	return s.Index == other.Index && s.Accepted == other.Accepted && !bytes.Equal(s.Value, other.Value)
+}
 
 func (s *AcceptorState) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Index)
@@ -65,12 +75,14 @@ func (m *Proposal) Code(c *codec.Coder) {
 	c.Bytes(&m.Value)
 }
 
-// ProposalReply is an acceptor's state after a Proposal, which it granted if
-// State.Promised is the proposal's ballot. Phase 2 omits State.Value.
+// ProposalReply is an acceptor's state after a Proposal, which it granted if State.Promised is
+// the proposal's ballot. In phase 2, ValueHash must also be that of the proposal's value.
 type ProposalReply struct {
 	ID     RequestID
 	Vector quorum.Vector
 	State  AcceptorState
+	// ValueHash replaces State.Value in phase 2, and is zero in phase 1.
+	ValueHash [sha256.Size]byte
 }
 
 func (*ProposalReply) Kind() Kind { return kindProposalReply }
@@ -79,6 +91,7 @@ func (m *ProposalReply) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	m.Vector.Code(c)
 	m.State.Code(c)
+	c.Array(m.ValueHash[:])
 }
 
 // Sync is a majority read of the registry log's size.

@@ -1,0 +1,134 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// reuseBallot has node-0 get an entry chosen by nodes 0 to 3, which only group 1 learns. node-0 is then reverted
+// without a signal, and proposes another entry with the same ballot. The returned filter holds that proposal.
+// Group 1 stays cut off until the scenario ends, when the checker compares its log with that of group 0.
+func (s *scenario) reuseBallot() (secondProposal *filter) {
+	proposer := s.nodes[0]
+	s.prepareBallot(proposer)
+	s.runFor(longWait)
+	snapshot, size := s.takeIdleSnapshots(proposer)[0], s.checker.log.Size()
+	lostPackets := s.dropPackets(matchReceiver(s.nodes[1:6]...), func(p *packet) bool { return !isPhase2(p) || matchReceiver(s.nodes[4:6]...)(p) })
+	s.proposeValue(proposer.getProcess(), "first")
+	s.expectLogSize(proposer, size+1)
+	s.isolateNodes(s.nodes[6:]...)
+	s.runFor(shortWait)
+	snapshot.resumeProcess(noLocalEvidence)
+	s.network.removeFilter(lostPackets)
+	s.dropPackets(hasType[*wire.Report])
+	secondProposal = s.holdPackets(hasType[*wire.Proposal])
+	s.proposeValue(proposer.getProcess(), "second")
+	return secondProposal
+}
+
+// deliverSecondValue lets nodes 4 and 5 accept the proposal of reuseBallot. The returned filter drops all other proposals.
+func (s *scenario) deliverSecondValue(secondProposal *filter) *filter {
+	otherProposals := s.dropPackets(hasType[*wire.Proposal], func(p *packet) bool { return !isPhase2(p) || !matchReceiver(s.nodes[4:6]...)(p) })
+	s.releasePackets(secondProposal)
+	return otherProposals
+}
+
+// expectFirstValue requires that group 0 has appended the chosen entry again. The checker compares its content.
+func (s *scenario) expectFirstValue(size uint64) {
+	s.runFor(10 * longWait)
+	for _, n := range s.nodes[1:6] {
+		if actual := n.getProcess().verifier.Registry.Size(); actual <= size {
+			reportViolation("progress", "%s has %d registry log entries, expected more than %d", n.id, actual, size)
+		}
+	}
+	s.nodes[0].restartProcess() // A process does not count as settled while its revert is unnoticed.
+}
+
+func TestAcceptorsRejectASecondValueForOneBallot(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		secondProposal := s.reuseBallot()
+		s.releasePackets(secondProposal)
+		s.expectFirstValue(s.nodes[6].getProcess().verifier.Registry.Size() - 1)
+	})
+}
+
+func TestProposerWithTwoValuesForOneBallotWaitsForTheOtherAcceptors(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		otherProposals := s.deliverSecondValue(s.reuseBallot())
+		size := s.nodes[1].getProcess().verifier.Registry.Size()
+		// Each proposer first hears from the three acceptors with the second value, and then from node-3.
+		partition := s.isolateNodes(s.nodes[1:3]...)
+		lostPhase1 := s.dropPackets(hasType[*wire.Proposal], matchSender(s.nodes[3]))
+		s.network.removeFilter(otherProposals)
+		s.runFor(5 * longWait)
+		s.expectLogSize(s.nodes[4], size)
+		s.network.removeFilter(partition)
+		s.network.removeFilter(lostPhase1)
+		s.expectFirstValue(size)
+	})
+}
+
+// Either value may have been chosen, as far as group 0 can tell, so it waits for the entry from group 1.
+func TestAcceptorThatLostItsVoteCopiesNeitherValueOfOneBallot(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		voter := s.nodes[3]
+		backup := voter.current.image
+		otherProposals := s.deliverSecondValue(s.reuseBallot())
+		size := voter.getProcess().verifier.Registry.Size()
+		firstValue := s.holdPackets(hasType[*wire.FenceReply], matchSender(s.nodes[1:3]...))
+		voter.restartFrom(backup)
+		s.runUntil(func() error {
+			if len(firstValue.held) == 0 {
+				return errors.New("no peer with the first value has answered the fence")
+			}
+			return nil
+		})
+		s.runFor(shortWait)
+		s.releasePackets(firstValue)
+		s.waitForRecovery(voter)
+		s.network.removeFilter(otherProposals)
+		s.runFor(5 * longWait)
+		s.expectLogSize(voter, size)
+		s.network.removeFilters()
+		s.expectFirstValue(size)
+	})
+}
+
+func TestRestartedAcceptorKeepsItsOwnValueOfOneBallot(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		otherProposals := s.deliverSecondValue(s.reuseBallot())
+		size := s.nodes[3].getProcess().verifier.Registry.Size()
+		s.nodes[3].restartProcess()
+		s.waitForRecovery(s.nodes[3])
+		s.network.removeFilter(otherProposals)
+		s.expectFirstValue(size)
+	})
+}
+
+func TestRestoreEndsTheWaitBetweenTwoValuesOfOneBallot(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		proposer, voter := s.nodes[0], s.nodes[3]
+		s.prepareBallot(proposer)
+		s.runFor(longWait)
+		snapshot, backup, size := s.takeIdleSnapshots(proposer)[0], voter.current.image, s.checker.log.Size()
+		s.dropPackets(hasType[*wire.Report])
+		s.dropPackets(hasType[*wire.ProposalReply])
+		s.dropPackets(hasType[*wire.Proposal], func(p *packet) bool { return !isPhase2(p) })
+		for index, name := range []string{"first", "second"} {
+			snapshot.resumeProcess(noLocalEvidence)
+			lostProposals := s.dropPackets(isPhase2, func(p *packet) bool { return matchReceiver(s.nodes[4:]...)(p) == (index == 0) })
+			s.proposeValue(proposer.getProcess(), name)
+			s.network.removeFilter(lostProposals)
+		}
+		s.dropPackets(isPhase2)
+		voter.restartFrom(backup)
+		s.waitForRecovery(voter)
+		proposer.restartProcess()
+		s.network.removeFilters()
+		s.runFor(10 * longWait)
+		s.expectLogSize(voter, size)
+		s.restoreGroup(0)
+	})
+}
