@@ -54,7 +54,7 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 	defer cancel()
 
 	internals := router.GetClientInternals(mesh)
-	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}, router: internals.Router}
+	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}}
 	background.Go(func() { reads.followTopology(ctx) })
 	background.Go(func() {
 		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -18,7 +17,7 @@ import (
 type verifierStatus = qcmeshv1.GetStatusResponse
 
 // GetStatus describes a verifier, but is ready only if the gateway reaches a ready majority of some
-// group in which it has detected no rollback. The gateway's health follows it. Requiring every group
+// group. The gateway's health follows it. Requiring every group
 // would let one failed group take all gateways out of service.
 func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusRequest) (*verifierStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -44,17 +43,6 @@ func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 		return markNotReady(answer, err), nil
 	}
 	return nil, convertReadError(err)
-}
-
-// checkRestored fails if the gateway has detected a rollback of group, and no ready majority reports a restore since.
-func (r *reader) checkRestored(ctx context.Context, group uint32) error {
-	if !r.router.IsRolledBack(topology.GroupID(group), 0) {
-		return nil
-	}
-	if _, err := r.findReadyMajority(ctx, r.getOwnersByGroup()[group], new(atomic.Pointer[verifierStatus])); err != nil {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway has detected a rollback of group %d: %w", group, err))
-	}
-	return nil
 }
 
 func markNotReady(answer *verifierStatus, cause error) *verifierStatus {
@@ -89,9 +77,7 @@ func (r *reader) findReadyMajority(ctx context.Context, owners []string, lastAns
 			continue
 		}
 		lastAnswer.Store(received.status)
-		if status := received.status; r.router.IsRolledBack(topology.GroupID(status.Group), status.RestoreId) {
-			failure = fmt.Errorf("group %d was rolled back, and needs a restore", status.Group)
-		} else if status.Ready {
+		if received.status.Ready {
 			if readyCount++; readyCount == majority {
 				return received.status, nil
 			}

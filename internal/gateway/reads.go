@@ -30,8 +30,6 @@ type verifierClient = qcmeshv1connect.VerifierServiceClient
 // reader passes each read to any verifier that answers.
 type reader struct {
 	http *router.CheckedHTTPClient
-	// router has the calls of Verify.
-	router *router.Router
 
 	refreshes    singleflight.Group
 	statusProbes singleflight.Group
@@ -86,33 +84,12 @@ func findRejection(err error) *connect.Error {
 	return nil
 }
 
-// ListEvidence fails during a rollback of any group, because only a rollback of the whole mesh escapes the verifiers.
 func (r *reader) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenceRequest) (*qcmeshv1.ListEvidenceResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	for group := range r.getOwnersByGroup() {
-		if err := r.checkRestored(ctx, group); err != nil && !r.isRetired(ctx, group) {
-			return nil, err
-		}
-	}
 	return callAny(ctx, r, verifierClient.ListEvidence, request)
 }
 
-// GetRecord fails during a rollback of the key's group, which would report a lost acceptance as an unused key.
 func (r *reader) GetRecord(ctx context.Context, request *qcmeshv1.GetRecordRequest) (*qcmeshv1.GetRecordResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	response, err := callAny(ctx, r, verifierClient.GetRecord, request)
-	if err != nil || response.HistoryIncomplete {
-		return response, err
-	}
-	nodes := r.topology.Load().GetNodes()
-	if index := slices.IndexFunc(nodes, func(node *qcmeshv1.Node) bool { return slices.Contains(response.Owners, node.Id) }); index >= 0 {
-		if err := r.checkRestored(ctx, nodes[index].Group); err != nil {
-			return nil, err
-		}
-	}
-	return response, nil
+	return callAny(ctx, r, verifierClient.GetRecord, request)
 }
 
 // GetTopology asks the most current of several verifiers. It is no majority read, so one that is cut off answers too.

@@ -20,7 +20,7 @@ const (
 	// revocation. Those after the first get confirmationTimeout together.
 	topologySourceCount = 3
 	confirmationTimeout = 2 * time.Second
-	// maxComparisonAge is how long GetTopology and isRetired rely on a refresh.
+	// maxComparisonAge is how long GetTopology relies on a refresh.
 	maxComparisonAge = time.Second
 )
 
@@ -59,11 +59,6 @@ func (r *reader) requireRecentTopology(ctx context.Context) error {
 		return nil
 	}
 	return r.refreshTopology(ctx)
-}
-
-// isRetired reports whether a recent topology lists group as retired.
-func (r *reader) isRetired(ctx context.Context, group uint32) bool {
-	return r.requireRecentTopology(ctx) == nil && slices.Contains(r.topology.Load().GetRetiredGroups(), group)
 }
 
 // refreshTopology joins the running refresh, or starts one.

@@ -17,13 +17,10 @@ import (
 
 var errCertificateExpired = errors.New("the client's certificate has expired")
 
-// framedProtocols describes the verifier's end of each protocol of package clientwire.
-var framedProtocols = map[string]*transport.Protocol{
-	clientwire.VoteProtocol:   {Name: clientwire.VoteProtocol, MaxFrameBytes: clientwire.MaxRequestBytes, MaxQueuedBytes: maxQueuedResponseBytes},
-	clientwire.VerifyProtocol: {Name: clientwire.VerifyProtocol, MaxFrameBytes: clientwire.MaxRequestBytes, MaxQueuedBytes: maxQueuedResponseBytes},
-}
+// framedProtocolNames are those of package clientwire, in order of preference.
+var framedProtocolNames = []string{clientwire.VoteProtocol, clientwire.VerifyProtocol, clientwire.OutdatedVoteProtocol, clientwire.OutdatedVerifyProtocol}
 
-// framedConnection is what the sessions of both framed protocols share. Their methods run on the event loop.
+// framedConnection is what the sessions of all framed protocols share. Their methods run on the event loop.
 type framedConnection struct {
 	server *server
 	caller credentials.Identity
@@ -44,16 +41,19 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	}
 	framed := &framedConnection{
 		server: s, caller: caller, account: s.policy.GetAccount(caller.Name), notAfter: transport.GetChainExpiry(&state),
-		tls: conn, conn: s.loop.NewConn(framedProtocols[state.NegotiatedProtocol]),
+		tls: conn, conn: s.loop.NewConn(&transport.Protocol{Name: state.NegotiatedProtocol, MaxFrameBytes: clientwire.MaxRequestBytes, MaxQueuedBytes: maxQueuedResponseBytes}),
 	}
 	framed.conn.SetLimits(framed)
 	// After a refusal, Serve finds the connection closed and finishes it.
 	s.connections.AddConnection(&api.TrackedConnection{Conn: conn, Leaf: state.PeerCertificates[0], Account: framed.account, MaxIdle: api.MaxIdleConnections, Close: framed.conn.Close})
 	s.clientConnectionCount.Add(1)
-	if state.NegotiatedProtocol == clientwire.VoteProtocol {
+	switch state.NegotiatedProtocol {
+	case clientwire.VoteProtocol:
 		framed.conn.Serve(ctx, conn, newVoteSession(framed))
-	} else {
+	case clientwire.VerifyProtocol:
 		framed.conn.Serve(ctx, conn, &verifySession{framedConnection: framed})
+	default:
+		framed.conn.Serve(ctx, conn, outdatedSession{framed, state.NegotiatedProtocol})
 	}
 }
 

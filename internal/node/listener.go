@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/node/api"
 )
@@ -49,7 +50,7 @@ func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
 	defer cancel()
 	var accepted net.Conn = conn
 	if l.server.loop.Handshakes.Handshake(ctx, conn) == nil {
-		if framedProtocols[conn.ConnectionState().NegotiatedProtocol] != nil {
+		if slices.Contains(framedProtocolNames, conn.ConnectionState().NegotiatedProtocol) {
 			l.serveFrames(conn)
 			return
 		}

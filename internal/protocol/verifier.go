@@ -89,7 +89,7 @@ func New(config Config, now time.Time) *Verifier {
 	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
 	v.Coordinator.LoadStatements()
-	v.Voter = voter.New(v.Host, v.Log, v.Replica, v.Coordinator)
+	v.Voter = voter.New(v.Host, v.Log, v.Coordinator)
 	return v
 }
 

@@ -71,23 +71,21 @@ var floods = []struct {
 		floodHTTP2(ctx, f, func(framer *http2.Framer, _ uint32) error { return framer.WritePing(false, [8]byte{}) })
 	}},
 	{"UnreadVotes", func(ctx context.Context, f *flooder) {
-		floodFrames(ctx, f, func(index int) clientwire.Message {
+		floodFrames(ctx, f, clientwire.VoteProtocol, func(index int) clientwire.Message {
 			return &clientwire.VoteRequest{Certificate: *f.getCertificate(index)}
 		})
 	}},
 	{"UnreadRejections", func(ctx context.Context, f *flooder) {
-		floodFrames(ctx, f, func(int) clientwire.Message { return new(clientwire.VoteRequest) })
+		floodFrames(ctx, f, clientwire.VoteProtocol, func(int) clientwire.Message { return new(clientwire.VoteRequest) })
 	}},
 	{"Lookups", func(ctx context.Context, f *flooder) {
-		floodFrames(ctx, f, func(index int) clientwire.Message {
+		floodFrames(ctx, f, clientwire.VoteProtocol, func(index int) clientwire.Message {
 			key := f.getCertificate(index).Key
 			return &clientwire.Lookup{Key: certificate.Key{Committee: []string{"", "unknown", key.Committee}[index%3], Epoch: key.Epoch}}
 		})
 	}},
-	{"Audits", func(ctx context.Context, f *flooder) {
-		floodFrames(ctx, f, func(index int) clientwire.Message {
-			return &clientwire.AuditRequest{Acceptances: []clientwire.Acceptance{{Key: f.getCertificate(index).Key}}}
-		})
+	{"RequestsOfAnEarlierRelease", func(ctx context.Context, f *flooder) {
+		floodFrames(ctx, f, clientwire.OutdatedVoteProtocol, func(int) clientwire.Message { return new(clientwire.Lookup) })
 	}},
 	{"Handshakes", func(ctx context.Context, f *flooder) {
 		repeatInParallel(ctx, 16, func(index int) {
@@ -227,14 +225,14 @@ func writeRequestHeaders(framer *http2.Framer, id uint32, path string, endsStrea
 	return framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndStream: endsStream, EndHeaders: true})
 }
 
-// floodFrames sends requests of the vote protocol to all owners, and reads no reply.
-func floodFrames(ctx context.Context, f *flooder, getMessage func(index int) clientwire.Message) {
+// floodFrames sends requests of a vote protocol to all owners, and reads no reply.
+func floodFrames(ctx context.Context, f *flooder, protocol string, getMessage func(index int) clientwire.Message) {
 	var frames []byte
 	for index := range len(f.Certificates) {
 		frame := clientwire.Append(new(codec.Coder), nil, getMessage(index))
 		frames = append(binary.LittleEndian.AppendUint32(frames, uint32(len(frame))), frame...)
 	}
 	repeatInParallel(ctx, 5*32, func(index int) {
-		withConnection(ctx, f, f.Addresses[index%5].API, clientwire.VoteProtocol, func(conn net.Conn) { writeRepeatedly(conn, frames) })
+		withConnection(ctx, f, f.Addresses[index%5].API, protocol, func(conn net.Conn) { writeRepeatedly(conn, frames) })
 	})
 }

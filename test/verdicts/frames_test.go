@@ -94,7 +94,6 @@ func TestFramedInputIsChargedOrRejected(t *testing.T) {
 			&clientwire.VoteRequest{Certificate: *signed, Repair: clientwire.Repair{Proofs: []certificate.Evidence{{Mesh: name, Key: signed.Key}}}},
 			&clientwire.VoteRequest{Certificate: *signed, Repair: clientwire.Repair{Proofs: []certificate.Evidence{{Mesh: "local", Key: key}}}},
 			&clientwire.Lookup{Key: key},
-			&clientwire.AuditRequest{Acceptances: []clientwire.Acceptance{{Key: key}}},
 		} {
 			reply := exchangeMessage(t, conn, request)
 			if abstention, isAbstention := reply.(*clientwire.Abstention); !isAbstention || !strings.Contains(abstention.Rejection, "has 60000 characters") {

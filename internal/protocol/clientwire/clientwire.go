@@ -6,7 +6,6 @@
 // In VoteProtocol a frame starts with its kind, one byte:
 //
 //	VoteRequest   Proofs (any number), then one Vote or Abstention
-//	AuditRequest  one AuditReply or Abstention
 //	Lookup        one LookupReply or Abstention
 //
 // In VerifyProtocol a Request gets one Response.
@@ -20,15 +19,12 @@ import (
 
 // The ALPN names of the protocols.
 const (
-	VoteProtocol   = "qcmesh-vote/1"
-	VerifyProtocol = "qcmesh-verify/2"
+	VoteProtocol   = "qcmesh-vote/2"
+	VerifyProtocol = "qcmesh-verify/3"
 )
 
 // MaxRequestBytes is the size limit of a request, in every protocol.
 const MaxRequestBytes = 64 << 10
-
-// RequestID matches a reply to its request on one connection.
-type RequestID uint64
 
 // Load tells a client how its open requests compare with its share of the verifier.
 type Load uint8
@@ -56,13 +52,8 @@ const (
 	kindVote
 	kindAbstention
 	kindProofs
-	kindAuditRequest
-	kindAuditReply
 	kindLookup
 	kindLookupReply
-	kindAuditReplyWithVector
-	kindVoteWithEnd
-	kindAuditRequestWithProgress
 )
 
 // Append appends the frame of message to buffer.
@@ -88,21 +79,12 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 	switch kind(frame[0]) {
 	case kindVoteRequest:
 		message = &d.request
-	case kindVote, kindVoteWithEnd:
-		d.vote.End, d.vote.HasEnd = 0, kind(frame[0]) == kindVoteWithEnd
+	case kindVote:
 		message = &d.vote
 	case kindAbstention:
 		message = new(Abstention)
 	case kindProofs:
 		message = new(Proofs)
-	case kindAuditRequest:
-		message = new(AuditRequest)
-	case kindAuditRequestWithProgress:
-		message = &AuditRequest{Progress: new(GroupProgress)}
-	case kindAuditReply:
-		message = new(AuditReply)
-	case kindAuditReplyWithVector:
-		message = &AuditReply{HasVector: true}
 	case kindLookup:
 		message = new(Lookup)
 	case kindLookupReply:

@@ -13,7 +13,6 @@
 //  2. Wait for room in the window for that group (flow.go).
 //  3. Ask the owners (attempt.go, link.go, progress.go), or one coordinator (coordinated.go).
 //  4. Count their votes (count.go), and repair a disagreement (repair.go).
-//  5. If a deciding owner has restarted, check the group for a rollback (audit.go, meshaudit.go).
 package collector
 
 import (
@@ -61,13 +60,9 @@ type Collector struct {
 	isClosed bool
 	timers   timerHeap
 	groups   map[topology.GroupID]*group
-	// meshAudit has the facts that hold for all groups.
-	meshAudit meshAuditState
 	// endpointLinks serve lookups at the seeds, and calls with an Endpoint.
 	endpointLinks map[linkAddress]*Link
 	lookups       lookupState
-	// acceptedPlacements outlasts the Directory's placements, which any lookup replaces.
-	acceptedPlacements acceptedPlacements
 	// attempts has the open attempts, and byID indexes them.
 	attempts []*attempt
 	byID     map[clientwire.RequestID]*attempt
@@ -95,8 +90,6 @@ func New(config Config) *Collector {
 		endpointLinks:  make(map[linkAddress]*Link),
 		byID:           make(map[clientwire.RequestID]*attempt),
 		verifiedProofs: make(map[certificate.Evidence]struct{}),
-
-		acceptedPlacements: make(acceptedPlacements),
 	}
 }
 

@@ -31,7 +31,7 @@ func (g *group) countOpenLinks() (count int) {
 // redialWithFreedDescriptor follows a dial that found no file descriptor. If the attempts with the IDs in affected
 // lack a majority of links without it, it closes an idle link, and has them dial again. It reports whether it did.
 func (c *Collector) redialWithFreedDescriptor(failed *Link, affected []clientwire.RequestID) bool {
-	if len(affected) == 0 || !slices.Contains([]phase{phaseVoting, phaseRecheckAudit}, c.byID[affected[0]].phase) {
+	if len(affected) == 0 || c.byID[affected[0]].phase != phaseVoting {
 		return false
 	}
 	needy := c.byID[affected[0]].flow.group

@@ -17,7 +17,7 @@ import (
 //
 // A false address or placement can only delay a call, because a vote counts for
 // the node in the TLS certificate, and an owner checks that the key is its own.
-// A false group size could make one vote a majority, so it is certified or confirmed.
+// A false group size could make one vote a majority, so it comes from the CA.
 type Directory struct {
 	GroupSize *GroupSize
 	seeds     []string
@@ -42,7 +42,7 @@ type Directory struct {
 func NewDirectory(seeds []string, trustedReplicas int) *Directory {
 	seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
 	return &Directory{
-		seeds: seeds, GroupSize: newGroupSize(trustedReplicas, len(seeds)),
+		seeds: seeds, GroupSize: newGroupSize(trustedReplicas),
 		nodes: make(map[topology.NodeID]knownNode), placements: make(map[string][]clientwire.Placement),
 		retiredEndpoints: make(map[string]topology.NodeID),
 	}

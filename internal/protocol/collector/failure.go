@@ -23,7 +23,7 @@ func rankFailure(failure outcome) failureRank {
 	switch {
 	case errors.Is(failure.err, ErrRejected):
 		return rankRejected
-	case errors.Is(failure.err, errUnconfirmedReplicas), IsDescriptorError(failure.err):
+	case errors.Is(failure.err, errUncertifiedReplicas), IsDescriptorError(failure.err):
 		return rankSpecific
 	case failure.result == nil:
 		return rankUnreachable

@@ -2,20 +2,23 @@ package collector
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
-// GroupSize is what a client knows of the number of owners in a group. A size that is too
-// small would make a minority of votes a verdict, so a configured one is only ever compared
-// with the mesh's. It is safe for concurrent use.
-//
-// The size comes from the CA, which states it in node certificates. Where it does not, the size
-// comes from the verifiers' lookup replies, and one below defaultReplicas needs several of them.
+// uncertifiedReplicas is the only size that a mesh may have while no node certificate states one.
+// The first release issued such certificates.
+const uncertifiedReplicas = 5
+
+var errUncertifiedReplicas = errors.New("no node certificate states the group size; run `qcmesh identity renew`")
+
+// GroupSize is what a client knows of the number of owners in a group. A size that is too small would
+// make a minority of votes a verdict, so it comes from the CA, which states it in node certificates.
+// A configured or a reported size is only ever compared with that one. It is safe for concurrent use.
 type GroupSize struct {
 	// confirmed is 0 while the size is unknown. It is written under mutex.
 	confirmed atomic.Int64
@@ -25,15 +28,10 @@ type GroupSize struct {
 	configured  int
 	setting     string
 	isCertified bool
-	// claimed is the highest size that any of claimants has reported.
-	claimed               int
-	claimants             []topology.NodeID
-	requiredClaimantCount int
 }
 
-func newGroupSize(certified, seedCount int) *GroupSize {
-	confirmers := topology.Layout{Replicas: min(seedCount, defaultReplicas)}
-	s := &GroupSize{isCertified: certified > 0, requiredClaimantCount: confirmers.Majority()}
+func newGroupSize(certified int) *GroupSize {
+	s := &GroupSize{isCertified: certified > 0}
 	s.confirmed.Store(int64(certified))
 	return s
 }
@@ -64,21 +62,17 @@ func (s *GroupSize) AddCertified(node topology.NodeID, replicas int) error {
 	return nil
 }
 
-// addClaim records the size in a lookup reply of node. After an error the reply must not be used.
-func (s *GroupSize) addClaim(node topology.NodeID, replicas int) error {
+// checkReported checks the size in a lookup reply of node. After an error the reply must not be used.
+func (s *GroupSize) checkReported(node topology.NodeID, replicas int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.checkReplicas(replicas, node.String()+" reports"); err != nil || s.isCertified {
 		return err
 	}
-	s.claimed = max(s.claimed, replicas)
-	if len(s.claimants) < s.requiredClaimantCount && !slices.Contains(s.claimants, node) {
-		s.claimants = append(s.claimants, node)
+	if replicas != uncertifiedReplicas {
+		return fmt.Errorf("%s reports groups of %d, but %w", node, replicas, errUncertifiedReplicas)
 	}
-	if s.claimed < defaultReplicas && len(s.claimants) < s.requiredClaimantCount {
-		return fmt.Errorf("%w: %s reports %d", errUnconfirmedReplicas, node, replicas)
-	}
-	s.confirmed.Store(int64(s.claimed))
+	s.confirmed.Store(uncertifiedReplicas)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -30,7 +31,8 @@ type harness struct {
 	t                   *testing.T
 	requests            []request
 	links, stalledLinks []*Link
-	// addressBookVersion and minKeyGenerations are what the verifiers report.
+	// These are what the verifiers report.
+	replicas           int
 	addressBookVersion uint64
 	minKeyGenerations  map[topology.NodeID]topology.KeyGeneration
 }
@@ -46,15 +48,17 @@ func newHarness(t *testing.T, replicas, seedCount int) *harness {
 	for id := range topology.NodeID(seedCount) {
 		seeds = append(seeds, id.String())
 	}
-	h := &harness{t: t, addressBookVersion: 1}
+	h := &harness{t: t, replicas: cmp.Or(replicas, testReplicas), addressBookVersion: 1}
 	h.Collector = New(Config{Directory: NewDirectory(seeds, replicas), Environment: environment{h}, Random: rand.New(rand.NewPCG(1, 2))})
 	h.SetTime(time.Unix(1_800_000_000, 0))
 	return h
 }
 
 // newConnectedHarness returns a collector that knows the mesh of two groups, and has had one verdict.
-func newConnectedHarness(t *testing.T) *harness {
-	h := newHarness(t, testReplicas, testReplicas)
+func newConnectedHarness(t *testing.T) *harness { return connectHarness(t, testReplicas) }
+
+func connectHarness(t *testing.T, replicas int) *harness {
+	h := newHarness(t, replicas, replicas)
 	h.Refresh(func(error) {})
 	h.answerLookups(h.takeRequests())
 	call := h.startCall(true, time.Minute)
@@ -84,8 +88,6 @@ func (e environment) Send(link *Link, frame []byte) {
 		case *clientwire.VoteRequest:
 			sent.id = m.ID
 		case *clientwire.Lookup:
-			sent.id = m.ID
-		case *clientwire.AuditRequest:
 			sent.id = m.ID
 		}
 	}
@@ -183,7 +185,7 @@ func (h *harness) reply(to request, message clientwire.Message) {
 func (h *harness) buildEndorsement(to request) *clientwire.Vote {
 	return &clientwire.Vote{
 		ID: to.id, Verdict: certificate.VerdictAccept, Reason: certificate.ReasonQuorumMet, Threshold: 1, Counted: 1,
-		EpochCount: 1, AddressBookVersion: h.addressBookVersion,
+		Replicas: h.replicas, EpochCount: 1, AddressBookVersion: h.addressBookVersion,
 		Signers: codec.Append(nil, &clientwire.SignerList{{Status: certificate.SignerStatusCounted}}),
 	}
 }
@@ -205,10 +207,10 @@ func (h *harness) abstain(requests []request, abstention clientwire.Abstention) 
 
 func (h *harness) buildLookupReply(to request) *clientwire.LookupReply {
 	reply := &clientwire.LookupReply{
-		ID: to.id, Replicas: testReplicas, AddressBookVersion: h.addressBookVersion, NextEpochID: 1, EpochCount: 1,
+		ID: to.id, Replicas: h.replicas, AddressBookVersion: h.addressBookVersion, NextEpochID: 1, EpochCount: 1,
 		Placements: []clientwire.Placement{{Committee: "payments", Epoch: max(to.message.(*clientwire.Lookup).Key.Epoch, 1), Stripes: topology.Stripes{0}}},
 	}
-	for id := range topology.NodeID(2 * testReplicas) {
+	for id := range topology.NodeID(2 * h.replicas) {
 		reply.Nodes = append(reply.Nodes, clientwire.Node{ID: id, Endpoint: id.String(), MinKeyGeneration: h.minKeyGenerations[id]})
 	}
 	return reply

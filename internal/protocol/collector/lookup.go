@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,8 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
-
-var errUnconfirmedReplicas = errors.New("too few endpoints confirm the group size; `qcmesh identity renew` makes the nodes' certificates state it")
 
 type lookupState struct {
 	// open is short, because calls for one key's epoch share a lookup.
@@ -174,7 +171,7 @@ func (c *Collector) handleLookupReply(link *Link, reply *clientwire.LookupReply)
 	if l == nil {
 		return
 	}
-	if err := c.Directory.GroupSize.addClaim(link.Node, reply.Replicas); err != nil {
+	if err := c.Directory.GroupSize.checkReported(link.Node, reply.Replicas); err != nil {
 		c.failLookupLink(l, outcome{err: err})
 		return
 	}

@@ -3,7 +3,6 @@ package collector
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -59,26 +58,24 @@ func TestOneRejectedLookupDoesNotEndACall(t *testing.T) {
 	h.requireReason(call, certificate.ReasonNoMajority)
 }
 
-func TestSmallGroupSizeNeedsConfirmation(t *testing.T) {
-	h := newHarness(t, 0, testReplicas)
-	claimOneReplica := func(lookups []request) {
-		for _, to := range lookups {
-			reply := h.buildLookupReply(to)
-			reply.Replicas = 1
-			h.reply(to, reply)
-		}
+func TestGroupSizeOtherThanFiveNeedsACertificate(t *testing.T) {
+	for _, replicas := range []int{1, 3, 6} {
+		h := newHarness(t, 0, testReplicas)
+		h.replicas = replicas
+		call := h.startCall(false, time.Minute)
+		h.answerLookups(h.takeRequests())
+		require.ErrorContains(t, call.err, "identity renew")
 	}
+}
+
+func TestFalseGroupSizeDoesNotMakeThreeOfSixVotesAVerdict(t *testing.T) {
+	h := newHarness(t, 0, 6)
 	call := h.startCall(false, time.Minute)
-	lookups := h.takeRequests()
-	claimOneReplica(lookups[:2])
-	h.closeLinks(lookups[2:])
-	if call.err == nil || !strings.Contains(call.err.Error(), "identity renew") {
-		t.Fatalf("the call has result %+v and error %v, expected an error that names the remedy", call.result, call.err)
-	}
-	for h.startCall(true, time.Minute); h.CountOpenAttempts() == 0; {
-		claimOneReplica(h.waitForRequests())
-	}
-	require.Equal(t, "the number of claimants", len(h.Directory.GroupSize.claimants) >= 3, true)
+	h.answerLookups(h.takeRequests()[:1])
+	require.Equal(t, "the assumed size", h.Directory.getReplicas(), 5)
+	h.replicas = 6
+	h.endorse(h.takeRequests(), clientwire.LoadNormal)
+	require.ErrorContains(t, call.err, "invalid vote")
 }
 
 func TestMisroutedCallLooksItsEpochUpAgain(t *testing.T) {

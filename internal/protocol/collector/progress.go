@@ -2,7 +2,6 @@ package collector
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -22,13 +21,6 @@ func (c *Collector) scheduleVotingTimeout(a *attempt) {
 }
 
 func (c *Collector) handleVotingTimeout(a *attempt) {
-	if a.phase != phaseVoting {
-		c.setTimer(&a.call.timer, a.deadline)
-		if a.phase == phaseRecheckAudit && slices.ContainsFunc(a.awaited[:], func(link *Link) bool { return link != nil && link.isClosed }) {
-			c.startRecheckAudit(a) // after redialWithFreedDescriptor
-		}
-		return
-	}
 	if c.isDue(a.progressCheckAt) {
 		a.progressCheckAt = c.now.Add(progressCheckInterval)
 		c.askUnreachedOwners(a)

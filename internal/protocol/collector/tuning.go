@@ -53,7 +53,7 @@ const (
 // The directory and its lookups.
 const (
 	// lookupFanOut verifiers get each lookup for which a call waits, so that no
-	// single one delays it. That many also confirm a small group size.
+	// single one delays it.
 	lookupFanOut = 3
 	// A lookup asks one more verifier if all so far were unreachable, and after lookupHedgeDelay and each
 	// doubling of it. It asks at most maxLookupLinks or, if nothing waits for it, lookupFanOut.
@@ -69,18 +69,10 @@ const (
 	// and all placements beyond maxCommittees. Either costs one lookup.
 	maxEpochsPerCommittee = 4
 	maxCommittees         = 1 << 16
-	// defaultReplicas is the smallest group size that the client believes from a single
-	// verifier. A smaller one needs fewer votes, so other verifiers must confirm it.
-	defaultReplicas = 5
 )
 
-const (
-	// maxVerifiedProofs bounds the cache of proofs that need no second check.
-	maxVerifiedProofs = 256
-	// sampleAgeBits makes each acceptance that an audit remembers about 32 times as old as the
-	// one before, so that a few of them cover both short and long rollbacks.
-	sampleAgeBits = 5
-)
+// maxVerifiedProofs bounds the cache of proofs that need no second check.
+const maxVerifiedProofs = 256
 
 // minFallbackDelay is the least time between an attempt's first vote and the repeat of its declined
 // requests. The queues of busy owners differ by tens of milliseconds, and a repeat adds to them.

@@ -104,7 +104,7 @@ func (c *Coordinator) loadAndVote(o *operation) {
 // once, and castVote runs again when they are stored.
 func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	switch {
-	case !c.replica.IsServing(), o.NeedsMajority && c.log.GetSplitView() != nil:
+	case !c.replica.IsServing():
 		c.finish(o, c.buildHold(certificate.ReasonNoMajority))
 		return
 	case c.host.Registry.IsSuspended(o.epoch, o.Certificate.Round):
@@ -161,7 +161,7 @@ func (c *Coordinator) buildVote(o *operation, facts *verdict.Facts, decision ver
 	h, signers := c.host, c.fillSigners(o, facts, decision)
 	o.vote = clientwire.Vote{
 		Verdict: decision.Verdict, Reason: decision.Reason, Threshold: o.epoch.Threshold,
-		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()), RestoreID: h.Registry.GetRestoreID(h.Group),
+		Vector: *h.Vector, Checkpoint: clientwire.Checkpoint(h.Registry.Checkpoint()),
 		EpochCount: h.Registry.EpochCount(), AddressBookVersion: c.log.GetAddressBook().Version,
 		Signers: c.coder.Append(o.vote.Signers[:0], (*clientwire.SignerList)(signers)),
 	}

@@ -22,10 +22,10 @@ const (
 // costPerPageEntry is the CPU time to list and encode one node or placement.
 const costPerPageEntry = time.Microsecond
 
-// maxDebt is the CPU debt of an identity beyond which its lookups and audits are held.
+// maxDebt is the CPU debt of an identity beyond which its lookups are held.
 const maxDebt = 10 * time.Millisecond
 
-// admitRead charges a lookup or an audit to the session's own identity, and returns that
+// admitRead charges a lookup to the session's own identity, and returns that
 // account. If the account is too far in debt, it holds the request with id and returns nil.
 // Pausing the connection would not suffice: one socket read can bring thousands of requests.
 func (v *Voter) admitRead(session Session, id clientwire.RequestID) *admission.Account {

@@ -514,7 +514,7 @@ func (f *FrameConnection) serveConnection(wake chan struct{}) {
 			done("transport_error")
 		}
 	}()
-	conn, err := DialTLS(f.Endpoint, f.Identity, "qcmesh-verify/2")
+	conn, err := DialTLS(f.Endpoint, f.Identity, "qcmesh-verify/3")
 	if err != nil {
 		return
 	}
