@@ -141,8 +141,6 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 		if s.isForgingProofs {
 			request.Repair.Proofs = append(request.Repair.Proofs, forgeProofs(&request.Certificate)...)
 		}
-	case *clientwire.AuditRequest:
-		s.observeAudit(request.ID)
 	}
 	sent, replies := c.encodeRequest(message)
 	c.pushRequest(func(p *process) {
@@ -204,9 +202,6 @@ func (s session) Send(message clientwire.Message) {
 	}
 	if vote, isVote := message.(*clientwire.Vote); isVote && c.server.activationEnd == 0 && !c.server.hasBeenActive {
 		reportViolation("P5", "%s sent %+v before it recovered", c.server, vote)
-	}
-	if vote, isVote := message.(*clientwire.Vote); isVote && c.node.omitsVoteEnd {
-		vote.HasEnd = false
 	}
 	c.sendReply(c.service.mesh.liars.alter(c, message))
 }

@@ -95,8 +95,6 @@ func (s *service) observeReply(sender *node, message clientwire.Message) {
 		for _, proof := range reply.Evidence {
 			s.exchanges[reply.ID].proven |= findSignerByKey(proof.PublicKey)
 		}
-	case *clientwire.AuditReply:
-		s.current = s.exchanges[reply.ID]
 	}
 }
 

@@ -7,15 +7,19 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
+type markedDigest struct {
+	Key    certificate.Key
+	Digest certificate.Digest
+}
+
 // markSet has every digest that any owner has marked for a key, also before a rollback.
-type markSet map[clientwire.Acceptance]bool
+type markSet map[markedDigest]bool
 
 func (s markSet) hasMark(key certificate.Key, digest certificate.Digest) bool {
-	return s[clientwire.Acceptance{Key: key, Digest: digest}]
+	return s[markedDigest{Key: key, Digest: digest}]
 }
 
 // checkWrite sees each value that p writes. The first write of a mark is no copy, so it must be
@@ -42,7 +46,7 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 		if s.hasMark(key, mark.Digest) {
 			continue
 		}
-		s[clientwire.Acceptance{Key: key, Digest: mark.Digest}] = true
+		s[markedDigest{Key: key, Digest: mark.Digest}] = true
 		eligible := mark.Members &^ written.GetConflicting() &^ epoch.Accused
 		if eligible.Count() < epoch.Threshold || epoch.IsSealed(key.Round) {
 			reportViolation("possiblyAcceptedDigests", "%s marked digest %x for %s with the eligible members %b, expected %d and no seal",
