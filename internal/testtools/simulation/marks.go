@@ -10,6 +10,11 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
+type markedDigest struct {
+	Key    certificate.Key
+	Digest certificate.Digest
+}
+
 // markSet has every digest that any owner has marked for a key, also before a rollback.
 type markSet map[markID]bool
 
