@@ -1,38 +1,39 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
-	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// rollBackToTestedBackup accepts certificateX after a backup, runs test on a copy of
-// that backup, and starts the copy's disks on the real machines, with their anchors.
-func (s *scenario) rollBackToTestedBackup(test func()) {
-	backup, earlierChecker := s.backUpMesh(), s.checker.clone()
+// testBackup accepts certificateX after a backup, and runs test on a copy of that backup. It leaves
+// the copy's machines stopped, and returns the real ones.
+func (s *scenario) testBackup(beforeAcceptance, test func()) (real []disk) {
+	backup := s.backUpMesh()
+	beforeAcceptance()
 	s.decideAll(certificateX)
-	var machines []machine
-	for _, n := range s.nodes {
-		machines = append(machines, n.current.machine)
-	}
-	*s.checker = *earlierChecker
-	s.rollBackMesh(backup, s.nodes...)
+	s.runFor(longWait)
+	real = s.stopAndCollectDisks()
+	s.rewindMesh(backup, s.nodes...)
+	s.waitUntilSettled()
 	test()
-	for index, n := range s.nodes {
-		n.crash()
-		n.current.machine, n.current = machines[index], nil
-	}
+	s.crashAllNodes()
 	s.runFor(longWait)
+	return real
+}
+
+func (s *scenario) stopAndCollectDisks() (disks []disk) {
+	s.crashAllNodes()
 	for _, n := range s.nodes {
-		n.start()
+		disks = append(disks, *n.disks[0])
 	}
-	s.runFor(longWait)
+	return disks
 }
 
 func (s *scenario) requireKnownStale(nodes []*node) {
+	s.runFor(maxOutageDuration)
 	for _, n := range nodes {
 		if p := n.getProcess(); p.verifier.Active || !p.verifier.Replica.GetStatus().KnownStale {
 			reportViolation("the anchor", "%s passed its anchor with a disk that lacks acknowledged writes", p)
@@ -40,251 +41,209 @@ func (s *scenario) requireKnownStale(nodes []*node) {
 	}
 }
 
-func TestAnchorsRevealRollbackToOftenBootedBackup(t *testing.T) {
-	for name, restartCount := range map[string]int{"more than the history": 10, "more than the list of stops": 260} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, 3, 1, func(s *scenario) {
-				s.rollBackToTestedBackup(func() {
-					for range restartCount {
-						s.restartGroup(0)
-					}
-				})
-				s.requireKnownStale(s.nodes)
-				s.restoreGroup(0)
-			})
-		})
-	}
-}
-
-func TestAnchorsRevealRollbackToBackupThatWasRestoredInItsTest(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		s.rollBackToTestedBackup(func() {
-			s.applyUpdate(s.orderRestores(1))
-			s.waitUntilSettled()
-		})
-		s.requireKnownStale(s.nodes)
-		s.restoreGroup(0)
-	})
-}
-
-func TestOldAnchorsOfIntactDisksNeedNoRestore(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		s.decideAll(certificateX)
-		var anchorCounts []int
-		for _, n := range s.nodes {
-			anchorCounts = append(anchorCounts, len(n.current.machine.anchors))
-		}
-		for _, n := range s.nodes[:2] {
-			n.replaceData(emptyImage)
-			n.start()
-			s.waitUntilSettled()
-		}
-		for range 40 {
-			s.restartGroup(0)
-		}
-		for index, n := range s.nodes {
-			n.crash()
-			n.current.machine.revertAnchor(anchorCounts[index])
-		}
+func (s *scenario) restartGroupRepeatedly(count int) {
+	for range count {
 		s.restartGroup(0)
-		s.expectRefusalOfY(s.nodes[0].getProcess())
-	})
-}
-
-// failStart starts n, and leaves on its disk what the start writes before the replica's state.
-func (n *node) failStart() {
-	d := n.disks[0]
-	oldCount, p := len(d.records), startProcess(n, d)
-	written := p.store.image
-	p.crash()
-	count := oldCount + slices.IndexFunc(written.records[oldCount:], func(written logRecord) bool {
-		return written.Key.Space == host.SpaceReplica && written.Key.Round == 0
-	})
-	d.records, d.end = written.records[:count], written.records[count].Position
-}
-
-func TestInterruptedStartsDoNotHideARollback(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		backup := s.backUpMesh()
-		s.decideAll(certificateX)
-		for _, n := range s.nodes {
-			n.crash()
-		}
-		s.runFor(longWait)
-		for _, n := range s.nodes {
-			n.replaceData(backup.disks[n.id])
-			for d := n.disks[0]; d.end < d.machine.getAnchor().Position; {
-				n.failStart()
-			}
-			s.runFor(longWait)
-		}
-		for _, n := range s.nodes {
-			n.start()
-		}
-		s.runFor(longWait)
-		s.requireKnownStale(s.nodes)
-		s.restoreGroup(0)
-	})
-}
-
-// An earlier release has no list of stops, and the history is too short for these boots.
-func TestAnchorsRevealRollbackToBackupThatAnEarlierReleaseBootedOften(t *testing.T) {
-	for name, laterBootCount := range map[string]int{"only": 0, "before this release": 1} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, 3, 1, func(s *scenario) {
-				s.rollBackToTestedBackup(func() {
-					for range 10 {
-						s.restartGroup(0)
-					}
-					s.crashAllNodes()
-					s.removeStops()
-					for range laterBootCount {
-						s.restartGroup(0)
-					}
-				})
-				s.requireKnownStale(s.nodes)
-				s.restoreGroup(0)
-			})
-		})
 	}
 }
 
-func TestAnchorsRevealRollbackToBackupThatWasRefilledInItsTest(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		s.rollBackToTestedBackup(func() {
-			s.restartGroup(0)
+// The copy's disks return to the real machines. They may be longer than the real logs, and have higher incarnations.
+func TestAnchorsRevealRollbackToATestedBackup(t *testing.T) {
+	for name, test := range map[string]struct {
+		realRestartCount int
+		useCopy          func(*scenario)
+	}{
+		"booted":                            {0, func(s *scenario) { s.restartGroupRepeatedly(1) }},
+		"booted as often as the real group": {2, func(s *scenario) { s.restartGroupRepeatedly(1) }},
+		"booted 10 times":                   {0, func(s *scenario) { s.restartGroupRepeatedly(10) }},
+		"restored":                          {0, (*scenario).restoreMesh},
+		"refilled": {0, func(s *scenario) {
 			for _, n := range s.nodes {
 				n.replaceData(emptyImage)
 				n.start()
 				s.waitUntilSettled()
 			}
-		})
-		s.requireKnownStale(s.nodes)
-		s.restoreGroup(0)
-	})
-}
-
-func TestAnchorsRevealRollbackToBackupFromARestoreDrill(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		s.rollBackToTestedBackup(func() {
+		}},
+		"rolled back and restored": {0, func(s *scenario) {
 			backup := s.backUpMesh()
 			backup.keepsAnchors = true
 			s.restartGroup(0)
 			s.rollBackMesh(backup, s.nodes...)
 			s.restoreGroup(0)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				real := s.testBackup(func() { s.restartGroupRepeatedly(test.realRestartCount) }, func() { test.useCopy(s) })
+				for _, n := range s.nodes {
+					n.replaceMachine(n.disks[0].image, real[n.id].machine)
+				}
+				s.startAllNodes()
+				s.requireKnownStale(s.nodes)
+				s.requireHold(s.nodes, certificateX)
+				s.restoreGroup(0)
+			})
 		})
+	}
+}
+
+// Each stale log grows beyond the real one, and each start writes a journal that matches it.
+func TestInterruptedStartsDoNotHideARollback(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		backup := s.backUpMesh()
+		s.decideAll(certificateX)
+		latest := s.stopAndCollectDisks()
+		s.runFor(longWait)
+		for _, n := range s.nodes {
+			for n.replaceData(backup.disks[n.id]); n.disks[0].end < latest[n.id].end; n.crash() {
+				n.start()
+				s.runFor(s.drawDuration(2 * s.maxSyncDelay))
+			}
+		}
+		s.startAllNodes()
 		s.requireKnownStale(s.nodes)
 		s.restoreGroup(0)
 	})
 }
 
-func TestOldAnchorsOfRefilledDisksNeedNoRestore(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		s.decideAll(certificateX)
-		var anchorCounts []int
-		for _, n := range s.nodes {
-			anchorCounts = append(anchorCounts, len(n.current.machine.anchors))
-		}
-		s.restartGroup(0)
-		for _, n := range s.nodes {
-			n.replaceData(emptyImage)
-			n.start()
-			s.waitUntilSettled()
-		}
-		for index, n := range s.nodes {
-			n.crash()
-			n.current.machine.revertAnchor(anchorCounts[index])
-		}
-		s.restartGroup(0)
-		s.expectRefusalOfY(s.nodes[0].getProcess())
-	})
-}
-
-// A power loss can undo the rename of a marker, which then names an incarnation that the restored rollback erased.
-func TestMarkerOfAnErasedIncarnationNeedsNoFurtherRestore(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		for _, n := range s.nodes {
-			// Incarnations are above the next restore's ID for a while after a restore.
-			n.crash()
-			n.disks[0].machine.anchors = append(n.disks[0].machine.anchors, wire.Progress{Incarnation: 1 << 60})
-			n.start()
-			s.waitUntilSettled()
-		}
-		backup := s.backUpMesh()
-		backup.keepsAnchors = true
-		s.restartGroup(0)
-		s.rollBackMesh(backup, s.nodes...)
-		var markers []wire.Progress
-		for _, n := range s.nodes {
-			markers = append(markers, n.disks[0].machine.getAnchor())
-		}
-		s.restoreGroup(0)
-		s.crashAllNodes()
-		for index, n := range s.nodes {
-			n.current.machine.markers = markers[index : index+1]
-		}
-		s.restartGroup(0)
-		s.waitUntilSettled()
-	})
-}
-
-// removeStops leaves each crashed node's disk as the first release would have written it.
-func (s *scenario) removeStops() {
-	for _, n := range s.nodes {
-		n.current.image = n.current.removeRecords(func(key storage.Key) bool { return key == storage.Key{Space: host.SpaceReplica, Round: 4} })
-	}
-}
-
-func TestLaggingAnchorsOfAnEarlierReleaseNeedNoRestore(t *testing.T) {
+// A log that ends beyond its journal may be that of a booted backup, so it counts as stale even if it is intact.
+func TestOldJournalsOfIntactDisksHoldUntilARestore(t *testing.T) {
 	for name, disturb := range map[string]func(*scenario){
-		"one start":    func(s *scenario) { s.restartGroup(0) },
-		"three starts": func(s *scenario) { s.restartGroup(0); s.restartGroup(0); s.restartGroup(0) },
-		"refills": func(s *scenario) {
-			for _, n := range s.nodes {
-				n.replaceData(emptyImage)
-				n.start()
-				s.waitUntilSettled()
-			}
-		},
+		"cold starts": func(s *scenario) { s.restartGroupRepeatedly(3) },
+		"refills":     func(s *scenario) { s.refillSequentially([]image{emptyImage, emptyImage, emptyImage}, s.nodes...) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 3, 1, func(s *scenario) {
 				s.decideAll(certificateX)
-				var anchorCounts []int
-				for _, n := range s.nodes {
-					anchorCounts = append(anchorCounts, len(n.current.machine.anchors))
-				}
+				old := s.stopAndCollectDisks()
+				s.repairMesh()
 				disturb(s)
-				s.crashAllNodes()
-				s.removeStops()
-				for index, n := range s.nodes {
-					n.current.machine.revertAnchor(anchorCounts[index])
+				for id, latest := range s.stopAndCollectDisks() {
+					s.nodes[id].replaceMachine(latest.image, old[id].machine)
 				}
-				s.restartGroup(0)
+				s.startAllNodes()
+				s.requireKnownStale(s.nodes)
+				s.restoreGroup(0)
 				s.expectRefusalOfY(s.nodes[0].getProcess())
 			})
 		})
 	}
 }
 
-// A marker in a read-only directory keeps its name.
-func TestMarkerThatIsNeverRenamedNeedsNoRestore(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
+func TestJournalReplaysTheCommitsThatAnOldDataDirectoryLacks(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		backups := collectImages(s.nodes)
+		s.checkpointLagRate = 1
 		s.decideAll(certificateX)
-		var markers []wire.Progress
-		for _, n := range s.nodes {
-			markers = append(markers, n.current.machine.getAnchor())
-		}
-		for range host.MaxStopCount + 4 {
-			for _, n := range s.nodes {
-				n.getProcess().store.removePrefix(len(n.current.records))
-			}
-			s.crashAllNodes()
-			for index, n := range s.nodes {
-				n.current.machine.markers = markers[index : index+1]
-			}
-			s.restartGroup(0)
-		}
+		rollBackData(s.nodes, backups)
+		s.waitUntilSettled()
 		s.expectRefusalOfY(s.nodes[0].getProcess())
+	})
+}
+
+// `cp -a` has put a backup's data directories and journals in place, beside the later journals.
+func TestCopiedJournalsNeedAStatementDespiteADeclaration(t *testing.T) {
+	for name, test := range map[string]func(*scenario){"idle backup": func(*scenario) {}, "booted backup": func(s *scenario) { s.restartGroup(0) }} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 6, 1, func(s *scenario) {
+				s.testBackup(func() {}, func() { test(s) })
+				for _, n := range s.nodes {
+					n.replaceMachine(n.disks[0].image, buildImagedMachine(n.disks[0].image, host.AnchorCopied))
+				}
+				for range 2 {
+					s.crashAllNodes()
+					s.startAllNodes()
+					s.requireRequestForResume(s.nodes, certificateY)
+				}
+				s.restoreGroup(0)
+			})
+		})
+	}
+}
+
+func TestMovedJournalsStartOnAStatement(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.crashAllNodes()
+		for _, n := range s.nodes {
+			n.current.machine.copyJournal()
+		}
+		s.repairMesh()
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+		s.isOperatorAbsent = s.hasDeclaredAnchors
+		s.restartGroup(0)
+	})
+}
+
+// The anchor.bin of an earlier release is outside the declared directory, so the declaration says nothing about it.
+func TestStoresOfAnEarlierReleaseNeedAStatement(t *testing.T) {
+	for name, hasAnchors := range map[string]bool{"with anchor.bin": true, "first release": false} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 5, 1, func(s *scenario) {
+				s.decideAll(certificateX)
+				s.crashAllNodes()
+				for _, n := range s.nodes {
+					if n.current.downgradeMachine(); hasAnchors {
+						n.current.machine.earlierProgress = []wire.Progress{{Incarnation: n.incarnation, Position: n.current.end}}
+					}
+				}
+				s.isOperatorAbsent = true
+				s.startAllNodes()
+				s.requireRequestForResume(s.nodes, certificateY)
+				s.isOperatorAbsent = false
+				s.waitUntilSettled()
+				s.expectRefusalOfY(s.nodes[0].getProcess())
+			})
+		})
+	}
+}
+
+func TestAnchorFilesOfAnEarlierReleaseRevealARollback(t *testing.T) {
+	for name, bootCount := range map[string]int{"idle backup": 0, "booted backup": 10} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				real := s.testBackup(func() {}, func() { s.restartGroupRepeatedly(bootCount) })
+				for _, n := range s.nodes {
+					n.current.downgradeMachine(wire.Progress{Incarnation: real[n.id].machine.incarnation, Position: real[n.id].end})
+				}
+				s.startAllNodes()
+				s.requireKnownStale(s.nodes)
+				s.restoreGroup(0)
+			})
+		})
+	}
+}
+
+// The owners crash as soon as the acceptance is answered, and no report was delivered.
+func TestAnchorsRevealRollbackOfLastAcceptance(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		stale, backups := s.nodes[:3], collectImages(s.nodes[:3])
+		s.confineRecords(s.nodes[3:]...)
+		s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictAccept)
+		rollBackData(stale, backups)
+		s.requireHold(stale, certificateX)
+		s.restoreGroup(0)
+	})
+}
+
+// Slow syncs keep one in flight while the owners activate and write again.
+func TestPowerLossAtAnyMomentLeavesNoDiskStale(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		s.maxSyncDelay, s.checkpointLagRate = shortWait/3, 0.9
+		x := certificateX
+		for range 100 {
+			s.crashAllNodes()
+			s.startAllNodes()
+			for range s.random.IntN(10) {
+				s.runFor(shortWait / 3)
+				x.key.Round++
+				s.nodes[0].getProcess().submit(x)
+			}
+			for _, p := range listProcesses(s.nodes) {
+				if p.verifier.Replica.GetStatus().KnownStale {
+					reportViolation("the anchor", "%s is known stale after a power loss", p)
+				}
+			}
+		}
 	})
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,38 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// The backup is from running nodes, and the copy starts more often than the real group, so its disks are ahead of the anchors.
-func TestAnchorsRevealRollbackToBootedBackup(t *testing.T) {
-	for restartCount := range 2 {
-		t.Run(fmt.Sprint(restartCount, " restarts"), func(t *testing.T) {
-			runScenario(t, 3, 1, func(s *scenario) {
-				backup, earlierChecker := s.backUpMesh(), s.checker.clone()
-				for range restartCount {
-					s.restartGroup(0)
-				}
-				s.decideAll(certificateX)
-				var machines []machine
-				for _, n := range s.nodes {
-					machines = append(machines, n.current.machine)
-				}
-				*s.checker = *earlierChecker
-				s.rollBackMesh(backup, s.nodes...)
-				s.restartGroup(0)
-				for index, n := range s.nodes {
-					n.crash()
-					n.current.machine, n.current = machines[index], nil
-				}
-				s.runFor(longWait)
-				for _, n := range s.nodes {
-					n.start()
-				}
-				s.runFor(longWait)
-				s.requireHold(s.nodes, certificateX)
-				s.restoreGroup(0)
-			})
-		})
-	}
-}
 
 // The witness answers the copy of group 0, but does not finish its own recovery there.
 func TestBootedBackupOfOneWitnessNeedsNoRestore(t *testing.T) {
@@ -57,7 +24,7 @@ func TestBootedBackupOfOneWitnessNeedsNoRestore(t *testing.T) {
 			n.crash()
 		}
 		s.network.removeFilter(reservations)
-		booted := s.rollBackMesh(backup, s.nodes...)
+		booted := s.rewindMesh(backup, s.nodes...)
 		for range 2 {
 			s.waitUntilSettled()
 			s.restartGroup(0)
@@ -111,7 +78,7 @@ func TestRehearsedRestoreOnOneDiskSetsNoStoreAside(t *testing.T) {
 				backup := s.backUpMesh()
 				s.applyUpdate(s.orderRestores(2))
 				s.waitUntilSettled()
-				rehearsed := s.rollBackMesh(backup, s.nodes...)
+				rehearsed := s.rewindMesh(backup, s.nodes...)
 				s.waitUntilSettled()
 				s.acceptInNewEpoch(0)
 

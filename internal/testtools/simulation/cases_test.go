@@ -132,7 +132,7 @@ func TestQuarantineSurvivesNextEpochCompactionAndRestart(t *testing.T) {
 		s.applyUpdate(buildPruneUpdate(earlierKey.Round))
 		s.runFor(longWait)
 		for _, n := range s.nodes {
-			n.getProcess().store.removePrefix(len(n.current.records))
+			n.getProcess().store.removeDurablePrefix()
 			n.crash()
 		}
 		s.repairMesh()

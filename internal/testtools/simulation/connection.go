@@ -141,7 +141,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 			request.Repair.Proofs = append(request.Repair.Proofs, forgeProofs(&request.Certificate)...)
 		}
 	}
-	sent, replies := c.encodeRequest(message)
+	sent := clientwire.Append(&c.coder, nil, message)
 	c.pushRequest(func(p *process) {
 		if s.mesh.liars.answer(c, message) {
 			return
@@ -151,7 +151,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 			return
 		}
 		p.runEvent(func() {
-			requireDecoded(sent, p.verifier.Voter.HandleFrame(replies, sent))
+			requireDecoded(sent, p.verifier.Voter.HandleFrame(session{c}, sent))
 			clear(sent) // exposes a handler that retains the bytes
 		})
 	})

@@ -56,27 +56,27 @@ func (s *service) submitOnceToFirstGroup(submitted submission) *call {
 	return s.startCall(submitted, &collector.Call{Stripes: topology.Stripes{0}, Deadline: s.getTime().Add(serviceTimeout)})
 }
 
-func TestMinorityGivesAClientWithAnUncheckedGroupSizeNoVerdict(t *testing.T) {
+func TestMinorityGivesAClientWithATooSmallGroupSizeNoVerdict(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		for _, minority := range [][]*node{s.nodes[:2], s.nodes[1:3], {s.nodes[0], s.nodes[2]}} {
 			partition := s.isolateNodes(minority...)
 			for assumed := 1; assumed <= 3; assumed++ {
 				client := s.addServiceWithoutLookups(assumed)
-				client.hasUncheckedGroupSize = true
 				client.addCut(cut{nodes: slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(minority, n) })})
-				s.expectVerdict(client.submitOnceToFirstGroup(s.moveToUnusedRound(certificateX)), certificate.VerdictHold)
+				if result := s.waitForResult(client.submitOnceToFirstGroup(s.moveToUnusedRound(certificateX))); result.Verdict != certificate.VerdictHold {
+					reportViolation("P2", "%s got %+v from a minority", client, result)
+				}
 			}
 			s.network.removeFilter(partition)
 		}
 	})
 }
 
-func TestEveryMajorityServesAClientWithAnUncheckedGroupSize(t *testing.T) {
+func TestEveryMajorityServesAClient(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		for index, first := range s.nodes {
 			for _, second := range s.nodes[:index] {
 				client, partition := s.addConnectedService(serviceConfig{}), s.isolateNodes(first, second)
-				client.hasUncheckedGroupSize = true
 				client.addCut(cut{nodes: []*node{first, second}})
 				s.requireReason(client.submitOnce(s.moveToUnusedRound(certificateX)), certificate.ReasonQuorumMet)
 				short := s.moveToUnusedRound(certificateX)
@@ -88,37 +88,4 @@ func TestEveryMajorityServesAClientWithAnUncheckedGroupSize(t *testing.T) {
 	})
 }
 
-// The client hears only from the two owners that missed the acceptance.
-func TestRefusalForAnUncheckedGroupSizeListsTheMarksOfAMajority(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		partition := s.isolateNodes(s.nodes[:2]...)
-		s.expectVerdict(s.nodes[4].getProcess().submit(certificateX), certificate.VerdictAccept)
-		s.network.removeFilter(partition)
-		short := certificateX
-		short.valid = selectSigners(1, 6)
-		var votes voteRecorder
-		for _, owner := range s.nodes[:2] {
-			process := owner.getProcess()
-			process.runEvent(func() {
-				requireDecoded(nil, process.verifier.Voter.HandleMessage(&votes, &clientwire.VoteRequest{ID: 1, Certificate: short.buildCertificate()}))
-			})
-		}
-		s.runFor(longWait)
-		if expected := (voteRecorder{certificate.ReasonQuorumLost, certificate.ReasonQuorumLost}); !slices.Equal(votes, expected) {
-			reportViolation("the client's contract", "the votes have the reasons %v, expected %v", votes, expected)
-		}
-	})
-}
 
-// voteRecorder is a voter.Session that keeps the reason of each vote.
-type voteRecorder []certificate.Reason
-
-func (*voteRecorder) GetSentRevocations() *voter.SentRevocations { return new(voter.SentRevocations) }
-
-func (*voteRecorder) Authorize(string) (string, error) { return "client", nil }
-
-func (r *voteRecorder) Send(message clientwire.Message) {
-	if vote, isVote := message.(*clientwire.Vote); isVote {
-		*r = append(*r, vote.Reason)
-	}
-}

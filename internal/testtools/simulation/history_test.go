@@ -21,7 +21,7 @@ func (s *scenario) bootBackup(rehearse func()) []image {
 	for _, n := range s.nodes {
 		n.crash()
 	}
-	return s.rollBackMesh(backup, s.nodes...)
+	return s.rewindMesh(backup, s.nodes...)
 }
 
 func TestBootedBackupOfOneNodeNeedsNoRestore(t *testing.T) {

@@ -23,7 +23,7 @@ func TestKnownIssueSavedMachinesForceARestore(t *testing.T) {
 		s.decideAll(certificateX)
 		s.runFor(longWait)
 		for _, snapshot := range s.takeIdleSnapshots(s.nodes[:3]...) {
-			snapshot.resumeProcess(changedGeneration)
+			snapshot.resumeProcess(resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors})
 		}
 		s.runFor(10 * longWait)
 		expectKnownIssue(s.nodes[0].findProcess(0).verifier.Replica.GetStatus().NeedsRestore)
@@ -111,7 +111,7 @@ func TestKnownIssueSupersededCopiesAndAnEmptyDiskForceARestore(t *testing.T) {
 // The schedule depends on every message, so a change of the protocol can also end this failure.
 func TestKnownIssueAlternatingOldDisksForceARestore(t *testing.T) {
 	t.Parallel()
-	actual, isViolation := errors.AsType[*violation](RunSchedule(50092257, nil).Err)
+	actual, isViolation := errors.AsType[*violation](RunSchedule(50092257, 0, nil).Err)
 	if !isViolation || actual.property != "progress" {
 		t.Fatal("the schedule no longer fails its progress check; update the known issues in README.md")
 	}

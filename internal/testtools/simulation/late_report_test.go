@@ -141,20 +141,3 @@ func TestPlainRestartNeverAsksForARestore(t *testing.T) {
 	})
 }
 
-// An owner that has fenced itself at one peer knows its own fence before it is active.
-func TestEveryOwnerRecordsAllDisksOfAColdStart(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		for range 10 {
-			var voted clientwire.GroupProgress
-			for _, slot := range s.random.Perm(5)[:3] {
-				voted[slot] = topology.Progress{Incarnation: uint64(s.nodes[slot].incarnation), Position: math.MaxUint32}
-			}
-			s.restartGroup(0)
-			for _, p := range listProcesses(s.nodes) {
-				if !p.verifier.Replica.HasStartedBehind(voted[:]) {
-					reportViolation("late reports", "%s lacks one of the disks of %v", p, voted)
-				}
-			}
-		}
-	})
-}

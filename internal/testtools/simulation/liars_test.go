@@ -9,14 +9,13 @@ import (
 
 // Each client is new, so that its first lookup may reach a liar. liars.checkResult is the assertion.
 func TestLiarsCannotMakeAClientAcceptAForgery(t *testing.T) {
-	for _, replicas := range []int{3, 5, 7} {
+	for _, replicas := range []int{3, 5, 6, 7} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
 			runScenario(t, replicas, 2, func(s *scenario) {
 				forgery := submission{key: scenarioKey, digest: certificateX.digest, valid: selectSigners(1, 6), forged: selectSigners(7, 11)}
 				for lies := falseVotes; lies < 2*damagedFrames; lies += 2 * falseVotes {
 					s.addLiars(lies)
-					// Above the default size, only a configured one is safe.
-					client := s.addService(serviceConfig{learnsReplicas: replicas <= 5 && s.drawBool(0.7)})
+					client := s.addService(serviceConfig{learnsReplicas: s.drawBool(0.7)})
 					forgery.key.Round++
 					authentic := submission{key: forgery.key, digest: forgery.digest, valid: certificateX.valid}
 					s.waitForResult(client.submit(forgery))

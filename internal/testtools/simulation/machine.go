@@ -149,6 +149,13 @@ func (n *node) addCopy(content image) *disk {
 	return added
 }
 
+// copyJournal gives the journal's file another birth time.
+func (m *machine) copyJournal() {
+	copied := *m.journal
+	copied.finding = min(copied.finding, host.AnchorCopied)
+	m.journal = &copied
+}
+
 // downgradeMachine leaves a crashed node's machine as an earlier release does.
 func (d *disk) downgradeMachine(anchors ...wire.Progress) {
 	d.machine = machine{isEarlierRelease: true, earlierProgress: anchors, incarnation: d.machine.incarnation}

@@ -10,11 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-type markedDigest struct {
-	Key    certificate.Key
-	Digest certificate.Digest
-}
-
 // markSet has every digest that any owner has marked for a key, also before a rollback.
 type markSet map[markID]bool
 

@@ -124,6 +124,8 @@ type meshBackup struct {
 	checker     *checker
 	// keepsAnchors makes a rollback replace only the data directories.
 	keepsAnchors bool
+	// isSilent makes it replace the anchors too, although the declarations or the operator say otherwise.
+	isSilent bool
 	// damagedSurvivor, if not nil, keeps its latest disk, without the first entry after the backup.
 	damagedSurvivor *node
 }
@@ -152,6 +154,8 @@ func (m *mesh) rollBackMesh(backup meshBackup, nodes ...*node) (abandoned []imag
 	replace := (*node).replaceDisk
 	if backup.keepsAnchors {
 		replace = (*node).replaceData
+	} else if backup.isSilent {
+		replace = (*node).revertMachine
 	}
 	for _, n := range nodes {
 		replace(n, backup.disks[n.id])

@@ -9,7 +9,7 @@ import (
 )
 
 func TestProcessThatMayHaveBeenResumedDoesNotVote(t *testing.T) {
-	runResumeScenario(t, 1, changedMarker, func(*scenario, *process) {})
+	runResumeScenario(t, 1, resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors}, func(*scenario, *process) {})
 }
 
 func TestPauseOfAWholeMeshNeedsNoRestore(t *testing.T) {
@@ -35,7 +35,7 @@ func TestResumedProposerDoesNotReuseItsBallot(t *testing.T) {
 				reportViolation("log agreement", "%s proposed with the ballot %+v from before its snapshot", p, proposal.Ballot)
 			}
 		}
-		snapshot.resumeProcess(changedMarker)
+		snapshot.resumeProcess(resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors})
 		s.waitUntilSettled()
 		p.runEvent(func() { p.verifier.Log.ApplyUpdate(meshAuthority.Sign(buildScenarioEpoch(50)), func(error) {}) })
 		s.runFor(longWait)
@@ -50,7 +50,7 @@ func TestPeersCopyWhatAResumedProcessStoredBeforeItNoticed(t *testing.T) {
 		s.runFor(3 * witnessDelay)
 		partition := s.isolateNodes(s.nodes[2])
 		s.runFor(shortWait)
-		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.resumeProcess(resumption{})
 		s.expectVerdict(snapshot.process.submit(certificateX), certificate.VerdictHold)
 		s.network.removeFilter(partition)
 		s.waitForResumeError(snapshot.process)

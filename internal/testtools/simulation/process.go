@@ -200,6 +200,9 @@ func (p *process) detectRecovery() {
 	p.hasRecovered, p.disk.machine.incarnation = true, incarnation
 	// A copy with a revoked key cannot supersede its replacement, whatever its incarnation.
 	if incarnation > n.incarnation || n.current == nil && (!p.hadDuplicate || p.disk.keyGeneration > n.incarnationKeyGeneration) {
+		if n.current == nil {
+			n.foreignFence = 0 // It may be that of a history which a rollback has erased.
+		}
 		n.current, n.incarnation, n.incarnationKeyGeneration = p.disk, incarnation, p.disk.keyGeneration
 	}
 	m.checker.checkDurability(n.group)

@@ -202,7 +202,7 @@ func TestCopyFollowsRelocatedRecords(t *testing.T) {
 		b.restartFrom(emptyImage)
 		s.runFor(shortWait)
 
-		a.getProcess().store.removePrefix(len(a.current.records))
+		a.getProcess().store.removeDurablePrefix()
 		s.releasePackets(scans)
 		s.waitForRecovery(b)
 		s.isolateNodes(a)

@@ -16,7 +16,7 @@ func TestResumedOwnerDoesNotRecoverFromPeersThatHaveNotNoticed(t *testing.T) {
 		s.takeIdleSnapshots(owners...)
 		warnings := s.dropPackets(hasType[*wire.WitnessReply], matchReceiver(owners[1:]...))
 		for _, snapshot := range snapshots {
-			snapshot.resumeProcess(noLocalEvidence)
+			snapshot.resumeProcess(resumption{})
 		}
 		s.waitForResumeError(snapshots[0].process)
 		s.runFor(witnessDelay)

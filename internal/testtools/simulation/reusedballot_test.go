@@ -20,7 +20,7 @@ func (s *scenario) reuseBallot() (secondProposal *filter) {
 	s.expectLogSize(proposer, size+1)
 	s.isolateNodes(s.nodes[6:]...)
 	s.runFor(shortWait)
-	snapshot.resumeProcess(noLocalEvidence)
+	snapshot.resumeProcess(resumption{})
 	s.network.removeFilter(lostPackets)
 	s.dropPackets(hasType[*wire.Report])
 	secondProposal = s.holdPackets(hasType[*wire.Proposal])
@@ -117,7 +117,7 @@ func TestRestoreEndsTheWaitBetweenTwoValuesOfOneBallot(t *testing.T) {
 		s.dropPackets(hasType[*wire.ProposalReply])
 		s.dropPackets(hasType[*wire.Proposal], func(p *packet) bool { return !isPhase2(p) })
 		for index, name := range []string{"first", "second"} {
-			snapshot.resumeProcess(noLocalEvidence)
+			snapshot.resumeProcess(resumption{})
 			lostProposals := s.dropPackets(isPhase2, func(p *packet) bool { return matchReceiver(s.nodes[4:]...)(p) == (index == 0) })
 			s.proposeValue(proposer.getProcess(), name)
 			s.network.removeFilter(lostProposals)

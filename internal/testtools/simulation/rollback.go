@@ -47,9 +47,7 @@ func (g *faultGenerator) loseAnchor(p *process) {
 // moveAnchor restarts p with a copy of its latest journal.
 func (g *faultGenerator) moveAnchor(p *process) {
 	g.crashProcess(p)
-	moved := *p.disk.machine.journal
-	moved.finding = min(moved.finding, host.AnchorCopied)
-	p.disk.machine.journal = &moved
+	p.disk.machine.copyJournal()
 }
 
 // runRandomRollback takes a settled mesh through one of the rollbacks in this file, or through an outage.

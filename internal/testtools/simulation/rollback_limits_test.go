@@ -33,7 +33,7 @@ func TestRevertWithoutAnySignalGivesNoSecondDigest(t *testing.T) {
 		s.isolateNodes(s.nodes[0])
 		s.runFor(longWait)
 		s.network.removeFilter(partition)
-		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.resumeProcess(resumption{})
 		s.waitForResult(s.nodes[2].getProcess().submit(certificateY))
 	})
 }

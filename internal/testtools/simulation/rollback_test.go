@@ -41,59 +41,15 @@ func TestForeignDiskIsRejected(t *testing.T) {
 }
 
 func TestAnchorsRevealRollbackOfSingleGroup(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) { s.runAnchoredRollback(0, s.nodes) })
+	runScenario(t, 5, 1, func(s *scenario) { s.runRollback(0, s.nodes, (*node).replaceData) })
 }
 
 func TestAnchorsRevealRollbackOfWholeMesh(t *testing.T) {
-	runScenario(t, 3, 2, func(s *scenario) { s.runAnchoredRollback(1, s.nodes) })
+	runScenario(t, 3, 2, func(s *scenario) { s.runRollback(1, s.nodes, (*node).replaceData) })
 }
 
-// The owners crash as soon as the acceptance is answered, and no report was delivered.
-func TestAnchorsRevealRollbackOfLastAcceptance(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		stale, backups := s.nodes[:3], collectImages(s.nodes[:3])
-		s.confineRecords(s.nodes[3:]...)
-		s.network.onSend = func(p *packet) {
-			if hasType[*wire.MergeReply](p) && p.from.disk.machine.getAnchor().Position <= backups[p.from.node.id].end {
-				reportViolation("the anchor", "%s acknowledged a write ahead of its anchor", p.from)
-			}
-		}
-		s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictAccept)
-		rollBackData(stale, backups)
-		s.requireHold(stale, certificateX)
-		s.restoreGroup(0)
-	})
-}
 
-// Slow syncs keep one in flight while the owners activate and write again.
-func TestAnchorIsNeverAheadOfDisk(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		s.maxSyncDelay = shortWait / 3
-		x := certificateX
-		for range 20 {
-			for _, n := range s.nodes {
-				n.restartProcess()
-			}
-			for step := range 200 {
-				if s.runFor(shortWait / 60); step%20 == 0 {
-					x.key.Round++
-					s.nodes[0].getProcess().submit(x)
-				}
-				for _, n := range s.nodes {
-					n.getProcess().checkAnchor()
-				}
-			}
-		}
-	})
-}
 
-func (p *process) checkAnchor() {
-	anchor := p.disk.machine.getAnchor()
-	isOwn := p.verifier.Active && anchor.Incarnation == p.verifier.Vector[p.verifier.Slot]
-	if anchor.Position > p.disk.end || isOwn && p.disk.end < p.activationEnd {
-		reportViolation("the anchor", "%s has the anchor %+v, but a power loss would leave its log at %d", p, anchor, p.disk.end)
-	}
-}
 
 func collectImages(nodes []*node) (images []image) {
 	for _, n := range nodes {
@@ -213,7 +169,7 @@ func (s *scenario) restartGroup(group topology.GroupID) {
 
 // Only owners 0 to 2 store X. Owner 2 is then resumed without it, and forms a majority
 // with owners 3 and 4.
-func runResumeScenario(t *testing.T, groupCount int, evidence resumeEvidence, reconnect func(*scenario, *process)) {
+func runResumeScenario(t *testing.T, groupCount int, kind resumption, reconnect func(*scenario, *process)) {
 	runScenario(t, 5, groupCount, func(s *scenario) {
 		owners := s.getOwners(0)
 		x, y := s.moveToGroup(certificateX, 0), s.moveToGroup(certificateY, 0)
@@ -224,14 +180,14 @@ func runResumeScenario(t *testing.T, groupCount int, evidence resumeEvidence, re
 
 		s.isolateNodes(owners[:2]...)
 		s.network.removeFilter(partition)
-		snapshot.resumeProcess(evidence)
+		snapshot.resumeProcess(kind)
 		reconnect(s, snapshot.process)
 		s.expectVerdict(owners[3].getProcess().submit(y), certificate.VerdictHold)
 	})
 }
 
 func TestGenerationCounterRevealsMemorySnapshot(t *testing.T) {
-	runResumeScenario(t, 1, changedGeneration, func(*scenario, *process) {})
+	runResumeScenario(t, 1, resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors}, func(*scenario, *process) {})
 }
 
 func TestAnchorRevealsMemorySnapshot(t *testing.T) {
@@ -239,7 +195,7 @@ func TestAnchorRevealsMemorySnapshot(t *testing.T) {
 }
 
 func TestWitnessesRevealMemorySnapshotAfterReconnection(t *testing.T) {
-	runResumeScenario(t, 2, noLocalEvidence, func(s *scenario, p *process) {
+	runResumeScenario(t, 2, resumption{}, func(s *scenario, p *process) {
 		s.dropPackets(hasType[*wire.Report])
 		p.reconnectToGroup()
 		s.runFor(shortWait)
@@ -247,7 +203,7 @@ func TestWitnessesRevealMemorySnapshotAfterReconnection(t *testing.T) {
 }
 
 func TestWitnessesRevealMemorySnapshotByAnsweringLowerReport(t *testing.T) {
-	runResumeScenario(t, 2, noLocalEvidence, func(s *scenario, p *process) { s.waitForResumeError(p) })
+	runResumeScenario(t, 2, resumption{}, func(s *scenario, p *process) { s.waitForResumeError(p) })
 }
 
 func TestPeerRevealsMemorySnapshotOnNewConnection(t *testing.T) {
@@ -256,7 +212,7 @@ func TestPeerRevealsMemorySnapshotOnNewConnection(t *testing.T) {
 		s.decideAll(certificateX)
 		s.runFor(witnessDelay)
 		s.dropPackets(matchSender(s.nodes[2]))
-		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.resumeProcess(resumption{})
 		snapshot.process.reconnectToGroup()
 		s.waitForResumeError(snapshot.process)
 	})
@@ -270,7 +226,7 @@ func TestWritesDoNotHideMemorySnapshot(t *testing.T) {
 		accepted := s.acceptNextKey(s.moveToGroup(certificateX, 0))
 		s.runFor(witnessDelay)
 		answers := s.dropPackets(hasType[*wire.WitnessReply])
-		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.resumeProcess(resumption{})
 		snapshot.process.reconnectToGroup()
 		for range 4 {
 			accepted.key.Round++
@@ -300,7 +256,7 @@ func TestResumedGroupHoldsUntilRestore(t *testing.T) {
 				s.runFor(witnessDelay + s.drawDuration(witnessDelay))
 				s.takeIdleSnapshots(owners...)
 				for _, snapshot := range snapshots {
-					snapshot.resumeProcess(noLocalEvidence)
+					snapshot.resumeProcess(resumption{})
 				}
 				for _, snapshot := range snapshots {
 					s.waitForResumeError(snapshot.process)

@@ -51,25 +51,56 @@ func runScenario(t *testing.T, replicas, groupCount int, script func(*scenario))
 }
 
 func runScenarioSeeds(t *testing.T, replicas, groupCount int, seedCount uint64, script func(*scenario)) {
+	runScenarioVariants(t, meshConfig{replicas: replicas, groupCount: groupCount}, seedCount, script)
+}
+
+// runConfiguredScenario is runScenario for any shape of mesh.
+func runConfiguredScenario(t *testing.T, config meshConfig, script func(*scenario)) {
+	runScenarioVariants(t, config, scenarioSeedCount, script)
+}
+
+// runScenarioVariants runs script with truly declared anchors, unless config has undeclared ones. If a node
+// has recovered in that run, it repeats script with undeclared anchors and an operator whose statements are true.
+func runScenarioVariants(t *testing.T, config meshConfig, seedCount uint64, script func(*scenario)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
-		s := &scenario{newMesh(meshConfig{replicas: replicas, groupCount: groupCount}, rand.New(rand.NewPCG(seed, 0)), nil), t}
-		if *isReplay {
-			s.trace = os.Stdout
-		}
-		if err := catchViolation(func() {
-			s.waitUntilSettled()
-			s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch))
-			s.runFor(longWait)
-			script(s)
-			s.repairMesh()
-		}); err != nil {
-			t.Fatalf("-seed %d -replay: %v", seed, err)
+		if m := runScript(t, config, seed, script); m.hasDeclaredAnchors && m.hasRepeatedRecovery() {
+			undeclared := config
+			undeclared.hasUndeclaredAnchors = true
+			runScript(t, undeclared, seed, script)
 		}
 	}
 }
 
+func (m *mesh) hasRepeatedRecovery() bool {
+	return len(m.processes) > len(m.nodes) || slices.ContainsFunc(m.processes, func(p *process) bool { return p.hasBeenActive })
+}
+
+func runScript(t *testing.T, config meshConfig, seed uint64, script func(*scenario)) *mesh {
+	s := &scenario{newMesh(config, rand.New(rand.NewPCG(seed, 0)), nil), t}
+	if *isReplay {
+		s.trace = os.Stdout
+	}
+	defer func() {
+		if t.Failed() {
+			t.Logf("-seed %d -replay, with %+v", seed, config)
+		}
+	}()
+	s.logf("%+v", config)
+	if err := catchViolation(func() {
+		s.waitUntilSettled()
+		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch))
+		s.runFor(longWait)
+		script(s)
+		s.repairMesh()
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return s.mesh
+}
+
 func (s *scenario) repairMesh() {
+	s.isOperatorAbsent = false
 	s.stopFaults()
 	s.waitUntilSettled()
 }
@@ -160,3 +191,13 @@ func (s *scenario) expectQuarantined(expected signerSet) {
 		}
 	}
 }
+
+// rewindMesh is a rollback that nothing reveals. It models a copy of the backup that is booted elsewhere, the
+// return from such a copy to the real machines, and a rollback under false declarations.
+func (s *scenario) rewindMesh(backup meshBackup, nodes ...*node) []image {
+	backup.isSilent = true
+	return s.rollBackMesh(backup, nodes...)
+}
+
+// removeDurablePrefix relocates every live record.
+func (s *store) removeDurablePrefix() { s.removePrefix(len(s.process.disk.records)) }

@@ -46,8 +46,6 @@ type service struct {
 	// certifiedReplicas is the group size in the node certificates, or 0.
 	certifiedReplicas int
 	isMisconfigured   bool
-	// hasUncheckedGroupSize makes owners treat the service as one that trusts its configuration.
-	hasUncheckedGroupSize bool
 	exchangeLog
 }
 
@@ -55,7 +53,7 @@ type service struct {
 type serviceConfig struct {
 	isCoordinated   bool
 	asksForReceipts bool
-	// learnsReplicas leaves the group size out of the node certificates, as the first release does.
+	// learnsReplicas leaves the group size out of the node certificates, as the first release does. Only groups of five work then.
 	learnsReplicas bool
 	// configuredReplicas is the group size in config.json, or 0.
 	configuredReplicas int

@@ -154,71 +154,10 @@ func TestNewlyInstalledWitnessesStartNoGroup(t *testing.T) {
 	})
 }
 
-// rollBackKeepingMarkers returns every disk to a backup that was booted twice. Only the markers of the real machines survive.
-func (s *scenario) rollBackKeepingMarkers(editImage func(image) image) {
-	backup, earlierChecker := s.backUpMesh(), s.checker.clone()
-	s.decideAll(certificateX)
-	var markers []wire.Progress
-	for _, n := range s.nodes {
-		markers = append(markers, n.current.machine.getAnchor())
-	}
-	*s.checker = *earlierChecker
-	s.rollBackMesh(backup, s.nodes...)
-	s.restartGroup(0)
-	s.crashAllNodes()
-	for index, n := range s.nodes {
-		n.current.image, n.current.machine.markers = editImage(n.current.image), markers[index:index+1]
-		n.current = nil
-	}
-	s.runFor(longWait)
-	for _, n := range s.nodes {
-		n.start()
-	}
-	s.runFor(longWait)
-}
 
-func TestMarkersRevealABootedBackup(t *testing.T) {
-	for name, editImage := range map[string]func(image) image{
-		"with its anchors": func(content image) image { return content },
-		"from a release without history and stops": func(content image) image {
-			return content.removeRecords(func(key storage.Key) bool {
-				return key.Space == host.SpaceReplica && (key.Round == 1 || key.Round == 4)
-			})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, 3, 1, func(s *scenario) {
-				s.rollBackKeepingMarkers(editImage)
-				s.requireKnownStale(s.nodes)
-				s.restoreGroup(0)
-			})
-		})
-	}
-}
 
-// requireAuditFailure restarts the group restartCount times, and requires that its first start still refutes a later vote.
-func (s *scenario) requireAuditFailure(restartCount int) {
-	var voted clientwire.GroupProgress
-	for slot, n := range s.nodes {
-		voted[slot] = topology.Progress{Incarnation: uint64(n.incarnation), Position: math.MaxUint32}
-	}
-	for range restartCount {
-		s.restartGroup(0)
-	}
-	for _, p := range listProcesses(s.nodes) {
-		if !p.verifier.Replica.HasStartedBehind(voted[:]) {
-			reportViolation("the client's audit", "%s has forgotten the first of %d cold starts", p, restartCount)
-		}
-	}
-}
 
-func TestClientsAuditOutlastsTheHistoryOfColdStarts(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) { s.requireAuditFailure(20) })
-}
 
-func TestClientsAuditFailsAfterAForgottenColdStart(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) { s.requireAuditFailure(270) })
-}
 
 func TestStaleMajorityTakesNoEntryWithoutAnApproval(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {

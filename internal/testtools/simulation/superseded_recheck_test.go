@@ -14,7 +14,7 @@ func (s *service) resetConnections() {
 }
 
 // A superseded process and an owner that missed the acceptance are a majority of the addresses, but not of the owners.
-func TestAuditReplyOfSupersededProcessRaisesNoAlarm(t *testing.T) {
+func TestRecheckAtASupersededProcessEndsInAnAcceptance(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		n, superseded := s.nodes[0], s.nodes[0].getProcess()
 		s.dropPackets(func(p *packet) bool { return p.from == superseded })
