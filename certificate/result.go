@@ -129,7 +129,8 @@ func (r *Result) Message() string {
 	case ReasonSealed:
 		return "The authority has sealed this decision key."
 	case ReasonNoMajority:
-		return "A majority of the key's owners did not answer."
+		return "A majority of the key's owners did not answer; if `qcmesh status` shows that they wait for an operator, " +
+			"run `qcmesh resume` if none of their machines was rolled back, and otherwise `qcmesh restore`."
 	case ReasonUnknownCommittee:
 		return "This committee epoch is not registered."
 	case ReasonEvidencePending:

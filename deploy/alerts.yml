@@ -37,6 +37,23 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} has no ready majority, so its keys are on hold.
 
+      - alert: QcmeshNeedsResume
+        # A node with a ready majority of peers recovers within the delay.
+        expr: max by (job, group) (qcmesh_needs_resume) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            Group {{ $labels.group }} waits for an operator. If no machine of it was rolled back or copied, run qcmesh resume.
+            If one was, or if you do not know, run qcmesh restore --group {{ $labels.group }}.
+
+      - alert: QcmeshNeedsRestore
+        expr: max by (job, group) (qcmesh_needs_restore) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Group {{ $labels.group }} has lost too many disks. Put their latest data back, or run qcmesh restore.
+
       - alert: QcmeshRequestsOnHold
         # Nodes stay ready during a partition, which QcmeshNoMajority therefore misses.
         # One recovering owner abstains with no_majority while its group decides, so that reason is not taken from votes.

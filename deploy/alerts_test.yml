@@ -38,6 +38,41 @@ tests:
           - {labels: '{alertname="QcmeshNodeNotReady"}', value: 1}
           - {labels: '{alertname="QcmeshNoMajority"}', value: 1}
 
+  - name: a group of six has no majority with three nodes, and asks for a statement until it gets one
+    interval: 1m
+    input_series:
+      - {series: 'up{job="production", group="0", node="node-0"}', values: 1x9}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-0"}', values: 1x9}
+      - {series: 'up{job="production", group="0", node="node-1"}', values: 1x9}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-1"}', values: 1x9}
+      - {series: 'up{job="production", group="0", node="node-2"}', values: 1x9}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-2"}', values: 1x9}
+      - {series: 'up{job="production", group="0", node="node-3"}', values: 1x9}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-3"}', values: 0x3 1x5}
+      - {series: 'up{job="production", group="0", node="node-4"}', values: 1x9}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-4"}', values: 0x9}
+      - {series: 'up{job="production", group="0", node="node-5"}', values: 1x9}
+      - {series: 'qcmesh_ready{job="production", group="0", node="node-5"}', values: 0x9}
+      - {series: 'qcmesh_needs_resume{job="production", group="0", node="node-3"}', values: 1x3 0x5}
+    alert_rule_test:
+      - alertname: QcmeshNeedsResume
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: production, group: "0"}
+            exp_annotations:
+              summary: >-
+                Group 0 waits for an operator. If no machine of it was rolled back or copied, run qcmesh resume.
+                If one was, or if you do not know, run qcmesh restore --group 0.
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="QcmeshNoMajority"}', value: 1}
+          - {labels: '{alertname="QcmeshNeedsResume"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+
   - name: a whole group is down
     interval: 1m
     input_series:
@@ -56,6 +91,7 @@ tests:
       - {series: 'qcmesh_evidence_pending{job="production", group="0", node="node-0"}', values: 0 0 0 0 0 3x20}
       - {series: 'qcmesh_verdicts_total{job="production", group="0", node="node-0", reason="no_majority"}', values: 0x5 1+1x20}
       - {series: 'qcmesh_disk_known_stale{job="production", group="0", node="node-0"}', values: 0x5 1x20}
+      - {series: 'qcmesh_needs_restore{job="production", group="0", node="node-0"}', values: 0x5 1x20}
       - {series: 'qcmesh_tls_certificate_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
       - {series: 'qcmesh_tls_files_usable{job="production", group="0", node="node-0"}', values: 1x5 0x20}
       - {series: 'qcmesh_split_view{job="production", group="0", node="node-0"}', values: 0x5 1x20}
@@ -71,6 +107,7 @@ tests:
           - {labels: '{alertname="QcmeshEvidenceStuckPending"}', value: 1}
           - {labels: '{alertname="QcmeshRequestsOnHold"}', value: 1}
           - {labels: '{alertname="QcmeshStaleDisk"}', value: 1}
+          - {labels: '{alertname="QcmeshNeedsRestore"}', value: 1}
           - {labels: '{alertname="QcmeshSplitView"}', value: 1}
           - {labels: '{alertname="QcmeshDiskSpace"}', value: 1}
           - {labels: '{alertname="QcmeshCertificateExpiry"}', value: 1}

@@ -1,7 +1,7 @@
 // Package interfaces times each API protocol and each kind of request with
 // closed-loop load, and checks every answer.
 //
-// The mesh has two groups of five. Group 1 is drained, so group 0 owns every key
+// The mesh has two groups of six. Group 1 is drained, so group 0 owns every key
 // and a request to a node of group 1 is forwarded.
 package interfaces
 
