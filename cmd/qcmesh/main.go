@@ -84,6 +84,7 @@ func newRootCommand() *cobra.Command {
 		newIdentityCommand(global),
 		newAuthorityCommand(global),
 		newCACommand(global),
+		newResumeCommand(global),
 		newRestoreCommand(global),
 	)
 	return root

@@ -65,6 +65,14 @@ func printStatus(w io.Writer, status *admin.Status) {
 			}
 		}
 	}
+	for _, group := range status.Groups {
+		if group.Advice != "" {
+			fmt.Fprintf(w, "Group %d waits for an operator: %s.\n", group.ID, group.Advice)
+		}
+	}
+	for _, note := range status.Notes {
+		fmt.Fprintf(w, "Note: %s.\n", note)
+	}
 	if status.ProtocolMismatch != "" {
 		fmt.Fprintf(w, "Version mismatch: %s.\n", status.ProtocolMismatch)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/operations/supervisor"
@@ -86,8 +88,23 @@ func (o *upOptions) prepareNodes(command *cobra.Command) ([]topology.NodeID, err
 			return nil, fmt.Errorf("--%s is %s, but the mesh in %s has %v; omit the flag or choose another --directory", name, flag.Value, o.directory, actual)
 		}
 	}
+	if flag := command.Flag("anchor-directory"); flag.Changed {
+		expected, expectedErr := filepath.Abs(flag.Value.String())
+		actual, actualErr := filepath.Abs(config.DeclaredDirectory)
+		if err := errors.Join(expectedErr, actualErr); err != nil {
+			return nil, err
+		}
+		if !config.IsAnchorDeclared() || actual != expected {
+			return nil, fmt.Errorf("--anchor-directory is %s, but the mesh in %s has %q; omit the flag, or set anchorDirectory in each node's config.json",
+				flag.Value, o.directory, config.DeclaredDirectory)
+		}
+	}
+	isDeclared, err := meshdirectory.DeclareLoopbackAnchors(o.directory)
+	if isDeclared {
+		printProgress("Declared the anchors in %s. Never restore that directory from a backup.", filepath.Join(o.directory, "anchors"))
+	}
 	slices.Sort(ids)
-	return slices.Compact(ids), nil
+	return slices.Compact(ids), err
 }
 
 func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
@@ -103,7 +120,10 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 	}
 	logDirectory := filepath.Dir(supervisor.GetLogPath(o.directory, ids[0]))
 	printProgress("Started %d nodes. Logs are in %s.", len(ids), logDirectory)
+	stopVouching := o.startVouching(ctx)
+	defer stopVouching()
 	return nodes.Monitor(ctx, printProgress, func(readyCount int) error {
+		stopVouching()
 		result := struct {
 			NodeCount  int            `json:"nodeCount"`
 			ReadyCount int            `json:"readyCount"`
@@ -126,6 +146,20 @@ func (o *upOptions) runNodes(ctx context.Context, ids []topology.NodeID) error {
 			}
 		})
 	})
+}
+
+// startVouching does nothing without the authority's key, as on a verifier's host.
+func (o *upOptions) startVouching(ctx context.Context) (stop func()) {
+	mesh, err := admin.Open(o.directory)
+	if err != nil {
+		return func() {}
+	}
+	mesh.ReportProgress = printProgress
+	stopVouching := mesh.StartVouchingForUpgrade(ctx)
+	return func() {
+		stopVouching()
+		_ = mesh.Close()
+	}
 }
 
 func printExampleCommands(w io.Writer, meshDirectory string, example *demo.Example) {

@@ -79,6 +79,12 @@ func (s *server) BeginRestore(ctx context.Context, request *qcmeshv1.BeginRestor
 	return response, err
 }
 
+func (s *server) Resume(ctx context.Context, request *qcmeshv1.ResumeRequest) (*qcmeshv1.ResumeResponse, error) {
+	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ResumeResponse, error)) {
+		done(new(qcmeshv1.ResumeResponse), markRejection(v.Replica.Resume(request.SignedStatement)))
+	})
+}
+
 func (s *server) ApproveLog(ctx context.Context, request *qcmeshv1.ApproveLogRequest) (*qcmeshv1.ApproveLogResponse, error) {
 	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ApproveLogResponse, error)) {
 		done(new(qcmeshv1.ApproveLogResponse), markRejection(v.Log.Approve(request.SignedApproval)))

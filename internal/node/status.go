@@ -46,7 +46,7 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 		status.Version = build.Main.Version
 	}
 	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
-	status.HasAnchorPath = s.config.AnchorPath != ""
+	status.HasAnchorPath, status.AnchorDeclared = s.config.AnchorPath != "", s.config.IsAnchorDeclared()
 	describeCredentials(status, s.config.Credentials.Check())
 	status.SnapshotSignals = s.loop.GetSnapshotSignals()
 	stats := s.loop.GetStats()
@@ -67,9 +67,9 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 	replica := v.Replica.GetStatus()
 	if err := v.Err(); errors.Is(err, host.ErrResumed) {
-		replica.WaitingFor = "a new recovery: " + err.Error()
+		replica.WaitingFor, replica.NeedsResume = "a new recovery: "+err.Error(), false
 	} else if err != nil {
-		replica.WaitingFor, replica.NeedsRestore = "a working disk: "+err.Error(), false
+		replica.WaitingFor, replica.NeedsRestore, replica.NeedsResume = "a working disk: "+err.Error(), false, false
 	}
 	pendingCount, storedCount := v.Log.CountProofs()
 	return &qcmeshv1.GetStatusResponse{
@@ -83,6 +83,8 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		BootId:               uint64(replica.Boot),
 		BootAgeMillis:        uint64(max(v.Now.Sub(v.StartTime).Milliseconds(), 0)),
 		NeedsRestore:         replica.NeedsRestore,
+		NeedsResume:          replica.NeedsResume,
+		DiskTrust:            replica.Trust.String(),
 		KnownStale:           replica.KnownStale,
 		LogUnchecked:         v.Log.IsUnchecked(),
 		MinNextEpochId:       v.Log.GetMinNextEpochID(),

@@ -41,12 +41,7 @@ func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
 		return nil
 	})
 
-	// node-1 was paused during every write, so only majority reads are complete.
-	mesh.GetProcess(1).Signal(syscall.SIGCONT)
-	meshtest.RequireEqual(t, "proof count", len(mesh.listEvidence(1, "").Evidence), 3)
-	meshtest.RequireEqual(t, "possiblyAcceptedDigests", mesh.getRecord(1, accepted.Key).PossiblyAcceptedDigests, [][]byte{accepted.HeadDigest[:]})
-
-	mesh.KillNodes(1, 2)
+	mesh.KillNodes(2)
 	for _, node := range []topology.NodeID{3, 9} { // an owner, and a verifier that forwards
 		mesh.requireNoMajority(node, accepted)
 	}
@@ -55,7 +50,10 @@ func TestThreeOwnersDecideAndTwoHold(t *testing.T) {
 	_, err = mesh.getService(9).ListEvidence(t.Context(), &qcmeshv1.ListEvidenceRequest{})
 	requireCode(t, err, connect.CodeUnavailable, "")
 
-	mesh.StartNodes(0, 1, 2)
+	// node-1 was paused during every write, so only majority reads are complete.
+	mesh.GetProcess(1).Signal(syscall.SIGCONT)
+	meshtest.RequireEqual(t, "proof count", len(mesh.listEvidence(1, "").Evidence), 3)
+	meshtest.RequireEqual(t, "possiblyAcceptedDigests", mesh.getRecord(1, accepted.Key).PossiblyAcceptedDigests, [][]byte{accepted.HeadDigest[:]})
 	mesh.requireDecision(3, accepted, certificate.ReasonQuorumMet, 7)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
@@ -13,14 +14,26 @@ import (
 // what the step breaks. If it returns an error, nothing changes.
 type ConfirmFunc func(ctx context.Context, damage string) error
 
-// confirmReplacement assumes that a revoked or replaced owner has an empty disk unless it is ready.
+// confirmReplacement assumes that a revoked or replaced owner has an empty disk if it does not answer, and that any other has an intact one.
 func (a *Admin) confirmReplacement(ctx context.Context, statuses []statusReply, id topology.NodeID, confirm ConfirmFunc) error {
 	group := a.layout.Group(id)
-	stale := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool {
-		status := findStatus(statuses, owner).response
-		return owner == id || status.GetReady() || !status.GetKnownStale() && a.addresses[owner].Keys.MinGeneration == 0
-	})
-	if len(stale) == 0 || len(stale)+1 < a.layout.Majority() {
+	var others quorum.ReadSet
+	var stale []topology.NodeID
+	for _, owner := range a.listOwners(group) {
+		switch status := findStatus(statuses, owner).response; {
+		case owner == id:
+		case status.GetReady():
+			others.AddActive()
+		case hasTrust(status, quorum.Stale):
+			others.Add(quorum.Stale)
+			stale = append(stale, owner)
+		case status.GetKnownStale(), hasTrust(status, quorum.New), status == nil && a.addresses[owner].Keys.MinGeneration > 0:
+			stale = append(stale, owner)
+		default:
+			others.Add(quorum.Trusted)
+		}
+	}
+	if len(stale) == 0 || others.IsSufficient(a.layout) {
 		return nil
 	}
 	return confirm(ctx, fmt.Sprintf("group %d may lose a majority of its disks and need a restore, because the replaced or stale owners %v are not ready", group, append(stale, id)))

@@ -135,6 +135,9 @@ func (a *Admin) Apply(ctx context.Context, update *registry.Update) (warnings []
 
 // ApplyAfterReview is Apply that signs update only if review, unless it is nil, accepts its effects.
 func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, review func(*registryfile.Effects) error) (warnings []string, err error) {
+	if paths, err := a.listJournalPaths(journalSuffix); err == nil && len(paths) == 0 {
+		defer a.StartVouching(ctx)()
+	}
 	state, err := a.fetchRegistryForUpdate(ctx, update)
 	if err != nil {
 		return nil, err
@@ -144,6 +147,9 @@ func (a *Admin) ApplyAfterReview(ctx context.Context, update *registry.Update, r
 	}
 	parts, warnings, err := registryfile.Plan(state, update, review)
 	if err != nil {
+		return nil, err
+	}
+	if err := a.waitForFirstStarts(ctx, state, update); err != nil {
 		return nil, err
 	}
 	for index, part := range parts {

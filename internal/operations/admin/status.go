@@ -47,6 +47,10 @@ type NodeStatus struct {
 	WaitingFor           string `json:"waitingFor,omitempty"`
 	CertificateFileError string `json:"certificateFileError,omitempty"`
 	KnownStale           bool   `json:"knownStale"`
+	NeedsResume          bool   `json:"needsResume"`
+	NeedsRestore         bool   `json:"needsRestore"`
+	AnchorDeclared       bool   `json:"anchorDeclared"`
+	DiskTrust            string `json:"diskTrust,omitempty"`
 	RegistrySize         uint64 `json:"registrySize"`
 	PendingEvidenceCount uint32 `json:"pendingEvidenceCount"`
 	StoredEvidenceCount  uint32 `json:"storedEvidenceCount"`
@@ -66,6 +70,10 @@ type GroupStatus struct {
 	// MinFreeDiskBytes is nil if no owner answered.
 	MinFreeDiskBytes *uint64      `json:"minFreeDiskBytes"`
 	Nodes            []NodeStatus `json:"nodes"`
+	// NeedsResume and NeedsRestore are set if an unavailable group waits for an operator. Advice then says what to run.
+	NeedsResume  bool   `json:"needsResume"`
+	NeedsRestore bool   `json:"needsRestore"`
+	Advice       string `json:"advice,omitempty"`
 }
 
 // Status describes a mesh. RegistrySize and the evidence counts are the highest
@@ -82,6 +90,8 @@ type Status struct {
 	ProtocolMismatch string `json:"protocolMismatch,omitempty"`
 	// AddressBookError is set if a node has a newer address book that is unusable, so that groups may be missing.
 	AddressBookError string `json:"addressBookError,omitempty"`
+	// Notes describe settings that weaken the protection against rollbacks.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // IsAvailable reports whether every group decides and no split view is known.
@@ -116,6 +126,7 @@ func (o *Observer) FetchStatus(ctx context.Context) *Status {
 	o, replies, err := o.surveyMesh(ctx)
 	replies = slices.DeleteFunc(replies, func(status statusReply) bool { return errors.Is(status.err, errRetired) })
 	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies)}
+	status.Notes = o.listRollbackNotes(replies)
 	if err != nil {
 		status.AddressBookError = err.Error()
 	}
@@ -145,7 +156,8 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
 			CertificateFileError: response.GetCertificateFileError(),
 			FreeDiskBytes:        response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
-			SnapshotSignals: response.GetSnapshotSignals(),
+			SnapshotSignals: response.GetSnapshotSignals(), AnchorDeclared: response.GetAnchorDeclared(), DiskTrust: response.GetDiskTrust(),
+			NeedsResume: response.GetNeedsResume(), NeedsRestore: response.GetNeedsRestore(),
 		}
 		if owner.err != nil {
 			node.Error = owner.err.Error()
@@ -164,8 +176,16 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 		group.Health = Healthy
 	} else if group.ReadyCount >= o.layout.Majority() {
 		group.Health = Degraded
+	} else {
+		group.NeedsResume = hasAny(owners, (*qcmeshv1.GetStatusResponse).GetNeedsResume)
+		group.NeedsRestore = !group.NeedsResume && hasAny(owners, (*qcmeshv1.GetStatusResponse).GetNeedsRestore)
+		group.Advice = group.formatAdvice()
 	}
 	return group
+}
+
+func hasAny(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) bool {
+	return slices.ContainsFunc(statuses, func(status statusReply) bool { return status.err == nil && matches(status.response) })
 }
 
 func listReady(owners []statusReply) []statusReply {
@@ -253,7 +273,7 @@ func (o *Observer) checkPeersSuffice(id topology.NodeID, owners []statusReply) S
 			unready = append(unready, peer.node.String()+" is cut off")
 		}
 	}
-	readyCount, requiredCount := len(peers)-len(unready), o.layout.RecoveryQuorum()
+	readyCount, requiredCount := len(peers)-len(unready), o.layout.Majority()
 	reason := fmt.Sprintf("%d other owners of group %d are ready, and %d are required", readyCount, group, requiredCount)
 	if len(unready) > 0 {
 		reason += " (not ready: " + strings.Join(unready, ", ") + ")"

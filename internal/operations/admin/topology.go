@@ -214,12 +214,11 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: slices.Concat(warnings, a.listSigningWarnings(ids), a.listAnchorWarnings(ids))}, nil
 }
 
-// UndeclaredAnchorAdvice says what undeclared anchors mean.
-const UndeclaredAnchorAdvice = "after a power loss, or a restart while a site is down, such nodes wait for `qcmesh resume`. " +
-	`To let them recover unattended, set "anchorDirectory" in their config.json to a directory that is never snapshotted, backed up or restored`
-
 // listAnchorWarnings says so if the new directories of ids declare no anchors.
 func (a *Admin) listAnchorWarnings(ids []topology.NodeID) []string {
+	if a.addresses[ids[0]].IsRetired() {
+		return nil
+	}
 	if directory, err := a.mesh.FindNodeAnchorDirectory(ids[0]); err != nil || directory != "" {
 		return nil
 	}
@@ -326,6 +325,7 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 	}
 	added := slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return int(group) < state.GroupCount() })
 	nodes := a.listNodes()
+	defer a.StartVouching(ctx)()
 	if err := a.waitForNodes(ctx, nodes[len(nodes)-len(added)*a.layout.Replicas:], checkReady); err != nil {
 		return nil, fmt.Errorf("every added node must be ready: %w", err)
 	}

@@ -106,38 +106,39 @@ func ChangeNodeSettings(meshDirectory string, id topology.NodeID, change func(*c
 	return errors.Join(writeSettings(directory, settings), atomicfile.SyncDirectory(directory))
 }
 
-// StartLoopbackUpgrade gives the nodes of an earlier release's loopback mesh the anchorDirectory of a new one, and
-// reports whether it is such a mesh. That lasts until FinishLoopbackUpgrade, so an interrupted upgrade continues.
-// It leaves a mesh alone if a node has another declaration, or has run this release without one.
-func (m *Mesh) StartLoopbackUpgrade() (isUpgrade bool, err error) {
-	if m.settings.AnchorDirectory != nil || !GetHost(m.AddressBook.Nodes[0]).isLoopback() {
+// DeclareLoopbackAnchors gives the nodes of an earlier release's loopback mesh the anchorDirectory of a new one, and reports whether
+// it did. It leaves a mesh alone if a node has another declaration or has run this release without one, or if admin/ does not load.
+func DeclareLoopbackAnchors(meshDirectory string) (isChanged bool, err error) {
+	m, loadErr := LoadMeshWithoutKeys(meshDirectory)
+	if isEarlierRelease := loadErr == nil && m.settings.AnchorDirectory == nil; !isEarlierRelease || !GetHost(m.AddressBook.Nodes[0]).isLoopback() {
 		return false, nil
 	}
-	ids, err := ListNodes(m.Directory, "")
+	ids, err := ListNodes(meshDirectory, "")
 	if err != nil {
 		return false, err
 	}
 	for _, id := range ids {
 		var settings config.NodeSettings
-		if err := config.ReadSettings(config.GetNodeDirectory(m.Directory, id), &settings); err != nil {
+		if err := config.ReadSettings(config.GetNodeDirectory(meshDirectory, id), &settings); err != nil {
 			return false, err
 		}
-		undeclared := config.Node{DataDirectory: config.GetDataDirectory(m.Directory, id)}
+		undeclared := config.Node{DataDirectory: config.GetDataDirectory(meshDirectory, id)}
 		if cmp.Or(settings.AnchorDirectory, loopbackAnchorDirectory) != loopbackAnchorDirectory || atomicfile.IsPresent(undeclared.GetAnchorDirectory()) {
 			return false, nil
 		}
 	}
 	for _, id := range ids {
-		if err := ChangeNodeSettings(m.Directory, id, func(settings *config.NodeSettings) { settings.AnchorDirectory = loopbackAnchorDirectory }); err != nil {
+		if err := ChangeNodeSettings(meshDirectory, id, func(settings *config.NodeSettings) { settings.AnchorDirectory = loopbackAnchorDirectory }); err != nil {
 			return false, err
 		}
 	}
-	return true, nil
+	// The admin directory is last, so that an interrupted call is repeated.
+	m.settings.AnchorDirectory = new(loopbackAnchorDirectory)
+	directory := GetAdminDirectory(meshDirectory)
+	return true, errors.Join(writeSettings(directory, m.settings), atomicfile.SyncDirectory(directory))
 }
 
-// FinishLoopbackUpgrade records that the nodes have recovered on this release.
-func (m *Mesh) FinishLoopbackUpgrade() error {
-	m.settings.AnchorDirectory = new(loopbackAnchorDirectory)
-	directory := GetAdminDirectory(m.Directory)
-	return errors.Join(writeSettings(directory, m.settings), atomicfile.SyncDirectory(directory))
+// HasLoopbackAnchors reports whether Init or DeclareLoopbackAnchors has put the anchors in the mesh directory.
+func (m *Mesh) HasLoopbackAnchors() bool {
+	return m.settings.AnchorDirectory != nil && *m.settings.AnchorDirectory == loopbackAnchorDirectory
 }

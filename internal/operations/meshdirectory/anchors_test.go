@@ -103,21 +103,18 @@ func TestLoopbackUpgradeDeclaresOnlyAnEarlierReleasesMesh(t *testing.T) {
 	} {
 		mesh := createMesh(t, Options{NodeCount: 1, Replicas: 1, Hosts: test.hosts})
 		if test.isEarlierRelease {
-			mesh.settings.AnchorDirectory = nil
+			require.NoError(t, writeSettings(GetAdminDirectory(mesh.Directory), mesh.settings.MeshSettings))
 		}
 		if test.hasRun {
 			require.NoError(t, os.Mkdir(loadNode(t, mesh, 0).GetAnchorDirectory(), 0o700))
 		}
-		for range 2 {
-			isUpgrade, err := mesh.StartLoopbackUpgrade()
-			require.NoError(t, err)
-			require.Equal(t, name, [2]bool{isUpgrade, loadNode(t, mesh, 0).IsAnchorDeclared()}, [2]bool{test.expected, test.expected})
-		}
-		require.NoError(t, mesh.FinishLoopbackUpgrade())
-		mesh, err := LoadMesh(mesh.Directory)
+		isChanged, err := DeclareLoopbackAnchors(mesh.Directory)
 		require.NoError(t, err)
-		isUpgrade, err := mesh.StartLoopbackUpgrade()
+		require.Equal(t, name, [2]bool{isChanged, loadNode(t, mesh, 0).IsAnchorDeclared()}, [2]bool{test.expected, test.expected})
+
+		setAnchorDirectory(t, mesh, 0, "")
+		isChanged, err = DeclareLoopbackAnchors(mesh.Directory)
 		require.NoError(t, err)
-		require.Equal(t, name+", after the upgrade", isUpgrade, false)
+		require.Equal(t, name+", after a withdrawal", isChanged, false)
 	}
 }

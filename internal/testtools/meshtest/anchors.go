@@ -1,13 +1,19 @@
 package meshtest
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
+
+const resumeTimeout = 10 * time.Second
 
 // LoadNode reads the directory of node id.
 func (m *Mesh) LoadNode(id topology.NodeID) *config.Node {
@@ -79,4 +85,41 @@ func (m *Mesh) backUp(ids []topology.NodeID, listDirectories func(topology.NodeI
 		}
 		RequireNoError(m.t, m.Start(ids...))
 	}
+}
+
+// Resume runs `qcmesh resume` for the running nodes, and waits until they are ready. It repeats
+// the command, because a node that a loaded machine has paused needs a new statement.
+func (m *Mesh) Resume() {
+	m.t.Helper()
+	authority := m.OpenAdmin()
+	authority.Timeout = resumeTimeout
+	WaitUntil(m.t, func() error {
+		_, resumeErr := authority.Resume(m.t.Context(), nil, func(*admin.Resumption) error { return nil })
+		for _, process := range m.ListProcesses() {
+			if err := process.CheckReady(m.t.Context()); err != nil && !process.HasExited() {
+				return errors.Join(resumeErr, err)
+			}
+		}
+		return nil
+	})
+}
+
+// WaitForStatus waits until each of the nodes answers with a status that matches.
+func (m *Mesh) WaitForStatus(matches func(admin.NodeStatus) bool, ids ...topology.NodeID) {
+	m.t.Helper()
+	authority := m.OpenAdmin()
+	WaitUntil(m.t, func() error {
+		statuses := map[string]admin.NodeStatus{}
+		for _, group := range authority.FetchStatus(m.t.Context()).Groups {
+			for _, node := range group.Nodes {
+				statuses[node.ID] = node
+			}
+		}
+		for _, id := range ids {
+			if status := statuses[id.String()]; status.ID == "" || status.Error != "" || !matches(status) {
+				return fmt.Errorf("the status of %s does not match: %+v", id, status)
+			}
+		}
+		return nil
+	})
 }

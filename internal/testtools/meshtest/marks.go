@@ -20,21 +20,26 @@ func (m *Mesh) WaitForMarks(signed *certificate.Certificate) {
 	m.t.Helper()
 	record, err := m.OpenAdmin().FetchRecord(m.t.Context(), signed.Key)
 	RequireNoError(m.t, err)
-	mesh, err := meshdirectory.LoadMesh(m.Directory)
-	RequireNoError(m.t, err)
-	administrator, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(m.Directory))
-	RequireNoError(m.t, err)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: administrator.ClientConfig()}}
-	defer httpClient.CloseIdleConnections()
 	for _, name := range record.Owners {
 		owner, err := topology.ParseNodeID(name)
 		RequireNoError(m.t, err)
 		if m.GetProcess(owner).HasExited() {
 			continue
 		}
-		service := qcmeshv1connect.NewAdminServiceClient(httpClient, "https://"+mesh.AddressBook.Nodes[owner].API)
+		service := m.OpenAdminService(owner)
 		WaitUntil(m.t, func() error { return checkMark(NewContext(m.t), service, owner, signed) })
 	}
+}
+
+// OpenAdminService returns a client of node id with the administrator's identity.
+func (m *Mesh) OpenAdminService(id topology.NodeID) qcmeshv1connect.AdminServiceClient {
+	m.t.Helper()
+	mesh, err := meshdirectory.LoadMesh(m.Directory)
+	RequireNoError(m.t, err)
+	administrator, err := credentials.LoadCredentials(meshdirectory.GetAdminDirectory(m.Directory))
+	RequireNoError(m.t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: administrator.ClientConfig(), DisableKeepAlives: true}}
+	return qcmeshv1connect.NewAdminServiceClient(httpClient, "https://"+mesh.AddressBook.Nodes[id].API)
 }
 
 func checkMark(ctx context.Context, service qcmeshv1connect.AdminServiceClient, owner topology.NodeID, signed *certificate.Certificate) error {

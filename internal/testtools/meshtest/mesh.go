@@ -51,6 +51,17 @@ func StartMeshWith(t testing.TB, options meshdirectory.Options) *Mesh {
 	return superviseMesh(t, &temporary.Supervisor)
 }
 
+// CreateMesh is StartMeshWith that starts no node. It reserves ports for addedNodeCount more.
+func CreateMesh(t testing.TB, options meshdirectory.Options, addedNodeCount int) *Mesh {
+	t.Helper()
+	ports, err := supervisor.ReservePorts(options.NodeCount + addedNodeCount)
+	RequireNoError(t, err)
+	t.Cleanup(ports.Release)
+	options.Directory, options.BasePort = t.TempDir(), ports.BasePort
+	RequireNoError(t, meshdirectory.Init(options))
+	return OpenMesh(t, options.Directory)
+}
+
 // OpenMesh is StartMesh for an existing mesh directory. It starts no node.
 func OpenMesh(t testing.TB, meshDirectory string) *Mesh {
 	t.Helper()

@@ -874,6 +874,86 @@ func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
 	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
+type ResumeRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SignedStatement []byte                 `protobuf:"bytes,1,opt,name=signed_statement,json=signedStatement,proto3" json:"signed_statement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ResumeRequest) GetSignedStatement() []byte {
+	if x != nil {
+		return x.SignedStatement
+	}
+	return nil
+}
+
+type ResumeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{18}
+}
+
 type ApproveLogRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SignedApproval []byte                 `protobuf:"bytes,1,opt,name=signed_approval,json=signedApproval,proto3" json:"signed_approval,omitempty"`
@@ -883,7 +963,7 @@ type ApproveLogRequest struct {
 
 func (x *ApproveLogRequest) Reset() {
 	*x = ApproveLogRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +975,7 @@ func (x *ApproveLogRequest) String() string {
 func (*ApproveLogRequest) ProtoMessage() {}
 
 func (x *ApproveLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +988,7 @@ func (x *ApproveLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveLogRequest.ProtoReflect.Descriptor instead.
 func (*ApproveLogRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApproveLogRequest) GetSignedApproval() []byte {
@@ -926,7 +1006,7 @@ type ApproveLogResponse struct {
 
 func (x *ApproveLogResponse) Reset() {
 	*x = ApproveLogResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1018,7 @@ func (x *ApproveLogResponse) String() string {
 func (*ApproveLogResponse) ProtoMessage() {}
 
 func (x *ApproveLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1031,7 @@ func (x *ApproveLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveLogResponse.ProtoReflect.Descriptor instead.
 func (*ApproveLogResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type ScanMarksRequest struct {
@@ -974,7 +1054,7 @@ type ScanMarksRequest struct {
 
 func (x *ScanMarksRequest) Reset() {
 	*x = ScanMarksRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1066,7 @@ func (x *ScanMarksRequest) String() string {
 func (*ScanMarksRequest) ProtoMessage() {}
 
 func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1079,7 @@ func (x *ScanMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksRequest.ProtoReflect.Descriptor instead.
 func (*ScanMarksRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanMarksRequest) GetPublicKey() []byte {
@@ -1055,7 +1135,7 @@ type EpochRange struct {
 
 func (x *EpochRange) Reset() {
 	*x = EpochRange{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1147,7 @@ func (x *EpochRange) String() string {
 func (*EpochRange) ProtoMessage() {}
 
 func (x *EpochRange) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1160,7 @@ func (x *EpochRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRange.ProtoReflect.Descriptor instead.
 func (*EpochRange) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochRange) GetFirstId() uint32 {
@@ -1112,7 +1192,7 @@ type EpochMark struct {
 
 func (x *EpochMark) Reset() {
 	*x = EpochMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1204,7 @@ func (x *EpochMark) String() string {
 func (*EpochMark) ProtoMessage() {}
 
 func (x *EpochMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1217,7 @@ func (x *EpochMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochMark.ProtoReflect.Descriptor instead.
 func (*EpochMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpochMark) GetEpochId() uint32 {
@@ -1199,7 +1279,7 @@ type EpochSummary struct {
 
 func (x *EpochSummary) Reset() {
 	*x = EpochSummary{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1291,7 @@ func (x *EpochSummary) String() string {
 func (*EpochSummary) ProtoMessage() {}
 
 func (x *EpochSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1304,7 @@ func (x *EpochSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSummary.ProtoReflect.Descriptor instead.
 func (*EpochSummary) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EpochSummary) GetEpochId() uint32 {
@@ -1267,7 +1347,7 @@ type KeyMark struct {
 
 func (x *KeyMark) Reset() {
 	*x = KeyMark{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1359,7 @@ func (x *KeyMark) String() string {
 func (*KeyMark) ProtoMessage() {}
 
 func (x *KeyMark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1372,7 @@ func (x *KeyMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyMark.ProtoReflect.Descriptor instead.
 func (*KeyMark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyMark) GetCommittee() string {
@@ -1341,7 +1421,7 @@ type ScanMarksResponse struct {
 
 func (x *ScanMarksResponse) Reset() {
 	*x = ScanMarksResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1433,7 @@ func (x *ScanMarksResponse) String() string {
 func (*ScanMarksResponse) ProtoMessage() {}
 
 func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1446,7 @@ func (x *ScanMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanMarksResponse.ProtoReflect.Descriptor instead.
 func (*ScanMarksResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ScanMarksResponse) GetMarks() []*KeyMark {
@@ -1428,7 +1508,7 @@ type ListUntrustedCallersRequest struct {
 
 func (x *ListUntrustedCallersRequest) Reset() {
 	*x = ListUntrustedCallersRequest{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1520,7 @@ func (x *ListUntrustedCallersRequest) String() string {
 func (*ListUntrustedCallersRequest) ProtoMessage() {}
 
 func (x *ListUntrustedCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1533,7 @@ func (x *ListUntrustedCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUntrustedCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListUntrustedCallersRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListUntrustedCallersRequest) GetCaCertificates() [][]byte {
@@ -1472,7 +1552,7 @@ type ListUntrustedCallersResponse struct {
 
 func (x *ListUntrustedCallersResponse) Reset() {
 	*x = ListUntrustedCallersResponse{}
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1564,7 @@ func (x *ListUntrustedCallersResponse) String() string {
 func (*ListUntrustedCallersResponse) ProtoMessage() {}
 
 func (x *ListUntrustedCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_admin_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1577,7 @@ func (x *ListUntrustedCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUntrustedCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListUntrustedCallersResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_qcmesh_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListUntrustedCallersResponse) GetNames() []string {
@@ -1570,7 +1650,10 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x13signed_address_book\x18\x01 \x01(\fR\x11signedAddressBook\"8\n" +
 	"\x13BeginRestoreRequest\x12!\n" +
 	"\fsigned_order\x18\x01 \x01(\fR\vsignedOrder\"\x16\n" +
-	"\x14BeginRestoreResponse\"<\n" +
+	"\x14BeginRestoreResponse\":\n" +
+	"\rResumeRequest\x12)\n" +
+	"\x10signed_statement\x18\x01 \x01(\fR\x0fsignedStatement\"\x10\n" +
+	"\x0eResumeResponse\"<\n" +
 	"\x11ApproveLogRequest\x12'\n" +
 	"\x0fsigned_approval\x18\x01 \x01(\fR\x0esignedApproval\"\x14\n" +
 	"\x12ApproveLogResponse\"\xf3\x01\n" +
@@ -1621,7 +1704,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x1bListUntrustedCallersRequest\x12'\n" +
 	"\x0fca_certificates\x18\x01 \x03(\fR\x0ecaCertificates\"4\n" +
 	"\x1cListUntrustedCallersResponse\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names2\xe3\a\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names2\xa2\b\n" +
 	"\fAdminService\x12L\n" +
 	"\vApplyUpdate\x12\x1d.qcmesh.v1.ApplyUpdateRequest\x1a\x1e.qcmesh.v1.ApplyUpdateResponse\x12d\n" +
 	"\x13ListReceivedUpdates\x12%.qcmesh.v1.ListReceivedUpdatesRequest\x1a&.qcmesh.v1.ListReceivedUpdatesResponse\x12U\n" +
@@ -1630,7 +1713,8 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x14ReadRegistrySnapshot\x12&.qcmesh.v1.ReadRegistrySnapshotRequest\x1a'.qcmesh.v1.ReadRegistrySnapshotResponse\x12a\n" +
 	"\x12InstallAddressBook\x12$.qcmesh.v1.InstallAddressBookRequest\x1a%.qcmesh.v1.InstallAddressBookResponse\x12U\n" +
 	"\x0eGetAddressBook\x12 .qcmesh.v1.GetAddressBookRequest\x1a!.qcmesh.v1.GetAddressBookResponse\x12O\n" +
-	"\fBeginRestore\x12\x1e.qcmesh.v1.BeginRestoreRequest\x1a\x1f.qcmesh.v1.BeginRestoreResponse\x12I\n" +
+	"\fBeginRestore\x12\x1e.qcmesh.v1.BeginRestoreRequest\x1a\x1f.qcmesh.v1.BeginRestoreResponse\x12=\n" +
+	"\x06Resume\x12\x18.qcmesh.v1.ResumeRequest\x1a\x19.qcmesh.v1.ResumeResponse\x12I\n" +
 	"\n" +
 	"ApproveLog\x12\x1c.qcmesh.v1.ApproveLogRequest\x1a\x1d.qcmesh.v1.ApproveLogResponse\x12F\n" +
 	"\tScanMarks\x12\x1b.qcmesh.v1.ScanMarksRequest\x1a\x1c.qcmesh.v1.ScanMarksResponse\x12g\n" +
@@ -1648,7 +1732,7 @@ func file_qcmesh_v1_admin_proto_rawDescGZIP() []byte {
 	return file_qcmesh_v1_admin_proto_rawDescData
 }
 
-var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_qcmesh_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*ApplyUpdateRequest)(nil),           // 0: qcmesh.v1.ApplyUpdateRequest
 	(*ApplyUpdateResponse)(nil),          // 1: qcmesh.v1.ApplyUpdateResponse
@@ -1667,31 +1751,33 @@ var file_qcmesh_v1_admin_proto_goTypes = []any{
 	(*GetAddressBookResponse)(nil),       // 14: qcmesh.v1.GetAddressBookResponse
 	(*BeginRestoreRequest)(nil),          // 15: qcmesh.v1.BeginRestoreRequest
 	(*BeginRestoreResponse)(nil),         // 16: qcmesh.v1.BeginRestoreResponse
-	(*ApproveLogRequest)(nil),            // 17: qcmesh.v1.ApproveLogRequest
-	(*ApproveLogResponse)(nil),           // 18: qcmesh.v1.ApproveLogResponse
-	(*ScanMarksRequest)(nil),             // 19: qcmesh.v1.ScanMarksRequest
-	(*EpochRange)(nil),                   // 20: qcmesh.v1.EpochRange
-	(*EpochMark)(nil),                    // 21: qcmesh.v1.EpochMark
-	(*EpochSummary)(nil),                 // 22: qcmesh.v1.EpochSummary
-	(*KeyMark)(nil),                      // 23: qcmesh.v1.KeyMark
-	(*ScanMarksResponse)(nil),            // 24: qcmesh.v1.ScanMarksResponse
-	(*ListUntrustedCallersRequest)(nil),  // 25: qcmesh.v1.ListUntrustedCallersRequest
-	(*ListUntrustedCallersResponse)(nil), // 26: qcmesh.v1.ListUntrustedCallersResponse
-	(*Checkpoint)(nil),                   // 27: qcmesh.v1.Checkpoint
-	(*Evidence)(nil),                     // 28: qcmesh.v1.Evidence
-	(*Mark)(nil),                         // 29: qcmesh.v1.Mark
+	(*ResumeRequest)(nil),                // 17: qcmesh.v1.ResumeRequest
+	(*ResumeResponse)(nil),               // 18: qcmesh.v1.ResumeResponse
+	(*ApproveLogRequest)(nil),            // 19: qcmesh.v1.ApproveLogRequest
+	(*ApproveLogResponse)(nil),           // 20: qcmesh.v1.ApproveLogResponse
+	(*ScanMarksRequest)(nil),             // 21: qcmesh.v1.ScanMarksRequest
+	(*EpochRange)(nil),                   // 22: qcmesh.v1.EpochRange
+	(*EpochMark)(nil),                    // 23: qcmesh.v1.EpochMark
+	(*EpochSummary)(nil),                 // 24: qcmesh.v1.EpochSummary
+	(*KeyMark)(nil),                      // 25: qcmesh.v1.KeyMark
+	(*ScanMarksResponse)(nil),            // 26: qcmesh.v1.ScanMarksResponse
+	(*ListUntrustedCallersRequest)(nil),  // 27: qcmesh.v1.ListUntrustedCallersRequest
+	(*ListUntrustedCallersResponse)(nil), // 28: qcmesh.v1.ListUntrustedCallersResponse
+	(*Checkpoint)(nil),                   // 29: qcmesh.v1.Checkpoint
+	(*Evidence)(nil),                     // 30: qcmesh.v1.Evidence
+	(*Mark)(nil),                         // 31: qcmesh.v1.Mark
 }
 var file_qcmesh_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.ListReceivedUpdatesResponse.entries:type_name -> qcmesh.v1.ReceivedEntry
-	27, // 1: qcmesh.v1.ReceivedEntry.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	28, // 2: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
-	27, // 3: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	27, // 4: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	20, // 5: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
-	29, // 6: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
-	23, // 7: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
-	21, // 8: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
-	22, // 9: qcmesh.v1.ScanMarksResponse.epoch_summaries:type_name -> qcmesh.v1.EpochSummary
+	29, // 1: qcmesh.v1.ReceivedEntry.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	30, // 2: qcmesh.v1.ImportEvidenceRequest.evidence:type_name -> qcmesh.v1.Evidence
+	29, // 3: qcmesh.v1.ReadRegistryLogResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	29, // 4: qcmesh.v1.ReadRegistrySnapshotResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	22, // 5: qcmesh.v1.ScanMarksRequest.epoch_ranges:type_name -> qcmesh.v1.EpochRange
+	31, // 6: qcmesh.v1.KeyMark.mark:type_name -> qcmesh.v1.Mark
+	25, // 7: qcmesh.v1.ScanMarksResponse.marks:type_name -> qcmesh.v1.KeyMark
+	23, // 8: qcmesh.v1.ScanMarksResponse.epoch_marks:type_name -> qcmesh.v1.EpochMark
+	24, // 9: qcmesh.v1.ScanMarksResponse.epoch_summaries:type_name -> qcmesh.v1.EpochSummary
 	0,  // 10: qcmesh.v1.AdminService.ApplyUpdate:input_type -> qcmesh.v1.ApplyUpdateRequest
 	2,  // 11: qcmesh.v1.AdminService.ListReceivedUpdates:input_type -> qcmesh.v1.ListReceivedUpdatesRequest
 	5,  // 12: qcmesh.v1.AdminService.ImportEvidence:input_type -> qcmesh.v1.ImportEvidenceRequest
@@ -1700,22 +1786,24 @@ var file_qcmesh_v1_admin_proto_depIdxs = []int32{
 	11, // 15: qcmesh.v1.AdminService.InstallAddressBook:input_type -> qcmesh.v1.InstallAddressBookRequest
 	13, // 16: qcmesh.v1.AdminService.GetAddressBook:input_type -> qcmesh.v1.GetAddressBookRequest
 	15, // 17: qcmesh.v1.AdminService.BeginRestore:input_type -> qcmesh.v1.BeginRestoreRequest
-	17, // 18: qcmesh.v1.AdminService.ApproveLog:input_type -> qcmesh.v1.ApproveLogRequest
-	19, // 19: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
-	25, // 20: qcmesh.v1.AdminService.ListUntrustedCallers:input_type -> qcmesh.v1.ListUntrustedCallersRequest
-	1,  // 21: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
-	3,  // 22: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
-	6,  // 23: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
-	8,  // 24: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
-	10, // 25: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
-	12, // 26: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
-	14, // 27: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
-	16, // 28: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
-	18, // 29: qcmesh.v1.AdminService.ApproveLog:output_type -> qcmesh.v1.ApproveLogResponse
-	24, // 30: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
-	26, // 31: qcmesh.v1.AdminService.ListUntrustedCallers:output_type -> qcmesh.v1.ListUntrustedCallersResponse
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
+	17, // 18: qcmesh.v1.AdminService.Resume:input_type -> qcmesh.v1.ResumeRequest
+	19, // 19: qcmesh.v1.AdminService.ApproveLog:input_type -> qcmesh.v1.ApproveLogRequest
+	21, // 20: qcmesh.v1.AdminService.ScanMarks:input_type -> qcmesh.v1.ScanMarksRequest
+	27, // 21: qcmesh.v1.AdminService.ListUntrustedCallers:input_type -> qcmesh.v1.ListUntrustedCallersRequest
+	1,  // 22: qcmesh.v1.AdminService.ApplyUpdate:output_type -> qcmesh.v1.ApplyUpdateResponse
+	3,  // 23: qcmesh.v1.AdminService.ListReceivedUpdates:output_type -> qcmesh.v1.ListReceivedUpdatesResponse
+	6,  // 24: qcmesh.v1.AdminService.ImportEvidence:output_type -> qcmesh.v1.ImportEvidenceResponse
+	8,  // 25: qcmesh.v1.AdminService.ReadRegistryLog:output_type -> qcmesh.v1.ReadRegistryLogResponse
+	10, // 26: qcmesh.v1.AdminService.ReadRegistrySnapshot:output_type -> qcmesh.v1.ReadRegistrySnapshotResponse
+	12, // 27: qcmesh.v1.AdminService.InstallAddressBook:output_type -> qcmesh.v1.InstallAddressBookResponse
+	14, // 28: qcmesh.v1.AdminService.GetAddressBook:output_type -> qcmesh.v1.GetAddressBookResponse
+	16, // 29: qcmesh.v1.AdminService.BeginRestore:output_type -> qcmesh.v1.BeginRestoreResponse
+	18, // 30: qcmesh.v1.AdminService.Resume:output_type -> qcmesh.v1.ResumeResponse
+	20, // 31: qcmesh.v1.AdminService.ApproveLog:output_type -> qcmesh.v1.ApproveLogResponse
+	26, // 32: qcmesh.v1.AdminService.ScanMarks:output_type -> qcmesh.v1.ScanMarksResponse
+	28, // 33: qcmesh.v1.AdminService.ListUntrustedCallers:output_type -> qcmesh.v1.ListUntrustedCallersResponse
+	22, // [22:34] is the sub-list for method output_type
+	10, // [10:22] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1734,7 +1822,7 @@ func file_qcmesh_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_admin_proto_rawDesc), len(file_qcmesh_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

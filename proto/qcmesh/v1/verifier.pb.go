@@ -2268,7 +2268,8 @@ type GetStatusResponse struct {
 	Mesh        string `protobuf:"bytes,5,opt,name=mesh,proto3" json:"mesh,omitempty"`
 	Group       uint32 `protobuf:"varint,6,opt,name=group,proto3" json:"group,omitempty"`
 	Incarnation uint64 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// Changes on every start. A restore order names it.
+	// Changes on every start and pause. A restore order and a statement of
+	// `qcmesh resume` name it.
 	BootId     uint64 `protobuf:"varint,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	KnownStale bool   `protobuf:"varint,9,opt,name=known_stale,json=knownStale,proto3" json:"known_stale,omitempty"`
 	SplitView  bool   `protobuf:"varint,10,opt,name=split_view,json=splitView,proto3" json:"split_view,omitempty"`
@@ -2297,7 +2298,8 @@ type GetStatusResponse struct {
 	// The latest reports that this node knows of its peers, and of the nodes that
 	// it witnesses.
 	Observations []*Observation `protobuf:"bytes,40,rep,name=observations,proto3" json:"observations,omitempty"`
-	// The node's config.json sets anchorPath.
+	// The node's config.json sets anchorPath, which locates an earlier release's
+	// anchor.
 	HasAnchorPath bool `protobuf:"varint,70,opt,name=has_anchor_path,json=hasAnchorPath,proto3" json:"has_anchor_path,omitempty"`
 	// The owners of this node's group from which it has had no message for about
 	// two seconds per owner.
@@ -2312,8 +2314,18 @@ type GetStatusResponse struct {
 	MinNextEpochId uint32 `protobuf:"varint,81,opt,name=min_next_epoch_id,json=minNextEpochId,proto3" json:"min_next_epoch_id,omitempty"`
 	// How long the node has had this boot_id, by its monotonic clock.
 	BootAgeMillis uint64 `protobuf:"varint,100,opt,name=boot_age_millis,json=bootAgeMillis,proto3" json:"boot_age_millis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node waits for `qcmesh resume`, or for `qcmesh restore` if a machine was
+	// rolled back.
+	NeedsResume bool `protobuf:"varint,110,opt,name=needs_resume,json=needsResume,proto3" json:"needs_resume,omitempty"`
+	// The node's config.json sets anchorDirectory.
+	AnchorDeclared bool `protobuf:"varint,111,opt,name=anchor_declared,json=anchorDeclared,proto3" json:"anchor_declared,omitempty"`
+	// How the disk counts in a recovery: "trusted", "unvouched", "stale", "replaced"
+	// or "new".
+	DiskTrust string `protobuf:"bytes,112,opt,name=disk_trust,json=diskTrust,proto3" json:"disk_trust,omitempty"`
+	// An earlier release wrote the disk, and the node has not recovered since.
+	FromEarlierRelease bool `protobuf:"varint,113,opt,name=from_earlier_release,json=fromEarlierRelease,proto3" json:"from_earlier_release,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -2561,6 +2573,34 @@ func (x *GetStatusResponse) GetBootAgeMillis() uint64 {
 		return x.BootAgeMillis
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetNeedsResume() bool {
+	if x != nil {
+		return x.NeedsResume
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetAnchorDeclared() bool {
+	if x != nil {
+		return x.AnchorDeclared
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetDiskTrust() string {
+	if x != nil {
+		return x.DiskTrust
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetFromEarlierRelease() bool {
+	if x != nil {
+		return x.FromEarlierRelease
+	}
+	return false
 }
 
 // Observation is a log position that a node has reported as durable.
@@ -2979,7 +3019,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xde\t\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xfb\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3018,7 +3059,12 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x14has_pending_transfer\x18Z \x01(\bR\x12hasPendingTransfer\x12#\n" +
 	"\rlog_unchecked\x18P \x01(\bR\flogUnchecked\x12)\n" +
 	"\x11min_next_epoch_id\x18Q \x01(\rR\x0eminNextEpochId\x12&\n" +
-	"\x0fboot_age_millis\x18d \x01(\x04R\rbootAgeMillis\"d\n" +
+	"\x0fboot_age_millis\x18d \x01(\x04R\rbootAgeMillis\x12!\n" +
+	"\fneeds_resume\x18n \x01(\bR\vneedsResume\x12'\n" +
+	"\x0fanchor_declared\x18o \x01(\bR\x0eanchorDeclared\x12\x1d\n" +
+	"\n" +
+	"disk_trust\x18p \x01(\tR\tdiskTrust\x120\n" +
+	"\x14from_earlier_release\x18q \x01(\bR\x12fromEarlierRelease\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +

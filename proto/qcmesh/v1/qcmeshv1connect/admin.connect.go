@@ -57,6 +57,8 @@ const (
 	// AdminServiceBeginRestoreProcedure is the fully-qualified name of the AdminService's BeginRestore
 	// RPC.
 	AdminServiceBeginRestoreProcedure = "/qcmesh.v1.AdminService/BeginRestore"
+	// AdminServiceResumeProcedure is the fully-qualified name of the AdminService's Resume RPC.
+	AdminServiceResumeProcedure = "/qcmesh.v1.AdminService/Resume"
 	// AdminServiceApproveLogProcedure is the fully-qualified name of the AdminService's ApproveLog RPC.
 	AdminServiceApproveLogProcedure = "/qcmesh.v1.AdminService/ApproveLog"
 	// AdminServiceScanMarksProcedure is the fully-qualified name of the AdminService's ScanMarks RPC.
@@ -88,6 +90,9 @@ type AdminServiceClient interface {
 	GetAddressBook(context.Context, *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
+	// Resume gives the node the authority's statement that its machine was not rolled
+	// back. The statement holds for one boot_id.
+	Resume(context.Context, *v1.ResumeRequest) (*v1.ResumeResponse, error)
 	// ApproveLog lets the node pass on an unchecked registry log, until it restarts.
 	ApproveLog(context.Context, *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
@@ -158,6 +163,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("BeginRestore")),
 			connect.WithClientOptions(opts...),
 		),
+		resume: connect.NewClient[v1.ResumeRequest, v1.ResumeResponse](
+			httpClient,
+			baseURL+AdminServiceResumeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Resume")),
+			connect.WithClientOptions(opts...),
+		),
 		approveLog: connect.NewClient[v1.ApproveLogRequest, v1.ApproveLogResponse](
 			httpClient,
 			baseURL+AdminServiceApproveLogProcedure,
@@ -189,6 +200,7 @@ type adminServiceClient struct {
 	installAddressBook   *connect.Client[v1.InstallAddressBookRequest, v1.InstallAddressBookResponse]
 	getAddressBook       *connect.Client[v1.GetAddressBookRequest, v1.GetAddressBookResponse]
 	beginRestore         *connect.Client[v1.BeginRestoreRequest, v1.BeginRestoreResponse]
+	resume               *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 	approveLog           *connect.Client[v1.ApproveLogRequest, v1.ApproveLogResponse]
 	scanMarks            *connect.Client[v1.ScanMarksRequest, v1.ScanMarksResponse]
 	listUntrustedCallers *connect.Client[v1.ListUntrustedCallersRequest, v1.ListUntrustedCallersResponse]
@@ -266,6 +278,15 @@ func (c *adminServiceClient) BeginRestore(ctx context.Context, req *v1.BeginRest
 	return nil, err
 }
 
+// Resume calls qcmesh.v1.AdminService.Resume.
+func (c *adminServiceClient) Resume(ctx context.Context, req *v1.ResumeRequest) (*v1.ResumeResponse, error) {
+	response, err := c.resume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ApproveLog calls qcmesh.v1.AdminService.ApproveLog.
 func (c *adminServiceClient) ApproveLog(ctx context.Context, req *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error) {
 	response, err := c.approveLog.CallUnary(ctx, connect.NewRequest(req))
@@ -315,6 +336,9 @@ type AdminServiceHandler interface {
 	GetAddressBook(context.Context, *v1.GetAddressBookRequest) (*v1.GetAddressBookResponse, error)
 	// BeginRestore gives the node a restore order, and returns once it is durable.
 	BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error)
+	// Resume gives the node the authority's statement that its machine was not rolled
+	// back. The statement holds for one boot_id.
+	Resume(context.Context, *v1.ResumeRequest) (*v1.ResumeResponse, error)
 	// ApproveLog lets the node pass on an unchecked registry log, until it restarts.
 	ApproveLog(context.Context, *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error)
 	// ScanMarks returns a page of this node's acceptance marks that rely on a
@@ -381,6 +405,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("BeginRestore")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceResumeHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceResumeProcedure,
+		svc.Resume,
+		connect.WithSchema(adminServiceMethods.ByName("Resume")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceApproveLogHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceApproveLogProcedure,
 		svc.ApproveLog,
@@ -417,6 +447,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceGetAddressBookHandler.ServeHTTP(w, r)
 		case AdminServiceBeginRestoreProcedure:
 			adminServiceBeginRestoreHandler.ServeHTTP(w, r)
+		case AdminServiceResumeProcedure:
+			adminServiceResumeHandler.ServeHTTP(w, r)
 		case AdminServiceApproveLogProcedure:
 			adminServiceApproveLogHandler.ServeHTTP(w, r)
 		case AdminServiceScanMarksProcedure:
@@ -462,6 +494,10 @@ func (UnimplementedAdminServiceHandler) GetAddressBook(context.Context, *v1.GetA
 
 func (UnimplementedAdminServiceHandler) BeginRestore(context.Context, *v1.BeginRestoreRequest) (*v1.BeginRestoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.BeginRestore is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Resume(context.Context, *v1.ResumeRequest) (*v1.ResumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("qcmesh.v1.AdminService.Resume is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ApproveLog(context.Context, *v1.ApproveLogRequest) (*v1.ApproveLogResponse, error) {

@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+)
+
+// UndeclaredAnchorAdvice says what undeclared anchors mean.
+const UndeclaredAnchorAdvice = "after a power loss, or a restart while a site is down, such nodes wait for `qcmesh resume`. " +
+	`To let them recover unattended, set "anchorDirectory" in their config.json to a directory that is never snapshotted, backed up or restored`
+
+// formatAdvice returns what an operator must run for the group, or "".
+func (g *GroupStatus) formatAdvice() string {
+	switch {
+	case g.NeedsResume:
+		return fmt.Sprintf("nothing vouches for its disks. If none of its machines was rolled back to a snapshot or a backup, and no copy of one will start, "+
+			"run `qcmesh resume`. Otherwise, or if you do not know, run `qcmesh restore --group %d`, which seals its epochs", g.ID)
+	case g.NeedsRestore:
+		return "too many of its disks are known to be stale or empty, which `qcmesh resume` cannot override. " +
+			"Put their latest data back, or run `qcmesh restore`, which seals its epochs"
+	}
+	return ""
+}
+
+// listRollbackNotes describes the settings in statuses that weaken the protection against rollbacks.
+func (o *Observer) listRollbackNotes(statuses []statusReply) (notes []string) {
+	var undeclared []statusReply
+	for _, status := range statuses {
+		if status.err == nil && !status.response.AnchorDeclared {
+			undeclared = append(undeclared, status)
+		}
+	}
+	if len(undeclared) > 0 {
+		notes = append(notes, fmt.Sprintf("the anchors of %d nodes, such as %s, are undeclared: %s", len(undeclared), undeclared[0].node, UndeclaredAnchorAdvice))
+	}
+	// Two quorums of an odd group may share only one owner.
+	if replicas := o.layout.Replicas; replicas%2 == 1 {
+		notes = append(notes, fmt.Sprintf("groups of %d tolerate no silent rollback, such as a memory snapshot that a node cannot notice; groups of %d tolerate one",
+			replicas, meshdirectory.DefaultReplicas))
+	}
+	return notes
+}
