@@ -52,13 +52,6 @@ func TestOfflineReplacementRevokesTheKeyFromAnotherCopy(t *testing.T) {
 	require.Equal(t, "revocation of the other copy's key", old.readKeys(3).IsRevoked(current.readKeys(3).MinGeneration), true)
 }
 
-func TestOfflineChangesNameTheAnchorPath(t *testing.T) {
-	t.Parallel()
-	mesh := newStoppedMesh(t)
-	mesh.run(exitSuccess, "topology", "replace", "node-4").RequireText("anchorPath")
-	mesh.run(exitSuccess, "topology", "add", "--nodes", "5").RequireText("anchorPath")
-}
-
 func TestOfflineAdditionDoesNotReturnActiveNodes(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)

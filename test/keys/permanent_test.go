@@ -1,12 +1,10 @@
 package keys
 
 import (
-	"bytes"
 	"path/filepath"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -53,17 +51,6 @@ func TestDrasticStepsNeedConfirmation(t *testing.T) {
 	requireConfirmation("group 2 loses its majority", "identity", "revoke", "node-12", "--force")
 	mesh.KillNodes(12)
 	requireConfirmation("group 2 may lose a majority of its disks", "topology", "replace", "node-12")
-}
-
-func TestReplacementWithoutALocalAnchorPathNeedsConfirmation(t *testing.T) {
-	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
-	mesh.KillNodes(3, 4)
-	path := filepath.Join(config.GetNodeDirectory(mesh.Directory, 3), config.SettingsFile)
-	writeFile(t, path, bytes.Replace(readFile(t, path), []byte("{"), []byte(`{"anchorPath": "../node-3.anchor",`), 1))
-	mesh.StartNodes(3)
-	mesh.RunCommand(exitError, "topology", "replace", "node-4").RequireText("lacks the anchorPath", "--yes")
-	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5").RequireText("lacks the anchorPath")
 }
 
 func TestInterruptedAdditionOfActiveNodesIsNotRepeated(t *testing.T) {

@@ -1,7 +1,9 @@
 package operations
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,12 +12,18 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-func getAnchorPath(mesh *meshtest.Mesh, id topology.NodeID) string {
-	return filepath.Join(config.GetNodeDirectory(mesh.Directory, id), "anchor.bin")
+// findJournal returns the path of a stopped node's journal.
+func findJournal(t *testing.T, mesh *meshtest.Mesh, id topology.NodeID) string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(mesh.GetAnchorDirectory(id), "*journal*"))
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "journal count of "+id.String(), len(paths), 1)
+	return paths[0]
 }
 
 // removeAnchors kills the nodes and deletes their anchors, as the loss of their machines would.
@@ -43,13 +51,13 @@ func TestNodeRefusesFilesOfAnotherNodeOrMesh(t *testing.T) {
 	mesh.KillNodes(0, 1, 5)
 	otherMesh.KillNodes(0)
 
-	data, anchor := config.GetDataDirectory(mesh.Directory, 0), getAnchorPath(mesh, 0)
+	data, anchor := config.GetDataDirectory(mesh.Directory, 0), mesh.GetAnchorDirectory(0)
 	for _, test := range []struct{ own, foreign, expected string }{
 		{data, config.GetDataDirectory(mesh.Directory, 1), "data directory belongs to node-1, expected node-0"},
 		{data, config.GetDataDirectory(mesh.Directory, 5), "data directory belongs to node-5, expected node-0"},
 		{data, config.GetDataDirectory(otherMesh.Directory, 0), "data directory belongs to node-0 of another mesh"},
-		{anchor, getAnchorPath(mesh, 1), "anchor.bin: it belongs to node-1, expected node-0"},
-		{anchor, getAnchorPath(otherMesh, 0), "anchor.bin: it belongs to node-0 of another mesh"},
+		{anchor, mesh.GetAnchorDirectory(1), "belongs to node-1, expected node-0"},
+		{anchor, otherMesh.GetAnchorDirectory(0), "belongs to node-0 of another mesh"},
 	} {
 		swapPaths(t, test.own, test.foreign)
 		mesh.RunCommand(exitError, "node", "--id", "node-0").RequireText(test.expected, "back to its owner")
@@ -77,12 +85,6 @@ func TestAnchorsHoldARolledBackMajorityUntilItsDisksReturn(t *testing.T) {
 	}
 	mesh.StartNodes(majority...)
 	mesh.KillNodes(3, 4)
-	// A running node replaces an anchor that was deleted.
-	meshtest.RequireNoError(t, os.Remove(getAnchorPath(mesh, 0)))
-	meshtest.WaitUntil(t, func() error {
-		_, err := os.Stat(getAnchorPath(mesh, 0))
-		return err
-	})
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 
 	swapData()
@@ -96,55 +98,91 @@ func TestAnchorsHoldARolledBackMajorityUntilItsDisksReturn(t *testing.T) {
 	meshtest.RequireEqual(t, "possibly accepted digest count", len(result.PossiblyAcceptedDigests), 1)
 }
 
-func TestMissingOldOrDamagedAnchorsGiveNoAlarm(t *testing.T) {
+func TestOwnersWithoutAUsableJournalAreRefilled(t *testing.T) {
 	t.Parallel()
-	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
-	committee := mesh.RegisterCommittee("eur")
-	old, err := os.ReadFile(getAnchorPath(mesh, 1))
-	meshtest.RequireNoError(t, err)
+	mesh, old := meshtest.StartMesh(t, 6), t.TempDir()
+	committee, owners := mesh.RegisterCommittee("eur"), mesh.ListOwners(0)
+	mesh.KillNodes(1)
+	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(old, mesh.GetAnchorDirectory(1)))
+	mesh.StartNodes(1)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
 
-	mesh.KillNodes(owners...)
-	meshtest.RequireNoError(t, errors.Join(
-		os.Remove(getAnchorPath(mesh, 0)),
-		os.WriteFile(getAnchorPath(mesh, 1), old, 0o600),
-		os.WriteFile(getAnchorPath(mesh, 2), []byte(strings.Repeat("\xff", len(old))), 0o600),
-		os.Truncate(getAnchorPath(mesh, 3), 0),
-	))
-	mesh.StartNodes(owners...)
-	for _, id := range owners {
-		log, err := os.ReadFile(mesh.GetProcess(id).LogPath)
-		meshtest.RequireNoError(t, err)
-		meshtest.RequireEqual(t, id.String()+" reported a stale disk", strings.Contains(string(log), "the disk is stale"), false)
+	for _, damage := range []func() error{
+		func() error {
+			return errors.Join(os.RemoveAll(mesh.GetAnchorDirectory(0)), meshdirectory.ReplaceDirectory(mesh.GetAnchorDirectory(1), old))
+		},
+		func() error {
+			return errors.Join(os.WriteFile(findJournal(t, mesh, 2), bytes.Repeat([]byte{0xff}, 1<<16), 0o600), os.Truncate(findJournal(t, mesh, 3), 0))
+		},
+	} {
+		mesh.KillNodes(owners...)
+		meshtest.RequireNoError(t, damage())
+		mesh.StartNodes(owners...)
 	}
+	mesh.KillNodes(4, 5)
 	mesh.RequireConflictRefused(committee, 1)
 }
 
-func TestAnchorPathIsConfigurable(t *testing.T) {
+func TestUnusableAnchorDirectoryIsAnError(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	mesh.KillNodes(0)
-	configPath := filepath.Join(config.GetNodeDirectory(mesh.Directory, 0), "config.json")
-	original, err := os.ReadFile(configPath)
-	meshtest.RequireNoError(t, err)
-	setAnchorPath := func(path string) {
-		meshtest.RequireNoError(t, os.WriteFile(configPath, append([]byte(`{"anchorPath": "`+path+`",`), original[1:]...), 0o600))
-	}
-	linkPath := filepath.Join(t.TempDir(), "link")
-	meshtest.RequireNoError(t, os.Symlink(filepath.Join(config.GetDataDirectory(mesh.Directory, 0), "MANIFEST"), linkPath))
+	linkPath, danglingPath := filepath.Join(t.TempDir(), "link"), filepath.Join(t.TempDir(), "dangling")
+	meshtest.RequireNoError(t, errors.Join(os.Symlink(config.GetDataDirectory(mesh.Directory, 0), linkPath), os.Symlink("missing", danglingPath)))
 	for path, expected := range map[string]string{
-		linkPath:               "inside the data directory",
-		"data/anchor.bin":      "inside the data directory",
-		"key.pem":              "not an anchor",
-		"missing/anchor.bin":   "set anchorPath",
-		"../node-1/anchor.bin": "each node needs its own anchorPath",
+		linkPath:       "inside the data directory",
+		"data/anchors": "inside the data directory",
+		danglingPath:   "symbolic link without a target",
+		"key.pem":      "check anchorDirectory",
 	} {
-		setAnchorPath(path)
+		mesh.SetAnchorDirectory(path, 0)
 		mesh.RunCommand(exitError, "node", "--id", "node-0").RequireText(expected)
 	}
-	path := filepath.Join(t.TempDir(), "node-0.anchor")
-	setAnchorPath(path)
+	mesh.SetAnchorDirectory(t.TempDir(), 0)
 	mesh.StartNodes(0)
-	_, err = os.Stat(path)
-	meshtest.RequireNoError(t, err)
+	findJournal(t, mesh, 0)
+}
+
+// After each SIGKILL, only the journals have the last acceptance.
+func TestChangeOfTheSettingKeepsCommitsAndVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartUndeclaredMesh(t, 6)
+	owners := mesh.ListOwners(0)
+	for index, directory := range []string{t.TempDir(), t.TempDir(), ""} {
+		committee := mesh.RegisterCommittee(fmt.Sprint("committee-", index))
+		mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+		mesh.KillNodes(owners...)
+		mesh.SetAnchorDirectory(directory, owners...)
+		for range 2 {
+			mesh.KillNodes(owners...)
+			meshtest.RequireNoError(t, mesh.Start(owners...))
+			mesh.WaitForStatus(needsResume, owners...)
+		}
+		mesh.Resume()
+		if directory != "" {
+			mesh.KillNodes(owners...)
+			mesh.StartNodes(owners...)
+		}
+		mesh.RequireConflictRefused(committee, 1)
+	}
+}
+
+func TestRollingDeclarationNeedsNoStatement(t *testing.T) {
+	t.Parallel()
+	mesh, directory := meshtest.StartUndeclaredMesh(t, 5), t.TempDir()
+	committee, owners := mesh.RegisterCommittee("eur"), mesh.ListOwners(0)
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
+	for _, id := range owners {
+		mesh.KillNodes(id)
+		mesh.SetAnchorDirectory(directory, id)
+		mesh.StartNodes(id)
+	}
+	mesh.KillNodes(owners...)
+	mesh.StartNodes(owners...)
+	requireFullService(mesh, committee, 1)
+	var status admin.Status
+	mesh.RunCommand(exitSuccess, "status", "--json").DecodeJSON(&status)
+	if len(status.Notes) != 1 || !strings.Contains(status.Notes[0], "groups of 5 tolerate no silent rollback") {
+		t.Fatalf("notes are %q, expected only the one about groups of five", status.Notes)
+	}
 }

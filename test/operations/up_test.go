@@ -100,7 +100,8 @@ func TestUpPrintsExampleCommandsThatWorkAcrossRestarts(t *testing.T) {
 		meshtest.RequireNoError(t, up.Wait())
 		meshtest.RequireEqual(t, "ready node count after "+signal.String(), countReadyNodes(t, directory), 0)
 	}
-	meshtest.RunCommand(t, exitError, "up", "--directory", directory, "--nodes", "10").RequireText("--nodes is 10", "has 5")
+	meshtest.RunCommand(t, exitError, "up", "--directory", directory, "--nodes", "10").RequireText("--nodes is 10", "has 6")
+	meshtest.RunCommand(t, exitError, "up", "--directory", directory, "--anchor-directory", t.TempDir()).RequireText("--anchor-directory is", "omit the flag")
 }
 
 func TestUpSurvivesANodeAndItsNodesDieWithIt(t *testing.T) {
@@ -115,7 +116,7 @@ func TestUpSurvivesANodeAndItsNodesDieWithIt(t *testing.T) {
 	meshtest.RequireNoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	readLinesUntil(t, up.stderr, "node-0 exited (signal: killed)")
 	meshtest.RunCommand(t, exitSuccess, "verify", "--directory", directory, filepath.Join(directory, "example", "certificate.json"))
-	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, directory), 4)
+	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, directory), 5)
 
 	meshtest.RequireNoError(t, up.Process.Kill())
 	meshtest.WaitUntil(t, func() error {
@@ -133,7 +134,8 @@ func TestUpRunsEachHostFromNodeDirectoriesAlone(t *testing.T) {
 	}
 	directory, hostDirectory := t.TempDir(), t.TempDir()
 	hostsPath := meshtest.WriteFile(t, "hosts", "\uFEFF127.0.0.1 east\r\n\r\n127.0.0.2 west\r\n127.0.0.3 north")
-	meshtest.RunCommand(t, exitSuccess, "init", "--directory", directory, "--nodes", "5", "--base-port", reserveBasePort(t), "--hosts", hostsPath)
+	meshtest.RunCommand(t, exitSuccess, "init", "--directory", directory, "--base-port", reserveBasePort(t), "--hosts", hostsPath).
+		RequireText("anchors are undeclared", "qcmesh resume")
 	meshtest.RequireNoError(t, os.Rename(filepath.Join(directory, "nodes"), filepath.Join(hostDirectory, "nodes")))
 	meshtest.RunCommand(t, exitError, "up", "--directory", hostDirectory, "--host", "127.0.0.4").RequireText(`no node for host "127.0.0.4"`)
 
@@ -141,17 +143,19 @@ func TestUpRunsEachHostFromNodeDirectoriesAlone(t *testing.T) {
 	for _, name := range []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"} {
 		hosts = append(hosts, startUp(t, hostDirectory, "--host", name, "--json"))
 	}
-	for index, expected := range []int{2, 2, 1} {
+	for index, expected := range []int{2, 2, 2} {
 		meshtest.RequireEqual(t, "node count of a host", len(hosts[index].readPIDs(t)), expected)
 	}
-	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, directory), 5)
+	meshtest.RequireEqual(t, "ready node count", countReadyNodes(t, directory), 6)
 }
 
 func TestInitRejectsInvalidOptionsAndNeverOverwrites(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	for expected, arguments := range map[string][]string{
-		"multiple of the replica count 5": {"--nodes", "7"},
+		"multiple of the replica count 6": {"--nodes", "7"},
+		"--replicas 5":                    {"--nodes", "10", "--hosts", meshtest.WriteFile(t, "hosts", "127.0.0.1\n")},
+		"--anchor-directory must not":     {"--anchor-directory", ""},
 		"node count is 0":                 {"--nodes", "0"},
 		"replicas is 10":                  {"--replicas", "10"},
 		"base port 65530":                 {"--base-port", "65530"},

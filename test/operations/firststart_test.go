@@ -1,0 +1,91 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
+)
+
+func createUndeclaredMesh(t *testing.T, nodeCount, addedNodeCount int) *meshtest.Mesh {
+	t.Helper()
+	return meshtest.CreateMesh(t, meshdirectory.Options{NodeCount: nodeCount, Hosts: []meshdirectory.Host{{Name: meshdirectory.LoopbackHost}}}, addedNodeCount)
+}
+
+func writeRegistryFile(t *testing.T, committee *demo.Committee) string {
+	t.Helper()
+	return meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
+}
+
+func TestUpStartsANewGroupWithoutItsWitnesses(t *testing.T) {
+	t.Parallel()
+	mesh := createUndeclaredMesh(t, 12, 0)
+	up := startUp(t, mesh.Directory, "--json", "--id", "node-0,node-1,node-2,node-3,node-4,node-5")
+	meshtest.RequireEqual(t, "ready node count", len(up.readPIDs(t)), 6)
+}
+
+func TestFirstEpochWaitsForEveryNewGroup(t *testing.T) {
+	t.Parallel()
+	mesh, committee := createUndeclaredMesh(t, 12, 0), demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
+	path := writeRegistryFile(t, committee)
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
+	mesh.RequireTimeoutText("group 1 must start", "registry", "apply", "--timeout", "8s", path)
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(1)...))
+	mesh.RunCommand(exitSuccess, "registry", "apply", path)
+	mesh.RequireReason(meshtest.SignFirst(committee, mesh.FindRound(committee, 1)), certificate.ReasonQuorumMet)
+}
+
+func TestActivationStartsAGroupWhoseWitnessesAreDown(t *testing.T) {
+	t.Parallel()
+	mesh := createUndeclaredMesh(t, 6, 12)
+	mesh.StartNodes(mesh.ListOwners(0)...)
+	mesh.RegisterCommittee("eur")
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "12").RequireText("declare no anchors")
+	mesh.RunCommand(exitSuccess, "resume").RequireText("No group waits")
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(1)...))
+	meshtest.WaitUntil(t, func() error {
+		mesh.RunCommand(exitError, "topology", "activate", "--timeout", "3s")
+		return mesh.GetProcess(6).CheckReady(t.Context())
+	})
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(2)...))
+	mesh.RunCommand(exitSuccess, "topology", "activate").RequireText("Activated groups [1 2]")
+}
+
+// The group's machines are installed again from the directories of `init`, while its witnesses are down.
+func TestNoCommandVouchesForAReinstalledGroup(t *testing.T) {
+	t.Parallel()
+	for name, isAdminOld := range map[string]bool{"current admin directory": false, "old admin directory, and a silent owner": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			mesh, initial := createUndeclaredMesh(t, 12, 0), filepath.Join(t.TempDir(), "initial")
+			meshtest.RequireNoError(t, os.CopyFS(initial, os.DirFS(mesh.Directory)))
+			mesh.StartNodes(mesh.ListOwners(0, 1)...)
+			committee := mesh.RegisterCommittee("eur")
+			round := mesh.FindRound(committee, 0)
+			mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
+			mesh.StopAll()
+
+			reinstalled := mesh.ListOwners(0)
+			if isAdminOld {
+				reinstalled = reinstalled[1:]
+				meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(meshdirectory.GetAdminDirectory(mesh.Directory), meshdirectory.GetAdminDirectory(initial)))
+			}
+			for _, id := range reinstalled {
+				meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, id), config.GetNodeDirectory(initial, id)))
+			}
+			meshtest.RequireNoError(t, mesh.Start(reinstalled...))
+			isNew := func(node admin.NodeStatus) bool { return node.DiskTrust == "new" }
+			mesh.WaitForStatus(isNew, reinstalled...)
+			mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", writeRegistryFile(t, committee))
+			mesh.RunCommand(exitError, "resume", "--yes", "--timeout", "3s")
+			requireHold(t, mesh, meshtest.SignConflict(committee, round))
+			mesh.WaitForStatus(isNew, reinstalled...)
+		})
+	}
+}
