@@ -79,7 +79,7 @@ func (g *globalOptions) bindObserverWith(open openObserverFunc, command *cobra.C
 	})
 }
 
-// bindEvidenceReader passes every proof to run, and then has them copied to the journal.
+// bindEvidenceReader saves every proof in the journal, and passes them to run.
 func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(*qcmeshv1.ListEvidenceResponse) error) *cobra.Command {
 	return g.bindJournaledObserver(admin.OpenObserver, command, func(ctx context.Context, mesh *admin.Observer, journal *journalFollower, _ []string) error {
 		list, err := mesh.FetchEvidence(ctx)
@@ -89,6 +89,7 @@ func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(*qcm
 		if len(list.Evidence) > 0 {
 			journal.requestCompletion()
 		}
+		saveProofs(g.directory, list.Evidence)
 		return run(list)
 	})
 }

@@ -26,6 +26,7 @@ func newRecordCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("read %s: %w", key, err)
 		}
+		saveToJournal(global.directory, func(journal *admin.Admin) error { return journal.SaveRecordProofs(key, record) })
 		return global.printResult(record, func(w io.Writer) { printRecord(w, record) })
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 const (
@@ -88,6 +90,27 @@ func (f *journalFollower) requestCompletion() {
 func (f *journalFollower) close() {
 	close(f.requests)
 	f.background.Wait()
+}
+
+// saveProofs must precede the output of proofs. A kill of the command and a rollback of all machines then lose none of them.
+func saveProofs(meshDirectory string, proofs []*qcmeshv1.Evidence) {
+	if len(proofs) > 0 {
+		saveToJournal(meshDirectory, func(journal *admin.Admin) error { return journal.SaveProofs(proofs) })
+	}
+}
+
+// saveToJournal only warns, because the output that follows may then be the only copy of a proof.
+func saveToJournal(meshDirectory string, save func(*admin.Admin) error) {
+	if !meshdirectory.HasAdminDirectory(meshDirectory) {
+		return
+	}
+	journal, err := admin.OpenOffline(meshDirectory)
+	if err == nil {
+		err = save(journal)
+	}
+	if err != nil {
+		printWarnings([]string{fmt.Sprintf("the journal may lack the proofs in this output, so keep it: %v", err)})
+	}
 }
 
 func completeJournal(ctx context.Context, meshDirectory string, options admin.Options) error {

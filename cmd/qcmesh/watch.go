@@ -91,6 +91,7 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 			if len(page.Evidence) > 0 {
 				journal.requestCompletion()
 			}
+			saveProofs(global.directory, page.Evidence)
 			if err := global.printEvidenceLines(output, page.Evidence); err != nil || *resumePath == "" {
 				return err
 			}

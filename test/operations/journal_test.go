@@ -8,7 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -60,13 +59,13 @@ func (l *lostEpoch) rollBack(subdirectory string) {
 
 const wholeMachine = "."
 
-func (l *lostEpoch) restoreAndRegisterAgain() {
+// confirmRegistryOwners lets a restore replay the updates of another copy of the admin directory.
+const confirmRegistryOwners = "--confirm-log=node-0,node-1,node-2,node-3,node-4"
+
+func (l *lostEpoch) restoreAndRegisterAgain(flags ...string) {
 	l.t.Helper()
-	meshtest.WaitUntil(l.t, func() error {
-		_, err := l.mesh.OpenAdmin().Restore(l.t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
-		return err
-	})
-	l.mesh.RunCommand(exitSuccess, "restore", "--all")
+	waitForAnswers(l.t, l.mesh)
+	l.mesh.RunCommand(exitSuccess, append([]string{"restore", "--all"}, flags...)...)
 	l.mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, l.registryPath)
 }
 
@@ -79,7 +78,9 @@ func TestRestoreLearnsALostEpochFromTheRegistryOwners(t *testing.T) {
 	t.Parallel()
 	lost := newLostEpoch(t)
 	lost.rollBack("data")
-	lost.restoreAndRegisterAgain()
+	waitForRecoveryState(t, lost.mesh, "qcmesh restore", meshtest.ListOwners(0)...)
+	lost.mesh.RunCommand(exitError, "restore", "--all").RequireText("the journal lacks updates", "--confirm-log")
+	lost.restoreAndRegisterAgain(confirmRegistryOwners)
 	lost.requireSealed()
 }
 

@@ -35,7 +35,7 @@ func TestStoredFactsOutliveAKillBeforeTheirEntriesAreCopied(t *testing.T) {
 	}
 	rollBack()
 	waitForAnswers(t, mesh)
-	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all").RequireText("quarantine 3 signers", "replayed 1 updates")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all", confirmRegistryOwners).RequireText("quarantine 3 signers", "replayed 1 updates")
 	mesh.RequireReason(meshtest.SignConflict(committee, 2), certificate.ReasonSealed)
 	requireQuarantineInNextEpoch(t, mesh, committee)
 }

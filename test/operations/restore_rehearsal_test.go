@@ -1,14 +1,17 @@
 package operations
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
@@ -104,9 +107,7 @@ func TestRestoreContinuesNoRehearsalsLog(t *testing.T) {
 	meshtest.RequireNoError(t, mesh.Start(0))
 	waitForAnswers(t, mesh)
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("1 committees need a new epoch")
-	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
-	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "the rehearsal's epoch is registered", state.FindEpoch(rehearsed.Name, rehearsed.Epoch) != nil, false)
+	requireUnregistered(t, mesh, rehearsed)
 }
 
 func TestRestoreContinuesAConfirmedLog(t *testing.T) {
@@ -135,9 +136,7 @@ func TestRestoreReplaysNoRehearsalsReceivedUpdates(t *testing.T) {
 		restartWithout(directory)
 	}
 	mesh.RunCommand(exitSuccess, "restore").RequireText("1 committees need a new epoch")
-	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
-	meshtest.RequireNoError(t, err)
-	meshtest.RequireEqual(t, "the rehearsal's epoch is registered", state.FindEpoch(rehearsed.Name, rehearsed.Epoch) != nil, false)
+	requireUnregistered(t, mesh, rehearsed)
 }
 
 func TestRestoreReplaysConfirmedReceivedUpdates(t *testing.T) {
@@ -266,7 +265,7 @@ func TestRestoreContinuesTheLogOfAMovedSurvivor(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreReplaysHalfOfTheArchives(t *testing.T) {
+func TestRestoreReplaysNoUpdateOfHalfOfTheArchives(t *testing.T) {
 	t.Parallel()
 	mesh, rehearsed := startWithRehearsedDisk(t, "received-updates")
 	nodes := meshtest.ListOwners(0)
@@ -275,10 +274,90 @@ func TestKnownIssueRestoreReplaysHalfOfTheArchives(t *testing.T) {
 	removeReceivedMatches(t, mesh, "*", 1, 2, 3)
 	meshtest.RequireNoError(t, mesh.Start(nodes...))
 	waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+	mesh.RunCommand(exitError, "restore").RequireText("--confirm-log node-0")
+	removeReceivedMatches(t, mesh, "*", 0)
 	mesh.RunCommand(exitSuccess, "restore")
+	requireUnregistered(t, mesh, rehearsed)
+}
+
+func requireUnregistered(t *testing.T, mesh *meshtest.Mesh, rehearsed *demo.Committee) {
+	t.Helper()
 	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
 	meshtest.RequireNoError(t, err)
-	if state.FindEpoch(rehearsed.Name, rehearsed.Epoch) == nil {
-		t.Error("the rehearsal's epoch is not registered; remove this known issue from README.md, and invert its test")
+	meshtest.RequireEqual(t, "the rehearsal's epoch is registered", state.FindEpoch(rehearsed.Name, rehearsed.Epoch) != nil, false)
+}
+
+// startStaleDisksWithoutArchives restarts the nodes with empty received-updates/, on disks that have the whole log and are known stale.
+func startStaleDisksWithoutArchives(t *testing.T, mesh *meshtest.Mesh) {
+	t.Helper()
+	nodes := meshtest.ListOwners(0)
+	rollBack := mesh.BackUpDisks(nodes...)
+	waitForDurableStarts(t, mesh, nodes...)
+	mesh.KillNodes(nodes...)
+	removeReceivedMatches(t, mesh, "*", nodes...)
+	rollBack()
+	waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+}
+
+func TestRestoreWithAnEmptyJournalAsksForTheLogOfEveryStaleDisk(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	oldCopy := copyAdminDirectory(t, mesh)
+	committee := mesh.RegisterCommittee("eur")
+	waitForReceivedItems(t, mesh, 1)
+	startStaleDisksWithoutArchives(t, mesh)
+	meshtest.RunCommand(t, exitError, "--directory", oldCopy, "restore").RequireText("only the stale disks", "--confirm-log node-0")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--confirm-log", "node-0")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
+}
+
+func TestRestoreNeedsNoConfirmationForALateParent(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"archives", "stale disks"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			mesh := meshtest.StartMesh(t, 5)
+			committee := mesh.RegisterCommittee("eur")
+			oldCopy, rollBack := copyAdminDirectory(t, mesh), mesh.BackUpDisks(meshtest.ListOwners(0)...)
+			clones := &registry.Update{Lineage: []registry.Declaration{{ID: "image"}}}
+			for index := range committee.Keys {
+				clones.Lineage = append(clones.Lineage, registry.Declaration{ID: committee.GetMemberID(index), Parents: []string{"image"}})
+			}
+			mesh.ApplyUpdate(clones)
+			waitForReceivedItems(t, mesh, 2)
+			if source == "archives" {
+				rollBack()
+				waitForAnswers(t, mesh)
+			} else {
+				startStaleDisksWithoutArchives(t, mesh)
+			}
+			meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all")
+			mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonBelowThreshold)
+		})
 	}
+}
+
+func TestRerunOfARestoreNeedsNoConfirmationForItsOwnReplay(t *testing.T) {
+	t.Parallel()
+	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+	rollBack := mesh.BackUpDisks(nodes...)
+	committee := mesh.RegisterCommittee("eur")
+	rollBack()
+	waitForAnswers(t, mesh)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	operator := mesh.OpenAdmin()
+	operator.ReportProgress = func(format string, _ ...any) {
+		if strings.HasPrefix(format, "Sealing") {
+			cancel()
+		}
+	}
+	_, err := operator.Restore(ctx, admin.RestoreOptions{AllGroups: true})
+	meshtest.RequireEqual(t, "the restore was interrupted", errors.Is(err, context.Canceled), true)
+	mesh.KillNodes(nodes...)
+	removeReceivedMatches(t, mesh, "*", nodes[1:]...) // Only the receiver of the replay has saved it.
+	rollBack()
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }

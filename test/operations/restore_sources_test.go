@@ -70,7 +70,7 @@ func TestRestoreCollectsEpochsAndProofsFromEveryRegistryOwner(t *testing.T) {
 	meshtest.RequireNoError(t, os.Mkdir(filepath.Join(getReceivedDirectory(mesh, 1), "unreadable.update"), 0o700))
 	rollBack()
 	waitForAnswers(t, mesh)
-	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all").RequireText("unreadable.update", "quarantine 3 signers")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all", confirmRegistryOwners).RequireText("unreadable.update", "quarantine 3 signers")
 	mesh.RequireReason(meshtest.SignFirst(committee, 2), certificate.ReasonSealed)
 	committee.Epoch++
 	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, writeRegistryFile(t, committee.BuildUpdate()))
@@ -157,7 +157,7 @@ func TestMergingJournalsAfterARestoreRaisesNoAlarm(t *testing.T) {
 			t.Parallel()
 			lost := newLostEpoch(t)
 			lost.rollBack(subdirectory)
-			lost.restoreAndRegisterAgain()
+			lost.restoreAndRegisterAgain(confirmRegistryOwners)
 			paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(lost.copyDirectory), "journal", "*"))
 			meshtest.RequireNoError(t, err)
 			for _, path := range paths {
@@ -221,7 +221,7 @@ func TestAddedGroupDoesNotReviveTheRollbackAlarm(t *testing.T) {
 	mesh, oldCopy := lost.mesh, copyAdminDirectory(t, lost.mesh)
 	waitForReceivedItems(t, mesh, 1)
 	lost.rollBack("data")
-	lost.restoreAndRegisterAgain()
+	lost.restoreAndRegisterAgain(confirmRegistryOwners)
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
 	mesh.StartNodes(meshtest.ListOwners(1)...)
 	mesh.RunCommand(exitSuccess, "topology", "activate")

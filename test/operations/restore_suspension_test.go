@@ -31,25 +31,50 @@ func TestRestoreEndsASuspensionThatItReplays(t *testing.T) {
 	meshtest.RequireEqual(t, "suspension", state.GetSuspension(), registry.Suspension{ID: 1})
 }
 
-func TestKnownIssueRestoreReplaysAPruneThatALostRestoreCanceled(t *testing.T) {
+var wholeFirstEpoch = []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}}
+
+func isFirstEpochPruned(t *testing.T, mesh *meshtest.Mesh) bool {
+	t.Helper()
+	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
+	meshtest.RequireNoError(t, err)
+	return state.FindEpoch("eur", 1).IsPruned(1)
+}
+
+func TestRestoreReplaysNoPruneThatALostRestoreCanceled(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0, 1)
 	mesh.RegisterCommittee("eur")
-	ranges := []registry.Range{{Committee: "eur", Epoch: 1, ThroughRound: registry.AllRounds}}
-	isPruned := func() bool {
-		state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
-		meshtest.RequireNoError(t, err)
-		return state.FindEpoch("eur", 1).IsPruned(1)
-	}
-	mesh.ApplyUpdate(&registry.Update{Suspension: registry.Suspension{ID: 1, Epochs: ranges}})
-	journalWithoutSending(t, mesh, &registry.Update{Seals: ranges, Prunes: ranges, Suspension: registry.Suspension{ID: 1}})
+	mesh.ApplyUpdate(&registry.Update{Suspension: registry.Suspension{ID: 1, Epochs: wholeFirstEpoch}})
+	journalWithoutSending(t, mesh, &registry.Update{Seals: wholeFirstEpoch, Prunes: wholeFirstEpoch, Suspension: registry.Suspension{ID: 1}})
 	rollBack := mesh.BackUpDisks(nodes...)
 	mesh.RunCommand(exitSuccess, "restore", "--group", "1")
-	meshtest.RequireEqual(t, "pruned by the first restore", isPruned(), false)
+	meshtest.RequireEqual(t, "pruned by the first restore", isFirstEpochPruned(t, mesh), false)
 	rollBack()
 	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("sealing 1 ranges instead of pruning")
+	meshtest.RequireEqual(t, "pruned by the second restore", isFirstEpochPruned(t, mesh), false)
+	mesh.RegisterCommittee("usd") // It replays the updates that the restore has marked as lost.
+	meshtest.RequireEqual(t, "pruned by a later update", isFirstEpochPruned(t, mesh), false)
+}
+
+func TestRestoreOnlySealsForAPruneThatWasNeverSent(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	accepted := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
+	journalWithoutSending(t, mesh, &registry.Update{Seals: wholeFirstEpoch, Prunes: wholeFirstEpoch})
+	mesh.RequireReason(accepted, certificate.ReasonQuorumMet)
 	mesh.RunCommand(exitSuccess, "restore", "--all")
-	if !isPruned() {
-		t.Error("the canceled prune was not replayed; remove this known issue from README.md, and invert its test")
-	}
+	meshtest.RequireEqual(t, "possibly accepted digests", mesh.RequireReason(accepted, certificate.ReasonSealed).PossiblyAcceptedDigests, []certificate.Digest{accepted.HeadDigest})
+}
+
+func TestRestoreReplaysAPruneThatTheLogHasApplied(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	mesh.RegisterCommittee("eur")
+	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0)...)
+	mesh.ApplyUpdate(&registry.Update{Seals: wholeFirstEpoch, Prunes: wholeFirstEpoch})
+	rollBack()
+	waitForAnswers(t, mesh)
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("with 1 prunes")
+	meshtest.RequireEqual(t, "pruned", isFirstEpochPruned(t, mesh), true)
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -19,22 +19,25 @@ import (
 )
 
 // errDisputedUpdates reports files in received-updates/ that may be a rehearsal's.
-var errDisputedUpdates = errors.New("the registry owners disagree about this mesh's updates")
+var errDisputedUpdates = errors.New("the journal lacks updates that the registry owners have saved")
 
 // archiveSurvey compares the registry owners' received-updates/ before a restore copies any of them to the journal.
 //
-// An owner saves an update before it votes for it, so a majority has each chosen one. An update is disputed if some owners have
-// a file of it, but more owners have other files or a log, and no file of it. It is then a rehearsal's, or the others were rolled back,
-// or only the owner that received it has saved it. Only the operator can tell: a replay would make a rehearsal real, and an omission could reopen a real epoch.
+// An update is disputed if the journal and the checked logs lack it. It is then a rehearsal's, or another copy of the admin directory
+// has sent it, and no number of holders tells which. A replay would make a rehearsal real, and an omission could reopen a real epoch.
 type archiveSurvey struct {
-	admin *Admin
-	index *journalIndex
-	// holders has the slots of the owners with any file of each update that the journal lacks.
-	holders map[updateHash]bitset.Set
-	// logSizes has the size of the shortest log that may have the update, for those of holders that a restore would replay.
-	logSizes map[updateHash]uint64
-	// nonemptyOwners has the slots of the owners with an update file, an entry file or a log entry.
-	nonemptyOwners bitset.Set
+	admin   *Admin
+	index   *journalIndex
+	updates map[updateHash]*archivedUpdate
+}
+
+// archivedUpdate is an update that needs a confirmation unless a checked log has it.
+type archivedUpdate struct {
+	// holders has the slots of the owners with any file of it, and loggers those whose logs have held it.
+	holders, loggers bitset.Set
+	// logSize is the size of the shortest log that may have it.
+	logSize      uint64
+	isSuperseded bool
 }
 
 // checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in options.ConfirmedLogs.
@@ -44,29 +47,22 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 	if err != nil {
 		return false, err
 	}
-	s := &archiveSurvey{admin: a, index: index, holders: map[updateHash]bitset.Set{}, logSizes: map[updateHash]uint64{}}
+	s := &archiveSurvey{admin: a, index: index, updates: map[updateHash]*archivedUpdate{}}
 	if err := a.readReceivedPages(ctx, statuses, s.addPage); err != nil {
 		return false, err
 	}
-	var confirmedSlots bitset.Set
-	for _, owner := range a.listOwners(topology.RegistryGroup) {
-		slot := bitset.Only(a.layout.Slot(owner))
-		if findStatus(statuses, owner).response.GetCheckpoint().GetSize() > 0 { // An earlier release may have left it no files.
-			s.nonemptyOwners |= slot
-		}
-		if slices.Contains(options.ConfirmedLogs, owner) {
-			confirmedSlots |= slot
+	// A concurrent command writes the journal before it sends an update.
+	if index, err = a.readJournalIndex(); err != nil {
+		return false, err
+	}
+	for hash, update := range s.updates {
+		isConfirmed := slices.ContainsFunc(s.listOwners(update.holders), func(owner topology.NodeID) bool { return slices.Contains(options.ConfirmedLogs, owner) })
+		if isIgnored := update.isSuperseded && update.loggers.Count() < a.layout.Majority(); isIgnored || isConfirmed || index.updateNames[hash] != "" {
+			delete(s.updates, hash)
+			usesConfirmation = usesConfirmation || isConfirmed
 		}
 	}
-	for hash, holders := range s.holders {
-		if s.logSizes[hash] == 0 || (s.nonemptyOwners&^holders).Count() <= holders.Count() {
-			delete(s.logSizes, hash)
-		} else if holders&confirmedSlots != 0 {
-			delete(s.logSizes, hash)
-			usesConfirmation = true
-		}
-	}
-	if len(s.logSizes) == 0 {
+	if len(s.updates) == 0 {
 		return usesConfirmation, nil
 	}
 	nodes := listAnswering(statuses)
@@ -81,27 +77,20 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 	return usesConfirmation, s.checkUndisputed()
 }
 
-// isReplayable reports whether signed could add a fact to the registry. Commands also send updates that only wait for a barrier
-// or announce a key. Those are in no journal, and may be in no log. A restore reports superseded signatures instead of replaying them.
-func (s *archiveSurvey) isReplayable(signed authority.Signed) bool {
-	var update registry.Update
-	if !s.admin.hasCurrentSignature(signed) || s.admin.mesh.Genesis.Anchor.Open(signed, &update) != nil {
-		return false
-	}
+// needsConfirmation reports whether a rehearsal's update could harm the mesh. A new parent only lowers weights, and no replay
+// repeats a restore. Commands also send updates without facts, to wait for a barrier or to announce a key.
+func needsConfirmation(update registry.Update) bool {
 	update.Restores = nil
+	update.Lineage = slices.DeleteFunc(slices.Clone(update.Lineage), func(declaration registry.Declaration) bool { return !declaration.HasPublicKey() })
 	return !bytes.Equal(codec.Append(nil, &update), codec.Append(nil, new(registry.Update)))
 }
 
-// addPage ignores damaged files and superseded signatures, which collectReceivedFiles reports.
+// addPage ignores damaged files, which collectReceivedFiles reports.
 func (s *archiveSurvey) addPage(owner topology.NodeID, page *qcmeshv1.ListReceivedUpdatesResponse) error {
 	slot := bitset.Only(s.admin.layout.Slot(owner))
 	for _, signed := range page.SignedUpdates {
-		s.nonemptyOwners |= slot
-		if hash := hashUpdate(signed); s.index.updateNames[hash] == "" {
-			s.holders[hash] |= slot
-			if s.logSizes[hash] == 0 && s.isReplayable(signed) {
-				s.logSizes[hash] = 1
-			}
+		if update := s.findUpdate(signed); update != nil {
+			update.holders |= slot
 		}
 	}
 	for _, received := range page.Entries {
@@ -109,22 +98,28 @@ func (s *archiveSurvey) addPage(owner topology.NodeID, page *qcmeshv1.ListReceiv
 		if received.Checkpoint == nil || codec.Decode(received.Entry, &entry) != nil {
 			continue
 		}
-		s.nonemptyOwners |= slot
 		for _, signed := range entry.Updates {
-			hash := hashUpdate(signed)
-			if s.index.updateNames[hash] != "" {
-				continue
-			}
-			s.holders[hash] |= slot
-			if s.logSizes[hash] <= 1 && s.admin.hasCurrentSignature(signed) && s.admin.mesh.Genesis.Anchor.IsAuthentic(signed, new(registry.Update)) {
-				s.logSizes[hash] = received.Checkpoint.Size
+			if update := s.findUpdate(signed); update != nil {
+				update.holders, update.loggers, update.logSize = update.holders|slot, update.loggers|slot, received.Checkpoint.Size
 			}
 		}
 	}
 	return nil
 }
 
-// removeCheckedUpdates leaves in s.logSizes what the longest checked log lacks. It fails while a disk that may have those awaits its check.
+// findUpdate returns nil unless signed needs a confirmation.
+func (s *archiveSurvey) findUpdate(signed authority.Signed) *archivedUpdate {
+	hash := hashUpdate(signed)
+	if s.updates[hash] == nil && s.index.updateNames[hash] == "" {
+		var update registry.Update
+		if s.admin.mesh.Genesis.Anchor.Open(signed, &update) == nil && needsConfirmation(update) {
+			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.hasCurrentSignature(signed)}
+		}
+	}
+	return s.updates[hash]
+}
+
+// removeCheckedUpdates leaves in s.updates what the longest checked log lacks. It fails while a disk that may have those awaits its check.
 func (s *archiveSurvey) removeCheckedUpdates(ctx context.Context, statuses []statusReply) error {
 	if err := checkSingleView(statuses); err != nil {
 		return err
@@ -136,16 +131,19 @@ func (s *archiveSurvey) removeCheckedUpdates(ctx context.Context, statuses []sta
 			return err
 		}
 		for _, update := range state.ListUpdates() {
-			delete(s.logSizes, formatUpdateHash(update.Hash))
+			delete(s.updates, formatUpdateHash(update.Hash))
 		}
 	}
-	if len(s.logSizes) == 0 {
+	if len(s.updates) == 0 {
 		return nil
 	}
-	minLogSize := slices.Min(slices.Collect(maps.Values(s.logSizes)))
+	minLogSize := uint64(math.MaxUint64)
+	for _, update := range s.updates {
+		minLogSize = min(minLogSize, update.logSize)
+	}
 	for _, status := range statuses {
 		if response := status.response; response.LogUnchecked && !response.KnownStale && response.Checkpoint.GetSize() >= minLogSize {
-			return fmt.Errorf("no peer has checked the disk of %s, and %d updates of received-updates/ are in no checked log", status.node, len(s.logSizes))
+			return fmt.Errorf("no peer has checked the disk of %s, and %d updates of received-updates/ are in no checked log", status.node, len(s.updates))
 		}
 	}
 	return nil
@@ -153,8 +151,8 @@ func (s *archiveSurvey) removeCheckedUpdates(ctx context.Context, statuses []sta
 
 func (s *archiveSurvey) checkUndisputed() error {
 	var disputedSlots bitset.Set
-	for hash := range s.logSizes {
-		disputedSlots |= s.holders[hash]
+	for _, update := range s.updates {
+		disputedSlots |= update.holders
 	}
 	if disputedSlots == 0 {
 		return nil
@@ -163,10 +161,10 @@ func (s *archiveSurvey) checkUndisputed() error {
 	for _, owner := range s.listOwners(disputedSlots) {
 		names = append(names, owner.String())
 	}
-	return fmt.Errorf("%w: received-updates/ of %v has %d updates that the journal, the checked logs and more other owners lack; "+
+	return fmt.Errorf("%w: received-updates/ of %v has %d updates that no checked log has; "+
 		"if a node's received-updates/ is from a rehearsal, stop the node, move that directory away, and data/ too if it is the rehearsal's, and start it again; "+
-		"if an interrupted restore or another copy of admin/ sent those updates to this mesh, or the journal is old, merge the newest journal, or pass --confirm-log %s",
-		errDisputedUpdates, names, len(s.logSizes), strings.Join(names, ","))
+		"if another copy of admin/ sent those updates to this mesh, or the journal is old, merge the newest journal, or pass --confirm-log %s",
+		errDisputedUpdates, names, len(s.updates), strings.Join(names, ","))
 }
 
 func (s *archiveSurvey) listOwners(slots bitset.Set) []topology.NodeID {

@@ -30,6 +30,7 @@ import (
 //	LOGSIZE-PART-HASH.jsonl      the facts of a lost update that conflicts with the log
 //	LOGSIZE-PART-HASH.resolved   from the operator, who has repeated those facts
 //	RESTOREID-HASH.proofs        a registry entry with proofs that the log has held, and that log's highest restore ID
+//	HASH.reported                a registry entry with proofs that a command has printed, which may have been pending
 //	ID.order                     an orderRecord
 //	ID.finished                  empty: a command has reported the result of that restore
 //
@@ -44,10 +45,13 @@ const (
 	factsSuffix     = ".jsonl"
 	resolvedSuffix  = ".resolved"
 	proofsSuffix    = ".proofs"
+	reportedSuffix  = ".reported"
 	orderSuffix     = ".order"
 	finishedSuffix  = ".finished"
 	// confirmationFormat has the highest restore ID in the log that held the update.
 	confirmationFormat = "v1 restore %d\n"
+	// appliedLine follows it if the update was valid in that log. Earlier releases omit and ignore it.
+	appliedLine = "applied\n"
 )
 
 // maxJournalReaders keeps the files that were read from outrunning the garbage collector.

@@ -40,7 +40,9 @@ type journalIndex struct {
 	confirmed, lost, replayed map[confirmation]bool
 	// proofFiles has the restore ID in each name.
 	proofFiles map[string]uint64
-	resolved   map[updateHash]bool
+	// reportedFiles has the names of the other files with proofs.
+	reportedFiles []string
+	resolved      map[updateHash]bool
 }
 
 // readJournalIndex opens no file, so its cost does not depend on the updates' sizes.
@@ -55,6 +57,9 @@ func (a *Admin) readJournalIndex() (*journalIndex, error) {
 		fields := strings.Split(strings.TrimSuffix(file.Name(), suffix), "-")
 		if restoreID, err := strconv.ParseUint(fields[0], 10, 64); err == nil && suffix == proofsSuffix {
 			index.proofFiles[file.Name()] = restoreID
+		}
+		if suffix == reportedSuffix && !strings.HasPrefix(file.Name(), ".") {
+			index.reportedFiles = append(index.reportedFiles, file.Name())
 		}
 		logSize, parseErr := strconv.ParseUint(fields[0], 10, 64)
 		if parseErr != nil || len(fields) != 3 {
@@ -81,12 +86,29 @@ func (j *journalIndex) getMarkerPath(c confirmation, suffix string) string {
 }
 
 // addConfirmation does not sync the directory. restoreID is the highest in the log that holds the update.
-func (j *journalIndex) addConfirmation(marker confirmation, restoreID uint64) error {
+func (j *journalIndex) addConfirmation(marker confirmation, restoreID uint64, isApplied bool) error {
 	if j.confirmed[marker] {
 		return nil
 	}
 	j.confirmed[marker] = true
-	return atomicfile.Write(j.getMarkerPath(marker, confirmedSuffix), fmt.Appendf(nil, confirmationFormat, restoreID), 0o600)
+	content := fmt.Appendf(nil, confirmationFormat, restoreID)
+	if isApplied {
+		content = append(content, appliedLine...)
+	}
+	return atomicfile.Write(j.getMarkerPath(marker, confirmedSuffix), content, 0o600)
+}
+
+// wasApplied reports whether a confirmation shows that the update was valid in some log.
+func (j *journalIndex) wasApplied(hash updateHash) bool {
+	for marker := range j.confirmed {
+		if marker.hash != hash {
+			continue
+		}
+		if content, err := os.ReadFile(j.getMarkerPath(marker, confirmedSuffix)); err == nil && strings.HasSuffix(string(content), appliedLine) {
+			return true
+		}
+	}
+	return false
 }
 
 // readRestoreID finds no ID in a file that an earlier release left empty.

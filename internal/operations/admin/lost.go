@@ -82,11 +82,12 @@ func (a *Admin) isUpdateResolved(index *journalIndex, state *registry.State, has
 	if index.resolved[hash] || name == "" {
 		return index.resolved[hash], nil
 	}
-	_, update, err := a.readJournalEntry(filepath.Join(index.directory, name))
+	entry, update, err := a.readJournalEntry(filepath.Join(index.directory, name))
 	if err != nil {
 		return false, err
 	}
-	status, _ := state.CheckUpdate(buildReplay(state, *update))
+	replay, _ := index.buildEntryReplay(state, entry, update)
+	status, _ := state.CheckUpdate(replay)
 	return status == registry.UpdateStored, nil
 }
 

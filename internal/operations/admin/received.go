@@ -171,7 +171,7 @@ func (r *receivedFiles) addEntry(owner topology.NodeID, received *qcmeshv1.Recei
 		if err := r.admin.appendIfMissing(r.index, checkpoint.Size-1, indexInEntry, signed); err != nil {
 			return err
 		}
-		if err := r.index.addConfirmation(newConfirmation(checkpoint, hash), received.RestoreId); err != nil {
+		if err := r.index.addConfirmation(newConfirmation(checkpoint, hash), received.RestoreId, true); err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,7 @@ func (a *Admin) reconcileJournal(ctx context.Context, index *journalIndex, state
 	}
 	confirmedCount, restoreID := len(index.confirmed), state.GetHighestRestoreID()
 	for _, update := range state.ListUpdates() {
-		if err := index.addConfirmation(buildConfirmation(state, update), restoreID); err != nil {
+		if err := index.addConfirmation(buildConfirmation(state, update), restoreID, update.IsValid); err != nil {
 			return fmt.Errorf("complete the authority's journal: %w", err)
 		}
 	}

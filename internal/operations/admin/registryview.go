@@ -30,6 +30,9 @@ func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(conte
 	if err != nil {
 		return nil, err
 	}
+	if err := a.SaveProofs(proofs.Evidence); err != nil { // The report names their signers.
+		a.ReportProgress("warning: the journal lacks proofs: %v", err)
+	}
 	view := &RegistryView{State: state, isAccused: map[certificate.PublicKey]bool{}}
 	for _, proof := range state.ListEvidence() {
 		view.isAccused[proof.PublicKey] = true

@@ -40,9 +40,14 @@ type replayer struct {
 	replayedEpochs []EpochName
 }
 
+// newMeshReplayer writes each update to the journal first, so that a rerun knows the owners' files of it.
 func (a *Admin) newMeshReplayer(ctx context.Context, state *registry.State) *replayer {
 	return &replayer{admin: a, state: state, apply: func(update *registry.Update) error {
-		if err := a.sendUpdate(ctx, a.mesh.Authority.Sign(update)); err != nil {
+		signed := a.mesh.Authority.Sign(update)
+		if err := a.appendJournal(state.Size(), 0, signed); err != nil {
+			return fmt.Errorf("write the authority's journal: %w", err)
+		}
+		if err := a.sendUpdate(ctx, signed); err != nil {
 			return err
 		}
 		return a.syncRegistry(ctx, state)
@@ -82,7 +87,7 @@ func (r *replayer) drainRetiredGroups() error {
 }
 
 // replayEntries applies the facts in paths that the log lacks, and returns the invalid entries.
-func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
+func (r *replayer) replayEntries(index *journalIndex, paths []string) ([]skippedEntry, error) {
 	// An earlier restore may have shortened the log and so disordered the names.
 	// An invalid entry is therefore tried again for as long as others succeed.
 	for {
@@ -95,7 +100,10 @@ func (r *replayer) replayEntries(paths []string) ([]skippedEntry, error) {
 			if err := r.replayImpliedSeals(update); err != nil {
 				return nil, fmt.Errorf("replay the seals that the prunes of %s rely on: %w", path, err)
 			}
-			update = buildReplay(r.state, *update)
+			replay, omittedPruneCount := index.buildEntryReplay(r.state, entry, update)
+			if update = replay; omittedPruneCount > 0 {
+				r.warnings = append(r.warnings, fmt.Sprintf("sealing %d ranges instead of pruning them, because no log is known to have applied %s", omittedPruneCount, path))
+			}
 			status, err := r.state.CheckUpdate(update)
 			if err != nil {
 				skipped = append(skipped, skippedEntry{path, entry.hash, update, err, r.state.IsUpdateResolved(entry.hash)})
@@ -157,6 +165,22 @@ func listSkippedPaths(skipped []skippedEntry) []string {
 	return paths
 }
 
+// buildEntryReplay is buildReplay that keeps the prunes only of an update that a log has applied. The mesh
+// may have gone on accepting in the ranges of any other. It also counts the omitted prunes that state lacks.
+func (j *journalIndex) buildEntryReplay(state *registry.State, entry journalEntry, lost *registry.Update) (update *registry.Update, omittedPruneCount int) {
+	update = buildReplay(state, *lost)
+	if len(update.Prunes) == 0 || j.wasApplied(formatUpdateHash(entry.hash)) {
+		return update, 0
+	}
+	for _, prune := range update.Prunes {
+		if epoch := state.FindEpoch(prune.Committee, prune.Epoch); epoch == nil || !epoch.IsPruned(prune.ThroughRound) {
+			omittedPruneCount++
+		}
+	}
+	update.Prunes = nil
+	return update, omittedPruneCount
+}
+
 // buildReplay marks the epochs that state lacks as restored, which seals them: registered again
 // without its records, an epoch could accept a second digest for a key. It omits the epochs that
 // state has, because one with another definition would make the whole update invalid. It omits
@@ -210,7 +234,7 @@ func (r *replayer) replayLost(index *journalIndex, markers []confirmation) ([]sk
 			return nil, err
 		}
 	}
-	return r.replayEntries(paths)
+	return r.replayEntries(index, paths)
 }
 
 // sealReusedEpochs seals those of epochs that the log has. cause completes the warning about each.

@@ -232,9 +232,6 @@ func (a *Admin) executeRestore(ctx context.Context, order *orderRecord, nodes []
 		return nil, err
 	}
 	a.ReportProgress("Sealing the groups' committee epochs.")
-	if err := a.appendJournal(state.Size(), 0, a.mesh.Authority.Sign(run.buildSeal(order, skipped))); err != nil {
-		return nil, fmt.Errorf("write the authority's journal: %w", err)
-	}
 	if err := run.sealEpochs(order, skipped); err != nil {
 		return nil, err
 	}

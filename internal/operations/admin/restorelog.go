@@ -84,16 +84,20 @@ func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) 
 // proveLog sets p.proven to the log of holders, which is the longest in statuses and unchecked.
 func (p *logApprover) proveLog(ctx context.Context, statuses, holders []statusReply) error {
 	nodes, longest := listAnswering(holders), holders[0].response.Checkpoint
-	state, err := p.admin.withLogSource(nodes[0]).fetchState(ctx)
+	source := p.admin.withLogSource(nodes[0])
+	state, err := source.fetchState(ctx)
 	if err != nil {
 		return err
 	}
 	if !containsCheckpoint(state, longest) || state.Size() != longest.GetSize() {
 		return fmt.Errorf("%s: the registry log has changed", nodes[0])
 	}
-	unknownCount := p.countUnknownUpdates(statuses, state)
+	unknownCount, err := p.countUnknownUpdates(ctx, statuses, &logReader{admin: source, state: state})
+	if err != nil {
+		return err
+	}
 	isConfirmed := slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return slices.Contains(p.options.ConfirmedLogs, node) })
-	if unknownCount == 0 || isConfirmed || p.isOnlyHistory(statuses, state.Size()) {
+	if unknownCount == 0 || isConfirmed {
 		p.proven = state
 		return nil
 	}
@@ -105,32 +109,27 @@ func (p *logApprover) proveLog(ctx context.Context, statuses, holders []statusRe
 		errUnprovenLog, nodes, unknownCount, nodes[0])
 }
 
-// isOnlyHistory reports whether nothing is left of any other log than the one of size entries.
-func (p *logApprover) isOnlyHistory(statuses []statusReply, size uint64) bool {
-	return len(p.index.confirmed) == 0 && !slices.ContainsFunc(statuses, func(status statusReply) bool {
-		otherSize := status.response.Checkpoint.GetSize()
-		return otherSize != size && (otherSize > 0 || !status.response.KnownStale)
-	})
-}
-
-// countUnknownUpdates counts the effective updates of state that are neither in the journal
-// nor in a prefix which a checked log or a confirmation has. A proof is valid in any log.
-func (p *logApprover) countUnknownUpdates(statuses []statusReply, state *registry.State) (count int) {
+// countUnknownUpdates counts the effective updates of reader's log that need a confirmation, and that are
+// neither in the journal nor in a checked log. A proof is valid in any log.
+func (p *logApprover) countUnknownUpdates(ctx context.Context, statuses []statusReply, reader *logReader) (count int, err error) {
 	var knownSize uint64
 	for _, status := range statuses {
-		if checkpoint := status.response.Checkpoint; !status.response.LogUnchecked && containsCheckpoint(state, checkpoint) {
+		if checkpoint := status.response.Checkpoint; !status.response.LogUnchecked && containsCheckpoint(reader.state, checkpoint) {
 			knownSize = max(knownSize, checkpoint.GetSize())
 		}
 	}
-	for marker := range p.index.confirmed {
-		if marker.isInLog(state) {
-			knownSize = max(knownSize, marker.logSize)
+	for _, logged := range reader.state.ListUpdates() {
+		if !logged.IsValid || logged.LogSize <= knownSize || p.index.updateNames[formatUpdateHash(logged.Hash)] != "" {
+			continue
 		}
-	}
-	for _, update := range state.ListUpdates() {
-		if update.IsValid && update.LogSize > knownSize && p.index.updateNames[formatUpdateHash(update.Hash)] == "" {
+		signed, _, err := reader.fetchUpdate(ctx, logged)
+		if err != nil {
+			return 0, err
+		}
+		var update registry.Update
+		if p.admin.mesh.Genesis.Anchor.Open(signed, &update) != nil || needsConfirmation(update) {
 			count++
 		}
 	}
-	return count
+	return count, nil
 }

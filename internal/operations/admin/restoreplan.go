@@ -114,7 +114,7 @@ func (r *restoreRun) replayJournal(markPossiblyStored func([]confirmation) error
 	if err := markPossiblyStored(markers); err != nil {
 		return nil, err
 	}
-	skipped, err = r.replayEntries(paths)
+	skipped, err = r.replayEntries(index, paths)
 	if groupCount := r.state.GroupCount(); err == nil && groupCount > a.getGroupCount() {
 		err = fmt.Errorf("the admin directory is out of date: it has %d groups, and the mesh has had %d; %s", a.getGroupCount(), groupCount, meshdirectory.StaleAdminAdvice)
 	}
