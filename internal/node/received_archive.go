@@ -3,7 +3,6 @@ package node
 import (
 	"crypto/sha256"
 	"fmt"
-	"path/filepath"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -15,7 +14,7 @@ type receivedArchive struct{ config *config.Node }
 
 func (a receivedArchive) SaveEntry(entry *registry.Entry) error {
 	for _, signed := range entry.Updates {
-		if err := a.config.SaveReceivedFile(filepath.Join(receivedUpdatesDirectory, formatUpdateName(signed)), signed); err != nil {
+		if err := saveReceivedFile(a.config, formatUpdateName(signed), signed); err != nil {
 			return err
 		}
 	}
@@ -23,5 +22,5 @@ func (a receivedArchive) SaveEntry(entry *registry.Entry) error {
 		return nil
 	}
 	content := codec.Append(nil, &registry.Entry{Evidence: entry.Evidence})
-	return a.config.SaveReceivedFile(filepath.Join(receivedUpdatesDirectory, fmt.Sprintf("%x%s", sha256.Sum256(content), receivedProofsSuffix)), content)
+	return saveReceivedFile(a.config, fmt.Sprintf("%x%s", sha256.Sum256(content), receivedProofsSuffix), content)
 }

@@ -99,8 +99,8 @@ func (s *server) saveLoggedEntries(ctx context.Context) error {
 	if s.layout.Group(s.config.ID) != topology.RegistryGroup {
 		return nil
 	}
-	directory, err := s.createReceivedDirectory()
-	if err != nil {
+	directory := s.config.GetReceivedUpdatesDirectory()
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
 		return err
 	}
 	completePath := filepath.Join(directory, receivedCompleteFile)
@@ -182,15 +182,6 @@ func saveEntry(directory string, page *logPage, checkpoint registry.Checkpoint, 
 		return nil
 	}
 	return writeEntryFile(filepath.Join(directory, fmt.Sprintf(receivedEntryFormat, checkpoint.Size, checkpoint.Head, page.restoreID)), codec.Append(nil, &entry))
-}
-
-func (s *server) createReceivedDirectory() (string, error) {
-	parent, err := s.config.FindWritableReceivedDirectory()
-	if err != nil {
-		return "", err
-	}
-	directory := filepath.Join(parent, receivedUpdatesDirectory)
-	return directory, atomicfile.MakeDirectory(directory, 0o700)
 }
 
 // writeEntryFile gives a new file its name before it waits for the disk, so that a kill meanwhile loses nothing.

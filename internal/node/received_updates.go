@@ -11,25 +11,34 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// A node keeps what a restore needs in received-updates/, beside its data directory, so that
-// a backup of that directory does not roll it back.
+// A node keeps what a restore needs in received-updates/, in its anchor directory, so that
+// a backup of its data directory does not roll it back.
 //
 //	HASH.update                   an update that a command sent to this node, or that it has voted for
 //	HASH.proofs                   an entry with only the proofs of one that it has voted for (received_archive.go)
 //	LOGSIZE-HEAD-RESTOREID.entry  the valid updates and the proofs of a log entry (received_entries.go)
 //	ID-MININCARNATION.order       empty: a restore order
 const (
-	receivedUpdatesDirectory = "received-updates"
-	receivedUpdateSuffix     = ".update"
-	receivedProofsSuffix     = ".proofs"
-	receivedEntryFormat      = "%012d-%x-%d.entry"
-	receivedOrderFormat      = "%d-%d.order"
+	receivedUpdateSuffix = ".update"
+	receivedProofsSuffix = ".proofs"
+	receivedEntryFormat  = "%012d-%x-%d.entry"
+	receivedOrderFormat  = "%d-%d.order"
 )
+
+func saveReceivedFile(node *config.Node, name string, content []byte) error {
+	directory := node.GetReceivedUpdatesDirectory()
+	if err := atomicfile.MakeDirectory(directory, 0o700); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(filepath.Join(directory, name), content)
+}
 
 // saveReceivedUpdate ignores an update that the registry would reject as unsigned.
 func (s *server) saveReceivedUpdate(signed authority.Signed) error {
@@ -37,7 +46,7 @@ func (s *server) saveReceivedUpdate(signed authority.Signed) error {
 	if !isAuthentic {
 		return nil
 	}
-	return s.config.SaveReceivedFile(filepath.Join(receivedUpdatesDirectory, formatUpdateName(signed)), signed)
+	return saveReceivedFile(s.config, formatUpdateName(signed), signed)
 }
 
 func formatUpdateName(signed authority.Signed) string {
@@ -45,23 +54,23 @@ func formatUpdateName(signed authority.Signed) string {
 }
 
 func (s *server) saveReceivedOrder(order *registry.RestoreOrder) error {
-	return s.config.SaveReceivedFile(filepath.Join(receivedUpdatesDirectory, fmt.Sprintf(receivedOrderFormat, order.ID, order.MinIncarnation)), nil)
+	return saveReceivedFile(s.config, fmt.Sprintf(receivedOrderFormat, order.ID, order.MinIncarnation), nil)
 }
 
-// findReceivedFiles returns the path of each file by its name.
+// findReceivedFiles returns the path of each file by its name. With an error, it returns those of the other directories.
 func (s *server) findReceivedFiles() (map[string]string, error) {
 	paths := make(map[string]string)
-	for _, parent := range s.config.ListReceivedDirectories() {
-		directory := filepath.Join(parent, receivedUpdatesDirectory)
+	var failures []error
+	for _, directory := range append(s.config.ListEarlierReceivedUpdatesDirectories(), s.config.GetReceivedUpdatesDirectory()) {
 		files, err := os.ReadDir(directory)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = append(failures, err)
 		}
 		for _, file := range files {
 			paths[file.Name()] = filepath.Join(directory, file.Name())
 		}
 	}
-	return paths, nil
+	return paths, errors.Join(failures...)
 }
 
 // parseEntryName returns an entry without its content, or nil for another kind of file.

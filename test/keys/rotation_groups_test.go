@@ -106,7 +106,7 @@ func waitForReceivedLog(t *testing.T, mesh *meshtest.Mesh) {
 	require.NoError(t, err)
 	updates := state.ListUpdates()
 	for _, node := range meshtest.ListOwners(0) {
-		pattern := filepath.Join(config.GetNodeDirectory(mesh.Directory, node), "received-updates", fmt.Sprintf("%012d-*.entry", updates[len(updates)-1].LogSize))
+		pattern := filepath.Join(mesh.LoadNode(node).GetReceivedUpdatesDirectory(), fmt.Sprintf("%012d-*.entry", updates[len(updates)-1].LogSize))
 		meshtest.WaitUntil(t, func() error {
 			if paths, _ := filepath.Glob(pattern); len(paths) == 0 || len(readFile(t, paths[0])) == 0 {
 				return fmt.Errorf("no file with content matches %s", pattern)

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -81,5 +80,5 @@ func removeReceivedFiles(t *testing.T, mesh *meshtest.Mesh) {
 }
 
 func getReceivedDirectory(mesh *meshtest.Mesh, id topology.NodeID) string {
-	return filepath.Join(config.GetNodeDirectory(mesh.Directory, id), "received-updates")
+	return mesh.LoadNode(id).GetReceivedUpdatesDirectory()
 }

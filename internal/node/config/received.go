@@ -24,56 +24,55 @@ const latestAddressBookFile = "latest-address-book.bin"
 // unadoptedAddressBookFile is receivedAddressBookFile for a book whose addresses the node has rejected.
 const unadoptedAddressBookFile = "unadopted-address-book.bin"
 
-// ListReceivedDirectories returns where a node may have kept the files that a rollback of data/ must
-// not affect: its own directory and, for the case that this is read-only, one beside its anchor.
-func (c *Node) ListReceivedDirectories() []string {
-	return []string{filepath.Dir(c.DataDirectory), c.GetAnchorPath() + ".received"}
+const receivedUpdatesDirectory = "received-updates"
+
+// listEarlierDirectories returns where an earlier release kept the files that a rollback of data/ must
+// not affect: the node's directory and, for the case that this was read-only, one beside its anchor.bin.
+func (c *Node) listEarlierDirectories() []string {
+	return []string{c.getNodeDirectory(), c.GetAnchorPath() + ".received"}
 }
 
-// FindWritableReceivedDirectory returns the one of ListReceivedDirectories for new files. It may not exist yet.
-func (c *Node) FindWritableReceivedDirectory() (string, error) {
-	directories := c.ListReceivedDirectories()
-	err := unix.Faccessat(unix.AT_FDCWD, directories[0], unix.W_OK, unix.AT_EACCESS)
-	if err == nil {
-		return directories[0], nil
-	}
-	if unix.Faccessat(unix.AT_FDCWD, filepath.Dir(directories[1]), unix.W_OK, unix.AT_EACCESS) == nil {
-		return directories[1], nil
-	}
-	return "", fmt.Errorf("%s: %w; expected this directory or that of anchorPath to be writable, to save key rotations and registry entries outside data/", directories[0], err)
+// GetReceivedUpdatesDirectory returns where the node keeps registry updates and proofs for a restore. It may not exist yet.
+func (c *Node) GetReceivedUpdatesDirectory() string {
+	return filepath.Join(c.GetAnchorDirectory(), receivedUpdatesDirectory)
 }
 
-// SaveReceivedFile durably writes a file at relativePath in FindWritableReceivedDirectory.
-func (c *Node) SaveReceivedFile(relativePath string, content []byte) error {
-	directory, err := c.FindWritableReceivedDirectory()
-	if err != nil {
-		return err
+// ListEarlierReceivedUpdatesDirectories returns where an earlier release may have kept those.
+func (c *Node) ListEarlierReceivedUpdatesDirectories() []string {
+	directories := c.listEarlierDirectories()
+	for index, parent := range directories {
+		directories[index] = filepath.Join(parent, receivedUpdatesDirectory)
 	}
-	path := filepath.Join(directory, relativePath)
-	if err := atomicfile.MakeDirectory(filepath.Dir(path), 0o700); err != nil {
-		return err
+	return directories
+}
+
+// saveAddressBookFile durably writes a file in the node's directory or, if that is read-only, in its anchor directory.
+func (c *Node) saveAddressBookFile(name string, signed authority.Signed) error {
+	directory := c.getNodeDirectory()
+	if unix.Faccessat(unix.AT_FDCWD, directory, unix.W_OK, unix.AT_EACCESS) != nil {
+		directory = c.GetAnchorDirectory()
 	}
-	return atomicfile.WriteDurably(path, content)
+	return atomicfile.WriteDurably(filepath.Join(directory, name), signed)
 }
 
 // SaveReceivedAddressBook keeps signed, an opened book, for the node's later starts.
 func (c *Node) SaveReceivedAddressBook(signed authority.Signed) error {
-	return c.SaveReceivedFile(receivedAddressBookFile, signed)
+	return c.saveAddressBookFile(receivedAddressBookFile, signed)
 }
 
 // SaveLatestAddressBook is SaveReceivedAddressBook for any newer book. The two may run concurrently.
 func (c *Node) SaveLatestAddressBook(signed authority.Signed) error {
-	return c.SaveReceivedFile(latestAddressBookFile, signed)
+	return c.saveAddressBookFile(latestAddressBookFile, signed)
 }
 
 // SaveUnadoptedAddressBook is SaveReceivedAddressBook for a book of which the node takes only the authority key and the revocations.
 func (c *Node) SaveUnadoptedAddressBook(signed authority.Signed) error {
-	return c.SaveReceivedFile(unadoptedAddressBookFile, signed)
+	return c.saveAddressBookFile(unadoptedAddressBookFile, signed)
 }
 
 // loadReceivedAddressBook prefers a saved book if it is newer than the configured one.
 func (c *Node) loadReceivedAddressBook() error {
-	for _, directory := range c.ListReceivedDirectories() {
+	for _, directory := range append(c.listEarlierDirectories(), c.GetAnchorDirectory()) {
 		for _, name := range []string{receivedAddressBookFile, latestAddressBookFile} {
 			signed, book, err := c.readReceivedAddressBook(filepath.Join(directory, name))
 			if err != nil {

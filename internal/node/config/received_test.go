@@ -23,18 +23,13 @@ func enterUnprivilegedDirectory(t *testing.T) {
 	}
 }
 
-func TestReadOnlyNodeDirectoryKeepsReceivedFilesBesideTheAnchor(t *testing.T) {
+func TestReadOnlyNodeDirectoryKeepsReceivedFilesInTheAnchorDirectory(t *testing.T) {
 	enterUnprivilegedDirectory(t)
 	require.NoError(t, os.Mkdir("node-0", 0o500))
-	require.NoError(t, os.Mkdir("anchors", 0o700))
-	node := Node{DataDirectory: "node-0/data"}
-	if _, err := node.FindWritableReceivedDirectory(); err == nil || !strings.Contains(err.Error(), "anchorPath") {
-		t.Fatalf("error without a writable directory is %v, expected one that names anchorPath", err)
-	}
-
-	node.AnchorPath = "anchors/node-0.bin"
+	require.NoError(t, os.MkdirAll("anchors/node-0", 0o700))
+	node := Node{DataDirectory: "node-0/data", DeclaredDirectory: "anchors"}
 	require.NoError(t, node.SaveReceivedAddressBook([]byte("not a book")))
-	const expectedPath = "anchors/node-0.bin.received/received-address-book.bin"
+	const expectedPath = "anchors/node-0/received-address-book.bin"
 	for _, mode := range []os.FileMode{0o500, 0o700} {
 		require.NoError(t, os.Chmod("node-0", mode))
 		if err := node.loadReceivedAddressBook(); err == nil || !strings.HasPrefix(err.Error(), expectedPath+" is damaged") {
