@@ -28,11 +28,8 @@ func TestStoredFactsOutliveAKillBeforeTheirEntriesAreCopied(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	quarantineSharedMembers(t, mesh, committee, 1)
 	mesh.KillNodes(owners...)
-	paths, err := filepath.Glob(filepath.Join(mesh.Directory, "nodes", "*", "received-updates", "*.entry"))
-	meshtest.RequireNoError(t, err)
-	for _, path := range append(paths, getReceivedDirectory(mesh, 0), getReceivedDirectory(mesh, 1)) {
-		meshtest.RequireNoError(t, os.RemoveAll(path))
-	}
+	removeReceivedMatches(t, mesh, "*.entry", owners...)
+	removeReceivedMatches(t, mesh, "*", 0, 1)
 	rollBack()
 	waitForAnswers(t, mesh)
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all", confirmRegistryOwners).RequireText("quarantine 3 signers", "replayed 1 updates")

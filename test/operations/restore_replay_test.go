@@ -88,9 +88,8 @@ func TestRestoreFailsIfEitherOfTwoConflictingUpdatesMayBeConfirmed(t *testing.T)
 	otherCopy := copyAdminDirectory(t, mesh)
 	meshtest.RequireNoError(t, os.RemoveAll(filepath.Join(meshdirectory.GetAdminDirectory(otherCopy), "journal")))
 	// With neither the journal's confirmations nor the nodes' entries, nothing shows which update was stored.
-	entryPaths, err := filepath.Glob(filepath.Join(mesh.Directory, "nodes", "*", "received-updates", "*.entry"))
-	meshtest.RequireNoError(t, err)
-	for _, path := range append(listJournalFiles(t, mesh, "*.confirmed"), entryPaths...) {
+	removeReceivedMatches(t, mesh, "*.entry", meshtest.ListOwners(0)...)
+	for _, path := range listJournalFiles(t, mesh, "*.confirmed") {
 		meshtest.RequireNoError(t, os.Remove(path))
 	}
 	// An interrupted restore leaves the rejected update in the log.

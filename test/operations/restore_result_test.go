@@ -102,7 +102,7 @@ func TestRestoreReplaysAnUpdateThatWasRejectedOnceAndStoredLater(t *testing.T) {
 	waitForReceivedItems(t, mesh, 2)
 	rollBack()
 	waitForAnswers(t, mesh)
-	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RunCommand(exitSuccess, "restore", "--all", confirmRegistryOwners)
 	mesh.RequireReason(meshtest.SignFirst(registerNextEpoch(mesh, committee), 1), certificate.ReasonBelowThreshold)
 }
 

@@ -56,7 +56,7 @@ func TestRestoreIsCompleteForACopyThatMissedARetirement(t *testing.T) {
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "registry", "apply", path)
 	rollBack()
 	waitForRecoveryState(t, mesh, "qcmesh restore", meshtest.ListOwners(0)...)
-	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RunCommand(exitSuccess, "restore", "--all", confirmRegistryOwners)
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "registry", "apply", path)
 }
 
@@ -80,5 +80,5 @@ func TestRestoreSealsARetiredGroupsEpochWhosePruneIsUnknown(t *testing.T) {
 	removeReceivedFiles(t, mesh)
 	rollBack()
 	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
-	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("seal 2 epochs")
+	mesh.RunCommand(exitSuccess, "restore", "--all", confirmRegistryOwners).RequireText("seal 2 epochs")
 }

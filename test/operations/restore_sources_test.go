@@ -225,7 +225,7 @@ func TestAddedGroupDoesNotReviveTheRollbackAlarm(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
 	mesh.StartNodes(meshtest.ListOwners(1)...)
 	mesh.RunCommand(exitSuccess, "topology", "activate")
-	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0", confirmRegistryOwners)
 }
 
 func TestRestoreNamesAnEpochThatWasNotLost(t *testing.T) {

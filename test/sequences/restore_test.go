@@ -36,6 +36,7 @@ func (o *operator) getJournalDirectory() string {
 func (o *operator) rollBackJournal() {
 	index := o.random.IntN(len(o.journalBackups))
 	o.t.Logf("  the journal gets backup %d", index)
+	o.mayJournalBeOld = true
 	meshtest.RequireNoError(o.t, meshdirectory.ReplaceDirectory(o.getJournalDirectory(), o.journalBackups[index]))
 }
 
@@ -112,7 +113,11 @@ func (o *operator) restoreGroups(selectionFlag string, groups ...topology.GroupI
 		names = append(names, id.String())
 	}
 	var result admin.RestoreResult
-	o.runCommand("restore", "--json", selectionFlag, "--confirm-stopped", strings.Join(names, ",")).DecodeJSON(&result)
+	arguments := []string{"restore", "--json", selectionFlag, "--confirm-stopped", strings.Join(names, ",")}
+	if o.mayJournalBeOld {
+		arguments = append(arguments, "--confirm-log", strings.Join(names, ","))
+	}
+	o.runCommand(arguments...).DecodeJSON(&result)
 	o.unusedEpoch = max(o.unusedEpoch, result.UnusedEpoch)
 	o.registerNextEpochs()
 }

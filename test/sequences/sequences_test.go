@@ -55,6 +55,7 @@ type operator struct {
 	backupDirectories []string
 	// journalBackups has copies of admin/journal/, starting with an empty one.
 	journalBackups  []string
+	mayJournalBeOld bool
 	recoveryKeyPath string
 	// unusedEpoch is the number that the last restore of the registry group has printed.
 	unusedEpoch uint64

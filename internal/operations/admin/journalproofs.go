@@ -91,8 +91,9 @@ func (a *Admin) SaveProofs(messages []*qcmeshv1.Evidence) error {
 		return err
 	}
 	isSaved := map[certificate.PublicKey]bool{}
-	if saved, err := index.readProofs(); err == nil { // A damaged file must not keep new proofs out.
-		for _, proof := range saved.proofs {
+	for _, name := range index.reportedFiles {
+		proofs, _ := index.readProofFile(name, formatReportedName) // A damaged file must not keep new proofs out.
+		for _, proof := range proofs {
 			isSaved[proof.PublicKey] = true
 		}
 	}
