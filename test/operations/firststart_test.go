@@ -18,7 +18,7 @@ func createUndeclaredMesh(t *testing.T, nodeCount, addedNodeCount int) *meshtest
 	return meshtest.CreateMesh(t, meshdirectory.Options{NodeCount: nodeCount, Hosts: []meshdirectory.Host{{Name: meshdirectory.LoopbackHost}}}, addedNodeCount)
 }
 
-func writeRegistryFile(t *testing.T, committee *demo.Committee) string {
+func writeCommitteeFile(t *testing.T, committee *demo.Committee) string {
 	t.Helper()
 	return meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))
 }
@@ -33,7 +33,7 @@ func TestUpStartsANewGroupWithoutItsWitnesses(t *testing.T) {
 func TestFirstEpochWaitsForEveryNewGroup(t *testing.T) {
 	t.Parallel()
 	mesh, committee := createUndeclaredMesh(t, 12, 0), demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
-	path := writeRegistryFile(t, committee)
+	path := writeCommitteeFile(t, committee)
 	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
 	mesh.RequireTimeoutText("group 1 must start", "registry", "apply", "--timeout", "8s", path)
 	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(1)...))
@@ -82,7 +82,7 @@ func TestNoCommandVouchesForAReinstalledGroup(t *testing.T) {
 			meshtest.RequireNoError(t, mesh.Start(reinstalled...))
 			isNew := func(node admin.NodeStatus) bool { return node.DiskTrust == "new" }
 			mesh.WaitForStatus(isNew, reinstalled...)
-			mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", writeRegistryFile(t, committee))
+			mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", writeCommitteeFile(t, committee))
 			mesh.RunCommand(exitError, "resume", "--yes", "--timeout", "3s")
 			requireHold(t, mesh, meshtest.SignConflict(committee, round))
 			mesh.WaitForStatus(isNew, reinstalled...)

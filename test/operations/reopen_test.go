@@ -16,9 +16,9 @@ import (
 func TestSecondFailureDuringAReopeningIsRetried(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	locked, err := os.Create(getAnchorPath(mesh, 0) + ".new")
+	locked, err := os.Create(mesh.LoadNode(0).GetAnchorPath() + ".new")
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireNoError(t, errors.Join(syscall.Flock(int(locked.Fd()), syscall.LOCK_EX), os.Rename(locked.Name(), getAnchorPath(mesh, 0))))
+	meshtest.RequireNoError(t, errors.Join(syscall.Flock(int(locked.Fd()), syscall.LOCK_EX), os.Rename(locked.Name(), mesh.LoadNode(0).GetAnchorPath())))
 	meshtest.WaitUntil(t, func() error {
 		log, err := os.ReadFile(mesh.GetProcess(0).LogPath)
 		if err == nil && !strings.Contains(string(log), "cannot lock") {

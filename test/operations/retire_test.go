@@ -16,6 +16,7 @@ import (
 	"github.com/wilhaven/qcmesh/client"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -140,7 +141,7 @@ func TestRetiredGroupIsNoLongerNeeded(t *testing.T) {
 	mesh.RunCommand(exitError, "topology", "replace", "node-5").RequireText("retired")
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("retired")
 
-	// This is how `up` starts the mesh. Group 0's cold start needs its new witnesses only.
+	// This is how `up` starts the mesh.
 	mesh.StopAll()
 	ids, err := meshdirectory.ListNodes(mesh.Directory, "")
 	meshtest.RequireNoError(t, err)
@@ -170,7 +171,6 @@ func TestRestoreFromBeforeTheDrainDoesNotNeedTheRetiredGroup(t *testing.T) {
 	mesh.KillNodes(meshtest.ListOwners(1)...)
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
 
-	// The mesh has one group, and without anchors only the address book shows the rollback.
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 	removeAnchors(t, mesh, meshtest.ListOwners(0)...)
 	rollBack()
@@ -185,12 +185,29 @@ func TestRestoreFromBeforeTheDrainDoesNotNeedTheRetiredGroup(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "status").RequireText("5 of 5 ready")
 }
 
-func TestRetireNeedsTheReportsOfTheGroupThatLosesItsWitnesses(t *testing.T) {
+// No witness of group 1 remains that has its reports.
+func TestGroupThatLostItsWitnessesHoldsAfterARollback(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 15)
+	mesh, owners := meshtest.StartUndeclaredMesh(t, 15), meshtest.ListOwners(1)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "2")
-	mesh.KillNodes(5, 6, 7, 10, 11, 12)
-	mesh.RunCommand(exitError, "topology", "retire", "2").RequireText("group 2 is the witness of group 1")
+	committee, images := mesh.RegisterCommittee("eur"), t.TempDir()
+	round := mesh.FindRound(committee, 1)
+	mesh.KillNodes(owners...)
+	for _, id := range owners {
+		meshtest.RequireNoError(t, os.CopyFS(config.GetNodeDirectory(images, id), os.DirFS(config.GetNodeDirectory(mesh.Directory, id))))
+	}
+	meshtest.RequireNoError(t, mesh.Start(owners...))
+	mesh.Resume()
+	mesh.RequireReason(meshtest.SignFirst(committee, round), certificate.ReasonQuorumMet)
+	mesh.KillNodes(meshtest.ListOwners(1, 2)...)
+	mesh.RunCommand(exitSuccess, "topology", "retire", "2")
+
+	for _, id := range owners {
+		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, id), config.GetNodeDirectory(images, id)))
+	}
+	meshtest.RequireNoError(t, mesh.Start(owners...))
+	mesh.WaitForStatus(needsOperator, owners...)
+	requireHold(t, mesh, meshtest.SignConflict(committee, round))
 }
 
 // startMeshWithBlockedTransfer returns a mesh whose drained group 1 has statements for group 2, which has no majority.

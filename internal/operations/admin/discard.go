@@ -59,7 +59,6 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		plan.classifyGroups(a.layout, discarded, states)
 		plan.classifyPendingGroups(a.layout, pending, states)
 	}
-	observations := joinObservations(statuses)
 	// A group without records may be a thief's that never runs again.
 	required := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return slices.Contains(plan.unusedGroups, a.layout.Group(status.node)) })
 	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
@@ -83,7 +82,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		books = append([]*topology.AddressBook{reported}, books...)
 	}
 	if len(plan.retiredGroups) > 0 {
-		plan.book.Retire(a.layout, plan.retiredGroups, observations)
+		plan.book.Retire(a.layout, plan.retiredGroups, nil)
 	}
 	if len(plan.usedGroups) > 0 {
 		if err := options.Confirm(ctx, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+

@@ -33,9 +33,6 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 		return nil, err
 	}
 	change, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
-		if err := a.checkWitnessHandover(statuses, remaining); err != nil {
-			return nil, err
-		}
 		// A node without the prunes would still send their keys to groups.
 		if err := a.waitForLongestLog(ctx, slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool {
 			return slices.Contains(groups, a.layout.Group(status.node))
@@ -45,7 +42,7 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 		if err := a.waitForTransfers(ctx, statuses, remaining); err != nil {
 			return nil, err
 		}
-		return a.listOwnersOfGroups(groups), a.mesh.RetireGroups(groups, joinObservations(statuses))
+		return a.listOwnersOfGroups(groups), a.mesh.RetireGroups(groups)
 	})
 	if err != nil {
 		return nil, err
@@ -108,26 +105,6 @@ func (a *Admin) checkGroupsUnused(ctx context.Context, groups []topology.GroupID
 	return nil
 }
 
-// checkWitnessHandover fails unless statuses include the reports of each group that
-// loses its witnesses. A majority of the witnesses has them, and so does one of the group itself.
-func (a *Admin) checkWitnessHandover(statuses []statusReply, retiring []topology.GroupID) error {
-	readyCounts := map[topology.GroupID]int{}
-	for _, status := range statuses {
-		if status.response.GetReady() {
-			readyCounts[a.layout.Group(status.node)]++
-		}
-	}
-	for _, group := range a.listGroups() {
-		witnesses := a.mesh.AddressBook.FindNextGroup(a.layout, group)
-		losesWitnesses := slices.Contains(retiring, witnesses) && !slices.Contains(retiring, group)
-		if losesWitnesses && max(readyCounts[group], readyCounts[witnesses]) < a.layout.Majority() {
-			return fmt.Errorf("group %d is the witness of group %d, and neither has %d ready owners; start one of them, "+
-				"or a later rollback of group %[2]d could go unnoticed", witnesses, group, a.layout.Majority())
-		}
-	}
-	return nil
-}
-
 // waitForTransfers waits until the running owners of retiring have sent their statements without a record to the groups
 // that now own those keys. The other nodes must have the longest log in statuses, so that they send none back.
 func (a *Admin) waitForTransfers(ctx context.Context, statuses []statusReply, retiring []topology.GroupID) error {
@@ -141,7 +118,7 @@ func (a *Admin) waitForTransfers(ctx context.Context, statuses []statusReply, re
 	lastAnswers.merge(statuses)
 	return a.waitUntil(ctx, func() error {
 		for _, group := range retiring {
-			if err := checkTransfers(lastAnswers.merge(a.fetchStatuses(ctx, a.listOwners(group))), logSize); err != nil {
+			if err := a.checkTransfers(lastAnswers.merge(a.fetchStatuses(ctx, a.listOwners(group))), logSize); err != nil {
 				return fmt.Errorf("%w; start the groups that remain, or stop group %d and run the command again to retire it without those statements", err, group)
 			}
 		}
@@ -166,28 +143,15 @@ func (c answerCache) merge(statuses []statusReply) []statusReply {
 }
 
 // checkTransfers fails if one of owners, which are the statuses of one group, can still transfer statements.
-// An owner that is not ready counts only if all owners answer, because a cold start needs them all.
-func checkTransfers(owners []statusReply, logSize uint64) error {
-	isComplete := len(listAnswering(owners)) == len(owners)
+// An owner that is not ready counts only if a majority answers, because a recovery needs one.
+func (o *Observer) checkTransfers(owners []statusReply, logSize uint64) error {
+	mayRecover := len(listAnswering(owners)) >= o.layout.Majority()
 	for _, owner := range owners {
 		status := owner.response
-		mayServe := status.GetReady() || isComplete && !status.NeedsRestore && !status.SplitView
+		mayServe := status.GetReady() || mayRecover && !status.NeedsRestore && !status.SplitView
 		if mayServe && (status.HasPendingTransfer || status.Checkpoint.GetSize() < logSize) {
 			return fmt.Errorf("%s has not sent its statements for pruned keys to their new groups", owner.node)
 		}
 	}
 	return nil
-}
-
-// joinObservations returns the latest progress that statuses show for each node.
-func joinObservations(statuses []statusReply) map[topology.NodeID]topology.Progress {
-	observed := map[topology.NodeID]topology.Progress{}
-	for _, status := range statuses {
-		for _, observation := range status.response.GetObservations() {
-			if node, err := topology.ParseNodeID(observation.NodeId); err == nil {
-				observed[node] = observed[node].Join(topology.Progress{Incarnation: observation.Incarnation, Position: observation.Position})
-			}
-		}
-	}
-	return observed
 }

@@ -7,11 +7,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/node/config"
 )
 
-// RetireGroups writes an address book in which groups are retired. observed has the
-// latest progress that each node is known to have reported.
-func (m *Mesh) RetireGroups(groups []topology.GroupID, observed map[topology.NodeID]topology.Progress) error {
+// RetireGroups writes an address book in which groups are retired.
+func (m *Mesh) RetireGroups(groups []topology.GroupID) error {
 	return m.changeAddressBook(func() error {
-		m.AddressBook.Retire(topology.Layout{Replicas: m.Genesis.Replicas}, groups, observed)
+		m.AddressBook.Retire(topology.Layout{Replicas: m.Genesis.Replicas}, groups, nil)
 		return nil
 	})
 }
