@@ -166,7 +166,7 @@ func TestMovedJournalsStartOnAStatement(t *testing.T) {
 		s.decideAll(certificateX)
 		s.crashAllNodes()
 		for _, n := range s.nodes {
-			n.current.machine.copyJournal()
+			n.current.machine.lowerFinding(host.AnchorCopied)
 		}
 		s.repairMesh()
 		s.expectRefusalOfY(s.nodes[0].getProcess())

@@ -9,7 +9,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-
 // The witness answers the copy of group 0, but does not finish its own recovery there.
 func TestBootedBackupOfOneWitnessNeedsNoRestore(t *testing.T) {
 	runScenario(t, 5, 2, func(s *scenario) {

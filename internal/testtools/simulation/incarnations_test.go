@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -10,21 +8,17 @@ import (
 
 // requireIncarnationAt requires that peer reports the current incarnation of n in the next cold start.
 func (s *scenario) requireIncarnationAt(peer, n *node) {
-	var known *wire.History
+	incarnation, slot := n.incarnation, s.layout.Slot(n.id)
 	s.network.onSend = func(p *packet) {
-		if reply, isReply := p.message.(*wire.FenceReply); isReply && p.from.node == peer {
-			known = &reply.History
+		if reply, isReply := p.message.(*wire.ReserveReply); isReply && p.from.node == peer && reply.State.Fenced[slot] < incarnation {
+			reportViolation("fencing", "%s has the fence %d for %s, expected at least %d", peer.id, reply.State.Fenced[slot], n.id, incarnation)
 		}
 	}
-	incarnation := n.incarnation
 	s.restartGroup(n.group)
-	if listed := known.Incarnations[s.layout.Slot(n.id)]; !slices.Contains(listed, incarnation) {
-		reportViolation("history", "%s has the incarnations %v of %s, expected %d among them", peer.id, listed, n.id, incarnation)
-	}
 }
 
 // node-1 learns node-0's new incarnation from node-2's reply, so node-0's own fence does not change its vector.
-func TestFenceThatAPeerHasRelayedIsDurableInTheHistory(t *testing.T) {
+func TestFenceThatAPeerHasRelayedIsDurable(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		n, peer := s.nodes[0], s.nodes[1]
 		direct := s.dropPackets(hasType[*wire.Fence], matchSender(n), matchReceiver(peer))
@@ -48,8 +42,8 @@ func TestFenceThatAPeerHasRelayedIsDurableInTheHistory(t *testing.T) {
 	})
 }
 
-// The booted backup's history is replaced with replies that are older than node-0's fence.
-func TestReplacedHistoryKeepsTheFencesOfTheRecovery(t *testing.T) {
+// The booted backup joins replies that are older than node-0's fence.
+func TestBootedBackupKeepsTheFencesOfItsRecovery(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		n, peer := s.nodes[0], s.nodes[1]
 		booted := s.rehearseOnBackup(func() {})
@@ -98,7 +92,7 @@ func (s *scenario) runSupersededMajority() {
 	s.network.removeFilter(answers)
 	s.runFor(10 * longWait)
 	for _, n := range s.nodes {
-		if status := n.getProcess().verifier.Replica.GetStatus(); strings.Contains(status.WaitingFor, "when the group started") {
+		if status := n.getProcess().verifier.Replica.GetStatus(); status.NeedsRestore {
 			reportViolation("restore", "%s waits for %s, although only one disk was lost", n.id, status.WaitingFor)
 		}
 	}

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -19,8 +21,8 @@ type journal struct {
 
 // hasEndOf reports whether the log of content ends within j, with the same hash.
 func (j *journal) hasEndOf(content *image) bool {
-	if content.origin == storage.OriginSalvaged { // A salvage must name what it has lost.
-		return j != nil && content.damage != nil && j.content.hash == content.hash
+	if content.origin == storage.OriginSalvaged { // The model damages only the latest content.
+		return j != nil && j.content.hash == content.hash
 	}
 	for ; j != nil; j = j.previous {
 		if j.content.end == content.end && j.content.hash == content.hash {
@@ -32,8 +34,10 @@ func (j *journal) hasEndOf(content *image) bool {
 
 // machine is what surrounds a data directory.
 type machine struct {
-	// journal is nil if the anchor directory has none. keptJournal is one that a start has found mismatched.
-	journal, keptJournal *journal
+	// journal is nil if the anchor directory has none.
+	journal *journal
+	// keptJournals are those of other data directories, which stay until a recovery ends.
+	keptJournals []*journal
 	// earlierProgress is the anchor.bin of an earlier release, and isEarlierRelease means that such a release wrote the store.
 	earlierProgress  []wire.Progress
 	isEarlierRelease bool
@@ -55,8 +59,9 @@ func buildImagedMachine(content image, finding host.AnchorState) machine {
 // openJournal compares the data directory with the journal, replays it, and writes a checkpoint.
 func (d *disk) openJournal() host.AnchorState {
 	m, finding := &d.machine, host.AnchorMissing
-	if m.keptJournal.hasEndOf(&d.image) {
-		m.journal, m.keptJournal = m.keptJournal, nil
+	if index := slices.IndexFunc(m.keptJournals, func(kept *journal) bool { return kept.hasEndOf(&d.image) }); index >= 0 {
+		m.keptJournals = slices.Clone(m.keptJournals)
+		m.journal, m.keptJournals[index] = m.keptJournals[index], m.journal
 	}
 	switch {
 	case m.journal.hasEndOf(&d.image):
@@ -64,9 +69,7 @@ func (d *disk) openJournal() host.AnchorState {
 			d.image = m.journal.content
 		}
 	case m.journal != nil:
-		if finding = min(m.journal.finding, host.AnchorMismatched); m.keptJournal == nil {
-			m.keptJournal = m.journal
-		}
+		finding, m.keptJournals = min(m.journal.finding, host.AnchorMismatched), append(slices.Clip(m.keptJournals), m.journal)
 	case m.isEarlierRelease:
 		finding = host.AnchorEarlierRelease
 	}
@@ -74,8 +77,8 @@ func (d *disk) openJournal() host.AnchorState {
 	return finding
 }
 
-// writeFrame makes content durable. It continues the journal that the process remembers, so after a revert
-// of its memory it overwrites the later frames.
+// writeFrame makes content durable. It continues the journal that the process remembers, so after a silent
+// revert of its memory it overwrites the later frames.
 func (s *store) writeFrame(content image) {
 	p := s.process
 	s.journal = &journal{content: content, previous: s.journal, finding: s.journal.finding}
@@ -91,18 +94,34 @@ func (p *process) GetAnchor() host.Anchor { return p.anchor }
 // GetDisruptionMarker implements host.Machine.
 func (p *process) GetDisruptionMarker() uint64 { return p.disk.machine.disruptionMarker }
 
-// HasLaterFrame implements host.Machine.
+// ListInterimValues implements host.Machine.
+func (p *process) ListInterimValues(key storage.Key) (values [][]byte, isComplete bool) {
+	for _, kept := range p.disk.machine.keptJournals {
+		if stored := kept.content.findRecord(key); stored != nil && p.anchor.State > host.AnchorMismatched {
+			values = append(values, stored.value)
+		}
+	}
+	return values, true
+}
+
+// HasLaterFrame implements host.Machine. After a later frame the store writes nothing, and the next start finds a mismatch.
 func (p *process) HasLaterFrame() (bool, error) {
-	hasLaterFrame := p.disk.machine.journal != p.store.journal
-	p.mesh.markIf(laterFrame, hasLaterFrame)
-	return hasLaterFrame, nil
+	m := &p.disk.machine
+	if m.journal == p.store.journal {
+		return false, nil
+	}
+	p.mesh.mark(laterFrame)
+	p.store.hasFailed = true
+	m.lowerFinding(host.AnchorMismatched)
+	p.schedule(p.mesh.drawDuration(p.mesh.maxOffloadDelay), func() { p.runEvent(func() { p.verifier.Fail(host.ErrResumed) }) })
+	return true, nil
 }
 
 // ReleaseAnchor implements host.Machine.
 func (p *process) ReleaseAnchor() error {
 	m := &p.disk.machine
 	p.store.journal = &journal{content: p.disk.image, finding: host.AnchorMatched}
-	m.journal, m.keptJournal, m.earlierProgress = p.store.journal, nil, nil
+	m.journal, m.keptJournals, m.earlierProgress = p.store.journal, nil, nil
 	return nil
 }
 
@@ -149,11 +168,11 @@ func (n *node) addCopy(content image) *disk {
 	return added
 }
 
-// copyJournal gives the journal's file another birth time.
-func (m *machine) copyJournal() {
-	copied := *m.journal
-	copied.finding = min(copied.finding, host.AnchorCopied)
-	m.journal = &copied
+// lowerFinding makes the next start find no better state than finding.
+func (m *machine) lowerFinding(finding host.AnchorState) {
+	changed := *m.journal
+	changed.finding = min(changed.finding, finding)
+	m.journal = &changed
 }
 
 // downgradeMachine leaves a crashed node's machine as an earlier release does.

@@ -17,6 +17,8 @@ const operatorDelay = 5 * time.Millisecond
 type operator struct {
 	// isOperatorAbsent makes the groups wait.
 	isOperatorAbsent bool
+	// isOperatorEager runs the command as soon as a disk is unvouched, without waiting for the alert.
+	isOperatorEager bool
 	// alertedGroups have a command scheduled.
 	alertedGroups map[topology.GroupID]bool
 	// hasAskedForRestore is set if a status request could have seen NeedsRestore.
@@ -33,7 +35,8 @@ func (m *mesh) observeStatus(p *process) {
 		m.logf("%s waits for %s", p, status.WaitingFor)
 		o.hasAskedForRestore = true
 	}
-	if status.NeedsResume && !o.isOperatorAbsent && !o.alertedGroups[group] {
+	isAlerted := status.NeedsResume || o.isOperatorEager && status.Trust == quorum.Unvouched
+	if isAlerted && !o.isOperatorAbsent && !o.alertedGroups[group] {
 		o.alertedGroups[group] = true
 		m.schedule(m.drawDuration(operatorDelay), func() {
 			delete(o.alertedGroups, group)

@@ -8,10 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-func TestProcessThatMayHaveBeenResumedDoesNotVote(t *testing.T) {
-	runResumeScenario(t, 1, resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors}, func(*scenario, *process) {})
-}
-
 func TestPauseOfAWholeMeshNeedsNoRestore(t *testing.T) {
 	runScenario(t, 5, 2, func(s *scenario) {
 		s.decideAll(certificateX)

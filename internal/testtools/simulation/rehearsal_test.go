@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -43,76 +42,47 @@ func (s *scenario) sendAsUnlistedNode(p *process, slot int, message wire.Message
 	p.runEvent(func() { p.verifier.HandleMessage(from, wire.Append(new(codec.Coder), nil, message)) })
 }
 
-func TestNodeHoldsWhileMajorityOfUnlistedGroupRuns(t *testing.T) {
+// A rehearsal may have added those nodes.
+func TestUnlistedGroupChangesNoRunningNode(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
-		p := s.nodes[0].getProcess()
-		s.restores.isForkExpected = true
-		for slot, expected := range []bool{true, false} {
-			if s.sendAsUnlistedNode(p, slot, new(wire.WitnessQuery)); p.verifier.Replica.IsServing() != expected {
-				t.Errorf("with %d unlisted nodes, IsServing is not %t", slot+1, expected)
-			}
-		}
-		s.waitUntilSettled()
-	})
-}
-
-func TestUnlistedGroupWithEmptyLogsHoldsNoNode(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		p := s.nodes[0].getProcess()
-		s.restores.isForkExpected = true
-		for slot := range 3 {
-			s.sendAsUnlistedNode(p, slot, new(wire.Gossip))
-			if s.sendAsUnlistedNode(p, slot, new(wire.WitnessQuery)); !p.verifier.Replica.IsServing() {
-				t.Errorf("the node holds with %d unlisted nodes whose logs are empty", slot+1)
-			}
-		}
-		s.sendAsUnlistedNode(p, 0, &wire.Gossip{Checkpoint: p.verifier.Registry.Checkpoint()})
-		// Slot 3 is in another unlisted group.
-		for _, slot := range []int{1, 3} {
-			if s.sendAsUnlistedNode(p, slot, new(wire.Gossip)); p.verifier.Replica.IsServing() {
-				t.Errorf("the empty log of slot %d ended the hold, although slot 0 has entries", slot)
-			}
-		}
-		s.waitUntilSettled()
-	})
-}
-
-func TestOnlyActiveUnlistedNodeBringsAddressBook(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		p := s.nodes[0].getProcess()
+		p, version := s.nodes[0].getProcess(), s.addressBook.Version
 		s.addressBook.Version++
-		for _, message := range []wire.Message{new(wire.WitnessQuery), new(wire.Report)} {
-			s.sendAsUnlistedNode(p, 0, message)
-			s.sendAsUnlistedNode(p, 0, &wire.AddressBook{Signed: s.signAddressBook()})
-			_, isActive := message.(*wire.Report)
-			if version := p.verifier.Log.GetAddressBook().Version; (version == s.addressBook.Version) != isActive {
-				t.Errorf("after a %T, the address book has version %d", message, version)
+		messages := []wire.Message{
+			new(wire.Gossip), new(wire.WitnessQuery), &wire.Gossip{Checkpoint: p.verifier.Registry.Checkpoint()},
+			new(wire.Report), &wire.AddressBook{Signed: s.signAddressBook()},
+		}
+		s.expectUndisturbed(listProcesses(s.nodes), func() {
+			for slot := range 4 {
+				for _, message := range messages {
+					s.sendAsUnlistedNode(p, slot, message)
+				}
 			}
+		})
+		if actual := p.verifier.Log.GetAddressBook().Version; actual != version {
+			reportViolation("the address book", "%s has version %d from an unlisted node, expected %d", p, actual, version)
 		}
 	})
 }
 
-func TestAddedNodeAnnouncesItsEmptyLogBeforeEachQuery(t *testing.T) {
-	t.Parallel()
-	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: 4, addedGroupCount: 2}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
-	added := s.getOwners(2)[0]
-	isInformed, isQueried := map[topology.NodeID]bool{}, map[topology.GroupID]bool{}
-	s.network.onSend = func(p *packet) {
-		switch group := s.layout.Group(p.to.Node); {
-		case p.from.node != added || group == added.group:
-		case hasType[*wire.Gossip](p):
-			isInformed[p.to.Node] = true
-		case hasType[*wire.WitnessQuery](p):
-			if isQueried[group] = true; !isInformed[p.to.Node] {
-				t.Fatalf("%s got a query without an announcement", p.to.Node)
-			}
-			isInformed[p.to.Node] = false
+// The group is installed again from files that are older than the other group's addition, so it knows of nobody to ask.
+func TestReinstalledRegistryGroupHoldsOnceAnUnlistedNodeShowsALog(t *testing.T) {
+	runScenario(t, 3, 1, func(s *scenario) {
+		checkpoint, latest := s.checker.log.Checkpoint(), s.stopAndCollectDisks()
+		*s.checker = *newChecker(s.mesh)
+		s.runFor(longWait)
+		for _, n := range s.nodes {
+			n.restartFrom(image{})
 		}
-	}
-	s.dropPackets(hasType[*wire.WitnessReply], matchReceiver(added))
-	s.dropPackets(hasType[*wire.ReserveReply], matchReceiver(added))
-	added.restartProcess()
-	if s.runFor(longWait); !isQueried[1] {
-		t.Error("the previous group got no query, so the scenario did not reach its situation")
-	}
+		s.runFor(longWait)
+		for _, p := range listProcesses(s.nodes) {
+			s.sendAsUnlistedNode(p, 0, &wire.Gossip{Checkpoint: checkpoint})
+		}
+		s.requireKnownStale(s.nodes)
+		s.crashAllNodes()
+		s.runFor(longWait)
+		for _, n := range s.nodes {
+			n.replaceMachine(latest[n.id].image, latest[n.id].machine)
+			n.incarnation = latest[n.id].machine.incarnation
+		}
+	})
 }

@@ -52,7 +52,7 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 	p.stopConnections()
 	s.memory.restoreMemory()
 	p.disk.image, p.store.image, p.store.relocationEnd, p.store.journal = s.disk, s.disk, s.relocationEnd, s.journal
-	p.store.records, p.store.isSyncing = slices.Clip(s.disk.records), false
+	p.store.records, p.store.isSyncing, p.store.hasFailed = slices.Clip(s.disk.records), false, false
 	p.resumeCount++
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
 	p.node.current = nil
@@ -60,7 +60,7 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 		machine.disruptionMarker++
 	}
 	if !kind.keepsAnchor {
-		machine.journal, machine.keptJournal, machine.incarnation = s.journal, nil, 0
+		machine.journal, machine.keptJournals, machine.incarnation = s.journal, nil, 0
 	}
 	p.runEvent(func() {})
 }

@@ -47,7 +47,7 @@ func (g *faultGenerator) loseAnchor(p *process) {
 // moveAnchor restarts p with a copy of its latest journal.
 func (g *faultGenerator) moveAnchor(p *process) {
 	g.crashProcess(p)
-	p.disk.machine.copyJournal()
+	p.disk.machine.lowerFinding(host.AnchorCopied)
 }
 
 // runRandomRollback takes a settled mesh through one of the rollbacks in this file, or through an outage.

@@ -78,6 +78,7 @@ func (m *mesh) hasRepeatedRecovery() bool {
 
 func runScript(t *testing.T, config meshConfig, seed uint64, script func(*scenario)) *mesh {
 	s := &scenario{newMesh(config, rand.New(rand.NewPCG(seed, 0)), nil), t}
+	s.isOperatorEager = true
 	if *isReplay {
 		s.trace = os.Stdout
 	}

@@ -63,6 +63,7 @@ func catchViolation(run func()) (err error) {
 func (m *mesh) runSchedule() {
 	w := &workload{mesh: m}
 	m.addServices()
+	m.isOperatorEager = m.drawBool(0.7)
 	isStartHealthy := m.drawBool(0.95)
 	for range 1 + m.random.IntN(2) {
 		c := w.addCommittee()

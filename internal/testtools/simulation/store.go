@@ -83,6 +83,8 @@ type store struct {
 	// buffer holds the result of Get, and is overwritten when that expires.
 	buffer    []byte
 	isSyncing bool
+	// hasFailed means that the journal has a later frame.
+	hasFailed bool
 	// blockingReadCount counts the reads that would stop the event loop on a stalled device.
 	blockingReadCount int
 	// isSyncBlocked makes syncs hang, and isReadFailing makes reads fail.
@@ -209,7 +211,7 @@ func (s *store) Put(key storage.Key, fingerprint uint64, value []byte) storage.P
 
 func (s *store) Commit() {
 	p := s.process
-	if s.isSyncing || s.isSyncBlocked || s.end == p.disk.end {
+	if s.isSyncing || s.isSyncBlocked || s.hasFailed || s.end == p.disk.end {
 		return
 	}
 	s.isSyncing = true
@@ -224,8 +226,9 @@ func (s *store) Commit() {
 }
 
 func (s *store) makeDurable(synced image) {
-	synced.pruned = s.pruned
-	s.process.handleSync(synced)
+	if synced.pruned = s.pruned; !s.hasFailed {
+		s.process.handleSync(synced)
+	}
 }
 
 // crash leaves a random prefix of the unsynced writes on the disk.

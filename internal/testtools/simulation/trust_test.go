@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -201,8 +201,6 @@ func TestReplacedOriginalsStartNoQuorum(t *testing.T) {
 		})
 	}
 }
-
-
 
 // A distrusted node writes a journal that matches its disk, and restarts.
 func TestDistrustOutlastsRestarts(t *testing.T) {

@@ -2,15 +2,11 @@ package simulation
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -153,11 +149,6 @@ func TestNewlyInstalledWitnessesStartNoGroup(t *testing.T) {
 		s.applyUpdate(s.orderRestores(2))
 	})
 }
-
-
-
-
-
 
 func TestStaleMajorityTakesNoEntryWithoutAnApproval(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
