@@ -30,7 +30,7 @@ func (v *Verifier) stopIfRevoked() {
 	if !keys.IsRevoked(v.keyGeneration) || v.Err() != nil {
 		return
 	}
-	v.Store.Commit() // A restart should find the address book without a peer.
+	v.Commit() // A restart should find the address book without a peer.
 	if keys.MinGeneration.IsRetired() {
 		v.Fail(revokedError{fmt.Errorf("group %d is retired, so %s must stay off; its directory can be deleted", v.Group, v.ID)})
 		return

@@ -32,7 +32,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/replica"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
-	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // Config holds everything that one start of a verifier needs.
@@ -84,9 +83,9 @@ type deferredMessage struct {
 func New(config Config, now time.Time) *Verifier {
 	v := &Verifier{Host: host.New(config.Host, now), StartTime: now, keyGeneration: config.KeyGeneration, lastTick: now}
 	v.links, v.handleMessage = make(map[host.Peer]*acceptedLink), v.handleVerifiedMessage
-	v.loadOwnStore(config)
+	disk := v.loadOwnStore(config)
 	v.stopIfRevoked()
-	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
+	v.Replica = replica.New(v.Host, v.Log, disk, config.FingerprintKey)
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
 	v.Coordinator.LoadStatements()
 	v.Voter = voter.New(v.Host, v.Log, v.Coordinator)
@@ -94,7 +93,7 @@ func New(config Config, now time.Time) *Verifier {
 }
 
 // loadOwnStore loads the registry log, and stops the node unless the store is its own.
-func (v *Verifier) loadOwnStore(config Config) {
+func (v *Verifier) loadOwnStore(config Config) *replica.Disk {
 	var adoption *replica.Adoption
 	v.CheckFormat()
 	if !v.CheckIdentity() {
@@ -104,11 +103,12 @@ func (v *Verifier) loadOwnStore(config Config) {
 	if adoption != nil {
 		adoption.CheckRecords()
 	}
-	replica.SaveStop(v.Host)
+	disk := replica.JudgeDisk(v.Host)
 	v.SaveFormat()
 	v.SaveIdentity()
 	v.Log.FinishLoading(config.InheritedProofs)
 	v.Log.RequireRestore(config.RequiredRestoreID)
+	return disk
 }
 
 // StartBatch sets the time of the following events, which must all have arrived.
@@ -116,10 +116,6 @@ func (v *Verifier) StartBatch(now time.Time) {
 	v.Now = now
 	v.Replica.CheckMachine()
 }
-
-// HandleDurable reports that the write-ahead log is durable up to end. The replies that
-// waited for that position follow in a later event, once the anchor has it too.
-func (v *Verifier) HandleDurable(end storage.Position) { v.Replica.HandleDurable(end) }
 
 // HandleMessages is HandleMessage for each of messages, with the memory of the
 // following ones prefetched.
@@ -205,7 +201,7 @@ func (v *Verifier) Flush() {
 		isPending = v.DeliverLoopback(v.HandleMessages)
 	}
 	if v.Err() == nil {
-		v.Store.Commit()
+		v.Commit()
 	} else {
 		v.Log.FailWaiters()
 	}

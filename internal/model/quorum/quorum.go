@@ -21,6 +21,9 @@ type Incarnation uint64
 // Next returns an incarnation above i.
 func (i Incarnation) Next(nonce uint32) Incarnation { return (i>>32+1)<<32 | Incarnation(nonce) }
 
+// Code implements codec.Value.
+func (i *Incarnation) Code(c *codec.Coder) { codec.Uint64(c, i) }
+
 // Slots is a set of a group's slots.
 type Slots = bitset.Set
 
@@ -67,11 +70,7 @@ type Tally struct {
 // element of vector. It returns false, and the caller must ignore the reply's
 // content, if a later incarnation of that owner has already replied.
 func (t *Tally) Add(slot int, vector *Vector) bool {
-	return t.AddIncarnation(slot, vector[slot], vector)
-}
-
-// AddIncarnation is Add for an owner that may still be recovering.
-func (t *Tally) AddIncarnation(slot int, incarnation Incarnation, vector *Vector) bool {
+	incarnation := vector[slot]
 	t.fenced.Join(vector)
 	if incarnation < t.incarnations[slot] {
 		return false

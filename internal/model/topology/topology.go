@@ -55,9 +55,8 @@ func (l Layout) Majority() int { return l.Replicas/2 + 1 }
 // BlockingCount returns the number of failed owners that leaves no majority.
 func (l Layout) BlockingCount() int { return l.Replicas - l.Majority() + 1 }
 
-// RecoveryQuorum returns R, the number of active peers that a recovery needs. They must
-// intersect every write quorum, and also the peers of every other recovery of the node, which
-// hold its fence. With an even group size, BlockingCount peers would ensure only the first.
+// RecoveryQuorum returns the number of active peers from which a node recovers whatever its disk has. They
+// intersect every write quorum, and also the peers of every other recovery of the node, which hold its fence.
 func (l Layout) RecoveryQuorum() int { return l.Majority() }
 
 // Stripes lists the groups that serve one committee epoch. It never changes.

@@ -75,14 +75,12 @@ type Config struct {
 	Genesis     registry.Genesis
 	Store       Store
 	Environment Environment
-	Machine     AnchorFile
+	Machine     Machine
 	Archive     Archive
 	Random      *rand.Rand
 	Logger      *slog.Logger
 	// Pacing slows offloaded work that no request waits for. It may be nil.
 	Pacing pacing.Policy
-	// HasAnchorPath and IsAnchorPathUnknown are from the node's config.json. The latter is false once an earlier start has written the anchor.
-	HasAnchorPath, IsAnchorPathUnknown bool
 }
 
 // Host is the shared state of one start of a verifier.
@@ -104,16 +102,17 @@ type Host struct {
 	// RestoreID points to the ID of the group's latest restore order.
 	RestoreID *uint64
 
-	err            error
-	isStopping     bool
-	lastRequestID  wire.RequestID
-	coder          codec.Coder
-	encoded        []byte
-	durableEnd     storage.Position
-	progressEnd    storage.Position
-	outbox         []envelope
-	outboxMessages wire.Queue
-	continuations  []continuation
+	err             error
+	isStopping      bool
+	suspensionCount int
+	lastRequestID   wire.RequestID
+	coder           codec.Coder
+	encoded         []byte
+	durableEnd      storage.Position
+	progressEnd     storage.Position
+	outbox          []envelope
+	outboxMessages  wire.Queue
+	continuations   []continuation
 	// Handlers add to loopback while they read delivering.
 	loopback, delivering wire.Queue
 }

@@ -16,30 +16,6 @@ var ErrResumed = errors.New("the process was resumed from a memory snapshot")
 // disruption marker changes. It is below the time to save and revert a machine, and above a stall under load.
 const MaxPauseDuration = 2 * time.Second
 
-// MaxStopCount bounds the incarnations that a disk and an anchor each list. An anchor that is older makes the disk known stale.
-const MaxStopCount = 256
-
-// AnchorFile is what a node can learn about a rollback from outside its store. All its
-// methods but WriteAnchor and the two lists run for every batch of events, so they may not need a system call.
-type AnchorFile interface {
-	// ReadAnchor returns the last value of WriteAnchor, also of an earlier process.
-	// On a new or rolled-back machine it returns an earlier value, or zero.
-	ReadAnchor() (wire.Progress, error)
-	// ListMarkers returns values that the anchor once had, and that a copy of another anchor did not overwrite.
-	// It runs only at a start.
-	ListMarkers() []wire.Progress
-	// ListEarlierAnchors returns the anchor's last value in each earlier incarnation, and may omit any. It runs only at a start.
-	ListEarlierAnchors() []wire.Progress
-	// WriteAnchor makes progress durable. It runs off the event loop.
-	WriteAnchor(progress wire.Progress) error
-	// GetGeneration returns a value that changes when the machine is resumed from a
-	// snapshot, or a constant if the machine cannot tell.
-	GetGeneration() uint64
-	// GetDisruptionMarker is like GetGeneration, but also changes when nothing was lost,
-	// as in a long pause or a live migration.
-	GetDisruptionMarker() uint64
-}
-
 // AnchorState says how a store compared with its journal when it was opened.
 type AnchorState uint8
 
@@ -94,6 +70,22 @@ func (h *Host) ReseedRandom() {
 func (h *Host) FailWhenDurable(err error) {
 	h.Active, h.isStopping = false, true
 	h.RunWhenDurable(func() { h.Fail(err) })
+}
+
+// SuspendCommits keeps the writes from now on in memory, and with them their acknowledgements, until as many calls of ResumeCommits.
+func (h *Host) SuspendCommits() { h.suspensionCount++ }
+
+// ResumeCommits ends one SuspendCommits.
+func (h *Host) ResumeCommits() { h.suspensionCount-- }
+
+// AreCommitsSuspended reports whether a SuspendCommits is in effect.
+func (h *Host) AreCommitsSuspended() bool { return h.suspensionCount > 0 }
+
+// Commit begins to make all writes durable, unless commits are suspended.
+func (h *Host) Commit() {
+	if !h.AreCommitsSuspended() {
+		h.Store.Commit()
+	}
 }
 
 // IsStopping reports whether FailWhenDurable was called.

@@ -59,7 +59,8 @@ const (
 // formatVersion covers the key spaces and the encoding of every stored value. Version 2 adds
 // values and a second layout of registry entries, so a store of version 1 needs no conversion.
 // Version 3 adds the signer sets of marks, the table of disputes, the list of lost records, peers' revocations and SpaceStatements.
-const formatVersion format = 3
+// Version 4 moves the replica's state to a new key, with its trust and without reports.
+const formatVersion format = 4
 
 type format uint32
 

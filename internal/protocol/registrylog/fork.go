@@ -43,7 +43,7 @@ func (l *Log) expireLaterRestores() {
 }
 
 // GetSplitView returns an error if this node must hold because another node
-// showed a different log, or is beyond the address book.
+// showed a different log.
 func (l *Log) GetSplitView() error {
 	switch {
 	case l.splitView != nil:
@@ -53,7 +53,7 @@ func (l *Log) GetSplitView() error {
 	case !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil):
 		return l.fork.suspected
 	}
-	return l.checkUnlistedNodes()
+	return nil
 }
 
 // MayBeAbandoned reports whether this node is recovering, and too few others have shown a later restore to

@@ -86,15 +86,6 @@ func (l *Log) buildGossip() *wire.Gossip {
 func (l *Log) AnnounceToGroup() {
 	h := l.host
 	h.Broadcast(h.Group, bitset.Only(h.Slot), l.buildGossip())
-	l.AnnounceEmptyLog(topology.RegistryGroup)
-}
-
-// AnnounceEmptyLog tells group if this is an added node with an empty log. That group
-// would otherwise take the node's next query for one from a forgotten witness.
-func (l *Log) AnnounceEmptyLog(group topology.GroupID) {
-	if h := l.host; h.Registry.Size() == 0 && int(h.Group) >= h.Genesis.GroupCount {
-		h.Broadcast(group, 0, l.buildGossip())
-	}
 }
 
 // announceOnce compares logs with every neighbor after a start.

@@ -42,7 +42,7 @@ type Log struct {
 	unverifiedBookVersion uint64
 	unverifiedBookExpiry  time.Time
 	gossip                gossipState
-	unlisted              unlistedNodes
+	hasUnlistedLog        bool
 	fork                  forkState
 	restore               restoreState
 	source                sourceState
@@ -62,7 +62,7 @@ type Log struct {
 // New loads the log from the store. initialBook is the address book in the
 // node's configuration, and unadoptedBook an earlier result of GetUnadoptedRotation. An error stops the host.
 func New(h *host.Host, initialBook, unadoptedBook authority.Signed) *Log {
-	l := &Log{host: h, unlisted: newUnlistedNodes()}
+	l := &Log{host: h}
 	l.loadSnapshot()
 	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)

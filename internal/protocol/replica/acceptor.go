@@ -9,11 +9,11 @@ import (
 
 // recordAcceptor keeps the Paxos register of the peer at slot for recoverAcceptor. The accepted value of
 // a known-stale disk does not count, because it may be that of a backup which was booted in isolation.
-// An intact disk of the peer set has each chosen value, and a restore replays it from the archives.
+// A trusted disk of the peer set has each chosen value, and a restore replays it from the archives.
 func (r *Replica) recordAcceptor(slot int, m *wire.FenceReply) {
 	a := &r.recovery
 	register := wire.AcceptorState{Index: m.Acceptor.Index, Promised: m.Acceptor.Promised}
-	if m.Active || !m.History.IsUnchecked && !a.knownStale.Has(slot) {
+	if !r.judgeOwner(slot).IsKnownStale() {
 		register.Accepted, register.Value = m.Acceptor.Accepted, bytes.Clone(m.Acceptor.Value)
 	}
 	a.acceptors = append(a.acceptors, register)

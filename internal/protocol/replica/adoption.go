@@ -98,11 +98,11 @@ func (a *Adoption) checkFingerprint(key *record.FingerprintKey) {
 // start of one node. A disk has fenced its own incarnation at its own slot, and those
 // that its peers reported at theirs.
 func (a *Adoption) checkIncarnations() {
-	h, s := a.host, new(state)
-	if !h.Load(stateKey, s) {
+	h, s := a.host, new(earlierState)
+	if !h.Load(stateKey, &s.state) && !h.Load(earlierStateKey, s) {
 		return
 	}
-	for _, observation := range s.Observations {
+	for _, observation := range s.observations {
 		group, slot := h.Layout.Group(observation.Node), h.Layout.Slot(observation.Node)
 		if group != h.Group && observation.Progress.Incarnation == s.Fenced[slot] {
 			h.RejectStore(fmt.Errorf("belongs to a node of group %d, expected %s of group %d", group, h.ID, h.Group))

@@ -31,8 +31,8 @@ func (r *Replica) handleSuperseded(from host.Peer, m *wire.Superseded) {
 // active peer that it has fenced, and no active node may know of that fence. It
 // happens when a node's address returns to its older copy.
 //
-// This node's disk is unchecked, so it only asks the peer to recover again. It
-// asks only a minority, and only while every owner runs, so that recovery can end.
+// This node's disk is unchecked, so it only asks the peer to recover again. It asks only a
+// minority, and only while every owner runs and the others do not suffice, so that recovery can end.
 func (r *Replica) requestNewIncarnations() {
 	h := r.host
 	var fenced quorum.Slots
@@ -45,7 +45,7 @@ func (r *Replica) requestNewIncarnations() {
 			fenced |= bitset.Only(slot)
 		}
 	}
-	if fenced.Count() < h.Layout.Majority() && r.getActiveReservations().Count() < h.Layout.RecoveryQuorum() {
+	if fenced.Count() < h.Layout.Majority() && !r.canRecoverFrom(r.getReserved()) {
 		h.Broadcast(h.Group, ^fenced, &wire.Superseded{Vector: r.state.Fenced, IsUnchecked: true})
 	}
 }

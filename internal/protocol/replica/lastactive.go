@@ -46,7 +46,7 @@ func (s *storedLastActive) Code(c *codec.Coder) {
 	codec.Uint64(c, &s.incarnation)
 	s.checkpoint.Code(c)
 	codec.Uint(c, &s.evidenceCount)
-	codec.Slice(c, &s.successors, func(incarnation *quorum.Incarnation, c *codec.Coder) { codec.Uint64(c, incarnation) })
+	codec.Slice(c, &s.successors, (*quorum.Incarnation).Code)
 }
 
 func newLastActiveState(size uint64, evidenceCount int) lastActiveState {
@@ -67,7 +67,7 @@ func (r *Replica) captureLastActive() {
 // saveLastActive adds successor. Every start calls it, so one that follows a salvage erases the stored value.
 func (r *Replica) saveLastActive(successor quorum.Incarnation) {
 	active := &r.lastActive
-	active.successors = mergeIncarnations(active.successors, []quorum.Incarnation{successor})
+	active.successors = appendStarted(active.successors, successor)
 	r.host.PutUnreported(lastActiveKey, 0, &storedLastActive{
 		incarnation: r.state.Progress.Incarnation, checkpoint: r.host.Registry.CheckpointAt(active.size),
 		evidenceCount: active.evidenceCount, successors: active.successors,
@@ -88,12 +88,10 @@ func (r *Replica) loadLastActive() {
 	}
 }
 
-// hasOnlyOwnSuccessors reports whether each incarnation that the group knows since the last active one began on this disk.
+// hasOnlyOwnSuccessors reports whether each incarnation since the last active one began with all of that one's facts.
 func (r *Replica) hasOnlyOwnSuccessors() bool {
-	known := r.history.Incarnations[r.host.Slot]
-	index := slices.Index(known, r.state.Progress.Incarnation)
-	return index >= 0 && !slices.ContainsFunc(known[index+1:], func(later quorum.Incarnation) bool {
-		return !slices.Contains(r.lastActive.successors, later)
+	return !r.state.IsReplaced && !slices.ContainsFunc(r.state.Started, func(started quorum.Incarnation) bool {
+		return !slices.Contains(r.lastActive.successors, started)
 	})
 }
 

@@ -28,7 +28,9 @@ func (r *Replica) sendFence(slot int) {
 	if request := &a.fences[slot]; h.IsDue(request.nextSend) {
 		request.resendInterval += recoveryResendInterval
 		request.nextSend = h.Now.Add(request.resendInterval)
-		h.Send(h.GetOwner(h.Group, slot), &wire.Fence{Reserve: wire.Reserve{ID: a.id, Incarnation: a.incarnation}, ProofCursor: request.cursor})
+		h.Send(h.GetOwner(h.Group, slot), &wire.Fence{
+			Reserve: wire.Reserve{ID: a.id, Incarnation: a.incarnation}, ProofCursor: request.cursor, Copied: r.state.Cursors[slot],
+		})
 	}
 }
 

@@ -1,20 +1,22 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // recovery is the progress of a start. A node cannot tell from its disk whether
 // the disk is old, so every start goes through these steps:
 //
-//  1. Choose an incarnation above every known one.
-//  2. Reserve it at a peer set: at least Layout.RecoveryQuorum active owners or, in a
-//     cold start, all other owners.
+//  1. Choose an incarnation above every known one, and store it.
+//  2. Reserve it at a peer set that has enough trusted owners (quorum.ReadSet).
 //  3. Fence older incarnations at that set, and join its state as of the fence.
 //  4. Become active.
 //
@@ -23,22 +25,29 @@ import (
 // a higher one, and the late fence cannot stop it.
 type recovery struct {
 	incarnation quorum.Incarnation
+	startTime   time.Time
+	// savedEnd is the end of the last write of the incarnation or of distrust. No request leaves before that is durable.
+	savedEnd storage.Position
 	// restoreID is the order that permits this start to use stale disks.
 	restoreID uint64
-	// spareDeadline is set the first time that an active owner answers after the peer set
-	// was chosen. The attempt is then repeated, and waits for every owner until this time,
-	// so that its peer set has a spare member. rejectUncheckedLog sets it too.
-	spareDeadline time.Time
-	// peerReportsDeadline ends the wait of isAwaitingPeerReports.
-	peerReportsDeadline time.Time
-	// earlierStale has the disks that the previous attempt found stale, if they were a majority.
-	earlierStale quorum.Slots
 	// followsDisruption means that the process may have been resumed from a memory snapshot.
 	followsDisruption bool
-	// lastReport is that of an active process which its group's lost history has made recover.
-	lastReport wire.Progress
-	// hasPeerReports means that a peer's reports have been compared with the disk.
-	hasPeerReports bool
+	// hasPeerState means that a peer's fences have been compared with the disk. isDiskRecognized means that
+	// a trusted peer knows the disk's last incarnation, which it would not if that had run in isolation.
+	hasPeerState, isDiskRecognized bool
+	// earlierLoss is what an earlier attempt has found, if it was fatal.
+	earlierLoss diskLoss
+
+	// absent has the owners for which an attempt has waited in vain. No later one does, until they answer.
+	absent quorum.Slots
+	// witnesses has the answers to queryID, by group.
+	witnesses           map[topology.GroupID]witnessAnswers
+	queryID             wire.RequestID
+	hasAwaitedWitnesses bool
+	// hasHistory is that of any answer.
+	hasHistory bool
+	// hasFirstStartStatement replaces the answers of other groups in a first start.
+	hasFirstStartStatement bool
 	attempt
 }
 
@@ -47,35 +56,28 @@ type attempt struct {
 	id       wire.RequestID
 	nextSend time.Time
 
-	tally        quorum.Tally
 	reservations [topology.MaxReplicas]*wire.ReserveReply
-	witnesses    witnessAnswers
+	// answerDeadline is set when the reservations suffice.
+	answerDeadline time.Time
 	// overtaken has the peers that renewReservations has asked.
 	overtaken quorum.Slots
 	// abandonedStale has the peers with known-stale disks whose replies isAbandoned has dropped.
 	abandonedStale quorum.Slots
-	// hasAbandonedWitness means the same for a witness.
-	hasAbandonedWitness bool
-	// behindRestore has the peers whose logs lack the group's last restore. Their incarnations are too low to count until they have it.
-	behindRestore quorum.Slots
 	// uncheckedLogDeadline ends the wait of rejectUncheckedLog.
 	uncheckedLogDeadline time.Time
 	// followsUncheckedLogWait means that the previous attempt has reached that deadline.
 	followsUncheckedLogWait bool
 
-	// requiredCount is how many of the peers must be copied.
-	requiredCount int
-	isFencing     bool
+	isFencing bool
+	// isColdStart means that the peer set has no active majority.
+	isColdStart   bool
 	peers, fenced quorum.Slots
-	// unchecked has the peers of a cold start that were still recovering at their fence.
-	unchecked     quorum.Slots
 	fences        [topology.MaxReplicas]fenceRequest
 	fenceDeadline time.Time
 	ends          [topology.MaxReplicas]wire.Cursor
-	// histories are those of the fenced peers that are not known stale.
-	histories []*wire.History
-	// knownStale has the disks that were known stale when the peer set was chosen.
-	knownStale quorum.Slots
+	// fullyCompared has the peers whose whole logs must be compared. If the others suffice, that may last until comparisonDeadline.
+	fullyCompared      quorum.Slots
+	comparisonDeadline time.Time
 	// acceptors are the Paxos registers of the fenced peers.
 	acceptors []wire.AcceptorState
 }
@@ -87,71 +89,62 @@ func (r *Replica) restartRecovery() {
 		s.Recovering, s.Progress.Position = true, h.Store.GetEnd()
 		r.captureLastActive()
 	}
-	h.Active, r.recovery, r.addressCheck = false, recovery{}, addressCheck{}
+	h.Active, r.addressCheck = false, addressCheck{}
+	r.recovery = recovery{startTime: h.Now, witnesses: make(map[topology.GroupID]witnessAnswers), queryID: h.NewRequestID()}
 	r.startAttempt()
-	r.anchor.transitionEnd = h.GetProgressEnd()
 }
 
 // startAttempt begins again at step 2, or at step 1 if a higher incarnation of
 // this node is known. What earlier attempts copied is kept.
 func (r *Replica) startAttempt() {
-	h, s := r.host, &r.state
-	highest := r.getHighestIncarnation()
-	if r.recovery.incarnation == 0 || highest > r.recovery.incarnation {
-		r.recovery.incarnation = highest.Next(h.Random.Uint32())
-		s.Reserved[h.Slot] = r.recovery.incarnation
-		r.saveLastActive(r.recovery.incarnation)
-		r.saveState()
+	h, s, a := r.host, &r.state, &r.recovery
+	if highest := r.getHighestIncarnation(); a.incarnation == 0 || highest > a.incarnation {
+		a.incarnation = highest.Next(h.Random.Uint32())
+		s.Reserved[h.Slot], s.Started = a.incarnation, appendStarted(s.Started, a.incarnation)
+		r.saveLastActive(a.incarnation)
+		r.saveStateBeforeRequests()
 	}
-	r.recovery.attempt = attempt{id: h.NewRequestID()}
+	a.attempt = attempt{id: h.NewRequestID()}
+}
+
+func (r *Replica) saveStateBeforeRequests() {
+	r.saveState()
+	r.recovery.savedEnd = r.host.Store.GetEnd()
 }
 
 // getHighestIncarnation returns the value that a new incarnation of this node must exceed.
 func (r *Replica) getHighestIncarnation() quorum.Incarnation {
 	h, s := r.host, &r.state
-	return max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.getObserved(h.ID).Incarnation, r.getIncarnationFloor())
-}
-
-// detectStaleDisk marks the disk of a recovering node if it is behind the anchor or a report.
-func (r *Replica) detectStaleDisk() {
-	h, s := r.host, &r.state
-	if s.KnownStale || !s.Progress.IsBefore(r.getObserved(h.ID)) {
-		return
-	}
-	h.Logger.Warn("the disk is stale", "disk", s.Progress, "observed", r.getObserved(h.ID))
-	s.KnownStale = true
-	if r.recovery.followsDisruption {
-		// The signal may have come after the resumed process had reused positions.
-		s.Boots = s.Boots[len(s.Boots)-1:]
-	}
-	r.saveState()
+	return max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.witness.getLatestReport(h.Slot).Incarnation, r.getIncarnationFloor())
 }
 
 func (r *Replica) driveRecovery() {
 	h, s, a := r.host, &r.state, &r.recovery
-	r.detectStaleDisk()
-	r.log.ObserveRecovery(a.hasPeerReports && !s.KnownStale)
-	if s.KnownStale && a.peerReportsDeadline.IsZero() {
-		a.peerReportsDeadline = h.Now.Add(reconnectionQueryTimeout)
-	}
+	r.checkReports()
+	r.log.ObserveRecovery(a.hasPeerState && !s.KnownStale && (a.isDiskRecognized || r.getTrust() == quorum.Trusted))
 	if r.isAttemptObsolete() {
 		r.startAttempt()
-	} else if !a.isFencing && r.lacksRestoreOrder() && !r.isStaleMajorityConfirmed() {
-		a.earlierStale = r.getKnownStale()
-		r.startAttempt()
+	} else if !a.isFencing {
+		r.confirmLoss()
+	}
+	if h.GetDurableEnd() < a.savedEnd || h.AreCommitsSuspended() {
+		return
 	}
 	if !a.isFencing {
 		r.renewReservations()
+		r.checkFirstStart()
 		r.log.ConfirmTail(r.getKnownStale() &^ bitset.Only(h.Slot))
-		a.peers, a.requiredCount, a.isFencing = r.choosePeerSet()
-		if a.isFencing = a.isFencing && r.endRepairWait() && !r.rejectUncheckedLog() && !r.log.HasUnconfirmedTail(); a.isFencing {
-			a.nextSend, a.fenceDeadline = h.Now, h.Now.Add(copyTimeout)
-			a.knownStale = r.getKnownStale()
+		if r.choosePeerSet() && r.endRepairWait() && !r.rejectUncheckedLog() && !r.log.HasUnconfirmedTail() {
+			a.isFencing, a.nextSend = true, h.Now
+			a.fenceDeadline, a.comparisonDeadline = h.Now.Add(copyTimeout), h.Now.Add(coldStartTimeout)
 		}
 	}
 	switch {
-	case a.isFencing && r.getCopied().Count() >= a.requiredCount:
-		r.activate()
+	case h.GetDurableEnd() < a.savedEnd:
+	case a.isFencing && r.hasCopiedEnough():
+		if r.releaseAnchor() {
+			r.activate()
+		}
 	case h.IsDue(a.nextSend):
 		a.nextSend = h.Now.Add(recoveryResendInterval)
 		r.sendRecoveryRequests()
@@ -166,7 +159,7 @@ func (r *Replica) isAttemptObsolete() bool {
 	if !a.isFencing {
 		return false
 	}
-	if r.hasLostHistory() || a.unchecked != 0 && r.log.MayBeAbandoned() {
+	if !r.canRecoverFrom(a.peers) || a.isColdStart && r.log.MayBeAbandoned() {
 		return true
 	}
 	copied := r.getCopied()
@@ -196,34 +189,53 @@ func (r *Replica) sendRecoveryRequests() {
 	// A replaced node must see the new address book before it reaches step 3.
 	r.log.AnnounceToGroup()
 	r.requestRepair()
-	// Ask every owner each time: one that was recovering may be active by now.
+	r.queryWitnesses()
+	r.forwardReports(r.getResumedPeers() | r.selectAnswered(func(slot int) bool {
+		reply := a.reservations[slot]
+		return !reply.Trust.IsKnownStale() && r.witness.hasLostReport(slot, reply.Incarnation, reply.Base)
+	}))
+	// Ask every owner each time: one that was recovering may be active or vouched for by now.
 	h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.Reserve{ID: a.id, Incarnation: a.incarnation})
 	r.requestNewIncarnations()
-	r.queryWitnesses()
+}
+
+// releaseAnchor reports whether only this start's journal is left. An earlier one would
+// match an earlier data directory, which lacks what the node is about to acknowledge.
+func (r *Replica) releaseAnchor() bool {
+	h := r.host
+	if anchor := h.Machine.GetAnchor(); r.isAnchorReleased || anchor.State == host.AnchorMatched && len(anchor.EarlierProgress) == 0 {
+		return true
+	}
+	if !r.isReleasingAnchor {
+		r.isReleasingAnchor = true
+		var err error
+		h.Environment.Offload(host.WorkDisk, func() { err = h.Machine.ReleaseAnchor() }, func() {
+			if r.isAnchorReleased = err == nil; err != nil {
+				h.Fail(fmt.Errorf("release the earlier anchor: %w", err))
+			}
+		})
+	}
+	return false
 }
 
 func (r *Replica) activate() {
-	h, s := r.host, &r.state
+	h, s, a := r.host, &r.state, &r.recovery
+	r.base = wire.Progress{Incarnation: a.incarnation}
+	if a.isColdStart && a.restoreID == 0 && r.getTrust() == quorum.Trusted {
+		r.base = s.Progress
+	}
 	r.recoverAcceptor()
-	r.recoverHistory()
 	r.renewDisputes()
 	r.releaseLastActive()
-	r.recordColdStart()
 	r.log.ConfirmLog()
 	r.finishRefill()
 	r.finishRepair()
-	r.saveStops()
-	if s.KnownStale {
-		r.discardEarlierStarts()
-	}
-	s.Fenced[h.Slot] = r.recovery.incarnation
-	s.Progress = wire.Progress{Incarnation: r.recovery.incarnation}
-	s.Recovering, s.KnownStale, r.recovery.restoreID = false, false, 0
+	s.Fenced[h.Slot], s.Progress, s.Started = a.incarnation, wire.Progress{Incarnation: a.incarnation}, nil
+	s.Recovering, s.distrust, s.WasDeclared = false, distrust{}, h.Machine.GetAnchor().IsDeclared
+	r.isVouched, a.restoreID = true, 0
 	r.saveState()
-	r.anchor.transitionEnd, r.reporter.answered = h.GetProgressEnd(), make(map[topology.NodeID]bool)
 	// The node becomes active before this write is durable. That is safe because each of
 	// its replies waits for all earlier writes.
 	h.Active = h.Err() == nil
-	h.Logger.Info("recovered", "incarnation", uint64(r.recovery.incarnation), "peers", r.listOwners(h.Group, r.getCopied()))
-	r.checkColdStarts() // Reports may have arrived during the copy.
+	h.Logger.Info("recovered", "incarnation", uint64(a.incarnation), "peers", r.listOwners(h.Group, r.getCopied()))
 }

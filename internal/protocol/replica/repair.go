@@ -102,8 +102,6 @@ func (r *Replica) handleRepairReply(m *wire.RepairReply) {
 	h.Put(repairKey, 0, s)
 	if len(s.lost) == 0 {
 		h.Logger.Info("repaired the damaged records with identical ones from peers")
-		// Peers remember an incarnation that started from a stale disk, and never revise that.
-		r.recovery.incarnation = 0
 		r.startAttempt()
 	}
 }

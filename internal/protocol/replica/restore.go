@@ -30,7 +30,7 @@ func (r *Replica) BeginRestore(signed authority.Signed) error {
 		// The logged restore would count as this one's seal.
 		return fmt.Errorf("restore order has ID %d, expected one above the logged restore %d", order.ID, logged)
 	}
-	r.state.RestoreID = max(r.state.RestoreID, order.ID)
+	r.state.RestoreID, r.state.OrderID = max(r.state.RestoreID, order.ID), max(r.state.OrderID, order.ID)
 	r.raiseIncarnation(&r.state.Reserved[r.host.Slot], quorum.Incarnation(order.MinIncarnation))
 	r.log.ObserveRestoreOrder(order.ID)
 	if r.host.Active && r.recovery.incarnation < max(r.getIncarnationFloor(), quorum.Incarnation(order.MinIncarnation)) {
@@ -62,7 +62,7 @@ func (r *Replica) buildLogHead(receiver topology.GroupID) wire.LogHead {
 }
 
 // isAbandoned reports whether a log has forked from this node's before the group's last restore. Its disk may have
-// reports of incarnations that the restore did not know and does not exceed, which would mark every intact disk as stale.
+// fences of incarnations that the restore did not know and does not exceed, which would mark every intact disk as stale.
 // The reply then counts as lost, until its sender has set that disk aside. A recovering node treats a log with a
 // later restore in the same way until it has that log, because the restore may be a rehearsed one. So does an active node, if that disk is known stale.
 func (r *Replica) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
@@ -72,16 +72,9 @@ func (r *Replica) isAbandoned(head wire.LogHead, isKnownStale bool) bool {
 	return !isPrefix && (head.RestoreID < restoreID || head.RestoreID > restoreID && (isKnownStale || !r.host.Active))
 }
 
-// detectEmptiedDisk marks an empty disk as stale if observations, from a reply that isAbandoned drops, have a report of this node.
-// The report's value may be a rehearsal's, so it is not joined, but a disk that was never active is behind every report.
-// The group then asks for the restore that spreads the sender's unchecked log.
-func (r *Replica) detectEmptiedDisk(observations []wire.Observation) {
-	h, s := r.host, &r.state
-	isEmpty := s.Recovering && s.Progress == wire.Progress{} && h.Registry.Size() == 0
-	isReported := func(o wire.Observation) bool { return o.Node == h.ID && s.Progress.IsBefore(o.Progress) }
-	if isEmpty && !s.KnownStale && slices.ContainsFunc(observations, isReported) {
-		h.Logger.Warn("the disk is stale: it is empty, but another node has a report of this node")
-		s.KnownStale = true
-		r.saveState()
-	}
+// hasMissedRestore reports whether the log has a restore that came after the disk's last active incarnation, and whose order did not
+// name the disk. Another disk then took the node's place, and its fences may all be on owners that are down.
+func (r *Replica) hasMissedRestore() bool {
+	s, logged := &r.state, r.host.Registry.GetRestoreID(r.host.Group)
+	return logged > s.OrderID && uint64(s.Progress.Incarnation) < logged
 }

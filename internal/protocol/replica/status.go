@@ -18,6 +18,8 @@ type Status struct {
 	NeedsRestore bool
 	// NeedsResume is set if a registry.ResumeStatement for the owners that run would end the recovery.
 	NeedsResume bool
+	// IsUpgrading is set from the first start on a store of an earlier release until the node is active.
+	IsUpgrading bool
 	// Trust is quorum.Trusted in an active node.
 	Trust       quorum.Trust
 	Incarnation quorum.Incarnation
@@ -28,56 +30,90 @@ type Status struct {
 
 // GetStatus returns the replica's current status.
 func (r *Replica) GetStatus() Status {
-	status := Status{Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID}
+	status := Status{
+		Trust: r.getTrust(), IsUpgrading: r.state.IsUpgrading,
+		Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID,
+	}
 	switch {
 	case r.log.GetSplitView() != nil:
 		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()
-	case r.state.Recovering:
-		status.WaitingFor, status.NeedsRestore = r.describeRecovery()
-	case r.isRestoreUnsealed():
+	case !r.state.Recovering && r.isRestoreUnsealed():
 		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
+	case !r.state.Recovering:
+	case r.recovery.isFencing:
+		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.recovery.peers&^r.getCopied())
+	case r.needsRestore():
+		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
+	case r.needsResume():
+		status.WaitingFor, status.NeedsResume = r.describeChoice(), true
+	default:
+		status.WaitingFor = r.describeWait()
 	}
 	return status
 }
 
-// describeRecovery says what recovery waits for, and whether that is a restore.
-func (r *Replica) describeRecovery() (waitingFor string, needsRestore bool) {
-	h, a := r.host, &r.recovery
-	witnessGroup, answered, lacksWitnesses := r.findMissingWitnesses()
-	switch missing := r.getOtherOwners() &^ a.tally.GetValid(); {
-	case r.hasLostHistory():
-		return "`qcmesh restore`: a majority of the disks was stale when the group started, so acknowledged records may be lost", true
-	case r.anchor.lacksPath:
-		return "an operator: other nodes or the replaced machine use the anchorPath setting, so add it to this node's config.json, or remove isAnchorPathUnknown there, and restart the node", false
-	case a.isFencing:
-		return "records from " + r.listOwners(h.Group, a.peers&^r.getCopied()), false
-	case missing&^(a.abandonedStale|a.behindRestore) == 0 && (missing != 0 || lacksWitnesses && a.hasAbandonedWitness) && r.needsRestore():
-		return "`qcmesh restore`: a majority of the disks is known to be stale, and some nodes lack the registry log of a stale disk", true
-	case missing != 0:
-		return fmt.Sprintf("%d active owners (%d found) or an answer from every owner (none from %s)%s",
-			h.Layout.RecoveryQuorum(), r.getActiveReservations().Count(), r.listOwners(h.Group, missing), r.describeAddress()), false
-	case r.getResumedPeers() != 0 && !r.isStaleMajorityConfirmed():
-		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them", false
-	case lacksWitnesses:
-		return fmt.Sprintf("answers from %d witnesses whose disks are not stale or new, or from all (none from %s)",
-			h.Layout.Majority(), r.listOwners(witnessGroup, ^answered.all)), false
-	case r.log.HasUnconfirmedTail() && !r.lacksRestoreOrder():
-		remedy := "empty this node's data directory"
-		// With a stale majority either remedy needs a restore, and this one keeps the records.
-		if (r.getKnownStale() | bitset.Only(h.Slot)).Count() >= h.Layout.Majority() {
-			remedy = "run `qcmesh restore --group 0`"
-			if h.Group != topology.RegistryGroup { // Only a restore that includes the registry group approves a log.
-				remedy = "run `qcmesh restore --all`"
-			}
-		}
-		return fmt.Sprintf("more nodes with a registry log of %d entries: an earlier release wrote the last ones, and a restore may have abandoned them; "+
-			"if all nodes run and most have fewer, %s", h.Registry.Size(), remedy), false
-	case !r.isStaleMajorityConfirmed():
-		return "the latest reports of its peers", false
+// needsResume is false until the active peers have had time to answer.
+func (r *Replica) needsResume() bool {
+	h, a, reserved := r.host, &r.recovery, r.getReserved()
+	return h.IsDue(a.startTime.Add(coldStartTimeout)) && a.restoreID == 0 && !r.canRecoverFrom(reserved) &&
+		r.countOwners(reserved, quorum.Trusted).IsSufficient(h.Layout)
+}
+
+func (r *Replica) describeChoice() string {
+	return "`qcmesh resume` or `qcmesh restore`: nothing shows that the disks are current; " +
+		"run `qcmesh resume` if no machine was rolled back or copied, as after a power loss, a pause or an upgrade, and otherwise " + r.formatRestoreCommand()
+}
+
+func (r *Replica) formatRestoreCommand() string {
+	return fmt.Sprintf("`qcmesh restore --group %d`", r.host.Group)
+}
+
+func (r *Replica) describeLoss() string {
+	text := fmt.Sprintf("`qcmesh restore`: the disks of %s are new or known to be stale, so acknowledged records may be lost, and `qcmesh resume` cannot help; "+
+		"if those nodes' latest data and anchor directories still exist, start the nodes on them instead", r.listOwners(r.host.Group, r.findLoss().stale))
+	if missing := r.getOtherOwners() &^ r.selectAnswered(func(int) bool { return true }) &^ r.recovery.abandonedStale; missing != 0 {
+		text += "; a restore needs every owner (no answer from " + r.listOwners(r.host.Group, missing) + ")"
 	}
-	return fmt.Sprintf("`qcmesh restore`: the disks of %s are known to be stale, so acknowledged records may be lost; "+
-		"if those nodes' latest data directories still exist, start the nodes on them instead",
-		r.listOwners(h.Group, r.getKnownStale())), true
+	return text
+}
+
+// describeWait says what a recovery waits for if that is no command.
+func (r *Replica) describeWait() string {
+	h, reserved := r.host, r.getReserved()
+	missing, isSufficient := r.getOtherOwners()&^reserved, r.canRecoverFrom(reserved)
+	isFirstStart := r.getTrust() == quorum.New && !r.hasHistory()
+	group, lacksGroup := r.findMissingFirstStartGroup()
+	switch {
+	case r.isReinstalled():
+		return "`qcmesh restore --all`: nodes beyond the address book have a registry log, and this node has none"
+	case isSufficient && r.log.HasUnconfirmedTail():
+		return r.describeTail()
+	case isSufficient:
+		return "the last answers of its peers and witnesses"
+	case r.getResumedPeers() != 0:
+		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them"
+	case missing != 0 && (isFirstStart || r.recovery.restoreID != 0):
+		return fmt.Sprintf("an answer from every owner, which a first start or a restore needs (none from %s)%s", r.listOwners(h.Group, missing), r.describeAddress())
+	case missing != 0:
+		return fmt.Sprintf("%d trusted owners (%d found; no answer from %s)%s",
+			h.Layout.Majority(), r.countOwners(reserved, quorum.Unvouched).TrustedCount, r.listOwners(h.Group, missing), r.describeAddress())
+	case isFirstStart && lacksGroup:
+		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from %s)", group, r.listOwners(group, r.getUnansweredWitnesses(group)))
+	}
+	return "its peers to check their disks"
+}
+
+func (r *Replica) describeTail() string {
+	h, remedy := r.host, "empty this node's data directory"
+	// If this disk is needed, either remedy needs a restore, and this one keeps the records.
+	if loss, own := r.findLoss(), bitset.Only(h.Slot); (diskLoss{loss.stale | own, loss.replaced | own}).isFatal(h.Layout) {
+		remedy = "run `qcmesh restore --group 0`"
+		if h.Group != topology.RegistryGroup { // Only a restore that includes the registry group approves a log.
+			remedy = "run `qcmesh restore --all`"
+		}
+	}
+	return fmt.Sprintf("more nodes with a registry log of %d entries: an earlier release wrote the last ones, and a restore may have abandoned them; "+
+		"if all nodes run and most have fewer, %s", h.Registry.Size(), remedy)
 }
 
 func (r *Replica) listOwners(group topology.GroupID, slots quorum.Slots) string {

@@ -5,10 +5,13 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// Resume takes the authority's registry.ResumeStatement for this process.
+// Resume takes the authority's registry.ResumeStatement for this process. It lasts until the next start or pause.
 func (r *Replica) Resume(signed authority.Signed) error {
 	h := r.host
 	var statement registry.ResumeStatement
@@ -19,5 +22,107 @@ func (r *Replica) Resume(signed authority.Signed) error {
 		return fmt.Errorf("the statement is for group %d and boot IDs %v, but this node has group %d and boot ID %d",
 			statement.Group, statement.BootIDs, h.Group, r.boot)
 	}
+	if statement.IsFirstStart {
+		r.recovery.hasFirstStartStatement = true
+	} else if !r.isDiskNew() {
+		r.isVouched = true
+	}
 	return nil
+}
+
+// isDiskNew reports whether no incarnation was ever active on the disk.
+func (r *Replica) isDiskNew() bool { return r.state.Progress.Incarnation == 0 }
+
+// getTrust returns how this node counts in its own recovery and in its peers'.
+func (r *Replica) getTrust() quorum.Trust {
+	switch s := &r.state; {
+	case s.IsReplaced:
+		return quorum.Replaced
+	case r.isDiskStale():
+		return quorum.Stale
+	case r.isVouched:
+		return quorum.Trusted
+	case r.isDiskNew():
+		return quorum.New
+	case s.NeedsStatement || !r.host.Machine.GetAnchor().IsDeclared:
+		return quorum.Unvouched
+	}
+	return quorum.Trusted
+}
+
+// judgeOwner returns the trust in this node, or in a peer that has answered the attempt. A peer may not have seen a fence or a report yet.
+func (r *Replica) judgeOwner(slot int) quorum.Trust {
+	if slot == r.host.Slot {
+		return r.getTrust()
+	}
+	owner := &r.recovery.reservations[slot].OwnerState
+	switch {
+	case !owner.Active && isForeignFence(r.state.Fenced[slot], owner.Base, owner.Started):
+		return quorum.Replaced
+	case !r.witness.hasLostReport(slot, owner.Incarnation, owner.Base):
+		return owner.Trust
+	case owner.Trust == quorum.New || owner.Trust == quorum.Replaced:
+		return quorum.Replaced
+	}
+	return quorum.Stale
+}
+
+// isForeignFence reports whether fence is of an incarnation that another disk has started since this one was active at progress.
+func isForeignFence(fence quorum.Incarnation, progress wire.Progress, started []quorum.Incarnation) bool {
+	return fence > progress.Incarnation && !slices.Contains(started, fence)
+}
+
+func appendStarted(started []quorum.Incarnation, incarnation quorum.Incarnation) []quorum.Incarnation {
+	return append(started[max(0, len(started)-maxStartedCount+1):], incarnation)
+}
+
+// markStale stores that the disk is known stale, and makes an active node recover.
+func (r *Replica) markStale(cause string, attributes ...any) {
+	s := &r.state
+	r.host.Logger.Warn("the disk is stale: "+cause, append(attributes, "disk", s.Progress)...)
+	s.KnownStale = true
+	if !s.Recovering {
+		r.restartRecovery()
+		return
+	}
+	if r.recovery.followsDisruption {
+		// The signal may have come after the resumed process had reused positions.
+		s.Boots = s.Boots[len(s.Boots)-1:]
+	}
+	r.saveStateBeforeRequests()
+}
+
+// markReplaced must precede this node's next fence, which would hide the one that has revealed the other disk.
+func (r *Replica) markReplaced(cause string, attributes ...any) {
+	if !r.state.IsReplaced {
+		r.state.IsReplaced = true
+		r.markStale(cause, attributes...)
+	}
+}
+
+// checkReports marks the disk if a report shows that it lacks writes, or that it lacked them in a recovery that relied on it.
+func (r *Replica) checkReports() {
+	h, s := r.host, &r.state
+	switch latest := r.witness.getLatestReport(h.Slot); {
+	case s.KnownStale:
+	case s.Recovering && s.Progress.IsBefore(latest):
+		s.IsReplaced = r.isDiskNew()
+		r.markStale("it is behind a report", "report", latest)
+	case h.Active && r.witness.hasLostReport(h.Slot, r.recovery.incarnation, r.base):
+		r.markStale("a late report shows that it was behind when its group started", "start", r.base)
+	}
+}
+
+// checkRegistryLog marks the disk if the registry log shows that the node has run on another one.
+func (r *Replica) checkRegistryLog() {
+	if r.hasMissedRestore() && !r.isDiskNew() {
+		r.markReplaced("its group was restored without it")
+	} else if r.isReinstalled() {
+		r.markReplaced("its registry log is empty, unlike that of a node beyond its address book")
+	}
+}
+
+// isReinstalled reports whether the registry group may have taken itself for a new mesh, because it knows of no group to ask.
+func (r *Replica) isReinstalled() bool {
+	return r.log.IsBehindUnlistedNode() && r.host.Group == topology.RegistryGroup && r.state.RestoreID == 0
 }

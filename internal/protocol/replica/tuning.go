@@ -16,8 +16,12 @@ const (
 const (
 	// recoveryResendInterval is short because peers that start together miss each other's first requests.
 	recoveryResendInterval = 100 * time.Millisecond
-	// sparePeerTimeout bounds what a failed owner adds to a recovery that waits for a spare peer.
+	// coldStartTimeout bounds the wait for further owners and for witnesses, once the answers suffice.
+	coldStartTimeout = time.Second
+	// sparePeerTimeout replaces it if a majority of the peers is active. A further peer then only spares the slowest copy.
 	sparePeerTimeout = 250 * time.Millisecond
+	// maxStartedCount bounds state.Started. A peer's fence for an older start makes the disk count as replaced.
+	maxStartedCount = 4096
 	// addressProbeInterval exceeds a normal recovery, which then opens no connection
 	// to its own address.
 	addressProbeInterval = time.Second
@@ -70,21 +74,10 @@ const (
 	repeatInterval = time.Second
 	// reconnectionQueryTimeout bounds the wait for witnesses whose links are broken but not yet closed.
 	reconnectionQueryTimeout = time.Second
-	// addedGroupTimeout is how long a cold start waits for a next group that is in the
-	// address book but not in the registry log. That group may never have run, or this
-	// disk may be older than its activation.
-	addedGroupTimeout = time.Second
 	// uncheckedLogTimeout lets the peers learn a registry entry that was chosen just before this node's disk became stale.
 	uncheckedLogTimeout = 2 * time.Second
-	// maxHistoryLength bounds the remembered cold starts of a group, and the earlier incarnations
-	// of a node. A report still counts if it arrives within that many starts.
-	maxHistoryLength = 8
-	// maxReportCount also counts a node's latest incarnation.
-	maxReportCount = maxHistoryLength + 1
-	// maxIncarnationCount bounds the remembered incarnations of an owner, which include its failed attempts.
-	maxIncarnationCount = 4 * maxHistoryLength
-	// maxEarlierStartCount bounds the cold starts before the history against which a client can still check its votes.
-	maxEarlierStartCount = 256
+	// maxKnownReportCount bounds the incarnations of one owner whose reports a node of its group remembers.
+	maxKnownReportCount = 8
 	// stopScanPageSize is the number of summaries that hasLoggedStopAfter reads at once.
 	stopScanPageSize = 4096
 )

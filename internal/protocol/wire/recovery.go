@@ -2,7 +2,6 @@ package wire
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -25,16 +24,9 @@ func compareProgress(first, second Progress) int {
 	return cmp.Or(cmp.Compare(first.Incarnation, second.Incarnation), cmp.Compare(first.Position, second.Position))
 }
 
-// MergeEnds returns the highest of values for each of their maxCount latest incarnations, in ascending order. It overwrites values.
-func MergeEnds(maxCount int, values []Progress) []Progress {
-	slices.SortFunc(values, compareProgress)
-	ends := values[:0]
-	for index, value := range values {
-		if value.Incarnation != 0 && (index+1 == len(values) || values[index+1].Incarnation != value.Incarnation) {
-			ends = append(ends, value)
-		}
-	}
-	return ends[max(0, len(ends)-maxCount):]
+// IsLostBy reports whether incarnation, which has started from a disk at base, lacks an earlier one's writes up to p.
+func (p Progress) IsLostBy(incarnation quorum.Incarnation, base Progress) bool {
+	return base.IsBefore(p) && p.Incarnation < incarnation
 }
 
 // Join returns the later of p and other.
@@ -68,8 +60,7 @@ type GroupState struct {
 	Fenced quorum.Vector
 	// Reserved has, by slot, the highest incarnation that a start has claimed. It fences
 	// nothing, and only makes the next start choose a higher one.
-	Reserved     quorum.Vector
-	Observations []Observation
+	Reserved quorum.Vector
 	// RestoreID is the group's latest restore order. The group decides nothing
 	// until the registry log holds that restore's seals.
 	RestoreID uint64
@@ -78,8 +69,31 @@ type GroupState struct {
 func (s *GroupState) Code(c *codec.Coder) {
 	s.Fenced.Code(c)
 	s.Reserved.Code(c)
-	codec.Slice(c, &s.Observations, (*Observation).Code)
 	codec.Uint(c, &s.RestoreID)
+}
+
+// OwnerState is what an owner tells a recovering peer about itself.
+type OwnerState struct {
+	Incarnation quorum.Incarnation
+	// Active does not follow from the GroupState, because a recovering node learns its own fence from its peers.
+	Active bool
+	Trust  quorum.Trust
+	// Base is the progress of the disk from which Incarnation has started. If no recovery has
+	// relied on that disk, an active owner gives position 0 of Incarnation instead.
+	Base Progress
+	// Started has the incarnations that a recovering owner's disk has chosen since Base.
+	Started []quorum.Incarnation
+	// ReportedEnd is the position in an active owner's last Report.
+	ReportedEnd locator.Position
+}
+
+func (s *OwnerState) Code(c *codec.Coder) {
+	codec.Uint64(c, &s.Incarnation)
+	c.Bool(&s.Active)
+	codec.Uint(c, &s.Trust)
+	s.Base.Code(c)
+	codec.Slice(c, &s.Started, (*quorum.Incarnation).Code)
+	codec.Uint(c, &s.ReportedEnd)
 }
 
 // Reserve asks a peer to remember an incarnation without fencing older ones.
@@ -96,32 +110,24 @@ func (m *Reserve) Code(c *codec.Coder) {
 }
 
 // ReserveReply answers a Reserve, which succeeded if State.Reserved names its
-// incarnation. The other fields describe the sender.
+// incarnation.
 type ReserveReply struct {
-	ID          RequestID
-	Incarnation quorum.Incarnation
-	State       GroupState
-	Active      bool
-	// KnownStale matters only if the sender is not active. If it is active,
-	// DiskProgress is its last report.
-	KnownStale   bool
-	DiskProgress Progress
-	Log          LogHead
-	// HasAnchorPath means that the sender's config.json sets anchorPath.
-	HasAnchorPath bool
+	ID RequestID
+	OwnerState
+	State GroupState
+	Log   LogHead
+	// HasHistory means that the sender's registry log shows that the group's disks may have had content.
+	HasHistory bool
 }
 
 func (*ReserveReply) Kind() Kind { return kindReserveReply }
 
 func (m *ReserveReply) Code(c *codec.Coder) {
 	m.ID.Code(c)
-	codec.Uint64(c, &m.Incarnation)
+	m.OwnerState.Code(c)
 	m.State.Code(c)
-	c.Bool(&m.Active)
-	c.Bool(&m.KnownStale)
-	m.DiskProgress.Code(c)
 	m.Log.Code(c)
-	c.Bool(&m.HasAnchorPath)
+	c.Bool(&m.HasHistory)
 }
 
 // Fence asks a peer to supersede the sender's earlier incarnations.
@@ -129,6 +135,8 @@ type Fence struct {
 	Reserve
 	// ProofCursor names the page of proofs that the sender needs next.
 	ProofCursor ProofCursor
+	// Copied is how much of the receiver's log the sender has joined.
+	Copied Cursor
 }
 
 func (*Fence) Kind() Kind { return kindFence }
@@ -136,6 +144,7 @@ func (*Fence) Kind() Kind { return kindFence }
 func (m *Fence) Code(c *codec.Coder) {
 	m.Reserve.Code(c)
 	m.ProofCursor.Code(c)
+	m.Copied.Code(c)
 }
 
 // ProofCursor is an index into a peer's list of proofs. The zero value is the start of any list.
@@ -153,10 +162,8 @@ func (cursor *ProofCursor) Code(c *codec.Coder) {
 // registry log. The receiver copies the peer's records up to End.
 type FenceReply struct {
 	Dependency
-	ID          RequestID
-	Incarnation quorum.Incarnation
-	// Active does not follow from State, because a recovering node learns its own fence from its peers.
-	Active   bool
+	ID RequestID
+	OwnerState
 	State    GroupState
 	Acceptor AcceptorState
 	// Proofs is the page at ProofCursor of the peer's proofs that are not in its registry
@@ -167,7 +174,8 @@ type FenceReply struct {
 	// AddressBook keeps an old disk from restoring trust in a revoked key.
 	AddressBook AddressBook
 	End         Cursor
-	History     History
+	// IsCursorVoid means that Fence.Copied is no position in this log, as after a salvage, so the copy compares all of it.
+	IsCursorVoid bool
 	// UnixMilli is the sender's clock, so that no node writes a mark before it can check its own.
 	UnixMilli uint64
 }
@@ -177,8 +185,7 @@ func (*FenceReply) Kind() Kind { return kindFenceReply }
 func (m *FenceReply) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	m.ID.Code(c)
-	codec.Uint64(c, &m.Incarnation)
-	c.Bool(&m.Active)
+	m.OwnerState.Code(c)
 	m.State.Code(c)
 	m.Acceptor.Code(c)
 	codec.Slice(c, &m.Proofs, codec.Evidence)
@@ -186,7 +193,7 @@ func (m *FenceReply) Code(c *codec.Coder) {
 	c.Bool(&m.HasMoreProofs)
 	m.AddressBook.Code(c)
 	m.End.Code(c)
-	m.History.Code(c)
+	c.Bool(&m.IsCursorVoid)
 	codec.Uint(c, &m.UnixMilli)
 }
 
@@ -194,6 +201,8 @@ func (m *FenceReply) Code(c *codec.Coder) {
 type Report struct {
 	Incarnation quorum.Incarnation
 	End         Cursor
+	// Base is as in OwnerState.
+	Base Progress
 }
 
 func (*Report) Kind() Kind { return kindReport }
@@ -201,6 +210,7 @@ func (*Report) Kind() Kind { return kindReport }
 func (m *Report) Code(c *codec.Coder) {
 	codec.Uint64(c, &m.Incarnation)
 	m.End.Code(c)
+	m.Base.Code(c)
 }
 
 // Superseded tells an active node that a peer has fenced its incarnation.

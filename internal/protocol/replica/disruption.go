@@ -12,11 +12,11 @@ import (
 
 // resumeDetector finds out that this process was resumed from a memory snapshot. Such
 // a process runs no recovery, so it would vote without what it acknowledged after the
-// snapshot. Three things outlast a snapshot: the machine's generation, an anchor on
-// storage that was not reverted, and the reports that other nodes have received. The
-// reports come too late, so the node also recovers after anything that a resumption may look like.
+// snapshot. Two things outlast a snapshot: a journal on storage that was not reverted, and the
+// reports that other nodes have received. The node would look at both too late, so it
+// recovers after anything that a resumption may look like.
 type resumeDetector struct {
-	generation, disruptionMarker uint64
+	disruptionMarker uint64
 	// reconnection asks the witnesses after a peer has reconnected.
 	reconnection         openQuery
 	reconnectionDeadline time.Time
@@ -24,8 +24,6 @@ type resumeDetector struct {
 	// successorQuery counts the peers that have not fenced this node's incarnation.
 	successor      quorum.Incarnation
 	successorQuery openQuery
-	// highestFence is the highest incarnation of this node that an active peer has shown in its vector.
-	highestFence quorum.Incarnation
 }
 
 type openQuery struct {
@@ -33,19 +31,14 @@ type openQuery struct {
 	answered quorum.Slots
 }
 
-// CheckMachine stops a resumed process. It must run after a batch of events has
-// arrived and before any is handled, so that no later request sees the old state.
+// CheckMachine makes a process recover if it may have been resumed. It must run after a batch of
+// events has arrived and before any is handled, so that no later request sees the old state.
 func (r *Replica) CheckMachine() {
 	h := r.host
 	if h.Err() != nil || h.IsStopping() {
 		return
 	}
-	if generation := h.Machine.GetGeneration(); generation != r.resume.generation {
-		r.stopResumed(fmt.Sprintf("the machine's generation is %d, expected %d", generation, r.resume.generation))
-	} else if anchored := r.readAnchor(); r.anchor.highest.IsBefore(anchored) {
-		r.observeOwnProgress(anchored)
-		r.stopResumed(fmt.Sprintf("the anchor has %+v, expected %+v", anchored, r.anchor.highest))
-	} else if marker := h.Machine.GetDisruptionMarker(); marker != r.resume.disruptionMarker {
+	if marker := h.Machine.GetDisruptionMarker(); marker != r.resume.disruptionMarker {
 		r.resume.disruptionMarker = marker
 		r.recoverAfterDisruption()
 	}
@@ -56,10 +49,23 @@ func (r *Replica) CheckMachine() {
 func (r *Replica) recoverAfterDisruption() {
 	h := r.host
 	h.Logger.Warn("recovering again, because the process was paused, migrated or resumed from a memory snapshot")
+	// A commit could overwrite a later frame. Without one, no reply describes the disk either.
+	h.SuspendCommits()
 	h.ReseedRandom()
+	r.isVouched = false
 	r.beginBoot(h.GetDurableEnd())
 	r.restartRecovery()
 	r.recovery.followsDisruption = true
+	var hasLaterFrame bool
+	var err error
+	h.Environment.Offload(host.WorkDisk, func() { hasLaterFrame, err = h.Machine.HasLaterFrame() }, func() {
+		h.ResumeCommits()
+		if err != nil {
+			h.Fail(fmt.Errorf("read the journal after a pause: %w", err))
+		} else if hasLaterFrame {
+			r.stopResumed("the journal has a commit that this process has not written")
+		}
+	})
 }
 
 // HandleConnection must be called before the first message on a new connection. A resumed
@@ -67,7 +73,7 @@ func (r *Replica) recoverAfterDisruption() {
 // node therefore tells the peer what it has observed, and asks its own witnesses.
 func (r *Replica) HandleConnection(peer host.Peer) {
 	h := r.host
-	if r.findObservation(peer.Node) >= 0 {
+	if _, hasReport := r.witness.received[peer.Node]; hasReport {
 		r.sendObservations(peer, 0)
 	}
 	// A query suspends this node's reports. The pause between two queries lets reports
@@ -90,10 +96,6 @@ func (r *Replica) isAwaitingWitnesses() bool {
 func (r *Replica) sendResumeQueries() {
 	h, d := r.host, &r.resume
 	if !h.Active {
-		if r.state.KnownStale {
-			// Peers that were resumed with this node must stop before it recovers from them.
-			r.sendObservationsToPeers()
-		}
 		return
 	}
 	if d.successor > h.Vector[h.Slot] {
@@ -106,64 +108,18 @@ func (r *Replica) sendResumeQueries() {
 	}
 }
 
-// isAwaitingPeerReports reports whether a stale node must still wait for its witnesses
-// before it recovers. Its active peers may have been resumed together with it, which only
-// the witnesses can show. Witnesses that are down delay it until peerReportsDeadline.
-func (r *Replica) isAwaitingPeerReports() bool {
-	_, _, lacksWitnesses := r.findMissingWitnesses()
-	return r.state.KnownStale && lacksWitnesses && !r.host.IsDue(r.recovery.peerReportsDeadline)
-}
-
-// getResumedPeers returns the peers whose reply is behind a report of the same or a later
-// incarnation. They may not have noticed their snapshots yet, and must not be copied. A peer
-// whose report merely overtook its reply leaves the set with its next reply.
-func (r *Replica) getResumedPeers() (resumed quorum.Slots) {
-	h := r.host
-	for slot := range r.recovery.tally.GetValid().All() {
-		reply, observed := r.recovery.reservations[slot], r.getObserved(h.Layout.Owner(h.Group, slot))
-		if reply.DiskProgress.IsBefore(observed) && observed.Incarnation >= reply.Incarnation {
-			resumed |= bitset.Only(slot)
-		}
-	}
-	return resumed
-}
-
-func (r *Replica) sendObservationsToPeers() {
-	for slot := range r.getOtherOwners().All() {
-		r.sendObservations(r.host.GetOwner(r.host.Group, slot), 0)
-	}
-}
-
 // checkObservedProgress stops this active node if another node has a report from it that
-// is higher than any it remembers sending. The caller has joined m into the observations.
+// is higher than any it remembers sending. The caller has added the reports of m.
 // A delayed m has only lower reports, so it cannot cause a false alarm.
 func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	h := r.host
-	if query := &r.resume.reconnection; m.ID == query.id && !m.KnownStale {
+	if query := &r.resume.reconnection; m.ID == query.id {
 		query.answered |= bitset.Only(h.Layout.Slot(from.Node))
 	}
-	if !m.History.IsUnchecked {
-		r.resume.highestFence = max(r.resume.highestFence, m.Fenced)
+	current, observed := wire.Progress{Incarnation: h.Vector[h.Slot], Position: r.reporter.reportedEnd}, r.witness.getLatestReport(h.Slot)
+	if current.IsBefore(observed) && (observed.Incarnation == current.Incarnation || r.confirmLostSuccessor(observed.Incarnation, from, m)) {
+		r.stopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", observed, current))
 	}
-	current, observed := r.getLastReport(), r.getObserved(h.ID)
-	if !current.IsBefore(observed) {
-		return
-	}
-	if observed.Incarnation == current.Incarnation || r.confirmLostSuccessor(observed.Incarnation, from, m) {
-		// A group that has the successor's fence has not forgotten it. The answers without it were then those of superseded copies.
-		if observed.Incarnation > max(current.Incarnation, r.resume.highestFence) {
-			r.markOwnStartStale()
-		}
-		r.stopAfterForgottenReport(current)
-	}
-}
-
-func (r *Replica) getLastReport() wire.Progress {
-	return wire.Progress{Incarnation: r.host.Vector[r.host.Slot], Position: r.reporter.reportedEnd}
-}
-
-func (r *Replica) stopAfterForgottenReport(remembered wire.Progress) {
-	r.stopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", r.getObserved(r.host.ID), remembered))
 }
 
 // confirmLostSuccessor counts m, and reports whether the group has forgotten successor, a
@@ -185,8 +141,9 @@ func (r *Replica) confirmLostSuccessor(successor quorum.Incarnation, from host.P
 // stopResumed marks the disk as stale, because the writes since the resumption may
 // have moved its end beyond every report. They have also reused positions, so no peer's cursor is valid.
 func (r *Replica) stopResumed(cause string) {
-	r.sendObservationsToPeers()
-	r.state.KnownStale, r.state.Boots = true, nil
+	h, s := r.host, &r.state
+	r.forwardReports(r.getOtherOwners()) // They may have been resumed too.
+	s.KnownStale, s.Boots, s.Reserved[h.Slot] = true, nil, r.getHighestIncarnation()
 	r.saveState()
-	r.host.FailWhenDurable(fmt.Errorf("%w: %s", host.ErrResumed, cause))
+	h.FailWhenDurable(fmt.Errorf("%w: %s", host.ErrResumed, cause))
 }

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const stateVersion = 1
+
+// Rounds 0, 1, 4, 5 and 16 of the space have values of earlier releases.
+var stateKey = storage.Key{Space: host.SpaceReplica, Round: 32}
+
+// state is a replica's stored metadata. It is in the same write-ahead log as the records,
+// so a rollback of the disk also rolls back the cursors, and the lost records are copied again.
+type state struct {
+	wire.GroupState
+	// Progress is the last incarnation that was active on this disk and, while
+	// Recovering, the log position at which it stopped.
+	Progress   wire.Progress
+	Recovering bool
+	distrust
+	// WasDeclared means that the anchor was declared when the disk was last active.
+	WasDeclared bool
+	// Started has the incarnations that this disk has chosen since it was last active.
+	Started []quorum.Incarnation
+	// OrderID is the latest restore order that named a process on this disk.
+	OrderID uint64
+	// Boots has the log position at each start, oldest first.
+	Boots []wire.Cursor
+	// Cursors says, by slot, how much of each peer's log has been joined.
+	Cursors [topology.MaxReplicas]wire.Cursor
+}
+
+// distrust ends only with a completed recovery.
+type distrust struct {
+	// IsReplaced implies KnownStale. See quorum.Trust.
+	KnownStale, IsReplaced bool
+	// NeedsStatement means that no declaration vouches for the disk.
+	NeedsStatement bool
+	// IsUpgrading means that an earlier release was the last to be active on the disk.
+	IsUpgrading bool
+}
+
+func (s *state) Code(c *codec.Coder) {
+	codeVersion(c, stateVersion)
+	s.GroupState.Code(c)
+	s.Progress.Code(c)
+	for _, flag := range [...]*bool{&s.Recovering, &s.KnownStale, &s.IsReplaced, &s.NeedsStatement, &s.IsUpgrading, &s.WasDeclared} {
+		c.Bool(flag)
+	}
+	codec.Slice(c, &s.Started, (*quorum.Incarnation).Code)
+	codec.Uint(c, &s.OrderID)
+	s.codeCursors(c)
+}
+
+func (s *state) codeCursors(c *codec.Coder) {
+	codec.Slice(c, &s.Boots, (*wire.Cursor).Code)
+	for slot := range s.Cursors {
+		s.Cursors[slot].Code(c)
+	}
+}
+
+func codeVersion(c *codec.Coder, expected uint8) {
+	version := expected
+	if codec.Uint(c, &version); version != expected {
+		c.Fail("the value has format version %d, this release reads version %d", version, expected)
+	}
+}
+
+// Disk is the result of JudgeDisk.
+type Disk struct {
+	state state
+	// wasActive means that no recovery has begun on the disk since it was last active.
+	wasActive bool
+}
+
+// JudgeDisk stores where the last incarnation ended, and what the anchor says about the store. It must make the first write of
+// a start: after a crash, any other would leave a longer log, which matches a new journal. An error stops the host.
+func JudgeDisk(h *host.Host) *Disk {
+	disk, anchor := new(Disk), h.Machine.GetAnchor()
+	s := &disk.state
+	if h.Load(stateKey, s) {
+		disk.wasActive = s.recordStop(h)
+	} else {
+		disk.upgradeState(h, anchor.EarlierProgress)
+	}
+	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted; {
+	case anchor.State == host.AnchorMismatched:
+		h.Logger.Warn("the disk is stale: the data directory does not match the journal", "disk", s.Progress)
+		s.markRolledBack(h.Slot)
+	case anchor.State == host.AnchorMissing && !isNew:
+		h.Logger.Warn("the disk is stale: the anchor directory has no journal", "disk", s.Progress)
+		s.markRolledBack(h.Slot)
+		s.IsReplaced = true
+	case anchor.State == host.AnchorCopied || !anchor.IsDeclared || !s.WasDeclared:
+		s.NeedsStatement = true
+	}
+	h.PutUnreported(stateKey, 0, s)
+	return disk
+}
+
+// recordStop keeps the first end of an incarnation, because a start that fails also extends the log.
+func (s *state) recordStop(h *host.Host) (wasActive bool) {
+	if s.Recovering {
+		return false
+	}
+	s.Recovering, s.Progress.Position = true, h.GetDurableEnd()
+	if damage := h.Store.GetDamage(); damage != nil {
+		s.Progress.Position = damage.End
+	}
+	return true
+}
+
+// markRolledBack also forgets the fences of the other owners, as an older backup would have. This one may have
+// been booted in isolation, and its fences would then make each intact disk of the group count as replaced.
+func (s *state) markRolledBack(ownSlot int) {
+	var fenced quorum.Vector
+	fenced[ownSlot] = s.Fenced[ownSlot]
+	s.KnownStale, s.Fenced = true, fenced
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// hasLoggedHistory reports whether this node's registry log shows that the disks of group may have had content.
+func (r *Replica) hasLoggedHistory(group topology.GroupID) bool {
+	state := r.host.Registry
+	return state.GetGroupUsage(group).EpochCount > 0 || group == topology.RegistryGroup && state.Size() > 0
+}
+
+// hasHistory reports whether any log that the recovery has heard of refutes a first start.
+func (r *Replica) hasHistory() bool { return r.recovery.hasHistory || r.hasLoggedHistory(r.host.Group) }
+
+// checkFirstStart vouches for a new disk if its group had nothing to lose. Every owner must
+// answer, because any one may have the only log that says otherwise, or the only fence of an earlier disk.
+func (r *Replica) checkFirstStart() {
+	if r.getTrust() != quorum.New || r.hasHistory() || r.getReserved() != r.getOtherOwners() {
+		return
+	}
+	if _, isMissing := r.findMissingFirstStartGroup(); !isMissing {
+		r.isVouched = true
+	}
+}
+
+// listFirstStartGroups returns the other groups whose logs a first start must ask.
+func (r *Replica) listFirstStartGroups() []topology.GroupID {
+	h, book := r.host, r.log.GetAddressBook()
+	if h.Group != topology.RegistryGroup {
+		witnessGroup, _ := r.getWitnessGroup()
+		return []topology.GroupID{topology.RegistryGroup, witnessGroup}
+	}
+	// An empty log has no added group, so the registry group takes the next and the last one from the address book.
+	next, last := r.findNextGroup(), topology.GroupID(len(book.Nodes)/h.Layout.Replicas-1)
+	if next > last {
+		return nil
+	}
+	for book.IsRetired(h.Layout, last) {
+		last--
+	}
+	return []topology.GroupID{next, last}
+}
+
+// findMissingFirstStartGroup returns a group of which neither all owners have answered, nor a majority with intact disks.
+func (r *Replica) findMissingFirstStartGroup() (group topology.GroupID, isMissing bool) {
+	layout, a := r.host.Layout, &r.recovery
+	for _, group := range r.listFirstStartGroups() {
+		if answers := a.witnesses[group]; !a.hasFirstStartStatement && answers.intact.Count() < layout.Majority() && answers.all.Count() < layout.Replicas {
+			return group, true
+		}
+	}
+	return 0, false
+}
