@@ -82,6 +82,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		Incarnation:          uint64(replica.Incarnation),
 		BootId:               uint64(replica.Boot),
 		BootAgeMillis:        uint64(max(v.Now.Sub(v.StartTime).Milliseconds(), 0)),
+		UnixTimeMs:           uint64(v.Now.UnixMilli()),
 		NeedsRestore:         replica.NeedsRestore,
 		NeedsResume:          replica.NeedsResume,
 		DiskTrust:            replica.Trust.String(),

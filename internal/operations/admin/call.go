@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,8 +25,10 @@ const (
 	surveyTimeoutPerNode = 10 * time.Millisecond
 )
 
-// errRejected ends waitUntil.
 var errRejected = errors.New("rejects the request")
+
+// finalErrors end waitUntil.
+var finalErrors = []error{errRejected, errUnprovenLog, errSelectionChanged, errUndecidedGroups}
 
 // method is a method expression of nodeClient.
 type method[Request, Response any] func(nodeClient, context.Context, *Request) (*Response, error)
@@ -85,7 +88,7 @@ func (o *Observer) startTimeout(ctx context.Context) (context.Context, context.C
 	return context.WithTimeoutCause(ctx, o.Timeout, fmt.Errorf("timeout after %s", o.Timeout))
 }
 
-// waitUntil repeats check until it passes, or fails with errRejected. It never
+// waitUntil repeats check until it passes, or fails with one of finalErrors. It never
 // succeeds once ctx is done, because canceled calls look like stopped nodes to check.
 func (o *Observer) waitUntil(ctx context.Context, check func() error) error {
 	timeout, cancel := o.startTimeout(ctx)
@@ -95,7 +98,7 @@ func (o *Observer) waitUntil(ctx context.Context, check func() error) error {
 		if failure == nil {
 			return context.Cause(ctx)
 		}
-		if errors.Is(failure, errRejected) || errors.Is(failure, errUnprovenLog) {
+		if slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(failure, final) }) {
 			return failure
 		}
 		select {

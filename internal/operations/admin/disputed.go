@@ -142,7 +142,7 @@ func (s *archiveSurvey) removeCheckedUpdates(ctx context.Context, statuses []sta
 		minLogSize = min(minLogSize, update.logSize)
 	}
 	for _, status := range statuses {
-		if response := status.response; response.LogUnchecked && !response.KnownStale && response.Checkpoint.GetSize() >= minLogSize {
+		if s.admin.awaitsCheck(statuses, status) && status.response.Checkpoint.GetSize() >= minLogSize {
 			return fmt.Errorf("no peer has checked the disk of %s, and %d updates of received-updates/ are in no checked log", status.node, len(s.updates))
 		}
 	}

@@ -13,8 +13,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // RestoreOptions select what Restore does. It always includes the groups that
@@ -60,9 +58,6 @@ type RestoreResult struct {
 	Warnings    []string `json:"warnings,omitempty"`
 }
 
-var errNoGroupWaits = errors.New("no running group waits for a restore with a majority of its owners; start all owners of the restored groups, " +
-	"or name the groups with --group or --all, since nodes cannot detect a rollback that includes their anchors and witnesses")
-
 // Restore activates groups that may have lost acknowledged records, after it has
 // sealed every committee epoch that they served. An interrupted Restore leaves
 // the groups on hold, and can run again. With ErrUpdateLost it also returns a result.
@@ -75,6 +70,16 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if options.DryRun {
 		a = a.withVolatileAddressBook()
 	}
+	for {
+		result, err := a.restoreSelectedGroups(ctx, options)
+		if !errors.Is(err, errSelectionChanged) {
+			return result, err
+		}
+		a.ReportProgress("Selecting the groups again, because %v.", errSelectionChanged)
+	}
+}
+
+func (a *Admin) restoreSelectedGroups(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
 	statuses, err := a.fetchStatusesForChange(ctx)
 	if err != nil {
 		return nil, err
@@ -90,7 +95,7 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 		}
 		a.ReportProgress("Repeating the interrupted restore %d of groups %v.", order.ID, order.Plan.Groups)
 		options.Groups = order.Plan.Groups
-		return a.Restore(ctx, options)
+		return a.restoreSelectedGroups(ctx, options)
 	}
 	if err != nil {
 		return nil, err
@@ -170,16 +175,6 @@ func (a *Admin) planOnSurvivingLog(ctx context.Context, statuses []statusReply, 
 	return order, approver, err
 }
 
-func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
-	counts := map[topology.GroupID]int{}
-	for _, status := range statuses {
-		if matches(status.response) {
-			counts[a.layout.Group(status.node)]++
-		}
-	}
-	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < a.layout.Majority() })
-}
-
 // waitForSurvivingLog returns the statuses of nodes once their logs agree and, except in a dry run, all have the longest.
 func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID, approver *logApprover) (statuses []statusReply, err error) {
 	checkLogs := checkSingleView
@@ -196,6 +191,9 @@ func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID
 	}
 	err = a.waitUntil(ctx, func() error {
 		statuses = a.fetchStatuses(ctx, nodes)
+		if err := a.checkSelectionCurrent(statuses, approver.groups); err != nil {
+			return err
+		}
 		return cmp.Or(approver.approveLongestLog(ctx, statuses), checkLogs(statuses))
 	})
 	return statuses, err
@@ -312,48 +310,3 @@ func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result
 	return result, checkSkippedResolved(skipped)
 }
 
-func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptions) ([]topology.GroupID, error) {
-	groups := a.listGroups()
-	for _, group := range options.Groups {
-		if err := a.checkGroupExists(group); err != nil {
-			return nil, err
-		}
-		if a.isRetired(group) {
-			return nil, fmt.Errorf("group %d is retired, so it has nothing to restore", group)
-		}
-	}
-	// A minority's reports may be outdated, and without that minority the group still decides.
-	// Counting known-stale disks would also select a group that is refilling from intact peers.
-	selected := slices.Concat(options.Groups, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetNeedsRestore))
-	orders, err := a.readUnfinishedOrders()
-	if err != nil {
-		return nil, err
-	}
-	for _, order := range orders { // An interrupted restore may have reached only some of its groups.
-		if slices.ContainsFunc(statuses, func(status statusReply) bool {
-			return status.response.GetNeedsRestore() && status.response.RestoreId == order.ID
-		}) {
-			selected = append(selected, order.Plan.Groups...)
-		}
-	}
-	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return !options.AllGroups && !slices.Contains(selected, group) })
-	if len(groups) == 0 {
-		return nil, errNoGroupWaits
-	}
-	return groups, nil
-}
-
-func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topology.GroupID, replaced []topology.NodeID) error {
-	for _, status := range statuses {
-		switch group := a.layout.Group(status.node); {
-		case status.err == nil:
-		case errors.Is(status.err, errRetired):
-			return fmt.Errorf("the admin directory is out of date: it does not know that group %d is retired; %s", group, meshdirectory.StaleAdminAdvice)
-		case slices.Contains(groups, group):
-			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s does not answer: %w", group, status.node, status.err)
-		case slices.Contains(groups, topology.RegistryGroup) && !slices.Contains(replaced, status.node):
-			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %[1]s if its disk will never be used again: %w", status.node, status.err)
-		}
-	}
-	return nil
-}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -16,7 +17,7 @@ import (
 var errUnprovenLog = errors.New("nothing shows that the longest registry log is this mesh's")
 
 // logApprover decides which registry log a restore may continue. That is the longest, if a node has it as a checked log.
-// A log that only stale disks have may be the latest backup's or a rehearsal's, so its updates need a trace outside data/.
+// A log that only stale or unvouched disks have may be the latest backup's or a rehearsal's, so its updates need a trace outside data/.
 type logApprover struct {
 	admin *Admin
 	// index must include the registry owners' received files.
@@ -73,6 +74,13 @@ func (p *logApprover) checkRegistryGroupHolds(ctx context.Context, longest *qcme
 		"if those disks are from a rehearsal, start their nodes empty; otherwise keep those disks, and run `qcmesh restore --all`", holders, longest.GetSize())
 }
 
+// awaitsCheck reports whether the unchecked log of holder will become checked or known stale without an operator. That needs a trusted owner.
+func (a *Admin) awaitsCheck(statuses []statusReply, holder statusReply) bool {
+	return holder.response.LogUnchecked && !holder.response.KnownStale && slices.ContainsFunc(statuses, func(owner statusReply) bool {
+		return a.layout.Group(owner.node) == a.layout.Group(holder.node) && hasTrust(owner.response, quorum.Trusted)
+	})
+}
+
 func containsCheckpoint(state *registry.State, checkpoint *qcmeshv1.Checkpoint) bool {
 	if checkpoint.GetSize() > state.Size() {
 		return false
@@ -101,10 +109,10 @@ func (p *logApprover) proveLog(ctx context.Context, statuses, holders []statusRe
 		p.proven = state
 		return nil
 	}
-	if slices.ContainsFunc(holders, func(status statusReply) bool { return !status.response.KnownStale }) {
+	if slices.ContainsFunc(holders, func(holder statusReply) bool { return p.admin.awaitsCheck(statuses, holder) }) {
 		return fmt.Errorf("no peer has checked the disks of %v, and %d updates of their registry log are not in the journal", nodes, unknownCount)
 	}
-	return fmt.Errorf("%w: only the stale disks of %v have it, and %d of its updates are neither in the journal nor in received-updates/; "+
+	return fmt.Errorf("%w: only the stale or unvouched disks of %v have it, and %d of its updates are neither in the journal nor in received-updates/; "+
 		"if those disks are from a rehearsal, start their nodes empty; otherwise merge the other journals, or pass --confirm-log %s",
 		errUnprovenLog, nodes, unknownCount, nodes[0])
 }

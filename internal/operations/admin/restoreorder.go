@@ -180,6 +180,26 @@ func getClockDelay(knownID uint64, now time.Time) time.Duration {
 	return 0
 }
 
+// checkClock fails if now is further ahead of most nodes' clocks than a later restore would wait. The restore's ID would force those of its
+// successors ahead too, where they are not in the order of time. The check precedes the order's file, whose ID each later restore exceeds.
+func checkClock(statuses []statusReply, now time.Time) error {
+	var clocks []uint64
+	for _, status := range statuses {
+		if clock := status.response.GetUnixTimeMs(); clock != 0 {
+			clocks = append(clocks, clock)
+		}
+	}
+	if len(clocks) == 0 {
+		return nil
+	}
+	slices.Sort(clocks)
+	if lead := now.Sub(time.UnixMilli(int64(clocks[len(clocks)/2]))); lead > maxAwaitedClockLead {
+		return fmt.Errorf("this machine's clock is %s ahead of most nodes' clocks, expected at most %s; correct the clocks, because a restore's ID is its time",
+			lead.Round(time.Second), maxAwaitedClockLead)
+	}
+	return nil
+}
+
 // chooseOrder exceeds every restore ID in the journal, in the log and at the owners, even if the clock has gone
 // back: an earlier restore in the log would otherwise activate the groups unsealed. The ID stays at the clock if
 // it can, so that it is also below that of a later restore which knows nothing of this one.
@@ -213,6 +233,9 @@ func (a *Admin) chooseOrder(ctx context.Context, statuses []statusReply, owners 
 	}
 	if incarnation = max(id, incarnation); incarnation > math.MaxUint64-2*registry.MinRestoreIDStep-clockStepPeriod {
 		return nil, fmt.Errorf("a node or the journal has the restore ID or incarnation %d, which leaves no room for a higher one", incarnation)
+	}
+	if err := checkClock(statuses, time.Now()); err != nil {
+		return nil, err
 	}
 	if delay := getClockDelay(id, time.Now()); delay > 0 && mayWait {
 		a.ReportProgress("Waiting %s, because restore %d is ahead of the clock.", delay.Round(time.Millisecond), id)

@@ -86,13 +86,26 @@ func TestRestoreWaitsForAnIDThatIsJustAheadOfTheClock(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreAfterAFarFutureIDOutranksALaterOne(t *testing.T) {
-	start := time.Unix(1_800_000_000, 0)
-	knownID := uint64(start.Add(time.Hour).UnixNano())
-	erased := chooseRestoreID(knownID, start.Add(getClockDelay(knownID, start)))
-	if later := chooseRestoreID(knownID, start.Add(time.Hour+time.Second)); later > erased {
-		t.Errorf("the restore IDs are %d and %d; remove this known issue from README.md, and invert its test", erased, later)
+func TestRestoreTakesNoIDThatIsAheadOfMostNodesClocks(t *testing.T) {
+	chooseOrder := func(lags ...time.Duration) error {
+		var statuses []statusReply
+		for _, lag := range lags {
+			statuses = append(statuses, statusReply{response: &qcmeshv1.GetStatusResponse{UnixTimeMs: uint64(time.Now().Add(-lag).UnixMilli())}})
+		}
+		_, err := newOfflineAdmin(t).chooseOrder(t.Context(), statuses, nil, 0, true)
+		return err
 	}
+	require.ErrorContains(t, chooseOrder(0, time.Hour, time.Hour, 0, time.Hour), "ahead of most nodes' clocks")
+	require.NoError(t, chooseOrder(time.Hour, 0, 0, time.Hour, 0))
+}
+
+// Such an ID needs an earlier release, or wrong clocks on the administrator's machine and on most nodes.
+func TestRestoreContinuesALoggedIDThatIsFarAhead(t *testing.T) {
+	loggedID := uint64(time.Now().Add(time.Hour).UnixNano())
+	statuses := []statusReply{{response: &qcmeshv1.GetStatusResponse{UnixTimeMs: uint64(time.Now().UnixMilli())}}}
+	order, err := newOfflineAdmin(t).chooseOrder(t.Context(), statuses, nil, loggedID, true)
+	require.NoError(t, err)
+	require.Equal(t, "the ID exceeds the logged one", order.ID > loggedID, true)
 }
 
 func newOfflineAdmin(t *testing.T) *Admin {

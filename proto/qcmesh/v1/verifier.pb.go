@@ -2314,6 +2314,8 @@ type GetStatusResponse struct {
 	MinNextEpochId uint32 `protobuf:"varint,81,opt,name=min_next_epoch_id,json=minNextEpochId,proto3" json:"min_next_epoch_id,omitempty"`
 	// How long the node has had this boot_id, by its monotonic clock.
 	BootAgeMillis uint64 `protobuf:"varint,100,opt,name=boot_age_millis,json=bootAgeMillis,proto3" json:"boot_age_millis,omitempty"`
+	// The node's clock.
+	UnixTimeMs uint64 `protobuf:"varint,120,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
 	// The node waits for `qcmesh resume`, or for `qcmesh restore` if a machine was
 	// rolled back.
 	NeedsResume bool `protobuf:"varint,110,opt,name=needs_resume,json=needsResume,proto3" json:"needs_resume,omitempty"`
@@ -2571,6 +2573,13 @@ func (x *GetStatusResponse) GetMinNextEpochId() uint32 {
 func (x *GetStatusResponse) GetBootAgeMillis() uint64 {
 	if x != nil {
 		return x.BootAgeMillis
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUnixTimeMs() uint64 {
+	if x != nil {
+		return x.UnixTimeMs
 	}
 	return 0
 }
@@ -3019,8 +3028,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xfb\n" +
-	"\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x9d\v\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3059,7 +3067,9 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x14has_pending_transfer\x18Z \x01(\bR\x12hasPendingTransfer\x12#\n" +
 	"\rlog_unchecked\x18P \x01(\bR\flogUnchecked\x12)\n" +
 	"\x11min_next_epoch_id\x18Q \x01(\rR\x0eminNextEpochId\x12&\n" +
-	"\x0fboot_age_millis\x18d \x01(\x04R\rbootAgeMillis\x12!\n" +
+	"\x0fboot_age_millis\x18d \x01(\x04R\rbootAgeMillis\x12 \n" +
+	"\funix_time_ms\x18x \x01(\x04R\n" +
+	"unixTimeMs\x12!\n" +
 	"\fneeds_resume\x18n \x01(\bR\vneedsResume\x12'\n" +
 	"\x0fanchor_declared\x18o \x01(\bR\x0eanchorDeclared\x12\x1d\n" +
 	"\n" +

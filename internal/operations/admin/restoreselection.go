@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+var (
+	errNoGroupWaits = errors.New("no running group waits for a restore with a majority of its owners; start all owners of the restored groups, " +
+		"or name the groups with --group or --all, since nodes cannot detect every rollback that includes their anchor directories")
+	// errSelectionChanged makes a restore that has changed nothing yet begin again.
+	errSelectionChanged = errors.New("more groups wait for a restore")
+	// errUndecidedGroups reports groups whose operator has not said yet whether they were rolled back.
+	errUndecidedGroups = errors.New("only the operator can tell whether a group was rolled back")
+)
+
+func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
+	counts := map[topology.GroupID]int{}
+	for _, status := range statuses {
+		if matches(status.response) {
+			counts[a.layout.Group(status.node)]++
+		}
+	}
+	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < a.layout.Majority() })
+}
+
+// selectRestoreGroups returns the groups that options name, and those that nothing but a restore can reactivate.
+func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptions) ([]topology.GroupID, error) {
+	groups := a.listGroups()
+	for _, group := range options.Groups {
+		if err := a.checkGroupExists(group); err != nil {
+			return nil, err
+		}
+		if a.isRetired(group) {
+			return nil, fmt.Errorf("group %d is retired, so it has nothing to restore", group)
+		}
+	}
+	// A minority's reports may be outdated, and without that minority the group still decides.
+	// Counting known-stale disks would also select a group that is refilling from intact peers.
+	selected := slices.Concat(options.Groups, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetNeedsRestore))
+	orders, err := a.readUnfinishedOrders()
+	if err != nil {
+		return nil, err
+	}
+	for _, order := range orders { // An interrupted restore may have reached only some of its groups.
+		if slices.ContainsFunc(statuses, func(status statusReply) bool {
+			return status.response.GetNeedsRestore() && status.response.RestoreId == order.ID
+		}) {
+			selected = append(selected, order.Plan.Groups...)
+		}
+	}
+	groups = slices.DeleteFunc(groups, func(group topology.GroupID) bool { return !options.AllGroups && !slices.Contains(selected, group) })
+	if err := a.checkNoneAwaitsResume(statuses, groups); err != nil {
+		return nil, err
+	}
+	if len(groups) == 0 {
+		return nil, errNoGroupWaits
+	}
+	return groups, nil
+}
+
+// checkNoneAwaitsResume fails if a group that is not selected waits for a statement. Sealing it might be
+// needless, and without it the barrier of the seal would leave the selected groups on hold.
+func (a *Admin) checkNoneAwaitsResume(statuses []statusReply, selected []topology.GroupID) error {
+	var waiting []topology.GroupID
+	ready := a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady)
+	for _, status := range statuses {
+		if group := a.layout.Group(status.node); status.response.GetNeedsResume() && !slices.Contains(selected, group) && !slices.Contains(ready, group) {
+			waiting = append(waiting, group)
+		}
+	}
+	if len(waiting) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: groups %v wait for that decision, and nothing was changed; run `qcmesh resume` for those whose machines were not rolled back, "+
+		"and name the others with --group or --all", errUndecidedGroups, slices.Compact(waiting))
+}
+
+// checkSelectionCurrent fails with errSelectionChanged if statuses select a group that is not in selected.
+// It also fails while the registry group can neither store the seal nor is restored with the others.
+func (a *Admin) checkSelectionCurrent(statuses []statusReply, selected []topology.GroupID) error {
+	groups, err := a.selectRestoreGroups(statuses, RestoreOptions{Groups: selected})
+	if err != nil {
+		return err
+	}
+	if len(groups) > len(selected) {
+		return errSelectionChanged
+	}
+	if !slices.Contains(append(groups, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady)...), topology.RegistryGroup) {
+		return errors.New("group 0 must store the seals, but has no ready majority; start its owners, or pass --all")
+	}
+	return nil
+}
+
+func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topology.GroupID, replaced []topology.NodeID) error {
+	for _, status := range statuses {
+		switch group := a.layout.Group(status.node); {
+		case status.err == nil:
+		case errors.Is(status.err, errRetired):
+			return fmt.Errorf("the admin directory is out of date: it does not know that group %d is retired; %s", group, meshdirectory.StaleAdminAdvice)
+		case slices.Contains(groups, group):
+			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s does not answer: %w", group, status.node, status.err)
+		case slices.Contains(groups, topology.RegistryGroup) && !slices.Contains(replaced, status.node):
+			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %[1]s if its disk will never be used again: %w", status.node, status.err)
+		}
+	}
+	return nil
+}
