@@ -11,6 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/chaos"
 )
 
+const defaultChaosGroupCount = 3
+
 func newChaosCommand(global *globalOptions) *cobra.Command {
 	config := chaos.Config{Progress: os.Stderr}
 	command := &cobra.Command{
@@ -25,6 +27,13 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !command.Flags().Changed("nodes") {
+				config.NodeCount = defaultChaosGroupCount * config.Replicas
+			} else if !command.Flags().Changed("replicas") {
+				if config.Replicas, err = meshdirectory.ChooseReplicas(config.NodeCount, false); err != nil {
+					return err
+				}
+			}
 			chaos.UseClientProxies()
 			report, err := chaos.Run(command.Context(), config)
 			if err != nil {
@@ -33,8 +42,8 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 			return global.printFindings(report, &report.Findings)
 		},
 	}
-	command.Flags().IntVar(&config.NodeCount, "nodes", 15, "number of verifiers")
-	command.Flags().IntVar(&config.Replicas, "replicas", meshdirectory.DefaultReplicas, "owners per group")
+	command.Flags().IntVar(&config.NodeCount, "nodes", 0, "number of verifiers (default three groups)")
+	command.Flags().IntVar(&config.Replicas, "replicas", meshdirectory.DefaultReplicas, "owners per group; it is 5 if only 5 divides --nodes")
 	command.Flags().Float64Var(&config.Rate, "rate", 300, "new valid certificates per second")
 	command.Flags().DurationVar(&config.Duration, "duration", 20*time.Second, "how long to inject faults")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the load and the faults")

@@ -31,7 +31,7 @@ const (
 var Systems = []string{systemQcmesh, systemPeerPacked, systemCoordinated, systemPortable, systemPeerPlain, systemReference}
 
 const (
-	nodeCount = 5
+	nodeCount = 6
 	// A reference replica has one thread, which the signature checks of 40,000 records
 	// a second would fill. Three groups stand in for a verifier's worker threads.
 	referenceNodeCount = 15
