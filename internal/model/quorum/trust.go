@@ -55,6 +55,6 @@ func (s *ReadSet) AddActive() {
 func (s ReadSet) IsSufficient(layout topology.Layout) bool {
 	majority := layout.Majority()
 	return s.TrustedCount >= majority ||
-		s.TrustedCount >= layout.BlockingCount() && s.OriginalCount >= min(majority+1, layout.Replicas) ||
+		s.TrustedCount >= layout.BlockingCount() && s.OriginalCount > majority ||
 		layout.Replicas == 2 && s.ActiveCount == 1
 }

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // ErrResumed stops a process that was resumed from a snapshot of its memory. The
-// node then starts again from its disk, which it has marked as stale.
+// node then starts again from its disk.
 var ErrResumed = errors.New("the process was resumed from a memory snapshot")
 
 // MaxPauseDuration is the longest that a process may not run, by either of its clocks, before its
@@ -34,7 +35,7 @@ const (
 
 // Anchor is what a start has found outside its store.
 type Anchor struct {
-	// State must outlast a crash until the start's first commit, which records it, is durable. It may last until ReleaseAnchor.
+	// State outlasts restarts until ReleaseAnchor.
 	State AnchorState
 	// IsDeclared means that the configuration promises that the anchor directory is never snapshotted, backed up or restored.
 	IsDeclared bool
@@ -46,15 +47,18 @@ type Anchor struct {
 type Machine interface {
 	// GetAnchor returns the same value throughout one start.
 	GetAnchor() Anchor
+	// ListInterimValues returns the last value at key of each start that ran on another data directory since this one last did,
+	// and never became active. isComplete is false if one of them cannot be read. It does no I/O.
+	ListInterimValues(key storage.Key) (values [][]byte, isComplete bool)
 	// GetDisruptionMarker returns a value that changes whenever the process may have been resumed from a memory snapshot:
 	// after a pause or a clock step above MaxPauseDuration, and at each signal of the hypervisor. It runs for every batch of
 	// events, so it may not need a system call.
 	GetDisruptionMarker() uint64
 	// HasLaterFrame reads the journal from the device, and reports whether it has a commit or a name that this process has not
-	// written. It runs off the event loop, after a disruption. The node calls Store.Commit only after it has returned.
+	// written. It runs off the event loop, after a disruption. The node commits nothing until it returns, and stops if it returns true.
 	HasLaterFrame() (bool, error)
 	// ReleaseAnchor durably deletes what made State differ from AnchorMatched, and the files of EarlierProgress. It runs off the
-	// event loop, when a recovery has copied its peers, and before the node becomes active.
+	// event loop, once in each start, when a recovery has copied its peers and before the node becomes active.
 	ReleaseAnchor() error
 }
 

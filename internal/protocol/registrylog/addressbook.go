@@ -110,16 +110,14 @@ func (l *Log) isCurrentAddressBook(signed authority.Signed) bool {
 
 func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
 	if l.breaksGroups(m.Signed, l.addressBook.book) {
-		if !l.isUnlisted(from.Node) {
-			l.keepRotation(m.Signed)
-		}
+		l.keepRotation(m.Signed)
 		return
 	}
 	err := l.InstallAddressBook(m.Signed)
 	if err != nil && !errors.Is(err, authority.ErrSuperseded) { // A peer may just be behind.
 		l.host.Logger.Warn("rejected an address book", "peer", from.Node, "error", err)
 	}
-	if l.isUnlisted(from.Node) || bytes.Equal(m.Signed, l.addressBook.message.Signed) {
+	if bytes.Equal(m.Signed, l.addressBook.message.Signed) {
 		return
 	}
 	l.joinPeerRevocations(m.Signed)

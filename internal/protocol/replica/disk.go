@@ -88,6 +88,7 @@ func JudgeDisk(h *host.Host) *Disk {
 	} else {
 		disk.upgradeState(h, anchor.EarlierProgress)
 	}
+	s.joinInterimStates(h)
 	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted; {
 	case anchor.State == host.AnchorMismatched:
 		h.Logger.Warn("the disk is stale: the data directory does not match the journal", "disk", s.Progress)
@@ -113,6 +114,20 @@ func (s *state) recordStop(h *host.Host) (wasActive bool) {
 		s.Progress.Position = damage.End
 	}
 	return true
+}
+
+// joinInterimStates takes the fences and reservations that the node has acknowledged on other data directories.
+// Its own fences there stay foreign, because they may hide an earlier one that is.
+func (s *state) joinInterimStates(h *host.Host) {
+	values, isComplete := h.Machine.ListInterimValues(stateKey)
+	for _, value := range values {
+		var interim state
+		h.Decode(stateKey, value, &interim)
+		interim.Fenced[h.Slot] = 0
+		s.Fenced.Join(&interim.Fenced)
+		s.Reserved.Join(&interim.Reserved)
+	}
+	s.KnownStale = s.KnownStale || !isComplete
 }
 
 // markRolledBack also forgets the fences of the other owners, as an older backup would have. This one may have

@@ -63,7 +63,7 @@ func (r *Replica) recoverAfterDisruption() {
 		if err != nil {
 			h.Fail(fmt.Errorf("read the journal after a pause: %w", err))
 		} else if hasLaterFrame {
-			r.stopResumed("the journal has a commit that this process has not written")
+			h.Fail(fmt.Errorf("%w: the journal has a commit that this process has not written", host.ErrResumed))
 		}
 	})
 }

@@ -3,19 +3,12 @@ package replica
 import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // diskLoss has the owners for which no statement can vouch.
 type diskLoss struct {
 	// stale includes replaced.
 	stale, replaced quorum.Slots
-}
-
-// isFatal reports whether the group needs a restore, even if all other owners answer and are trusted.
-func (l diskLoss) isFatal(layout topology.Layout) bool {
-	trustedCount := layout.Replicas - l.stale.Count()
-	return !quorum.ReadSet{OriginalCount: layout.Replicas - l.replaced.Count(), TrustedCount: trustedCount, ActiveCount: trustedCount}.IsSufficient(layout)
 }
 
 // findLoss includes the owners whose replies do not count, if they call their own disks stale.
@@ -39,13 +32,15 @@ func (r *Replica) findLoss() diskLoss {
 	return loss
 }
 
-// isLossFatal reports whether loss keeps the recovery from ending without a restore order.
+// isLossFatal reports whether the recovery needs a restore order, even if all other owners answer and are trusted.
 func (r *Replica) isLossFatal(loss diskLoss) bool {
-	layout := r.host.Layout
-	if layout.Replicas == 2 && r.getActivePeers() == 0 && r.selectAnswered(func(int) bool { return true }) != 0 && loss.replaced != 0 {
-		return r.recovery.restoreID == 0 // The other owner cannot become active again.
+	layout, a := r.host.Layout, &r.recovery
+	recovering := r.selectAnswered(func(slot int) bool { return !a.reservations[slot].Active })
+	best := quorum.ReadSet{
+		OriginalCount: layout.Replicas - loss.replaced.Count(), TrustedCount: layout.Replicas - loss.stale.Count(),
+		ActiveCount: (r.getOtherOwners() &^ loss.stale &^ recovering).Count(),
 	}
-	return r.recovery.restoreID == 0 && loss.isFatal(layout)
+	return a.restoreID == 0 && !best.IsSufficient(layout)
 }
 
 // needsRestore reports whether two attempts have found the same fatal loss. The replies

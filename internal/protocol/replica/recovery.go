@@ -32,9 +32,8 @@ type recovery struct {
 	restoreID uint64
 	// followsDisruption means that the process may have been resumed from a memory snapshot.
 	followsDisruption bool
-	// hasPeerState means that a peer's fences have been compared with the disk. isDiskRecognized means that
-	// a trusted peer knows the disk's last incarnation, which it would not if that had run in isolation.
-	hasPeerState, isDiskRecognized bool
+	// hasPeerState means that a peer's fences have been compared with the disk.
+	hasPeerState bool
 	// earlierLoss is what an earlier attempt has found, if it was fatal.
 	earlierLoss diskLoss
 
@@ -119,9 +118,9 @@ func (r *Replica) getHighestIncarnation() quorum.Incarnation {
 }
 
 func (r *Replica) driveRecovery() {
-	h, s, a := r.host, &r.state, &r.recovery
+	h, a := r.host, &r.recovery
 	r.checkReports()
-	r.log.ObserveRecovery(a.hasPeerState && !s.KnownStale && (a.isDiskRecognized || r.getTrust() == quorum.Trusted))
+	r.log.ObserveRecovery(a.hasPeerState && r.judgeAnchor() == quorum.Trusted)
 	if r.isAttemptObsolete() {
 		r.startAttempt()
 	} else if !a.isFencing {
@@ -203,9 +202,6 @@ func (r *Replica) sendRecoveryRequests() {
 // match an earlier data directory, which lacks what the node is about to acknowledge.
 func (r *Replica) releaseAnchor() bool {
 	h := r.host
-	if anchor := h.Machine.GetAnchor(); r.isAnchorReleased || anchor.State == host.AnchorMatched && len(anchor.EarlierProgress) == 0 {
-		return true
-	}
 	if !r.isReleasingAnchor {
 		r.isReleasingAnchor = true
 		var err error
@@ -215,7 +211,7 @@ func (r *Replica) releaseAnchor() bool {
 			}
 		})
 	}
-	return false
+	return r.isAnchorReleased
 }
 
 func (r *Replica) activate() {

@@ -13,17 +13,16 @@ import (
 
 // Package simulation tests this package's behaviour.
 
-func TestStoredStateFormatNeverChanges(t *testing.T) {
-	sample := state{
+func TestEarlierStateFormatNeverChanges(t *testing.T) {
+	sample := earlierState{state: state{
 		GroupState: wire.GroupState{
 			Fenced: quorum.Vector{1}, Reserved: quorum.Vector{0, 2}, RestoreID: 6,
-			Observations: []wire.Observation{{Node: 3, Progress: wire.Progress{Incarnation: 4, Position: 5}}},
 		},
 		Progress:   wire.Progress{Incarnation: 7, Position: 8},
 		Recovering: true,
 		Boots:      []wire.Cursor{{Boot: 9, Position: 10}},
 		Cursors:    [topology.MaxReplicas]wire.Cursor{{Boot: 11, Position: 12}},
-	}
+	}, observations: []wire.Observation{{Node: 3, Progress: wire.Progress{Incarnation: 4, Position: 5}}}}
 	expected := strings.Join([]string{
 		"01", "0100000000000000", // Fenced
 		"02", "0000000000000000", "0200000000000000", // Reserved

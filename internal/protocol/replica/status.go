@@ -106,7 +106,7 @@ func (r *Replica) describeWait() string {
 func (r *Replica) describeTail() string {
 	h, remedy := r.host, "empty this node's data directory"
 	// If this disk is needed, either remedy needs a restore, and this one keeps the records.
-	if loss, own := r.findLoss(), bitset.Only(h.Slot); (diskLoss{loss.stale | own, loss.replaced | own}).isFatal(h.Layout) {
+	if loss, own := r.findLoss(), bitset.Only(h.Slot); r.isLossFatal(diskLoss{loss.stale | own, loss.replaced | own}) {
 		remedy = "run `qcmesh restore --group 0`"
 		if h.Group != topology.RegistryGroup { // Only a restore that includes the registry group approves a log.
 			remedy = "run `qcmesh restore --all`"

@@ -35,10 +35,18 @@ func (r *Replica) isDiskNew() bool { return r.state.Progress.Incarnation == 0 }
 
 // getTrust returns how this node counts in its own recovery and in its peers'.
 func (r *Replica) getTrust() quorum.Trust {
+	if len(r.repair.lost) > 0 && !r.state.IsReplaced {
+		return quorum.Stale
+	}
+	return r.judgeAnchor()
+}
+
+// judgeAnchor is getTrust without regard to the records that a salvage has lost, and a peer may yet repair.
+func (r *Replica) judgeAnchor() quorum.Trust {
 	switch s := &r.state; {
 	case s.IsReplaced:
 		return quorum.Replaced
-	case r.isDiskStale():
+	case s.KnownStale:
 		return quorum.Stale
 	case r.isVouched:
 		return quorum.Trusted
