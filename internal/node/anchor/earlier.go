@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -25,7 +24,7 @@ func (f *File) loadEarlierValues() {
 
 // saveEarlierValues runs before the first write of an incarnation.
 func (f *File) saveEarlierValues() {
-	values := wire.MergeEnds(host.MaxStopCount, slices.Concat(f.earlierValues, f.marker.loaded, []wire.Progress{f.highest}))
+	values := slices.Compact(slices.Concat(f.earlierValues, f.marker.loaded, []wire.Progress{f.highest}))
 	if slices.Equal(values, f.earlierValues) {
 		return
 	}

@@ -76,7 +76,7 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 			return nil, errors.Join(err, store.Close())
 		}
 	}
-	loaded := &loadedVerifier{store: store, handle: &machineHandle{machine: l.machine}, environment: new(deferringEnvironment)}
+	loaded := &loadedVerifier{store: store, handle: &machineHandle{machine: l.machine, isDeclared: l.Node.IsAnchorDeclared()}, environment: new(deferringEnvironment)}
 	needsAnchorPathCheck := l.Node.NeedsAnchorPathCheck()
 	if needsAnchorPathCheck {
 		loaded.handle.beforeWrite = sync.OnceFunc(l.recordActivation)
@@ -87,7 +87,6 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 		Host: host.Config{
 			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle, Archive: reserveReleasingArchive{l},
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
-			HasAnchorPath: l.Node.AnchorPath != "", IsAnchorPathUnknown: needsAnchorPathCheck,
 		},
 		Coordinator:          l.Coordinator,
 		AddressBook:          addressBook,

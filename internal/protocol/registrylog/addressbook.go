@@ -142,7 +142,7 @@ func (l *Log) GetAddressBook() *topology.AddressBook { return l.addressBook.book
 // RecordUnverifiedGossip notes the address book version of a sender that may be a moved peer or a rehearsal's copy.
 func (l *Log) RecordUnverifiedGossip(m *wire.Gossip) {
 	if m.AddressBookVersion > l.addressBook.book.Version {
-		l.unverifiedBookVersion, l.unverifiedBookExpiry = m.AddressBookVersion, l.host.Now.Add(unlistedNodeTimeout)
+		l.unverifiedBookVersion, l.unverifiedBookExpiry = m.AddressBookVersion, l.host.Now.Add(unverifiedBookTimeout)
 	}
 }
 

@@ -30,6 +30,8 @@ const (
 	// suspicionTimeout lets a suspected split view end once the other node has stopped.
 	// It is several heartbeats, each of which can show the difference again.
 	suspicionTimeout = 5 * heartbeatInterval
+	// unverifiedBookTimeout exceeds the time between two heartbeats from one node to another.
+	unverifiedBookTimeout = 20 * heartbeatInterval
 	// requiredRestoreTimeout lets a heartbeat reach every peer with an abandoned log. The
 	// requirement then ends, because another rollback may have erased that restore.
 	requiredRestoreTimeout = 20 * heartbeatInterval
