@@ -133,8 +133,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 		return
 	}
 	message := decodeFrame(frame)
-	switch request := message.(type) {
-	case *clientwire.VoteRequest:
+	if request, isVote := message.(*clientwire.VoteRequest); isVote {
 		s.observeRequest(request.ID, &request.Certificate)
 		s.mesh.markIf(repairedRegistryLog, request.Repair.RegistrySize > 0)
 		s.mesh.markIf(carriedProof, len(request.Repair.Proofs) > 0)
@@ -142,7 +141,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 			request.Repair.Proofs = append(request.Repair.Proofs, forgeProofs(&request.Certificate)...)
 		}
 	}
-	sent, replies := c.encodeRequest(message)
+	sent := clientwire.Append(&c.coder, nil, message)
 	c.pushRequest(func(p *process) {
 		if s.mesh.liars.answer(c, message) {
 			return
@@ -152,7 +151,7 @@ func (s *service) Send(link *collector.Link, frame []byte) {
 			return
 		}
 		p.runEvent(func() {
-			requireDecoded(sent, p.verifier.Voter.HandleFrame(replies, sent))
+			requireDecoded(sent, p.verifier.Voter.HandleFrame(session{c}, sent))
 			clear(sent) // exposes a handler that retains the bytes
 		})
 	})
