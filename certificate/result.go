@@ -34,8 +34,8 @@ const (
 	ReasonUnknownCommittee
 	ReasonEvidencePending
 	ReasonOverloaded
-	// ReasonRollbackDetected comes from whoever counts the owners' votes: the group
-	// no longer has an acceptance or a registry entry that it had confirmed.
+	// ReasonRollbackDetected comes only from earlier releases. A group that may have
+	// been rolled back holds with ReasonNoMajority.
 	ReasonRollbackDetected
 )
 

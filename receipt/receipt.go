@@ -22,7 +22,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
-// minUncertifiedVotes is the majority of the default group of five. Fewer nodes must
+// minUncertifiedVotes is the majority of the first release's group of five. Fewer nodes must
 // not be able to make themselves a majority by claiming a small group.
 const minUncertifiedVotes = 3
 
@@ -45,6 +45,7 @@ type Checker struct {
 	GenesisHash [32]byte
 
 	authorities *x509.CertPool
+	revoked     credentials.RevokedNodes
 	mutex       sync.Mutex
 	// nodeKeys has the verified delegations, by signing key.
 	nodeKeys map[certificate.PublicKey]*nodeKey
@@ -60,7 +61,8 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 }
 
 // LoadChecker is NewChecker for a PEM file with one or more CA certificates. It takes
-// GenesisHash from that file or, if it names no mesh, from the cert.pem beside it.
+// GenesisHash from that file or, if it names no mesh, from the cert.pem beside it. It also calls LoadRevokedNodes
+// for the revoked-nodes.json beside it or, for a file in a mesh's admin/, in that mesh's client/.
 func LoadChecker(caPath string) (*Checker, error) {
 	trust, err := credentials.ReadTrust(caPath)
 	if err != nil {
@@ -68,11 +70,14 @@ func LoadChecker(caPath string) (*Checker, error) {
 	}
 	checker := NewChecker(trust.Pool)
 	checker.GenesisHash = trust.FindGenesisHash(filepath.Dir(caPath))
+	if err := checker.loadRevokedNodesOfCA(caPath); err != nil {
+		return nil, err
+	}
 	return checker, nil
 }
 
-// Check returns nil if every vote of r is authentic, and the votes are from a majority
-// of one group of this mesh, answer one request and do not fence one another. It then
+// Check returns nil if every vote of r is authentic and precedes any known removal of its key, and the votes are
+// from a majority of one group of this mesh, answer one request and do not fence one another. It then
 // vouches that those nodes signed all fields of r; see docs/receipts.md for what that proves.
 func (c *Checker) Check(r *certificate.Receipt) error {
 	switch {
@@ -90,6 +95,9 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 		key, err := c.verifyVote(&r.Acceptance, &r.Votes[index])
 		if err != nil {
 			return fmt.Errorf("vote of %s: %w", topology.NodeID(r.Votes[index].Node), err)
+		}
+		if err := c.checkRemoval(key, &r.Votes[index]); err != nil {
+			return fmt.Errorf("vote of %s: %w", key.node, err)
 		}
 		if key.hasExternalCA && !c.hasGenesisHash() {
 			return fmt.Errorf("vote of %s: %w", key.node, ErrUnknownMesh)

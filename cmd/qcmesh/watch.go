@@ -62,7 +62,8 @@ func newEvidenceWatchCommand(global *globalOptions) *cobra.Command {
 		Use:   "watch",
 		Short: "Print every proof, and then each new one, until interrupted",
 		Long: "Print every proof, and then each new one, until interrupted. A line has the columns of \"evidence list\",\n" +
-			"separated by tabs, or with --json the whole proof. The command waits through any outage.",
+			"separated by tabs, or with --json the whole proof. The command waits through any outage,\n" +
+			"but exits if no known verifier answers after its own pause, because all may have moved.",
 		Args: cobra.NoArgs,
 	}
 	resumePath := command.Flags().String("resume-file", "", "`file` that records what was printed, so that the next run continues from there")

@@ -36,10 +36,12 @@ type service struct {
 }
 
 // Serve serves the mesh of config on listener until ctx ends. It needs no verifier
-// to be reachable when it starts. It closes listener. logger must not block.
+// to be reachable when it starts, but fails if the first one reports a mesh that is too
+// large for the file descriptor limit. It closes listener. logger must not block.
 func Serve(ctx context.Context, listener net.Listener, config client.Config, logger *slog.Logger) error {
 	defer listener.Close()
-	if err := checkDescriptorLimit(); err != nil {
+	limit, err := readDescriptorLimit()
+	if err != nil {
 		return err
 	}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
@@ -54,8 +56,12 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 	defer cancel()
 
 	internals := router.GetClientInternals(mesh)
-	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}}
-	background.Go(func() { reads.followTopology(ctx) })
+	reads := &reader{http: &router.CheckedHTTPClient{Client: internals.HTTP, Directory: internals.Directory}, descriptorLimit: limit}
+	failure := make(chan error, 1)
+	background.Go(func() {
+		failure <- reads.followTopology(ctx)
+		cancel()
+	})
 	background.Go(func() {
 		if err := mesh.Connect(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn("cannot connect to the mesh yet", "error", err)
@@ -74,7 +80,7 @@ func Serve(ctx context.Context, listener net.Listener, config client.Config, log
 	if err := server.Serve(limited); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
-	return nil
+	return <-failure
 }
 
 // admitRequests passes on each request within its connection's shares, and counts it toward activity.

@@ -17,7 +17,7 @@ import (
 type verifierStatus = qcmeshv1.GetStatusResponse
 
 // GetStatus describes a verifier, but is ready only if the gateway reaches a ready majority of some
-// group. The gateway's health follows it. Requiring every group
+// group, and has the file descriptors for the whole mesh. The gateway's health follows it. Requiring every group
 // would let one failed group take all gateways out of service.
 func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusRequest) (*verifierStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -27,7 +27,7 @@ func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 		if statusErr != nil {
 			return nil, convertReadError(statusErr)
 		}
-		return markNotReady(status, err), nil
+		return markNotReady(status, "the topology: "+err.Error()), nil
 	}
 	ready := r.readyOwners.Load()
 	groups := shuffleBehind(r.listGroups(), func(owners []string) bool { return ready != nil && slices.Equal(owners, *ready) })
@@ -37,18 +37,21 @@ func (r *reader) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 	})
 	if err == nil {
 		r.readyOwners.Store(&owners)
+		if err := r.checkDescriptorLimit(); err != nil {
+			return markNotReady(status, "a restart: "+err.Error()), nil
+		}
 		return status, nil
 	}
 	if answer := lastAnswer.Load(); answer != nil && findRejection(err) == nil {
-		return markNotReady(answer, err), nil
+		return markNotReady(answer, "a group with a ready majority: "+err.Error()), nil
 	}
 	return nil, convertReadError(err)
 }
 
-func markNotReady(answer *verifierStatus, cause error) *verifierStatus {
+func markNotReady(answer *verifierStatus, waitingFor string) *verifierStatus {
 	status := proto.CloneOf(answer)
 	if status.Ready {
-		status.WaitingFor = "a group with a ready majority: " + cause.Error()
+		status.WaitingFor = waitingFor
 	}
 	status.Ready = false
 	return status

@@ -29,7 +29,8 @@ type verifierClient = qcmeshv1connect.VerifierServiceClient
 
 // reader passes each read to any verifier that answers.
 type reader struct {
-	http *router.CheckedHTTPClient
+	http            *router.CheckedHTTPClient
+	descriptorLimit descriptorLimit
 
 	refreshes    singleflight.Group
 	statusProbes singleflight.Group

@@ -31,18 +31,24 @@ type refreshResult struct {
 }
 
 // followTopology keeps the addresses and the revoked keys current until ctx ends, also
-// at a gateway that gets no certificates.
-func (r *reader) followTopology(ctx context.Context) {
-	for ctx.Err() == nil {
+// at a gateway that gets no certificates. It fails if the first topology needs more file descriptors.
+func (r *reader) followTopology(ctx context.Context) error {
+	for isFirst := true; ctx.Err() == nil; {
 		delay := refreshInterval
 		if r.refreshTopology(ctx) != nil {
 			delay = readTimeout
+		} else if isFirst {
+			if err := r.checkDescriptorLimit(); err != nil {
+				return err
+			}
+			isFirst = false
 		}
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
 		}
 	}
+	return nil
 }
 
 // requireTopology precedes a read, so that the gateway knows the revoked keys.

@@ -5,6 +5,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -48,6 +50,17 @@ func dialGateway(t *testing.T, gateway *meshtest.Gateway) *grpc.ClientConn {
 func callVerify(t *testing.T, conn *grpc.ClientConn, signed *certificate.Certificate) (*qcmeshv1.VerifyResponse, error) {
 	response, request := new(qcmeshv1.VerifyResponse), &qcmeshv1.VerifyRequest{Certificate: apiconvert.CertificateToProto(signed)}
 	return response, conn.Invoke(meshtest.NewContext(t), qcmeshv1connect.VerifierServiceVerifyProcedure, request, response)
+}
+
+func waitForHealth(t *testing.T, conn *grpc.ClientConn, expected grpc_health_v1.HealthCheckResponse_ServingStatus) {
+	t.Helper()
+	meshtest.WaitUntil(t, func() error {
+		response, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), new(grpc_health_v1.HealthCheckRequest))
+		if err == nil && response.Status != expected {
+			return fmt.Errorf("the status is %s, expected %s", response.Status, expected)
+		}
+		return err
+	})
 }
 
 // httpResponse has the status of a response and, for an error, its fields.

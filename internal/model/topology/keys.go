@@ -18,13 +18,20 @@ const (
 	maxClockGeneration = 3_500_000_000
 )
 
+var clockOrigin = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // GetClockGeneration orders the keys from copies of the admin directory that know nothing
 // of each other. It returns 0 for a time outside its range.
 func GetClockGeneration(now time.Time) KeyGeneration {
-	if count := now.Sub(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)) / KeyGenerationInterval; count > 0 && count < maxClockGeneration {
+	if count := now.Sub(clockOrigin) / KeyGenerationInterval; count > 0 && count < maxClockGeneration {
 		return KeyGeneration(count)
 	}
 	return 0
+}
+
+// GetClockIntervalEnd returns the time from which GetClockGeneration exceeds g, if g is within its range.
+func (g KeyGeneration) GetClockIntervalEnd() (end time.Time, isInRange bool) {
+	return clockOrigin.Add(time.Duration(g+1) * KeyGenerationInterval), g < maxClockGeneration
 }
 
 // GetMaxKeyGeneration returns the highest generation that a command gives to a key up to that address book version.

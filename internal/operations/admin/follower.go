@@ -135,10 +135,16 @@ func replaceObserver(observers chan *Observer, observer *Observer) {
 }
 
 // sendObservers sends an observer with the current files and addresses after each reconnectInterval.
-// It returns when ctx ends or the mesh rejects the identity. The caller has called loadFiles.
+// It returns when ctx ends, the mesh rejects the identity, or contactMonitor gives up. The caller has called loadFiles.
 func (f *follower) sendObservers(ctx context.Context, observers chan *Observer) error {
+	var contact contactMonitor
+	go contact.watchPauses(ctx)
 	for {
+		startedAt := time.Now()
 		observer, err := f.connectRegistryGroup(ctx)
+		if lost := contact.recordAttempt(startedAt, time.Now(), err); lost != nil && ctx.Err() == nil {
+			return lost
+		}
 		switch {
 		case isPermanent(err):
 			return err

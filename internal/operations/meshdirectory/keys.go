@@ -111,7 +111,9 @@ func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
 	if err != nil {
 		return err
 	}
-	content, err := credentials.FormatRevokedNodes(m.AddressBook.Nodes, known)
+	// Without an earlier file every removal gets the present time, which rejects no valid receipt.
+	earlier, _ := credentials.ReadRevokedNodesFile(filepath.Join(GetClientDirectory(m.Directory), credentials.RevokedNodesFile))
+	content, err := earlier.FormatSuccessor(m.AddressBook.Nodes, known, time.Now())
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,43 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+)
+
+// LoadRevokedNodes makes Check reject a vote that is dated after the removal of its key, according to
+// the revoked-nodes.json at path. It replaces an earlier file, and must not run concurrently with Check.
+func (c *Checker) LoadRevokedNodes(path string) (err error) {
+	c.revoked, err = credentials.ReadRevokedNodesFile(path)
+	return err
+}
+
+// loadRevokedNodesOfCA loads the file in the directory of caPath or, for a mesh's admin directory, in that mesh's client directory.
+func (c *Checker) loadRevokedNodesOfCA(caPath string) error {
+	directory, err := filepath.Abs(filepath.Dir(caPath))
+	if err != nil {
+		return err
+	}
+	err = c.LoadRevokedNodes(filepath.Join(directory, credentials.RevokedNodesFile))
+	if errors.Is(err, fs.ErrNotExist) && filepath.Base(directory) == "admin" {
+		err = c.LoadRevokedNodes(filepath.Join(directory, "..", "client", credentials.RevokedNodesFile))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (c *Checker) checkRemoval(key *nodeKey, vote *certificate.ReceiptVote) error {
+	if removedAt, isKnown := c.revoked.FindRemovalTime(key.node, key.generation, key.notBefore); isKnown && vote.Time.After(removedAt) {
+		return fmt.Errorf("its time is %s, but its key of generation %d was revoked, replaced or retired at %s",
+			vote.Time.UTC().Format(time.RFC3339Nano), key.generation, removedAt.UTC().Format(time.RFC3339Nano))
+	}
+	return nil
+}
