@@ -86,6 +86,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		NeedsRestore:         replica.NeedsRestore,
 		NeedsResume:          replica.NeedsResume,
 		DiskTrust:            replica.Trust.String(),
+		FromEarlierRelease:   replica.IsUpgrading,
 		KnownStale:           replica.KnownStale,
 		LogUnchecked:         v.Log.IsUnchecked(),
 		MinNextEpochId:       v.Log.GetMinNextEpochID(),
