@@ -45,11 +45,11 @@ type damageLocator struct {
 // newDamageLocator must precede every change of a salvage. It returns nil if the manifest does not say what the store had.
 func (r *recovery) newDamageLocator() *damageLocator {
 	previous := r.manifest
-	if previous.version != formatVersion || previous.origin != OriginFormatted {
+	if !previous.hasStoreID() || previous.origin != OriginFormatted || previous.version == formatVersion && r.journals.current == nil {
 		return nil
 	}
-	// Without a clean shutdown the manifest lacks the end of the log, so nothing may suggest a loss there.
-	if previous.journal.size > 0 && (r.files.hasCorruptionMarker || r.checkJournal(previous) != nil) {
+	// Without a clean shutdown a manifest of version 3 lacks the end of the log, so nothing may suggest a loss there.
+	if previous.legacyJournal.size > 0 && (r.files.hasCorruptionMarker || r.checkLegacyJournal(previous) != nil) {
 		return nil
 	}
 	l := &damageLocator{directory: r.directory, previous: previous, lost: map[Key]Summary{}}
@@ -102,7 +102,7 @@ func (l *damageLocator) compareSegments() (unnamed []hole, err error) {
 		case index < len(l.previous.segments)-1:
 		case len(remaining) == 1 && remaining[0].salt == listed.salt && remaining[0].base >= end && len(remaining[0].holes) == 0:
 			end, remaining = remaining[0].base, nil // The journal's frames continue the active segment.
-		case found.end < end && l.previous.journal.size > 0:
+		case found.end < end && l.previous.legacyJournal.size > 0:
 			return nil, errUnidentified
 		default:
 			end = max(end, found.end)

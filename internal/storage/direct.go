@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // maxDirectSize bounds the bytes between two syncs of a file from OpenDirect.
-const maxDirectSize = 64 << 10
+const maxDirectSize = 256 << 10
 
 // directFile collects writes, and passes them to the device in one request that is durable when it
 // completes. With io_uring no thread blocks meanwhile, so Go's scheduler need not start another.
@@ -44,14 +45,32 @@ func (OSFS) OpenDirect(path string) (WritableFile, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Munmap(memory))
 	}
+	if err := waitForLock(file); err != nil {
+		return nil, errors.Join(err, file.Close(), unix.Munmap(memory))
+	}
 	result := &directFile{file: file, pending: memory[:0]}
 	result.ring, result.ringError = uring.New()
 	return result, nil
 }
 
+// waitForLock locks file. A write that a killed process has left in flight keeps that process's
+// lock, and could otherwise overwrite a later frame.
+func waitForLock(file *os.File) error {
+	const lockTimeout, retryInterval = 10 * time.Second, 5 * time.Millisecond
+	for deadline := time.Now().Add(lockTimeout); ; time.Sleep(retryInterval) {
+		err := lockFile(file, syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, syscall.EWOULDBLOCK) || time.Now().After(deadline) {
+			return fmt.Errorf("lock %s, which another process may be writing: %w", file.Name(), err)
+		}
+	}
+}
+
 // GetUringError returns why commits do not use io_uring and so block a thread, or nil if they use it.
 func (s *Store) GetUringError() error {
-	if direct, isDirect := s.writer.direct.(*directFile); isDirect {
+	if direct, isDirect := s.writer.journal.direct.(*directFile); isDirect {
 		return direct.ringError
 	}
 	return nil
@@ -96,5 +115,5 @@ func (f *directFile) Close() (err error) {
 	if f.ring != nil {
 		err = f.ring.Close()
 	}
-	return errors.Join(err, f.file.Close(), unix.Munmap(f.pending[:maxDirectSize]))
+	return errors.Join(err, fileLock{f.file}.Close(), unix.Munmap(f.pending[:maxDirectSize]))
 }

@@ -18,7 +18,7 @@ const (
 	corruptionMarkerName  = "CORRUPT"
 )
 
-// storeDirectory performs the file operations on a store's locked directory.
+// storeDirectory performs the file operations on a store's locked data directory or journal directory.
 type storeDirectory struct {
 	fs           FS
 	path         string
@@ -108,8 +108,8 @@ func (d *storeDirectory) createDurableFile(name string) (File, error) {
 	return file, nil
 }
 
-func (d *storeDirectory) createSegment(base Position) (created segment, err error) {
-	created = segment{base: base, end: base, salt: d.id.drawSalt()}
+func (d *storeDirectory) createSegment(base Position, salt uint64) (created segment, err error) {
+	created = segment{base: base, end: base, salt: salt}
 	created.file, err = d.createDurableFile(created.getName())
 	return created, err
 }
@@ -175,6 +175,25 @@ func (d *storeDirectory) openDurableContent(name string) (content retryingFile, 
 	defer file.Close()
 	content, err = d.openUncached(name)
 	return content, size, err
+}
+
+// readDurableContent is openDurableContent followed by readWholeFile.
+func (d *storeDirectory) readDurableContent(name string, maxSize int64) ([]byte, error) {
+	file, _, err := d.openDurableContent(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readWholeFile(file, maxSize)
+}
+
+// readWholeFile returns up to maxSize bytes, with random ones for unreadable sectors.
+func readWholeFile(file retryingFile, maxSize int64) ([]byte, error) {
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	return readAvailable(newSalvageFile(file), make([]byte, min(size, maxSize)), 0)
 }
 
 func (d *storeDirectory) readManifest() (*manifest, error) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -31,7 +32,8 @@ type FS interface {
 	Open(path string) (File, error)
 	// OpenDirect opens an existing file for writes that need not pass the page cache. Those between
 	// two syncs must be consecutive, cover whole sectors, and total at most maxDirectSize bytes.
-	// None may extend the file. The result is not safe for concurrent use.
+	// None may extend the file. It first waits for the writes of an earlier process to end.
+	// The result is not safe for concurrent use.
 	OpenDirect(path string) (WritableFile, error)
 	// OpenUncached opens an existing file for reads that return what the device has, whatever the
 	// page cache has. The result is not safe for concurrent use.
@@ -54,10 +56,17 @@ type File interface {
 	WritableFile
 	Truncate(size int64) error
 	GetSize() (int64, error)
+	GetTimes() (FileTimes, error)
 	// IsLinkedAt reports whether path refers to this file.
 	IsLinkedAt(path string) (bool, error)
 	// ReadCachedAt fills buffer only if that needs no wait for the disk, and reports whether it did.
 	ReadCachedAt(buffer []byte, offset int64) bool
+}
+
+// FileTimes has a file's timestamps, in nanoseconds since the Unix epoch.
+type FileTimes struct {
+	Birth        int64 // 0 if the file system does not record it.
+	Modification int64
 }
 
 // OSFS is the operating system's file system, and the default FS. The calls that may wait for the
@@ -211,6 +220,31 @@ func (f osFile) GetSize() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) GetTimes() (times FileTimes, err error) {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return FileTimes{}, err
+	}
+	var stat unix.Statx_t
+	if controlErr := connection.Control(func(fd uintptr) {
+		err = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME|unix.STATX_MTIME, &stat)
+	}); controlErr != nil {
+		return FileTimes{}, controlErr
+	}
+	if err != nil { // An old kernel or a seccomp filter lacks statx.
+		info, err := f.Stat()
+		if err != nil {
+			return FileTimes{}, err
+		}
+		return FileTimes{Modification: info.ModTime().UnixNano()}, nil
+	}
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		times.Birth = time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
+	}
+	times.Modification = time.Unix(stat.Mtime.Sec, int64(stat.Mtime.Nsec)).UnixNano()
+	return times, nil
 }
 
 func (f osFile) IsLinkedAt(path string) (bool, error) {

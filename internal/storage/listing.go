@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 )
 
 // storeID is random per store, and is the upper half of the salt of each file that the store creates.
@@ -16,15 +17,32 @@ func (id storeID) drawSalt() uint64  { return uint64(id)<<32 | uint64(rand.Uint3
 type listing struct {
 	hasManifest, hasCorruptionMarker, hasProbe bool
 	// segments are ascending and unopened. Each end is the end of the file.
-	segments []segment
-	runs     []*run    // Only with their salts.
-	journals []journal // Only with their salts.
+	segments       []segment
+	runs           []*run          // Only with their salts.
+	legacyJournals []legacyJournal // Only with their salts.
 }
 
 func isWritten(found segment) bool { return found.end > found.base }
 
 func (l *listing) containsStore() bool {
 	return l.hasManifest || l.hasCorruptionMarker || slices.ContainsFunc(l.segments, isWritten)
+}
+
+// getWrittenEnd returns the end of the last file of a written segment, or 0.
+func (l *listing) getWrittenEnd() (end Position) {
+	for _, found := range l.segments {
+		if isWritten(found) {
+			end = max(end, found.end)
+		}
+	}
+	return end
+}
+
+// setSegmentEnd records the new size of the file of target.
+func (l *listing) setSegmentEnd(target segment, end Position) {
+	l.segments = slices.DeleteFunc(l.segments, func(found segment) bool { return found.getName() == target.getName() })
+	l.segments = append(l.segments, segment{base: target.base, end: end, salt: target.salt})
+	slices.SortFunc(l.segments, func(a, b segment) int { return strings.Compare(a.getName(), b.getName()) })
 }
 
 func (l *listing) getRunNames() (names []string) {
@@ -39,7 +57,7 @@ func (l *listing) getNames() []string {
 	for _, found := range l.segments {
 		names = append(names, found.getName())
 	}
-	for _, found := range l.journals {
+	for _, found := range l.legacyJournals {
 		names = append(names, found.getName())
 	}
 	return names
@@ -65,7 +83,7 @@ func (d *storeDirectory) listFiles() (*listing, error) {
 		if salt, valid := parseSaltedName(name, runNameFormat); valid {
 			result.runs = append(result.runs, &run{salt: salt})
 		} else if salt, valid := parseSaltedName(name, journalNameFormat); valid {
-			result.journals = append(result.journals, journal{salt: salt})
+			result.legacyJournals = append(result.legacyJournals, legacyJournal{salt: salt})
 		} else if found, valid := parseSegmentName(name); valid {
 			file, size, err := d.openFile(name, 0)
 			if err != nil {
@@ -93,7 +111,7 @@ func (l *listing) excludeForeignFiles(owner *manifest) error {
 	}
 	l.segments = slices.DeleteFunc(l.segments, func(s segment) bool { return isForeign(s.salt, s.getName()) })
 	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool { return isForeign(r.salt, r.getName()) })
-	l.journals = slices.DeleteFunc(l.journals, func(j journal) bool { return isForeign(j.salt, j.getName()) })
+	l.legacyJournals = slices.DeleteFunc(l.legacyJournals, func(j legacyJournal) bool { return isForeign(j.salt, j.getName()) })
 	return nil
 }
 

@@ -10,11 +10,12 @@ import (
 
 const (
 	manifestMagic = "qcmeshkv"
-	formatVersion = 3
+	formatVersion = 4
+	// legacyJournalFormatVersion has its journal in the data directory. Open upgrades it.
+	legacyJournalFormatVersion = 3
 	// unjournaledFormatVersion has no journal and no store ID, and pads batches to minPaddingUnit.
 	// Open upgrades it.
 	unjournaledFormatVersion = 2
-	maxDecodedJournalSize    = 64 << 20
 	// These limits keep offset arithmetic on decoded fields from overflowing.
 	maxPosition      = 1 << 62
 	maxRunEntryCount = 1 << 48
@@ -24,15 +25,16 @@ const (
 // immutable. Files are closed only after a manifest without them is published, so a reader that
 // gets an error retries if the manifest has changed.
 type manifest struct {
-	version      uint64 // As decoded. encodeManifest always writes formatVersion.
-	id           storeID
-	journal      journal
-	origin       Origin
-	checkpoint   Position  // The runs cover every record before it.
-	segments     []segment // Ascending and never empty. The last one is active.
-	runs         []*run    // Oldest first.
-	pruned       KeySet
-	prunePending bool // The space of the pruned ranges is not all freed yet.
+	version       uint64 // As decoded. encodeManifest always writes formatVersion.
+	id            storeID
+	logVersion    logVersion    // That of the last checkpoint.
+	legacyJournal legacyJournal // As decoded.
+	origin        Origin
+	checkpoint    Position  // The runs cover every record before it.
+	segments      []segment // Ascending and never empty. The last one is active.
+	runs          []*run    // Oldest first.
+	pruned        KeySet
+	prunePending  bool // The space of the pruned ranges is not all freed yet.
 
 	frontiers map[uint32]frontier // By space, over all runs. Not stored.
 }
@@ -81,8 +83,8 @@ func (m *manifest) findSegment(position, durable Position) segment {
 // getNames returns the set of the listed files' names.
 func (m *manifest) getNames() map[string]bool {
 	names := map[string]bool{}
-	if m.journal.size > 0 {
-		names[m.journal.getName()] = true
+	if m.legacyJournal.size > 0 {
+		names[m.legacyJournal.getName()] = true
 	}
 	for _, listed := range m.segments {
 		names[listed.getName()] = true
@@ -93,19 +95,23 @@ func (m *manifest) getNames() map[string]bool {
 	return names
 }
 
-// getLogSize returns the size of the segments, if the records of the active one end at writtenEnd.
-func (m *manifest) getLogSize(writtenEnd Position) (size Position) {
+// advanceLog records that the active segment has the log up to version.
+func (m *manifest) advanceLog(version logVersion) {
+	active := m.getActiveSegment()
+	m.logVersion, active.end = version, max(active.end, version.end)
+}
+
+func (m *manifest) hasStoreID() bool { return m.version >= legacyJournalFormatVersion }
+
+func (m *manifest) getLogSize() (size Position) {
 	for _, listed := range m.segments {
 		size += listed.end - listed.base
 	}
-	return size + max(writtenEnd, m.getActiveSegment().end) - m.getActiveSegment().end
+	return size
 }
 
 // closeFiles ignores errors: everything that was reported durable has been synced.
 func (m *manifest) closeFiles() {
-	if m.journal.file != nil {
-		m.journal.file.Close()
-	}
 	for _, opened := range m.segments {
 		if opened.file != nil {
 			opened.file.Close()
@@ -118,37 +124,39 @@ func (m *manifest) closeFiles() {
 	}
 }
 
+func appendFields(data []byte, fields ...uint64) []byte {
+	for _, field := range fields {
+		data = littleEndian.AppendUint64(data, field)
+	}
+	return data
+}
+
 func encodeManifest(m *manifest) []byte {
 	data := []byte(manifestMagic)
-	appendFields := func(fields ...uint64) {
-		for _, field := range fields {
-			data = littleEndian.AppendUint64(data, field)
-		}
-	}
 	var prunePending uint64
 	if m.prunePending {
 		prunePending = 1
 	}
-	appendFields(formatVersion, uint64(m.id), m.journal.salt, uint64(m.journal.size))
-	appendFields(uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
+	data = appendFields(data, formatVersion, uint64(m.id), uint64(m.logVersion.end), m.logVersion.hash)
+	data = appendFields(data, uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
 	for _, listed := range m.segments {
-		appendFields(uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
+		data = appendFields(data, uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
 		for _, skipped := range listed.holes {
-			appendFields(uint64(skipped.start), uint64(skipped.end))
+			data = appendFields(data, uint64(skipped.start), uint64(skipped.end))
 		}
 	}
-	appendFields(uint64(len(m.runs)))
+	data = appendFields(data, uint64(len(m.runs)))
 	for _, listed := range m.runs {
-		appendFields(listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
+		data = appendFields(data, listed.salt, uint64(listed.entryCount), uint64(listed.spaceCount))
 	}
-	appendFields(uint64(len(m.pruned)))
+	data = appendFields(data, uint64(len(m.pruned)))
 	for _, pruned := range m.pruned {
-		appendFields(uint64(pruned.LastSpace-pruned.FirstSpace)<<32|uint64(pruned.FirstSpace), pruned.ThroughRound)
+		data = appendFields(data, uint64(pruned.LastSpace-pruned.FirstSpace)<<32|uint64(pruned.FirstSpace), pruned.ThroughRound)
 	}
 	return sealBlock(data, 0, 0, 0)
 }
 
-// fieldDecoder reads manifest fields. After the first error every field is 0.
+// fieldDecoder reads the fields of a manifest or a journal. After the first error every field is 0.
 type fieldDecoder struct {
 	data []byte
 	err  error
@@ -176,6 +184,10 @@ func (d *fieldDecoder) readCount(name string, lowest uint64) uint64 {
 
 func (d *fieldDecoder) readPosition(name string, lowest, highest Position) Position {
 	return Position(d.readField(name, uint64(lowest), uint64(highest)))
+}
+
+func (d *fieldDecoder) readLogVersion(lowestEnd Position) logVersion {
+	return logVersion{d.readPosition("log end", lowestEnd, maxPosition), d.readField("log hash", 0, math.MaxUint64)}
 }
 
 func (d *fieldDecoder) readSegment(previousEnd Position) segment {
@@ -216,12 +228,15 @@ func decodeManifest(block []byte) (*manifest, error) {
 	result := &manifest{version: decoder.readField("version", 1, math.MaxUint64)}
 	switch result.version {
 	case unjournaledFormatVersion:
+	case legacyJournalFormatVersion:
+		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
+		result.legacyJournal.salt = decoder.readField("journal salt", 0, math.MaxUint64)
+		result.legacyJournal.size = int64(decoder.readField("journal size", 0, maxLegacyJournalSize))
 	case formatVersion:
 		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
-		result.journal.salt = decoder.readField("journal salt", 0, math.MaxUint64)
-		result.journal.size = int64(decoder.readField("journal size", 0, maxDecodedJournalSize))
+		result.logVersion = decoder.readLogVersion(0)
 	default:
-		return nil, fmt.Errorf("format version is %d, but this program reads only versions %d and %d", result.version, unjournaledFormatVersion, formatVersion)
+		return nil, fmt.Errorf("format version is %d, but this program reads only versions %d to %d", result.version, unjournaledFormatVersion, formatVersion)
 	}
 	result.origin = Origin(decoder.readField("origin", 0, uint64(OriginSalvaged)))
 	result.checkpoint = decoder.readPosition("checkpoint", 0, maxPosition)

@@ -10,7 +10,7 @@ import (
 
 // ErrFileChanged reports that another program deleted, replaced or truncated a file of an open
 // store. The next Open decides what the directory then holds.
-var ErrFileChanged = errors.New("storage: another program changed the data directory")
+var ErrFileChanged = errors.New("storage: a file was changed from outside")
 
 // runPeriodically calls work once per interval, until it fails or the store closes.
 func (s *Store) runPeriodically(interval time.Duration, work func() error) {
@@ -46,7 +46,6 @@ func (s *Store) checkFiles() error {
 	if err != nil {
 		return err
 	}
-	err = s.directory.checkFile(current.journal.file, current.journal.getName(), current.journal.size)
 	for _, listed := range current.segments {
 		err = errors.Join(err, s.directory.checkFile(listed.file, listed.getName(), int64(listed.end-listed.base)))
 	}

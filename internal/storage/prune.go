@@ -43,13 +43,16 @@ func (s *Store) waitUntil(condition func() bool) error {
 	}
 }
 
-// writeThrough returns once the records up to end are in segments. The next manifest then covers
-// them, so that Open notices their loss, which it cannot for the journal's last frames.
-func (s *Store) writeThrough(end Position) error {
+func (s *Store) requestCheckpoint(end Position) {
 	s.mutex.Lock()
 	s.batchTarget = max(s.batchTarget, end)
 	s.mutex.Unlock()
 	s.Commit()
+}
+
+// writeThrough returns once the records up to end are in segments, so that they survive the loss of the journal.
+func (s *Store) writeThrough(end Position) error {
+	s.requestCheckpoint(end)
 	return s.waitUntil(func() bool { return s.getWrittenEnd() >= end })
 }
 

@@ -26,12 +26,12 @@ func (r *recovery) replayLog() error {
 	// read before that rest is removed. The salvage then keeps its intact records.
 	active := r.manifest.getActiveSegment()
 	var batch extent
-	if r.manifest.version != unjournaledFormatVersion {
-		frames, err := r.readJournals()
+	if r.manifest.version == legacyJournalFormatVersion {
+		commits, err := r.readLegacyJournals()
 		if err != nil {
 			return err
 		}
-		if batch, err = joinFrames(frames, active.salt, alignToSector(active.end)); err != nil {
+		if batch, err = joinLegacyCommits(commits, active.salt, alignToSector(active.end)); err != nil {
 			return err
 		}
 	}
@@ -46,7 +46,7 @@ func (r *recovery) replayLog() error {
 		// The last sector of that format's segment is partly filled, so no batch may follow in it.
 		return r.addSegment(alignToSector(max(r.end, active.base+1)))
 	}
-	return r.replayJournal(batch)
+	return r.replayLegacyJournal(batch)
 }
 
 func (r *recovery) replayEntry(replayed entry) {
@@ -69,7 +69,8 @@ func (r *recovery) replayActiveSegment() (intactSize int64, err error) {
 	var batch []entry
 	err = reader.visitRecords(func(next record) error {
 		batch = append(batch, next.entry)
-		if next.tag&batchEndFlag != 0 {
+		// The last record of a batch from the journal may lack the flag.
+		if next.tag&batchEndFlag != 0 || next.getEnd() == active.end {
 			for _, complete := range batch {
 				r.replayEntry(complete)
 			}
@@ -124,53 +125,4 @@ func checkTornBatch(reader *segmentReader) error {
 			return newCorruptionError("damage at position %d precedes the batch at %d", damageStart, next.position)
 		}
 	}
-}
-
-// readJournals returns the frames of all of the store's journals. There are two after a crash in
-// Open, and the manifest may be older than the one that has the last commits.
-func (r *recovery) readJournals() (frames []frame, err error) {
-	for _, found := range r.files.journals {
-		file, size, err := r.directory.openDurableContent(found.getName())
-		if err != nil {
-			return nil, err
-		}
-		found.size = min(size, maxDecodedJournalSize)
-		decoded, err := found.readFrames(newSalvageFile(file))
-		file.Close()
-		if err != nil {
-			return nil, err
-		}
-		frames = append(frames, decoded...)
-	}
-	return frames, nil
-}
-
-// replayJournal appends the commits that only the journal has to the active segment, as one batch.
-func (r *recovery) replayJournal(batch extent) error {
-	if len(batch.data) == 0 {
-		return nil
-	}
-	active := r.manifest.getActiveSegment()
-	for position := batch.start; position < batch.getEnd(); position = r.end {
-		data := batch.data[position-batch.start:]
-		if len(data) < headerSize {
-			return newCorruptionError("journal ends within the record at position %d", position)
-		}
-		next, valid := decodeHeader(data, active.salt, position)
-		if !valid || next.getEnd() > batch.getEnd() {
-			return newCorruptionError("journal has no valid record at position %d", position)
-		}
-		r.replayEntry(next)
-		if r.end == batch.getEnd() {
-			sealRecord(data, batchEndFlag, active.salt, position)
-		}
-	}
-	if err := r.directory.writeAt(active.file, appendPadding(batch.data, r.end), int64(batch.start-active.base)); err != nil {
-		return err
-	}
-	if err := active.file.Sync(); err != nil {
-		return err
-	}
-	active.end = r.end
-	return nil
 }

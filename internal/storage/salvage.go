@@ -21,7 +21,7 @@ type salvager struct {
 // salvageStore rebuilds a corrupt store from the records that verify. It changes no byte of any
 // segment: damaged ranges become holes, so the surviving records keep their positions.
 func (r *recovery) salvageStore() error {
-	if r.manifest.version != formatVersion {
+	if !r.manifest.hasStoreID() {
 		if err := r.files.checkOneLog(); err != nil {
 			return err
 		}
@@ -74,10 +74,18 @@ func (r *recovery) salvageStore() error {
 	return r.startLog(alignToSector(highest + salvageGap))
 }
 
-// salvageJournal copies the frames after the last salvaged record, if they belong to one of the
+// listSalvageableCommits returns the commits of any journal that belong to one of the known segments.
+func (r *recovery) listSalvageableCommits(known []segment) ([]journaledCommit, error) {
+	commits, err := r.readLegacyJournals()
+	return slices.DeleteFunc(append(commits, r.journals.commits...), func(c journaledCommit) bool {
+		return !slices.ContainsFunc(known, func(owner segment) bool { return owner.salt == c.segmentSalt })
+	}), err
+}
+
+// salvageJournal copies the commits after the last salvaged record, if they belong to one of the
 // known segments, to a segment of their own.
 func (s *salvager) salvageJournal(known []segment) error {
-	frames, err := s.readJournals()
+	commits, err := s.listSalvageableCommits(known)
 	if err != nil {
 		return err
 	}
@@ -86,21 +94,19 @@ func (s *salvager) salvageJournal(known []segment) error {
 		last := s.manifest.getActiveSegment()
 		start = max(last.end, last.base+1)
 	}
-	frames = slices.DeleteFunc(selectFrames(frames, start), func(f frame) bool {
-		return !slices.ContainsFunc(known, func(owner segment) bool { return owner.salt == f.segmentSalt })
-	})
-	if len(frames) == 0 {
+	commits = selectCommits(commits, start)
+	if len(commits) == 0 {
 		return nil
 	}
 	// The records verify only with their own segment's salt.
-	last := frames[len(frames)-1]
-	frames = slices.DeleteFunc(frames, func(f frame) bool { return f.segmentSalt != last.segmentSalt })
-	created := segment{base: frames[0].start, end: last.getEnd(), salt: last.segmentSalt}
+	last := commits[len(commits)-1]
+	commits = slices.DeleteFunc(commits, func(f journaledCommit) bool { return f.segmentSalt != last.segmentSalt })
+	created := segment{base: commits[0].start, end: last.getEnd(), salt: last.segmentSalt}
 	file, err := s.directory.createDurableFile(created.getName())
 	if err != nil {
 		return err
 	}
-	for _, next := range frames {
+	for _, next := range commits {
 		err = errors.Join(err, s.directory.writeAt(file, next.data, int64(next.start-created.base)))
 	}
 	err = errors.Join(err, file.Sync(), file.Close())

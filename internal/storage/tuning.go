@@ -8,11 +8,13 @@ import (
 // limits are the thresholds for background work.
 type limits struct {
 	segmentSize Position
-	// A commit with less than maxJournalCommitSize bytes goes to the journal while that has room.
-	// See journal/decisions/commit-journal.md.
-	maxJournalCommitSize Position
-	// The journal starts with one journalStepSize, and grows by such steps with the log.
-	journalStepSize, maxJournalSize int64
+	// The journal starts with initialJournalSize. It grows by journalStepSize, up to maxJournalSize, if it has no room
+	// or if it wraps around within minJournalWrapInterval. A commit that does not fit even then extends it further.
+	// See journal/decisions/journal-is-the-anchor.md.
+	initialJournalSize, journalStepSize, maxJournalSize int64
+	minJournalWrapInterval                              time.Duration
+	// The file monitor requests a checkpoint if the last one began checkpointInterval ago.
+	checkpointInterval time.Duration
 	// The index is flushed at maxFlushEntryCount entries or maxReplaySize bytes of log, and from
 	// minFlushEntryCount entries if the last flush was at least flushInterval ago.
 	minFlushEntryCount, maxFlushEntryCount uint64
@@ -31,20 +33,22 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	segmentSize:          64 << 20,
-	journalStepSize:      256 << 10,
-	maxJournalSize:       1 << 20,
-	maxJournalCommitSize: maxDirectSize - frameHeaderSize - checksumSize,
-	minFlushEntryCount:   16 << 10,
-	maxFlushEntryCount:   128 << 10,
-	maxReplaySize:        64 << 20,
-	flushInterval:        2 * time.Second,
-	valueRetention:       3 * time.Second,
-	entryRetention:       3 * time.Second,
-	maxVerifiedSize:      256 << 20,
-	scrubInterval:        time.Minute,
-	monitorInterval:      2 * time.Second,
-	readRetryDelays:      []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second},
+	segmentSize:            64 << 20,
+	journalStepSize:        256 << 10,
+	maxJournalSize:         32 << 20,
+	initialJournalSize:     1 << 20,
+	minJournalWrapInterval: 2 * time.Second,
+	checkpointInterval:     10 * time.Second,
+	minFlushEntryCount:     16 << 10,
+	maxFlushEntryCount:     128 << 10,
+	maxReplaySize:          64 << 20,
+	flushInterval:          2 * time.Second,
+	valueRetention:         3 * time.Second,
+	entryRetention:         3 * time.Second,
+	maxVerifiedSize:        256 << 20,
+	scrubInterval:          time.Minute,
+	monitorInterval:        2 * time.Second,
+	readRetryDelays:        []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, time.Second},
 }
 
 // drawLimits returns defaultLimits with randomly lowered thresholds. The owners of a group have
@@ -53,7 +57,8 @@ var defaultLimits = limits{
 func drawLimits() *limits {
 	drawn := defaultLimits
 	drawn.segmentSize -= rand.N(drawn.segmentSize / 4)
-	drawn.journalStepSize -= rand.N(drawn.journalStepSize/sectorSize/4) * sectorSize
+	drawn.initialJournalSize -= rand.N(drawn.initialJournalSize/sectorSize/4) * sectorSize
+	drawn.checkpointInterval -= rand.N(drawn.checkpointInterval / 4)
 	drawn.minFlushEntryCount -= rand.N(drawn.minFlushEntryCount / 4)
 	drawn.maxFlushEntryCount -= rand.N(drawn.maxFlushEntryCount / 4)
 	drawn.maxReplaySize -= rand.N(drawn.maxReplaySize / 4)
@@ -61,6 +66,9 @@ func drawLimits() *limits {
 	drawn.scrubInterval -= rand.N(drawn.scrubInterval / 4)
 	return &drawn
 }
+
+// The journal grows for the sake of latency only while its volume has this multiple of maxJournalSize free.
+const minFreeBytesPerJournalByte = 4
 
 const (
 	// Pruning rewrites a segment if less than maxLivePercent of it is live.

@@ -33,8 +33,8 @@ const (
 
 // Stats is a snapshot of disk usage and of counters that start at Open.
 type Stats struct {
-	DiskBytes     uint64 // Size of the log and index files.
-	FreeDiskBytes uint64 // Space left on the file system; 0 if it cannot be read.
-	SyncCount     uint64 // Durable log writes.
-	BytesWritten  uint64 // Bytes written to the log and the index.
+	DiskBytes     uint64 // Size of the durable log and the index.
+	FreeDiskBytes uint64 // Space left for the data directory; 0 if it cannot be read.
+	SyncCount     uint64 // Commits, each of which is one sync of the journal.
+	BytesWritten  uint64 // Bytes written to the journal, the log and the index.
 }

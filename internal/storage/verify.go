@@ -14,7 +14,7 @@ import (
 // later read would find the damage, possibly when other disks of the group are stale too. A larger
 // store is left to the scrubber, so that a start does not take longer as history grows.
 func (r *recovery) verifyFiles() error {
-	if r.manifest.getLogSize(0) > r.limits.maxVerifiedSize {
+	if r.manifest.getLogSize() > r.limits.maxVerifiedSize {
 		return nil
 	}
 	for _, listed := range r.manifest.segments {
@@ -40,8 +40,9 @@ type scrubber struct {
 
 func (c *scrubber) scrubNextFile() error {
 	s := c.store
-	writtenEnd, current := s.getWrittenEnd(), s.manifest.Load()
+	current := s.manifest.Load()
 	isListed := current.getNames()
+	isListed[journalNameFormat] = true // The journal's real name changes.
 	c.remainingNames = slices.DeleteFunc(c.remainingNames, func(name string) bool { return !isListed[name] })
 	if len(c.remainingNames) == 0 {
 		c.remainingNames = slices.Collect(maps.Keys(isListed))
@@ -49,7 +50,10 @@ func (c *scrubber) scrubNextFile() error {
 	index := rand.IntN(len(c.remainingNames))
 	name := c.remainingNames[index]
 	c.remainingNames = slices.Delete(c.remainingNames, index, index+1)
-	switch err := s.scrubFile(current, name, writtenEnd); {
+	if name == journalNameFormat {
+		return s.scrubJournal()
+	}
+	switch err := s.scrubFile(current, name); {
 	case err == nil || !s.manifest.Load().getNames()[name]: // Compaction has removed the file.
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
@@ -60,17 +64,15 @@ func (c *scrubber) scrubNextFile() error {
 }
 
 // scrubFile verifies the device's copy of a file of current, which the page cache could hide.
-func (s *Store) scrubFile(current *manifest, name string, writtenEnd Position) error {
+func (s *Store) scrubFile(current *manifest, name string) error {
 	file, err := s.directory.openUncached(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	for index, listed := range current.segments {
+	for _, listed := range current.segments {
 		if listed.getName() == name {
-			if listed.file = file; index == len(current.segments)-1 {
-				listed.end = max(listed.end, writtenEnd)
-			}
+			listed.file = file
 			return verifySegment(listed, s.options.Pacing.StartJob())
 		}
 	}
@@ -81,31 +83,21 @@ func (s *Store) scrubFile(current *manifest, name string, writtenEnd Position) e
 			return verifyRun(&uncached, s.options.Pacing.StartJob())
 		}
 	}
-	return s.verifyJournal(current, file)
+	return nil
 }
 
-// verifyJournal checks that file has all durable records that the active segment lacks.
-func (s *Store) verifyJournal(current *manifest, file File) error {
+// scrubJournal checks that the journal has all durable records that the active segment lacks.
+func (s *Store) scrubJournal() error {
+	journal, current := s.writer.journal.journalFile, s.manifest.Load()
 	s.mutex.Lock()
-	writtenEnd, durable := s.getWrittenEnd(), s.getDurable()
+	version := s.durableVersion
 	s.mutex.Unlock()
-	if durable == writtenEnd {
-		return nil
+	content, err := journal.readFromDevice()
+	// After a checkpoint the writer may reuse the frames.
+	if err != nil || version.end <= current.logVersion.end || s.manifest.Load() != current {
+		return err
 	}
-	frames, err := current.journal.readFrames(file)
-	if err == nil {
-		// The read may have seen a later frame without its predecessor.
-		frames = slices.DeleteFunc(frames, func(f frame) bool { return f.start >= durable })
-		var joined extent
-		joined, err = joinFrames(frames, current.getActiveSegment().salt, alignToSector(writtenEnd))
-		if err == nil && joined.getEnd() < durable {
-			err = newCorruptionError("%s ends at position %d, expected %d", current.journal.getName(), joined.getEnd(), durable)
-		}
-	}
-	if s.getWrittenEnd() != writtenEnd || s.manifest.Load() != current {
-		return nil // The writer has reused the journal, or may have grown it or started a segment.
-	}
-	return err
+	return journal.checkFrames(content, current, version)
 }
 
 func verifySegment(listed segment, job *pacing.Pacer) error {

@@ -1,0 +1,171 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+)
+
+const temporaryJournalName = "journal.tmp"
+
+// ErrLaterFrame reports a frame in the journal that this store has not written, as after a resume from a memory snapshot.
+var ErrLaterFrame = errors.New("storage: the journal has a later frame than this process has written")
+
+// errJournalChanged is an ErrFileChanged that leaves the data directory usable.
+var errJournalChanged = fmt.Errorf("%w: the journal lacks its commits", ErrFileChanged)
+
+// journalFile is the open journal of a store. Its methods are safe for concurrent use, except that rename needs one caller at a time.
+type journalFile struct {
+	journalHeader
+	directory *storeDirectory
+	file      File
+	// names has the file's name twice, or its old and its new name during a rename.
+	names atomic.Pointer[[2]string]
+}
+
+func (j *journalFile) getName() string { return j.names.Load()[0] }
+
+// createJournal writes the whole file, so that a commit changes no file metadata. The file gets a
+// journal's name only with first, its first frame.
+func createJournal(directory *storeDirectory, owner []byte, first *frame) (*journalFile, error) {
+	j := &journalFile{journalHeader: journalHeader{rand.Uint64(), owner}, directory: directory}
+	j.names.Store(&[2]string{temporaryJournalName, temporaryJournalName})
+	var err error
+	if j.file, err = directory.createFile(temporaryJournalName); err != nil {
+		return nil, err
+	}
+	if err := j.writeInitialContent(first); err != nil {
+		_ = directory.discardFile(j.file, temporaryJournalName) // The next attempt overwrites it otherwise.
+		return nil, err
+	}
+	return j, nil
+}
+
+func (j *journalFile) writeInitialContent(first *frame) error {
+	times, err := j.file.GetTimes()
+	if err != nil {
+		return err
+	}
+	first.birthTime, first.location = times.Birth, fileRange{firstFrameOffset, firstFrameOffset + computeFrameSize(0)}
+	content := make([]byte, first.fileSize)
+	copy(content, j.encode())
+	copy(content[firstFrameOffset:], j.encodeFrame(nil, first, nil))
+	if err := j.directory.writeAt(j.file, content, 0); err != nil {
+		return err
+	}
+	return j.file.Sync()
+}
+
+// reopenJournal repairs a damaged copy of the header.
+func reopenJournal(directory *storeDirectory, found *foundJournal) (*journalFile, error) {
+	j := &journalFile{journalHeader: found.journalHeader, directory: directory}
+	j.names.Store(&[2]string{found.name, found.name})
+	var err error
+	if j.file, _, err = directory.openFile(found.name, 0); err != nil {
+		return nil, err
+	}
+	for _, offset := range found.damagedHeaderOffsets {
+		if err := errors.Join(directory.writeAt(j.file, j.encode()[:sectorSize], offset), j.file.Sync()); err != nil {
+			j.file.Close()
+			return nil, err
+		}
+	}
+	return j, nil
+}
+
+// rename gives the file an unused name, so that no older copy of the directory can overwrite it.
+func (j *journalFile) rename() error {
+	oldName, newName := j.getName(), formatJournalName(rand.Uint64())
+	if err := j.checkLink(); err != nil {
+		return err
+	}
+	j.names.Store(&[2]string{oldName, newName})
+	if err := j.directory.fs.Rename(j.directory.getPath(oldName), j.directory.getPath(newName)); err != nil {
+		return err
+	}
+	j.names.Store(&[2]string{newName, newName})
+	return nil
+}
+
+// renameDurably is rename followed by a sync of the directory.
+func (j *journalFile) renameDurably() error {
+	if err := j.rename(); err != nil {
+		return err
+	}
+	return j.directory.fs.SyncDirectory(j.directory.path)
+}
+
+// findName returns errJournalChanged unless isFound holds for a name of the file.
+func (j *journalFile) findName(isFound func(name string) (bool, error)) error {
+	for {
+		names := j.names.Load()
+		for _, name := range names {
+			if found, err := isFound(name); found || err != nil {
+				return err
+			}
+		}
+		if j.names.Load() == names {
+			return fmt.Errorf("%w: %s was deleted, moved or replaced", errJournalChanged, j.directory.getPath(names[0]))
+		}
+	}
+}
+
+// checkLink fails unless the next Open would find the file.
+func (j *journalFile) checkLink() error {
+	return j.findName(func(name string) (bool, error) { return j.file.IsLinkedAt(j.directory.getPath(name)) })
+}
+
+// readFromDevice returns errJournalChanged unless the file still has its header.
+func (j *journalFile) readFromDevice() (*journalContent, error) {
+	if err := j.checkLink(); err != nil {
+		return nil, err
+	}
+	var data []byte
+	err := j.findName(func(name string) (bool, error) {
+		file, err := j.directory.openUncached(name)
+		if err == nil {
+			defer file.Close()
+			data, err = readWholeFile(file, maxJournalFileSize)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return false, nil
+		}
+		return true, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	content, err := decodeJournal(data)
+	if err != nil || content.salt != j.salt {
+		return nil, j.newOverwriteError()
+	}
+	return content, nil
+}
+
+func (j *journalFile) newOverwriteError() error {
+	return fmt.Errorf("%w: %s was overwritten, truncated or damaged", errJournalChanged, j.directory.getPath(j.getName()))
+}
+
+// checkFrames returns errJournalChanged unless content leads from the checkpoint of current to version.
+func (j *journalFile) checkFrames(content *journalContent, current *manifest, version logVersion) error {
+	if _, isComplete := content.listFrames(current.logVersion, version); !isComplete {
+		return j.newOverwriteError()
+	}
+	return nil
+}
+
+// removeOtherJournals durably deletes every journal but this one. No rename may run.
+func (j *journalFile) removeOtherJournals() error {
+	names, err := j.directory.listJournalNames()
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == j.getName() })
+	if err := j.directory.removeFiles(append(names, temporaryJournalName)); err != nil {
+		return err
+	}
+	return j.directory.fs.SyncDirectory(j.directory.path)
+}

@@ -1,0 +1,301 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Findings is a set of reasons not to rely on the journal as proof that the store has all that
+// it once reported durable. Every frame repeats them, so they last until Store.ReleaseJournal.
+type Findings uint8
+
+const (
+	// JournalMissing means that Open found no readable journal.
+	JournalMissing Findings = 1 << iota
+	// JournalMismatched means that the log did not end within the journal, or that a second journal was ahead of it.
+	JournalMismatched
+	// JournalCopied means that the journal's file had another birth time than it records, or that there was a second journal.
+	JournalCopied
+	// JournalUpgraded means that the store had an earlier format version, and that Open found no journal.
+	JournalUpgraded
+
+	// interimFindings mark a journal that continues a stale store.
+	interimFindings = JournalMissing | JournalMismatched
+)
+
+// ForeignJournalError reports a journal whose owner is not Options.Owner. Open has changed no file.
+type ForeignJournalError struct {
+	Path  string
+	Owner []byte
+}
+
+func (e *ForeignJournalError) Error() string {
+	return fmt.Sprintf("journal %s belongs to another owner, %x", e.Path, e.Owner)
+}
+
+// foundJournal is a journal that Open has read.
+type foundJournal struct {
+	*journalContent
+	name      string
+	birthTime int64
+}
+
+func (j *foundJournal) isInterim() bool { return j.newest.findings&interimFindings != 0 }
+
+// journalSet is the content of the journal directory.
+type journalSet struct {
+	directory *storeDirectory
+	names     []string
+	// readable has the journals with a header and a frame. The preferred one is first.
+	readable []*foundJournal
+
+	// compareLog sets the rest.
+
+	// current is the journal that continues the log, or nil.
+	current  *foundJournal
+	findings Findings
+	// commits continue the log, in log order. Without current, they have gaps and are for a salvage.
+	commits []journaledCommit
+	// interim has the journals of stale stores that the owner has run since it last used current.
+	interim []*journalContent
+}
+
+// readJournals changes no file.
+func readJournals(directory *storeDirectory, owner []byte) (*journalSet, error) {
+	names, err := directory.listJournalNames()
+	if err != nil {
+		return nil, err
+	}
+	set := &journalSet{directory: directory, names: names}
+	for _, name := range names {
+		found, err := readJournal(directory, name)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("journal %s: %w", directory.getPath(name), err)
+		case found == nil:
+		case !bytes.Equal(found.owner, owner):
+			return nil, &ForeignJournalError{Path: directory.getPath(name), Owner: found.owner}
+		case found.newest != nil:
+			set.readable = append(set.readable, found)
+		}
+	}
+	slices.SortStableFunc(set.readable, func(a, b *foundJournal) int {
+		return cmp.Or(cmp.Compare(a.newest.findings&interimFindings, b.newest.findings&interimFindings),
+			cmp.Compare(b.newest.version.end, a.newest.version.end), cmp.Compare(b.newest.sequence, a.newest.sequence))
+	})
+	return set, nil
+}
+
+// readJournal returns nil if the file has no valid header.
+func readJournal(directory *storeDirectory, name string) (*foundJournal, error) {
+	data, err := directory.readDurableContent(name, maxJournalFileSize)
+	if err != nil {
+		return nil, err
+	}
+	content, err := decodeJournal(data)
+	if errors.Is(err, ErrCorrupt) {
+		return nil, nil //nolint:nilnil // A damaged journal counts as a missing one.
+	}
+	if err != nil {
+		return nil, err
+	}
+	file, _, err := directory.openFile(name, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	times, err := file.GetTimes()
+	return &foundJournal{content, name, times.Birth}, err
+}
+
+func (d *storeDirectory) listJournalNames() ([]string, error) {
+	names, err := d.fs.ListDirectory(d.path)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, isJournal := parseSaltedName(name, journalNameFormat)
+		return !isJournal
+	}), err
+}
+
+// listCommits returns the records of frames, which are newest first, in log order.
+func listCommits(frames []*frame) (commits []journaledCommit) {
+	for _, next := range slices.Backward(frames) {
+		if len(next.records) > 0 {
+			commits = append(commits, next.getCommit())
+		}
+	}
+	return commits
+}
+
+// findContinuation returns the commits that follow the log of loaded, and whether they are all that
+// the journal has had. filesEnd is the end of the last written segment.
+func (j *foundJournal) findContinuation(loaded *manifest, filesEnd Position) (commits []journaledCommit, isComplete bool) {
+	frames, isComplete := j.listFrames(loaded.logVersion, j.newest.version)
+	commits = listCommits(frames)
+	switch {
+	case !isComplete || j.isTruncated():
+		return nil, false
+	case loaded.logVersion.hash == 0:
+		return nil, len(commits) == 0 // An interrupted Open has created the journal.
+	case len(commits) > 0 && commits[0].start != alignToSector(loaded.getActiveSegment().end):
+		return nil, false
+	}
+	// A segment gets only records that the journal has.
+	return commits, filesEnd <= alignToSector(j.newest.version.end)
+}
+
+// listDamagedContinuation returns the remaining commits after version, if the journal has led through it.
+func (j *foundJournal) listDamagedContinuation(version logVersion) []journaledCommit {
+	if version != j.newest.base && (j.frames[version] == nil || version.end <= j.newest.base.end) {
+		return nil
+	}
+	return selectCommits(j.listAllCommits(), alignToSector(version.end))
+}
+
+func (j *foundJournal) listAllCommits() (commits []journaledCommit) {
+	for _, next := range j.frames {
+		if len(next.records) > 0 {
+			commits = append(commits, next.getCommit())
+		}
+	}
+	return commits
+}
+
+// compareLog selects the journal that continues the log of loaded, which has no segment if the manifest is unreadable.
+func (s *journalSet) compareLog(loaded *manifest, filesEnd Position) {
+	for _, candidate := range s.readable {
+		if commits, isComplete := candidate.findContinuation(loaded, filesEnd); isComplete {
+			s.current, s.commits = candidate, commits
+			s.compareOtherJournals()
+			return
+		}
+	}
+	switch {
+	case len(s.names) == 0 && loaded.version != 0 && loaded.version < formatVersion:
+		s.findings = JournalUpgraded
+	case len(s.readable) == 0:
+		s.findings = JournalMissing
+	default:
+		s.findings = JournalMismatched
+	}
+	for _, other := range s.readable {
+		s.findings |= other.newest.findings & JournalMissing
+		switch {
+		case len(s.commits) > 0:
+		case loaded.version == 0:
+			s.commits = other.listAllCommits()
+		case loaded.version == formatVersion:
+			s.commits = other.listDamagedContinuation(loaded.logVersion)
+		}
+	}
+}
+
+func (s *journalSet) compareOtherJournals() {
+	newest := s.current.newest
+	s.findings = newest.findings
+	if newest.birthTime != s.current.birthTime || len(s.readable) < len(s.names) {
+		s.findings |= JournalCopied
+	}
+	for _, other := range s.readable {
+		switch {
+		case other == s.current:
+		case other.isInterim():
+			s.interim = append(s.interim, other.journalContent)
+		case other.newest.version.end > newest.version.end:
+			s.findings |= JournalMismatched
+		default:
+			s.findings |= JournalCopied
+		}
+	}
+}
+
+// applyJournal writes the commits that follow the manifest to the active segment. They replace what
+// an interrupted checkpoint has left there.
+func (r *recovery) applyJournal() error {
+	commits, active := r.journals.commits, r.manifest.getActiveSegment()
+	batch := extent{start: commits[0].start}
+	for _, next := range commits {
+		if next.start != batch.getEnd() {
+			batch.data = appendPadding(batch.data, batch.getEnd())
+		}
+		if next.start != batch.getEnd() {
+			return newCorruptionError("journal has a commit at position %d, expected %d", next.start, batch.getEnd())
+		}
+		batch.data = append(batch.data, next.data...)
+	}
+	file, err := r.openSegmentForReplay(active)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	offset, end := int64(batch.start-active.base), batch.getEnd()
+	if err := file.Truncate(offset); err != nil {
+		return err
+	}
+	if err := r.directory.writeAt(file, appendPadding(batch.data, end), offset); err != nil {
+		return err
+	}
+	if err := r.directory.syncNewFile(file); err != nil {
+		return err
+	}
+	active.end = end
+	r.files.setSegmentEnd(*active, alignToSector(end))
+	return nil
+}
+
+// openSegmentForReplay marks the store as corrupt if active is missing or truncated, which the replay would hide.
+func (r *recovery) openSegmentForReplay(active *segment) (File, error) {
+	file, _, err := r.directory.openFile(active.getName(), int64(active.end-active.base))
+	if !errors.Is(err, ErrCorrupt) {
+		return file, err
+	}
+	if err := r.directory.createCorruptionMarker(); err != nil {
+		return nil, err
+	}
+	r.files.hasCorruptionMarker = true
+	if file, _, err = r.directory.openFile(active.getName(), 0); errors.Is(err, ErrCorrupt) {
+		return r.directory.createFile(active.getName())
+	}
+	return file, err
+}
+
+// GetFindings returns what Open has found out about the journal, now or since the last ReleaseJournal.
+func (s *Store) GetFindings() Findings { return s.findings }
+
+// ListInterimValues returns the last value of key in the journal of each stale store that the owner has
+// run in place of this one. isComplete is false if such a value may be overwritten. It does no I/O.
+func (s *Store) ListInterimValues(key Key) (values [][]byte, isComplete bool) {
+	s.mutex.Lock()
+	journals := s.interimJournals
+	s.mutex.Unlock()
+	for _, interim := range journals {
+		value, isKnown := interim.findLastValue(key)
+		if !isKnown {
+			return nil, false
+		}
+		if value != nil {
+			values = append(values, value)
+		}
+	}
+	return values, true
+}
+
+// findLastValue returns nil if the journal has never had key.
+func (j *journalContent) findLastValue(key Key) (value []byte, isKnown bool) {
+	for next := j.newest; next != nil && !j.isTruncated(); next = j.getPredecessor(next) {
+		for data := next.records; len(data) >= headerSize; {
+			size := min(headerSize+int(decodeValueLength(data)), len(data))
+			if decodeKey(data[4:]) == key {
+				value = data[headerSize:size]
+			}
+			data = data[size:]
+		}
+		if value != nil || next.sequence == 1 {
+			return bytes.Clone(value), true
+		}
+	}
+	return nil, false
+}
