@@ -17,7 +17,7 @@ const markedRoundCount = 10
 // openMarkedStore returns a store with marks in space 0, and more records in space 1, and a scan of it.
 func openMarkedStore(t *testing.T, boot wire.BootID) (*storage.Store, *markScan) {
 	durable := make(chan storage.Position, 100)
-	store, err := storage.Open(t.TempDir(), storage.Options{OnDurable: func(end storage.Position) { durable <- end }})
+	store, err := storage.Open(t.TempDir(), storage.Options{JournalDirectory: t.TempDir(), OnDurable: func(end storage.Position) { durable <- end }})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -30,10 +31,12 @@ type store interface {
 	Close() error
 }
 
+func getJournalDirectory(directory string) string { return filepath.Join(directory, "journal") }
+
 func openStore(c config, onDurable func(storage.Position)) (store, error) {
 	switch c.design {
 	case "runs":
-		return storage.Open(c.directory, storage.Options{OnDurable: onDurable, OnFailure: func(err error) { log.Fatal(err) }})
+		return storage.Open(c.directory, storage.Options{JournalDirectory: getJournalDirectory(c.directory), OnDurable: onDurable, OnFailure: func(err error) { log.Fatal(err) }})
 	case "pebble":
 		return openPebbleStore(c.directory, onDurable)
 	case "none":

@@ -194,7 +194,7 @@ func (w *workload) runPhases() (err error) {
 		return err
 	}
 	start := time.Now()
-	reopened, err := storage.Open(w.directory, storage.Options{})
+	reopened, err := storage.Open(w.directory, storage.Options{JournalDirectory: getJournalDirectory(w.directory)})
 	if err != nil {
 		return err
 	}

@@ -143,12 +143,9 @@ func (h *Hypervisor) ListSignals() []string {
 	return signals
 }
 
-// GetGeneration implements host.Machine.
-func (h *Hypervisor) GetGeneration() uint64 { return loadOptional(h.counter) }
-
-// GetDisruptionMarker implements host.Machine.
+// GetDisruptionMarker returns a value that changes at each signal. It is safe for concurrent use.
 func (h *Hypervisor) GetDisruptionMarker() uint64 {
-	return loadOptional(h.marker) + h.vmgenidChangeCount.Load()
+	return loadOptional(h.counter) + loadOptional(h.marker) + h.vmgenidChangeCount.Load()
 }
 
 func loadOptional(field *atomic.Uint64) uint64 {

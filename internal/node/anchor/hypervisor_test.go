@@ -40,16 +40,15 @@ func openHypervisor(t *testing.T, rootDirectory, expectedSignals string) *Hyperv
 
 func TestDisruptionMarkerIsUsedOnlyWithoutTheGenerationCounter(t *testing.T) {
 	for _, test := range []struct {
-		hasCounter                         bool
-		expectedSignal                     string
-		expectedMarker, expectedGeneration uint64
-	}{{true, "vmclock_generation", 0, 7}, {false, "vmclock_disruption", 5, 0}} {
+		hasCounter     bool
+		expectedSignal string
+		expectedMarker uint64
+	}{{true, "vmclock_generation", 7}, {false, "vmclock_disruption", 5}} {
 		rootDirectory := t.TempDir()
 		writeDevice(t, rootDirectory, vmclockPath, encodePage(test.hasCounter, 0, 0))
 		hypervisor := openHypervisor(t, rootDirectory, test.expectedSignal)
 		writeDevice(t, rootDirectory, vmclockPath, encodePage(test.hasCounter, 5, 7))
 		require.Equal(t, "marker", hypervisor.GetDisruptionMarker(), test.expectedMarker)
-		require.Equal(t, "generation", hypervisor.GetGeneration(), test.expectedGeneration)
 	}
 }
 

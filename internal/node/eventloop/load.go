@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/node/anchor"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -19,7 +19,6 @@ import (
 // loadedVerifier is a start of the verifier that the loop does not run yet.
 type loadedVerifier struct {
 	store       *committingStore
-	handle      *machineHandle
 	environment *deferringEnvironment
 	verifier    *protocol.Verifier
 }
@@ -55,7 +54,7 @@ func (e *deferringEnvironment) attachLoop(l *Loop) {
 	e.deferredCalls = nil
 }
 
-// loadVerifier opens the disk and reads the registry from it. After its first success, it may run off the loop.
+// loadVerifier opens the disk and reads the registry from it. It may run off the loop.
 func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loadedVerifier, error) {
 	setAsideDirectory, err := finishSetAside(l.FileSystem, l.Node.DataDirectory, time.Now())
 	if err != nil {
@@ -64,6 +63,10 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 	if setAsideDirectory != "" {
 		l.Logger.Warn("moved the obsolete store; the node keeps only its evidence", "directory", setAsideDirectory)
 	}
+	legacyFile, err := anchor.ReadLegacyFile(l.Node.GetAnchorPath(), l.getIdentity())
+	if err != nil {
+		return nil, err
+	}
 	store, err := l.openStore()
 	if err != nil {
 		return nil, err
@@ -71,23 +74,14 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 	if store.GetOrigin() == storage.OriginSalvaged {
 		l.Logger.Warn("the data directory was corrupt; kept the records that verify, and copying the rest from peers")
 	}
-	if l.machine == nil {
-		if l.machine, err = l.openMachine(); err != nil {
-			return nil, errors.Join(err, store.Close())
-		}
-	}
-	loaded := &loadedVerifier{store: store, handle: &machineHandle{machine: l.machine}, environment: new(deferringEnvironment)}
-	needsAnchorPathCheck := l.Node.NeedsAnchorPathCheck()
-	if needsAnchorPathCheck {
-		loaded.handle.beforeWrite = sync.OnceFunc(l.recordActivation)
-	}
+	loaded := &loadedVerifier{store: store, environment: new(deferringEnvironment)}
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	loaded.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
-			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment, Machine: loaded.handle, Archive: reserveReleasingArchive{l},
+			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment,
+			Machine: l.newMachine(store.Store, legacyFile), Archive: reserveReleasingArchive{l},
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
-			HasAnchorPath: l.Node.AnchorPath != "", IsAnchorPathUnknown: needsAnchorPathCheck,
 		},
 		Coordinator:          l.Coordinator,
 		AddressBook:          addressBook,
@@ -107,7 +101,7 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 
 // startVerifier replaces the verifier with loaded.
 func (l *Loop) startVerifier(loaded *loadedVerifier) {
-	l.store, l.machineHandle, l.verifier, l.restart = loaded.store, loaded.handle, loaded.verifier, restartState{}
+	l.store, l.verifier, l.restart = loaded.store, loaded.verifier, restartState{}
 	l.poller.Wake() // for the first Flush
 	l.publish()
 	loaded.environment.attachLoop(l)

@@ -23,6 +23,8 @@ type restartState struct {
 	isStoreSetAside bool
 	// requiredRestoreID has made that store obsolete, or is 0. A running reopen owns it.
 	requiredRestoreID uint64
+	// findings are those of the failed store, for the next one. A running reopen owns them.
+	findings storage.Findings
 	// result is not nil while a reopen runs.
 	result chan reopenResult
 }
@@ -43,7 +45,7 @@ func (l *Loop) recoverFromFailure() error {
 	r, now := &l.restart, time.Now()
 	if r.reopenAt.IsZero() && !errors.Is(cause, host.ErrObsoleteDisk) {
 		message := "storage failed; acknowledging nothing until it works again"
-		if errors.Is(cause, host.ErrResumed) {
+		if errors.Is(cause, storage.ErrLaterFrame) || errors.Is(cause, host.ErrResumed) {
 			message = "acknowledging nothing until the node has recovered again"
 		}
 		l.Logger.Error(message, "error", cause)
@@ -105,20 +107,23 @@ func (l *Loop) setAsideObsoleteStore(cause error) error {
 
 // detachStore ends the loop's use of the store. Its result closes the store, and may run off the loop.
 func (l *Loop) detachStore() (closeStore func()) {
-	store, handle, hasFailed := l.store, l.machineHandle, l.verifier.Err() != nil
+	store, hasFailed := l.store, l.verifier.Err() != nil
 	if store.isDetached {
 		return func() {}
 	}
 	store.isDetached = true
 	return func() {
-		handle.endWrites()
-		if err := store.Close(); err != nil && !hasFailed {
+		err := store.Close()
+		if errors.Is(err, storage.ErrLaterFrame) {
+			l.restart.findings = storage.JournalMismatched
+		}
+		if err != nil && !hasFailed {
 			l.Logger.Error("cannot close the data directory", "error", err)
 		}
 	}
 }
 
-// closeFiles closes the store and the anchor, after any reopen.
+// closeFiles closes the store and the signals, after any reopen.
 func (l *Loop) closeFiles() {
 	l.diskWork.Wait()
 	if l.restart.result != nil {
@@ -129,9 +134,9 @@ func (l *Loop) closeFiles() {
 	if l.store != nil {
 		l.detachStore()()
 	}
-	if l.machine != nil {
-		if err := l.machine.close(); err != nil {
-			l.Logger.Error("cannot close the anchor", "error", err)
+	if l.signals != nil {
+		if err := l.signals.close(); err != nil {
+			l.Logger.Error("cannot close the hypervisor's devices", "error", err)
 		}
 	}
 }

@@ -22,8 +22,6 @@ const (
 	reopenDelay = coordinator.RequestTimeout + 100*time.Millisecond
 	// maxWriteDuration is the wait for the disk after which a node is not ready. Its requests have timed out by then.
 	maxWriteDuration = coordinator.RequestTimeout
-	// anchorCheckInterval bounds how long an idle node leaves a deleted or overwritten anchor.
-	anchorCheckInterval = time.Second
 )
 
 // A closed link is redialed after 1/outageFraction of the time for which the peer has been
