@@ -2,55 +2,62 @@ package operations
 
 import (
 	"errors"
-	"fmt"
-	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/node/anchor"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
-// A process that is resumed without its anchor finds a value there that it has not written.
+// A process that is resumed without its anchor directory finds a frame in the journal that it has not written.
 func TestProcessBehindItsAnchorRecoversWithoutARestart(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	committee, process := mesh.RegisterCommittee("eur"), mesh.GetProcess(2)
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet)
-	// After its mark the node has no anchor write left, which could overwrite the one below.
+	// After its mark the node has no commit left.
 	mesh.WaitForMarks(meshtest.SignFirst(committee, 1))
-	config, err := config.Load(mesh.Directory, 2)
-	meshtest.RequireNoError(t, err)
 
 	process.Pause()
-	content, err := os.ReadFile(config.GetAnchorPath())
-	meshtest.RequireNoError(t, err)
-	laterPath := meshtest.WriteFile(t, "anchor.bin", string(content))
-	later, err := anchor.Open(laterPath, host.NewIdentity(config.Genesis, 2), slog.New(slog.DiscardHandler))
-	meshtest.RequireNoError(t, err)
-	progress, err := later.Read()
-	progress.Position += 1 << 20
-	meshtest.RequireNoError(t, errors.Join(err, later.Write(progress), later.Close()))
-	content, err = os.ReadFile(laterPath)
-	meshtest.RequireNoError(t, err)
-	file, err := os.OpenFile(config.GetAnchorPath(), os.O_WRONLY, 0) // The node has mapped it, so it must not be truncated.
-	meshtest.RequireNoError(t, err)
-	_, err = file.Write(content)
-	meshtest.RequireNoError(t, errors.Join(err, file.Close()))
+	appendLaterFrames(t, mesh.LoadNode(2))
 	process.Signal(syscall.SIGCONT)
 
 	meshtest.WaitUntil(t, func() error {
 		log, err := os.ReadFile(process.LogPath)
-		if _, since, _ := strings.Cut(string(log), host.ErrResumed.Error()); err == nil && !strings.Contains(since, `"recovered"`) {
-			return fmt.Errorf("the log has no recovery after the error: %w", host.ErrResumed)
+		if _, since, _ := strings.Cut(string(log), "until the node has recovered again"); err == nil && !strings.Contains(since, `"recovered"`) {
+			return errors.New("the log has no recovery after a later frame")
 		}
 		return err
 	})
 	mesh.KillNodes(0, 1)
 	mesh.RequireConflictRefused(committee, 1)
+}
+
+// appendLaterFrames gives the journal of a paused node the frames that a copy of its store writes.
+func appendLaterFrames(t *testing.T, node *config.Node) {
+	t.Helper()
+	dataDirectory, journalDirectory := t.TempDir(), t.TempDir()
+	meshtest.RequireNoError(t, errors.Join(os.CopyFS(dataDirectory, os.DirFS(node.DataDirectory)), os.CopyFS(journalDirectory, os.DirFS(node.GetAnchorDirectory()))))
+	identity := host.NewIdentity(node.Genesis, node.ID)
+	later, err := storage.Open(dataDirectory, storage.Options{JournalDirectory: journalDirectory, Owner: codec.Append(nil, &identity)})
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireNoError(t, errors.Join(later.ReleaseJournal(), later.Close()))
+	content, err := os.ReadFile(findCommitJournal(t, journalDirectory))
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireNoError(t, os.WriteFile(findCommitJournal(t, node.GetAnchorDirectory()), content, 0o600))
+}
+
+func findCommitJournal(t *testing.T, directory string) string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "*.journal"))
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "count of journals in "+directory, len(paths), 1)
+	return paths[0]
 }

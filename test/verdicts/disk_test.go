@@ -38,10 +38,12 @@ func (m *testMesh) waitForStatus(node topology.NodeID, isReady bool, fragment st
 }
 
 // corruptSignature flips a bit in every stored copy of signature.
-func corruptSignature(directory string, signature certificate.SignatureBytes) error {
+func corruptSignature(node *config.Node, signature certificate.SignatureBytes) error {
 	corrupted := signature
 	corrupted[0] ^= 1
-	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "*"))
+	journalPaths, journalErr := filepath.Glob(filepath.Join(node.GetAnchorDirectory(), "*.journal"))
+	paths, err = append(paths, journalPaths...), errors.Join(err, journalErr)
 	isFound := false
 	for _, path := range paths {
 		content, readErr := os.ReadFile(path)
@@ -51,7 +53,7 @@ func corruptSignature(directory string, signature certificate.SignatureBytes) er
 		}
 	}
 	if !isFound {
-		return fmt.Errorf("no file in %s contains the signature", directory)
+		return fmt.Errorf("no file of %s contains the signature", node.ID)
 	}
 	return err
 }
@@ -82,7 +84,7 @@ func TestDamagedDiskDoesNotVoteUntilItIsRepaired(t *testing.T) {
 			case "empty":
 				meshtest.RequireNoError(t, os.RemoveAll(dataDirectory))
 			case "corrupt":
-				meshtest.RequireNoError(t, corruptSignature(dataDirectory, accepted.Signatures[5].Signature))
+				meshtest.RequireNoError(t, corruptSignature(mesh.LoadNode(2), accepted.Signatures[5].Signature))
 			}
 			meshtest.RequireNoError(t, mesh.Start(2, 3, 4))
 			mesh.waitForStatus(2, false, "node-0")

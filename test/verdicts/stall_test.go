@@ -1,15 +1,12 @@
 package verdicts
 
 import (
-	"os"
-	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -31,10 +28,10 @@ func TestPausedNodeVotesOnlyAfterARecovery(t *testing.T) {
 	mesh.requireDecision(2, release, certificate.ReasonQuorumMet, 7)
 }
 
-// freezableFS blocks writes and the opening of files while frozen is locked.
+// freezableFS blocks writes while writeMutex is locked, and the opening of files while openMutex is.
 type freezableFS struct {
 	storage.OSFS
-	frozen sync.Mutex
+	writeMutex, openMutex sync.Mutex
 }
 
 type freezableFile struct {
@@ -48,8 +45,8 @@ func (f *freezableFS) Create(path string) (storage.File, error) {
 }
 
 func (f *freezableFS) Open(path string) (storage.File, error) {
-	f.frozen.Lock()
-	defer f.frozen.Unlock()
+	f.openMutex.Lock()
+	defer f.openMutex.Unlock()
 	file, err := f.OSFS.Open(path)
 	return freezableFile{file, f}, err
 }
@@ -57,8 +54,8 @@ func (f *freezableFS) Open(path string) (storage.File, error) {
 func (f *freezableFS) OpenDirect(path string) (storage.WritableFile, error) { return f.Open(path) }
 
 func (f freezableFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.fileSystem.frozen.Lock()
-	defer f.fileSystem.frozen.Unlock()
+	f.fileSystem.writeMutex.Lock()
+	defer f.fileSystem.writeMutex.Unlock()
 	return f.File.WriteAt(data, offset)
 }
 
@@ -67,21 +64,21 @@ func TestNodeOnAFrozenFileSystemStillAnswers(t *testing.T) {
 	mesh, fileSystem := startMesh(t, 5), new(freezableFS)
 	committee := mesh.RegisterCommittee("eur")
 	mesh.restartInProcess(2, fileSystem)
-	fileSystem.frozen.Lock()
-	unfreeze := sync.OnceFunc(fileSystem.frozen.Unlock)
-	defer unfreeze()
+	fileSystem.writeMutex.Lock()
+	fileSystem.openMutex.Lock()
+	allowWrites, allowOpens := sync.OnceFunc(fileSystem.writeMutex.Unlock), sync.OnceFunc(fileSystem.openMutex.Unlock)
+	defer allowWrites()
+	defer allowOpens()
 	mesh.requireDecision(2, meshtest.SignFirst(committee, 1), certificate.ReasonQuorumMet, 7)
 	mesh.waitForStatus(2, false, "frozen or stalled")
 
-	// A foreign anchor fails the verifier, and the store's reopening then blocks too.
-	anchorPath := filepath.Join(config.GetNodeDirectory(mesh.Directory, 2), "anchor.bin")
-	meshtest.RequireNoError(t, os.WriteFile(anchorPath+".new", []byte("foreign"), 0o600))
-	meshtest.RequireNoError(t, os.Rename(anchorPath+".new", anchorPath))
-	mesh.waitForStatus(2, false, "not an anchor")
+	// The loss of the journal fails the verifier, and the store's reopening then blocks too.
+	mesh.RemoveAnchor(2)
+	allowWrites()
+	mesh.waitForStatus(2, false, "the journal lacks its commits")
 	time.Sleep(3 * time.Second) // The reopening starts after 2.1 s.
 	mesh.requireDecision(2, meshtest.SignFirst(committee, 2), certificate.ReasonQuorumMet, 7)
 
-	meshtest.RequireNoError(t, os.Remove(anchorPath))
-	unfreeze()
+	allowOpens()
 	mesh.waitForStatus(2, true, "")
 }
