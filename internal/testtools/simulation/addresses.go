@@ -97,7 +97,11 @@ func (n *node) startStray(content image) *process {
 	n.mesh.logf("%s gets a stray copy", n.id)
 	n.mesh.mark(strayCopy)
 	unlisted := placement{addressBook: n.addressBook, keyGeneration: n.keyGeneration}
-	return startProcess(n, &disk{image: content, placement: unlisted, machine: buildImagedMachine(content, host.AnchorMatched)})
+	stray := &disk{image: content, placement: unlisted}
+	if n.mesh.layout.Replicas > 1 { // With peers, even a false declaration is harmless.
+		stray.machine = buildImagedMachine(content, host.AnchorMatched)
+	}
+	return startProcess(n, stray)
 }
 
 // switchOff stops the copy on d for good.

@@ -181,9 +181,8 @@ func TestStoresOfAnEarlierReleaseNeedAStatement(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 5, 1, func(s *scenario) {
 				s.decideAll(certificateX)
-				s.crashAllNodes()
 				for _, n := range s.nodes {
-					if n.current.downgradeMachine(); hasAnchors {
+					if n.getProcess().downgradeNode(); hasAnchors {
 						n.current.machine.earlierProgress = []wire.Progress{{Incarnation: n.incarnation, Position: n.current.end}}
 					}
 				}
@@ -199,12 +198,13 @@ func TestStoresOfAnEarlierReleaseNeedAStatement(t *testing.T) {
 }
 
 func TestAnchorFilesOfAnEarlierReleaseRevealARollback(t *testing.T) {
-	for name, bootCount := range map[string]int{"idle backup": 0, "booted backup": 10} {
+	for name, bootCount := range map[string]int{"booted twice": 0, "booted 12 times": 10} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 3, 1, func(s *scenario) {
 				real := s.testBackup(func() {}, func() { s.restartGroupRepeatedly(bootCount) })
+				s.repairMesh()
 				for _, n := range s.nodes {
-					n.current.downgradeMachine(wire.Progress{Incarnation: real[n.id].machine.incarnation, Position: real[n.id].end})
+					n.getProcess().downgradeNode(wire.Progress{Incarnation: real[n.id].machine.incarnation, Position: real[n.id].end})
 				}
 				s.startAllNodes()
 				s.requireKnownStale(s.nodes)

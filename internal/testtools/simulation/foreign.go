@@ -83,14 +83,3 @@ func (g *faultGenerator) swapDisks(p *process) {
 		g.scheduleStart(n)
 	}
 }
-
-// upgradeNode restarts p on its own disk, as that of the first release: without an identity, a journal or an anchor.bin.
-func (g *faultGenerator) upgradeNode(p *process) {
-	if p.node.isStale() || p != p.node.findVoter() {
-		return
-	}
-	g.mark(adoptedDisk)
-	g.crashProcess(p)
-	p.disk.image = p.disk.removeIdentity()
-	p.disk.downgradeMachine()
-}

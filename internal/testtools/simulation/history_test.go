@@ -71,7 +71,7 @@ func TestLateReportsStopAGroupAfterRollingRestarts(t *testing.T) {
 		s.runFor(10 * witnessDelay)
 		answers := s.dropPackets(hasType[*wire.WitnessReply], matchSender(witnesses[0]))
 		*s.checker = *earlierChecker
-		rollBackMachines(owners, backups)
+		revertMachines(owners, backups)
 		s.waitForRecovery(owners...)
 		s.restartSequentially(slices.Repeat(owners, 2)...)
 		s.network.removeFilter(answers)
@@ -114,5 +114,13 @@ func TestRestoredColdStartAsksForNoSecondRestore(t *testing.T) {
 			reportViolation("restore", "the only empty node of a restored group waits for %s", status.WaitingFor)
 		}
 		s.network.removeFilter(others)
+	})
+}
+
+func TestBackupWithMoreBootsNeedsNoRestore(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		booted := s.bootBackup(func() { s.restartGroup(0) })
+		s.waitUntilSettled()
+		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(booted[0]) })
 	})
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -96,4 +98,16 @@ func (s *scenario) runSupersededMajority() {
 			reportViolation("restore", "%s waits for %s, although only one disk was lost", n.id, status.WaitingFor)
 		}
 	}
+}
+
+// Only witnesses tell the two superseded copies of their successors, as after a rollback of the whole group.
+func TestSupersededCopiesAndAnEmptyDiskNeedNoRestore(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		incarnations := []quorum.Incarnation{s.nodes[0].incarnation, s.nodes[1].incarnation}
+		s.dropPackets(matchReceiver(s.nodes[:2]...), func(p *packet) bool {
+			reply, isReply := p.message.(*wire.WitnessReply)
+			return isReply && reply.Fenced > incarnations[p.to.Node]
+		})
+		s.runSupersededMajority()
+	})
 }

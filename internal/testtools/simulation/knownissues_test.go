@@ -1,11 +1,9 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -16,19 +14,6 @@ func expectKnownIssue(isShown bool) {
 	if !isShown {
 		reportViolation("the known issues", "the bug no longer shows; remove this known issue from README.md, and invert its test")
 	}
-}
-
-func TestKnownIssueSavedMachinesForceARestore(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		s.decideAll(certificateX)
-		s.runFor(longWait)
-		for _, snapshot := range s.takeIdleSnapshots(s.nodes[:3]...) {
-			snapshot.resumeProcess(resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors})
-		}
-		s.runFor(10 * longWait)
-		expectKnownIssue(s.nodes[0].findProcess(0).verifier.Replica.GetStatus().NeedsRestore)
-		s.restoreGroup(0)
-	})
 }
 
 func TestKnownIssueUnattributedDamageForcesARestore(t *testing.T) {
@@ -94,25 +79,4 @@ func TestKnownIssueEarlierEndorserChangesTheTimeOfAMark(t *testing.T) {
 		s.runFor(5 * longWait)
 		expectKnownIssue(s.readMarks(s.nodes[0])[0].UnixMilli != first[0].UnixMilli)
 	})
-}
-
-// Only witnesses tell the two superseded copies of their successors, as after a rollback of the whole group.
-func TestKnownIssueSupersededCopiesAndAnEmptyDiskForceARestore(t *testing.T) {
-	runExpectedFailure(t, meshConfig{replicas: 3, groupCount: 2}, "restore", func(s *scenario) {
-		incarnations := []quorum.Incarnation{s.nodes[0].incarnation, s.nodes[1].incarnation}
-		s.dropPackets(matchReceiver(s.nodes[:2]...), func(p *packet) bool {
-			reply, isReply := p.message.(*wire.WitnessReply)
-			return isReply && reply.Fenced > incarnations[p.to.Node]
-		})
-		s.runSupersededMajority()
-	})
-}
-
-// The schedule depends on every message, so a change of the protocol can also end this failure.
-func TestKnownIssueAlternatingOldDisksForceARestore(t *testing.T) {
-	t.Parallel()
-	actual, isViolation := errors.AsType[*violation](RunSchedule(50092257, 0, nil).Err)
-	if !isViolation || actual.property != "progress" {
-		t.Fatal("the schedule no longer fails its progress check; update the known issues in README.md")
-	}
 }

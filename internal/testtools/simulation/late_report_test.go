@@ -9,7 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// runUnnoticedRollback rolls back the machines of group 0, whose reports only one witness has. The
+// runUnnoticedRollback rolls back the machines of group 0 under false declarations, whose reports only one witness has. The
 // group starts, and restarts restartCount times, before that witness answers. It has none of the unreported nodes.
 func (s *scenario) runUnnoticedRollback(restartCount int, changeBackups func(backups, latest []image), unreported ...*node) (accepted submission) {
 	owners, witnesses := s.getOwners(0), s.getOwners(1)
@@ -23,7 +23,7 @@ func (s *scenario) runUnnoticedRollback(restartCount int, changeBackups func(bac
 	changeBackups(backups, collectImages(owners))
 	lost := *owners[0].getProcess().verifier.Vector
 	*s.checker = *earlierChecker // Until the answer, the group is active without the acceptance.
-	rollBackMachines(owners, backups)
+	revertMachines(owners, backups)
 	s.network.removeFilter(reports)
 	s.waitForRecovery(owners...)
 	for range restartCount {

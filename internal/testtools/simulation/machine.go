@@ -113,7 +113,6 @@ func (p *process) HasLaterFrame() (bool, error) {
 	p.mesh.mark(laterFrame)
 	p.store.hasFailed = true
 	m.lowerFinding(host.AnchorMismatched)
-	p.schedule(p.mesh.drawDuration(p.mesh.maxOffloadDelay), func() { p.runEvent(func() { p.verifier.Fail(host.ErrResumed) }) })
 	return true, nil
 }
 
@@ -173,9 +172,4 @@ func (m *machine) lowerFinding(finding host.AnchorState) {
 	changed := *m.journal
 	changed.finding = min(changed.finding, finding)
 	m.journal = &changed
-}
-
-// downgradeMachine leaves a crashed node's machine as an earlier release does.
-func (d *disk) downgradeMachine(anchors ...wire.Progress) {
-	d.machine = machine{isEarlierRelease: true, earlierProgress: anchors, incarnation: d.machine.incarnation}
 }

@@ -52,3 +52,16 @@ func TestPeersCopyWhatAResumedProcessStoredBeforeItNoticed(t *testing.T) {
 		s.waitForResumeError(snapshot.process)
 	})
 }
+
+// The machines are loaded once, so the journals have no later frame.
+func TestSavedMachinesNeedNoRestore(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		for _, snapshot := range s.takeIdleSnapshots(s.nodes[:3]...) {
+			snapshot.resumeProcess(resumption{hasSignal: true, keepsAnchor: true})
+		}
+		s.waitUntilSettled()
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+	})
+}

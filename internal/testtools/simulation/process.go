@@ -81,7 +81,7 @@ func startProcess(n *node, d *disk) *process {
 	p.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
 			ID: n.id, Genesis: m.genesis, Store: p.store, Environment: p, Machine: p, Archive: p,
-			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
+			Random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), Logger: p.buildLogger(),
 		},
 		Coordinator:       coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
 		AddressBook:       d.addressBook,
@@ -288,4 +288,18 @@ func (p *process) Offload(_ host.WorkKind, work, done func()) {
 		}
 		p.schedule(m.drawDuration(m.maxOffloadDelay), func() { p.runEvent(finish) })
 	})
+}
+
+// buildLogger adds the verifier's log to the trace.
+func (p *process) buildLogger() *slog.Logger {
+	if p.mesh.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	omitTime := func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return attribute
+	}
+	return slog.New(slog.NewTextHandler(p.mesh.trace, &slog.HandlerOptions{ReplaceAttr: omitTime})).With("process", p.String())
 }

@@ -62,7 +62,7 @@ func TestRecoveryCopiesPromiseFromShorterLog(t *testing.T) {
 		partition := s.isolateNodes(c)
 		promiseOfD := s.holdPackets(hasType[*wire.FenceReply], matchSender(d))
 		b.restartFrom(backup)
-		s.runFor(shortWait)
+		s.waitUntilHeld(promiseOfD)
 		s.expectLogSize(b, s.checker.log.Size())
 		s.releasePackets(promiseOfD)
 		s.waitForRecovery(b)

@@ -84,7 +84,7 @@ func TestRecoveryRejectsPeerThatRestartedAfterReservation(t *testing.T) {
 		s.isolateNodes(b)
 		fences := s.holdPackets(hasType[*wire.Fence], matchSender(a))
 		a.restartFrom(emptyImage)
-		s.runFor(shortWait)
+		s.waitUntilHeld(fences)
 
 		c.restartFrom(emptyImage)
 		s.releasePackets(fences)
@@ -105,7 +105,7 @@ func TestRecoveryRejectsSupersededPeer(t *testing.T) {
 		s.dropPackets(matchSender(a), matchReceiver(e))
 		fences := s.holdPackets(hasType[*wire.Fence], matchSender(a))
 		a.restartFrom(emptyImage)
-		s.runFor(shortWait)
+		s.waitUntilHeld(fences)
 
 		b.duplicate(b.current.image)
 		s.waitForRecovery(b)

@@ -40,7 +40,7 @@ func (p *process) takeSnapshot() *processSnapshot {
 }
 
 // resumeProcess replaces the node's only process with the snapshot, which must be from the
-// same disk. The node is stale until it has restarted and recovered.
+// same disk. The node is stale until it has recovered, unless it is a silent owner that the fault model allows.
 func (s *processSnapshot) resumeProcess(kind resumption) {
 	p := s.process
 	m, machine := p.mesh, &p.disk.machine
@@ -55,7 +55,9 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 	p.store.records, p.store.isSyncing, p.store.hasFailed = slices.Clip(s.disk.records), false, false
 	p.resumeCount++
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
-	p.node.current = nil
+	if kind.hasSignal || !m.toleratesSilentOwner() || p.verifier.Vector[p.verifier.Slot] != p.node.incarnation {
+		p.node.current = nil
+	}
 	if kind.hasSignal {
 		machine.disruptionMarker++
 	}

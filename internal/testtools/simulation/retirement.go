@@ -36,17 +36,9 @@ func (m *mesh) emptyGroups(groups ...topology.GroupID) {
 
 // retireGroups is `topology retire`. It returns the address book to publish.
 func (m *mesh) retireGroups(groups ...topology.GroupID) authority.Signed {
-	observed := map[topology.NodeID]topology.Progress{}
-	for _, n := range m.nodes {
-		if voter := n.findVoter(); voter != nil {
-			for _, o := range voter.verifier.Replica.ListObservations() {
-				observed[o.Node] = observed[o.Node].Join(topology.Progress{Incarnation: uint64(o.Progress.Incarnation), Position: uint64(o.Progress.Position)})
-			}
-		}
-	}
 	m.logf("groups %v are retired", groups)
 	m.addressBook.Version++
-	m.addressBook.Retire(m.layout, groups, observed)
+	m.addressBook.Retire(m.layout, groups, nil)
 	return m.signAddressBook()
 }
 

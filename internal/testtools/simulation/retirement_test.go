@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -21,7 +20,7 @@ func (s *scenario) publishRetirement(groups ...topology.GroupID) {
 	s.installAddressBook(signed, s.listUnretiredNodes()...)
 }
 
-// The new witnesses never get a report, so only the address book shows the rollback.
+// The new witnesses never get a report.
 func TestRollbackAfterRetirementOfWitnesses(t *testing.T) {
 	runScenario(t, 3, 4, func(s *scenario) {
 		s.dropPackets(hasType[*wire.Report], matchSender(s.getOwners(1)...), matchReceiver(s.getOwners(0)...))
@@ -130,27 +129,5 @@ func TestBarrierStillWaitsForGroupsThatRemain(t *testing.T) {
 		if s.runFor(longWait); *result == nil {
 			reportViolation("the barrier", "a late parent is stored, although group 2 is unreachable")
 		}
-	})
-}
-
-// `topology retire` writes the listed progress into the address book, where it counts as a report.
-func TestStatusListsNoIncarnationThatACrashCanLose(t *testing.T) {
-	runScenario(t, 3, 2, func(s *scenario) {
-		n := s.nodes[0]
-		s.maxSyncDelay = shortWait
-		n.restartProcess()
-		p := n.getProcess()
-		for deadline := s.now + 2*longWait; s.now < deadline; s.runFor(shortWait / 100) {
-			isOwn := func(o wire.Observation) bool {
-				return o.Node == n.id && o.Progress.Incarnation == p.verifier.Replica.GetStatus().Incarnation
-			}
-			if slices.ContainsFunc(p.verifier.Replica.ListObservations(), isOwn) {
-				if p.disk.end < p.activationEnd {
-					reportViolation("retirement", "%s lists its incarnation with a durable end of %d, expected %d", p, p.disk.end, p.activationEnd)
-				}
-				return
-			}
-		}
-		reportViolation("retirement", "%s does not list its incarnation", p)
 	})
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -18,8 +17,10 @@ func TestForeignDiskIsRejected(t *testing.T) {
 		s.decideAll(s.moveToGroup(certificateX, 0))
 		s.runFor(5 * longWait)
 		content := s.nodes[0].current.image
+		s.nodes[0].getProcess().downgradeNode()
+		earlier := s.nodes[0].current.image
 		keepSpace := func(space uint32) image {
-			return content.removeRecords(func(key storage.Key) bool { return key.Space != space })
+			return earlier.removeRecords(func(key storage.Key) bool { return key.Space != space })
 		}
 		recordSpace := s.checker.findEpoch(scenarioKey).ID
 		withoutState := content.removeIdentity().removeRecords(func(key storage.Key) bool { return key.Space == host.SpaceReplica })
@@ -31,6 +32,7 @@ func TestForeignDiskIsRejected(t *testing.T) {
 			{s.requireRejection(0, true, keepSpace(recordSpace)), "another fingerprint key"},
 			{s.requireRejection(1, false, keepSpace(host.SpaceReplica)), "index 0 of its group"},
 			{s.requireRejection(3, false, keepSpace(host.SpaceReplica)), "a node of group 0"},
+			{s.requireRejection(1, false, content.removeIdentity()), "index 0 of its group"},
 			{s.requireRejection(3, false, withoutState), "records of group 0"},
 		} {
 			if !strings.Contains(test.message, test.expected) {
@@ -76,17 +78,10 @@ func rollBackMachines(nodes []*node, backups []image) {
 // runActivationScenario has active groups up to last, and one more that script may activate.
 // Group last reports to group 0 before that, and to the added group afterwards.
 func runActivationScenario(t *testing.T, last topology.GroupID, script func(*scenario)) {
-	t.Parallel()
-	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: int(last) + 2, addedGroupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
-	if err := catchViolation(func() {
-		s.waitUntilSettled()
-		s.runFor(longWait)
+	runConfiguredScenario(t, meshConfig{replicas: 3, groupCount: int(last) + 2, addedGroupCount: 1}, func(s *scenario) {
 		script(s)
 		s.restoreGroup(last)
-		s.repairMesh()
-	}); err != nil {
-		t.Fatal(err)
-	}
+	})
 }
 
 func TestRollbackToBeforeActivationAsksNewWitnesses(t *testing.T) {
@@ -260,4 +255,40 @@ func TestResumedGroupHoldsUntilRestore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// revertMachines is rollBackMachines under false declarations or statements.
+func revertMachines(nodes []*node, backups []image) {
+	for index, n := range nodes {
+		n.revertMachine(backups[index])
+	}
+	startNodes(nodes...)
+}
+
+func TestRollbackOfATimeWithoutAnyWitnessHolds(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		owners, x := s.getOwners(0), s.moveToGroup(certificateX, 0)
+		backups, partition := collectImages(owners), s.isolateNodes(owners...)
+		s.expectVerdict(owners[0].getProcess().submit(x), certificate.VerdictAccept)
+		rollBackMachines(owners, backups)
+		s.network.removeFilter(partition)
+		s.runFor(maxOutageDuration)
+		s.requireHold(owners, x)
+		s.restoreGroup(0)
+	})
+}
+
+func TestMachinesFromBeforeAnActivationHoldWithoutTheirWitnesses(t *testing.T) {
+	runActivationScenario(t, 0, func(s *scenario) {
+		owners := s.getOwners(0)
+		backups := collectImages(owners)
+		s.applyUpdate(&registry.Update{GroupCount: 2})
+		accepted := s.acceptInNewEpoch(0)
+		s.runFor(witnessDelay)
+		s.isolateNodes(owners...)
+		s.runFor(shortWait)
+		rollBackMachines(owners, backups)
+		s.runFor(maxOutageDuration)
+		s.requireHold(owners, accepted)
+	})
 }

@@ -202,3 +202,11 @@ func (s *scenario) rewindMesh(backup meshBackup, nodes ...*node) []image {
 
 // removeDurablePrefix relocates every live record.
 func (s *store) removeDurablePrefix() { s.removePrefix(len(s.process.disk.records)) }
+
+// waitUntilHeld returns shortly after f has held a packet. A recovery first waits for the owners that do not answer.
+func (s *scenario) waitUntilHeld(f *filter) {
+	for deadline := s.now + progressTimeout; len(f.held) == 0 && s.now < deadline; {
+		s.runFor(pollInterval)
+	}
+	s.runFor(shortWait)
+}

@@ -99,15 +99,25 @@ func TestFenceThatOnlyRecoveringPeerHoldsDoesNotBlockIt(t *testing.T) {
 		a.switchOff(second.disk)
 		s.network.removeFilter(fences)
 		b.restartProcess()
-		if s.waitForRecovery(a, b); !first.isRunning() {
-			t.Errorf("%s has stopped, expected it to recover again", first)
+		if s.waitForRecovery(b); !first.isRunning() {
+			t.Errorf("%s has stopped, although no active peer has told it of the fence", first)
 		}
 	})
 }
 
 // abandonEpoch rolls nodes back to before a registration, and returns the disks that had it.
 func (s *scenario) abandonEpoch(beforeRollback func(), nodes ...*node) []image {
+	return s.abandonEpochAfter(s.backUpMesh(), beforeRollback, nodes...)
+}
+
+// abandonEpochSilently is abandonEpoch under false declarations or statements, so that the groups start.
+func (s *scenario) abandonEpochSilently(beforeRollback func(), nodes ...*node) []image {
 	backup := s.backUpMesh()
+	backup.isSilent = true
+	return s.abandonEpochAfter(backup, beforeRollback, nodes...)
+}
+
+func (s *scenario) abandonEpochAfter(backup meshBackup, beforeRollback func(), nodes ...*node) []image {
 	s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 1))
 	s.runFor(longWait)
 	beforeRollback()
@@ -139,7 +149,7 @@ func TestRecoveringNodeSupersedesNobody(t *testing.T) {
 		for range 4 {
 			s.restartSequentially(s.nodes...)
 		}
-		abandoned := s.rollBackMesh(backup, s.nodes...)
+		abandoned := s.rewindMesh(backup, s.nodes...)
 		s.waitUntilSettled()
 		s.dropPackets(hasType[*wire.WitnessReply])
 		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
@@ -176,7 +186,7 @@ func TestColdStartSetsAbandonedLogAside(t *testing.T) {
 
 func TestColdStartReportsForkUntilItsNodeIsEmptied(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
-		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		abandoned := s.abandonEpochSilently(func() {}, s.nodes...)
 		s.waitUntilSettled()
 		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
 		s.runFor(longWait)
@@ -210,7 +220,7 @@ func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
 
 func TestForkedDiskRevealsTheRollbackOfItsGroup(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
-		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		abandoned := s.abandonEpochSilently(func() {}, s.nodes...)
 		s.waitUntilSettled()
 		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
 		s.nodes[0].restartFrom(abandoned[0])
@@ -226,7 +236,7 @@ func (s *scenario) rollBackAllButLastNode() (survivor *node, partition *filter) 
 	last := len(s.nodes) - 1
 	// With reports of the lost period, it would stop the others before they meet its log.
 	reports := s.dropPackets(hasType[*wire.Report], matchReceiver(s.nodes[last]))
-	s.abandonEpoch(func() { partition, s.restores.isForkExpected = s.isolateNodes(s.nodes[last]), true }, s.nodes[:last]...)
+	s.abandonEpochSilently(func() { partition, s.restores.isForkExpected = s.isolateNodes(s.nodes[last]), true }, s.nodes[:last]...)
 	s.network.removeFilter(reports)
 	s.waitForRecovery(s.getOwners(0)...)
 	return s.nodes[last], partition

@@ -89,9 +89,9 @@ func TestOneSilentOwnerOfSixGivesNoSecondDigest(t *testing.T) {
 				revert()
 				s.requireNoSecondDigest(s.nodes[3:]...)
 				s.network.removeFilter(partition)
-				s.runFor(maxOutageDuration)
+				s.requireNoSecondDigest(s.nodes[2:]...)
+				s.repairMesh()
 				s.expectRefusalOfY(s.nodes[3].getProcess())
-				s.nodes[3].restartProcess()
 			})
 		})
 	}

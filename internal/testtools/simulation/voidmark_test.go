@@ -91,7 +91,6 @@ func TestCoordinatorOmitsItsOwnMinorityMark(t *testing.T) {
 		})
 		s.requireReason(p.submit(late), certificate.ReasonBelowThreshold)
 		s.runFor(coordinator.RequestTimeout)
-		client.addCut(cut{nodes: s.nodes[2:4]})
 		s.requireReason(client.submitOnce(late), certificate.ReasonBelowThreshold)
 	})
 }

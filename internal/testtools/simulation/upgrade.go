@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+var (
+	stateKey        = storage.Key{Space: host.SpaceReplica, Round: 32}
+	earlierStateKey = storage.Key{Space: host.SpaceReplica}
+)
+
+// statePrefix decodes the start of a replica's stored state.
+type statePrefix struct {
+	wire.GroupState
+	progress wire.Progress
+}
+
+func (s *statePrefix) Code(c *codec.Coder) {
+	codec.Uint(c, new(uint8))
+	s.GroupState.Code(c)
+	s.progress.Code(c)
+	for c.HasInput() {
+		c.Array(make([]byte, 1))
+	}
+}
+
+// earlierState encodes the state of an active replica, without cursors, as the releases with anchor.bin did.
+type earlierState struct {
+	statePrefix
+	observations []wire.Observation
+}
+
+func (s *earlierState) Code(c *codec.Coder) {
+	s.Fenced.Code(c)
+	s.Reserved.Code(c)
+	codec.Slice(c, &s.observations, (*wire.Observation).Code)
+	codec.Uint(c, &s.RestoreID)
+	s.progress.Code(c)
+	for range 3 {
+		c.Bool(new(bool))
+	}
+	codec.Slice(c, new([]wire.Cursor), (*wire.Cursor).Code)
+	for range s.Fenced {
+		new(wire.Cursor).Code(c)
+	}
+}
+
+// downgradeNode stops the active p, and leaves its store and its machine as an earlier release does. anchors are the values of anchor.bin.
+func (p *process) downgradeNode(anchors ...wire.Progress) {
+	earlier, d := earlierState{observations: p.verifier.Replica.ListObservations()}, p.disk
+	p.crash()
+	last := *d.findRecord(stateKey)
+	if err := codec.Decode(last.value, &earlier.statePrefix); err != nil {
+		reportViolation("the disk format", "the state of %s: %v", p, err)
+	}
+	d.image = d.removeRecords(func(key storage.Key) bool { return key == stateKey || key == earlierStateKey })
+	last.Key, last.Position, last.value, last.previousHash = earlierStateKey, d.end, codec.Append(nil, &earlier), d.hash
+	d.records, d.end, d.hash = append(d.records, last), d.end+storage.Position(recordHeaderSize+len(last.value)), d.hash+1
+	d.machine = machine{isEarlierRelease: true, earlierProgress: anchors, incarnation: d.machine.incarnation}
+}
+
+// upgradeNode restarts p on its own disk, as that of the first release: without an identity, a journal or an anchor.bin.
+func (g *faultGenerator) upgradeNode(p *process) {
+	if p.node.isStale() || p != p.node.findVoter() {
+		return
+	}
+	g.mark(adoptedDisk)
+	p.downgradeNode()
+	p.disk.image = p.disk.removeIdentity()
+	g.scheduleStart(p.node)
+}
