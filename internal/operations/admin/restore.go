@@ -191,7 +191,7 @@ func (a *Admin) waitForSurvivingLog(ctx context.Context, nodes []topology.NodeID
 	}
 	err = a.waitUntil(ctx, func() error {
 		statuses = a.fetchStatuses(ctx, nodes)
-		if err := a.checkSelectionCurrent(statuses, approver.groups); err != nil {
+		if err := a.checkSelectionCurrent(ctx, statuses, approver.groups); err != nil {
 			return err
 		}
 		return cmp.Or(approver.approveLongestLog(ctx, statuses), checkLogs(statuses))

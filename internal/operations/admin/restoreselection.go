@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -83,7 +84,14 @@ func (a *Admin) checkNoneAwaitsResume(statuses []statusReply, selected []topolog
 
 // checkSelectionCurrent fails with errSelectionChanged if statuses select a group that is not in selected.
 // It also fails while the registry group can neither store the seal nor is restored with the others.
-func (a *Admin) checkSelectionCurrent(statuses []statusReply, selected []topology.GroupID) error {
+func (a *Admin) checkSelectionCurrent(ctx context.Context, statuses []statusReply, selected []topology.GroupID) error {
+	canStoreSeals := func() bool {
+		return slices.Contains(slices.Concat(selected, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady)), topology.RegistryGroup)
+	}
+	if !canStoreSeals() { // Its owners may have started after the command.
+		others := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return a.layout.Group(status.node) == topology.RegistryGroup })
+		statuses = append(a.fetchStatuses(ctx, a.listOwners(topology.RegistryGroup)), others...)
+	}
 	groups, err := a.selectRestoreGroups(statuses, RestoreOptions{Groups: selected})
 	if err != nil {
 		return err
@@ -91,7 +99,7 @@ func (a *Admin) checkSelectionCurrent(statuses []statusReply, selected []topolog
 	if len(groups) > len(selected) {
 		return errSelectionChanged
 	}
-	if !slices.Contains(append(groups, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady)...), topology.RegistryGroup) {
+	if !canStoreSeals() {
 		return errors.New("group 0 must store the seals, but has no ready majority; start its owners, or pass --all")
 	}
 	return nil
