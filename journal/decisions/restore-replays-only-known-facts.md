@@ -21,7 +21,7 @@
 The old rule let a majority of archives, or an empty journal, vouch for an update. No count can: a rehearsal writes the same files as the real mesh.
 Now each such update needs `--confirm-log`, unless a checked log has it or it only adds parents. A confirmation later in a stale log no longer vouches for the entries before it.
 
-The price is one flag for an administrator whose journal is old. Ten existing tests needed it.
+The price is one flag for an administrator whose journal is old. Eight existing tests and `test/sequences` needed it.
 
 That rule would also have disputed a restore's own replays after a power loss. So every replayed update is now written to the journal before it is sent.
 

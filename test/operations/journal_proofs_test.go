@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -50,4 +51,24 @@ func TestPrintedProofOutlivesTheCommandAndAllMachines(t *testing.T) {
 			requireQuarantineInNextEpoch(t, mesh, committee)
 		})
 	}
+}
+
+func TestDeclaredAnchorsKeepProofsThroughARollbackOfWholeMachines(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	committee, owners := mesh.RegisterCommittee("eur"), mesh.ListOwners(0)
+	mesh.KillNodes(owners...)
+	imaged := []string{meshdirectory.GetAdminDirectory(mesh.Directory)}
+	for _, id := range owners {
+		imaged = append(imaged, config.GetNodeDirectory(mesh.Directory, id))
+	}
+	rollBack := backUpDirectories(t, imaged...)
+	mesh.StartNodes(owners...)
+	quarantineSharedMembers(t, mesh, committee, 1)
+	mesh.KillNodes(owners...)
+	rollBack()
+	meshtest.RequireNoError(t, mesh.Start(owners...))
+	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers")
+	requireQuarantineInNextEpoch(t, mesh, committee)
 }

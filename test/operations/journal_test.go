@@ -42,22 +42,35 @@ func (l *lostEpoch) applyFromCopy(expectedStatus int) meshtest.Output {
 	return meshtest.RunCommand(l.t, expectedStatus, "--directory", l.copyDirectory, "registry", "apply", l.registryPath)
 }
 
-// rollBack starts every node with the given subdirectory of its own from the backup.
-func (l *lostEpoch) rollBack(subdirectory string) {
+// rollbackScope says which directories of each node return to the backup.
+type rollbackScope int
+
+const (
+	dataOnly rollbackScope = iota
+	// wholeMachine includes the anchor directory, and is followed by a false statement.
+	wholeMachine
+)
+
+func (l *lostEpoch) rollBack(scope rollbackScope) {
 	l.t.Helper()
 	owners := meshtest.ListOwners(0)
 	l.mesh.KillNodes(owners...)
 	for _, id := range owners {
-		meshtest.RequireNoError(l.t, meshdirectory.ReplaceDirectory(
-			filepath.Join(config.GetNodeDirectory(l.mesh.Directory, id), subdirectory), filepath.Join(config.GetNodeDirectory(l.backupDirectory, id), subdirectory)))
+		directories := []string{config.GetDataDirectory(l.mesh.Directory, id)}
+		if scope == wholeMachine {
+			directories = listMachineDirectories(l.mesh, id)
+		}
+		for _, directory := range directories {
+			relativePath, err := filepath.Rel(l.mesh.Directory, directory)
+			meshtest.RequireNoError(l.t, err)
+			meshtest.RequireNoError(l.t, meshdirectory.ReplaceDirectory(directory, filepath.Join(l.backupDirectory, relativePath)))
+		}
 	}
 	meshtest.RequireNoError(l.t, l.mesh.Start(owners...))
-	if subdirectory == wholeMachine {
-		meshtest.RequireNoError(l.t, l.mesh.WaitUntilReady(meshtest.NewContext(l.t)))
+	if scope == wholeMachine {
+		l.mesh.Resume()
 	}
 }
-
-const wholeMachine = "."
 
 // confirmRegistryOwners lets a restore replay the updates of another copy of the admin directory.
 const confirmRegistryOwners = "--confirm-log=node-0,node-1,node-2,node-3,node-4"
@@ -77,7 +90,7 @@ func (l *lostEpoch) requireSealed() {
 func TestRestoreLearnsALostEpochFromTheRegistryOwners(t *testing.T) {
 	t.Parallel()
 	lost := newLostEpoch(t)
-	lost.rollBack("data")
+	lost.rollBack(dataOnly)
 	waitForRecoveryState(t, lost.mesh, "qcmesh restore", meshtest.ListOwners(0)...)
 	lost.mesh.RunCommand(exitError, "restore", "--all").RequireText("the journal lacks updates", "--confirm-log")
 	lost.restoreAndRegisterAgain(confirmRegistryOwners)

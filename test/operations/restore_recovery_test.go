@@ -1,13 +1,10 @@
 package operations
 
 import (
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -38,13 +35,6 @@ func TestRestoreFromABackupWhoseOnlyUndrainedGroupIsRetired(t *testing.T) {
 	requireSealedUntilNextEpoch(t, mesh, current, 1, 2)
 }
 
-func removeDataDirectories(t *testing.T, mesh *meshtest.Mesh, ids ...topology.NodeID) {
-	t.Helper()
-	for _, id := range ids {
-		meshtest.RequireNoError(t, os.RemoveAll(config.GetDataDirectory(mesh.Directory, id)))
-	}
-}
-
 // A node that sets its store aside gets a new boot ID and an empty store, as these nodes do.
 func TestRestoreContinuesAfterOwnersRestartWithEmptyStores(t *testing.T) {
 	t.Parallel()
@@ -68,17 +58,4 @@ func TestRestoreContinuesAfterOwnersRestartWithEmptyStores(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "restart count", restartCount, 1)
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 0)
-}
-
-// removeReceivedFiles kills the registry owners, and deletes the updates and proofs that they keep outside data/.
-func removeReceivedFiles(t *testing.T, mesh *meshtest.Mesh) {
-	t.Helper()
-	mesh.KillNodes(meshtest.ListOwners(0)...)
-	for _, id := range meshtest.ListOwners(0) {
-		meshtest.RequireNoError(t, os.RemoveAll(getReceivedDirectory(mesh, id)))
-	}
-}
-
-func getReceivedDirectory(mesh *meshtest.Mesh, id topology.NodeID) string {
-	return mesh.LoadNode(id).GetReceivedUpdatesDirectory()
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -18,71 +17,30 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// backUpDirectories returns a function that gives directories their present content again.
-func backUpDirectories(t *testing.T, directories ...string) (rollBack func()) {
-	t.Helper()
-	backups := map[string]string{}
-	for _, directory := range directories {
-		backups[directory] = t.TempDir()
-		meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(backups[directory], directory))
-	}
-	return func() {
-		for directory, backup := range backups {
-			meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(directory, backup))
-		}
-	}
-}
-
-func listNodeDirectories(mesh *meshtest.Mesh, ids ...topology.NodeID) (directories []string) {
-	for _, id := range ids {
-		directories = append(directories, config.GetNodeDirectory(mesh.Directory, id))
-	}
-	return directories
-}
-
-// waitForDurableStarts waits until the disk and the anchor of each node have its current incarnation. A node is ready before that.
-func waitForDurableStarts(t *testing.T, mesh *meshtest.Mesh, ids ...topology.NodeID) {
-	t.Helper()
-	verifier, endpoints := mesh.OpenClient()
-	for _, id := range ids {
-		meshtest.WaitUntil(t, func() error {
-			status, err := verifier.Service(endpoints[id]).GetStatus(t.Context(), &qcmeshv1.GetStatusRequest{})
-			isCurrent := func(o *qcmeshv1.Observation) bool {
-				return o.NodeId == id.String() && o.Incarnation == status.Incarnation
-			}
-			if err == nil && !slices.ContainsFunc(status.Observations, isCurrent) {
-				return fmt.Errorf("%s has no durable progress in incarnation %d", id, status.Incarnation)
-			}
-			return err
-		})
-	}
-}
-
 // startWithRehearsedDisk returns a mesh that waits for a restore, and the committee that only a rehearsal
-// has registered. node-0 has data/ and subdirectories from that rehearsal, and the next two nodes have empty disks.
-func startWithRehearsedDisk(t *testing.T, subdirectories ...string) (*meshtest.Mesh, *demo.Committee) {
+// has registered. node-0 has data/ and perhaps received-updates/ from that rehearsal, and the next two nodes have empty disks.
+func startWithRehearsedDisk(t *testing.T, includesArchive bool) (*meshtest.Mesh, *demo.Committee) {
 	t.Helper()
 	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
 	mesh.RegisterCommittee("eur")
 	mesh.KillNodes(nodes...)
-	endRehearsal := backUpDirectories(t, append(listNodeDirectories(mesh, nodes...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
+	endRehearsal := backUpDirectories(t, append(listMachineDirectories(mesh, nodes...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
 	mesh.StartNodes(nodes...)
 	rehearsed := mesh.RegisterCommittee("rehearsed")
 	mesh.RequireReason(meshtest.SignFirst(rehearsed, 1), certificate.ReasonQuorumMet)
 	waitForReceivedItems(t, mesh, 2)
 	mesh.KillNodes(nodes...)
 	directories := []string{config.GetDataDirectory(mesh.Directory, 0)}
-	for _, name := range subdirectories {
-		directories = append(directories, filepath.Join(config.GetNodeDirectory(mesh.Directory, 0), name))
+	if includesArchive {
+		directories = append(directories, getReceivedDirectory(mesh, 0))
 	}
 	installRehearsedDisk := backUpDirectories(t, directories...)
 	endRehearsal()
 	for range 2 { // The real group starts more often than the rehearsal's.
-		mesh.StartNodes(nodes...)
-		waitForDurableStarts(t, mesh, nodes...)
+		meshtest.RequireNoError(t, mesh.Start(nodes...))
+		mesh.Resume()
 		mesh.KillNodes(nodes...)
 	}
 	removeDataDirectories(t, mesh, 1, 2)
@@ -94,7 +52,7 @@ func startWithRehearsedDisk(t *testing.T, subdirectories ...string) (*meshtest.M
 
 func TestRestoreContinuesNoRehearsalsLog(t *testing.T) {
 	t.Parallel()
-	mesh, rehearsed := startWithRehearsedDisk(t)
+	mesh, rehearsed := startWithRehearsedDisk(t, false)
 	mesh.RunCommand(exitNegative, "status") // It copies updates to the journal.
 	mesh.RunCommand(exitError, "restore", "--dry-run").RequireText("[node-0]", "rehearsal")
 	mesh.RunCommand(exitError, "restore", "--confirm-log", "node-1").RequireText("[node-0]", "rehearsal")
@@ -112,14 +70,14 @@ func TestRestoreContinuesNoRehearsalsLog(t *testing.T) {
 
 func TestRestoreContinuesAConfirmedLog(t *testing.T) {
 	t.Parallel()
-	mesh, committee := startWithRehearsedDisk(t)
+	mesh, committee := startWithRehearsedDisk(t, false)
 	mesh.RunCommand(exitSuccess, "restore", "--confirm-log", "node-0").RequireText("2 committees need a new epoch")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }
 
 func TestRestoreReplaysNoRehearsalsReceivedUpdates(t *testing.T) {
 	t.Parallel()
-	mesh, rehearsed := startWithRehearsedDisk(t, "received-updates")
+	mesh, rehearsed := startWithRehearsedDisk(t, true)
 	restartWithout := func(directory string) {
 		mesh.KillNodes(0)
 		meshtest.RequireNoError(t, os.RemoveAll(directory))
@@ -141,7 +99,7 @@ func TestRestoreReplaysNoRehearsalsReceivedUpdates(t *testing.T) {
 
 func TestRestoreReplaysConfirmedReceivedUpdates(t *testing.T) {
 	t.Parallel()
-	mesh, committee := startWithRehearsedDisk(t, "received-updates")
+	mesh, committee := startWithRehearsedDisk(t, true)
 	mesh.KillNodes(0)
 	removeDataDirectories(t, mesh, 0)
 	meshtest.RequireNoError(t, mesh.Start(0))
@@ -150,57 +108,82 @@ func TestRestoreReplaysConfirmedReceivedUpdates(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }
 
-func TestKnownIssueRestoreContinuesARehearsalThatIsNotKnownStale(t *testing.T) {
-	t.Parallel()
-	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+// rehearseOnAllMachines returns a stopped mesh that is as before a rehearsal, the committee that only that has registered,
+// and a function that gives node-0 the rehearsal's whole machine. The anchors are undeclared, so no disk is known to be stale.
+func rehearseOnAllMachines(t *testing.T, nodeCount int) (mesh *meshtest.Mesh, rehearsed *demo.Committee, installRehearsedMachine func()) {
+	t.Helper()
+	mesh = meshtest.StartUndeclaredMesh(t, nodeCount)
+	nodes := mesh.ListOwners(0)
 	mesh.RegisterCommittee("eur")
+	waitForReceivedItems(t, mesh, 1)
 	mesh.KillNodes(nodes...)
-	endRehearsal := backUpDirectories(t, append(listNodeDirectories(mesh, nodes[1:]...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
-	mesh.StartNodes(nodes...)
-	rehearsed := mesh.RegisterCommittee("rehearsed")
+	endRehearsal := backUpDirectories(t, append(listMachineDirectories(mesh, nodes...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
+	for range 2 { // The rehearsal starts more often than the real group.
+		mesh.KillNodes(nodes...)
+		meshtest.RequireNoError(t, mesh.Start(nodes...))
+		mesh.Resume()
+	}
+	rehearsed = mesh.RegisterCommittee("rehearsed")
 	waitForReceivedItems(t, mesh, 2)
 	mesh.KillNodes(nodes...)
+	installRehearsedMachine = backUpDirectories(t, listMachineDirectories(mesh, 0)...)
 	endRehearsal()
-	meshtest.RequireNoError(t, mesh.Start(nodes...))
-	waitForAnswers(t, mesh)
-	mesh.RunCommand(exitSuccess, "restore", "--all")
-	state, err := mesh.OpenAdmin().FetchRegistry(t.Context())
-	meshtest.RequireNoError(t, err)
-	if state.FindEpoch(rehearsed.Name, rehearsed.Epoch) == nil {
-		t.Error("the rehearsal's epoch is not registered; remove this known issue from README.md, and invert its test")
+	return mesh, rehearsed, installRehearsedMachine
+}
+
+func TestRestoreContinuesNoRehearsalThatIsNotKnownStale(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{5, 6} {
+		t.Run(fmt.Sprint(nodeCount, " owners"), func(t *testing.T) {
+			t.Parallel()
+			mesh, rehearsed, installRehearsedMachine := rehearseOnAllMachines(t, nodeCount)
+			installRehearsedMachine()
+			meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
+			waitForRecoveryState(t, mesh, "qcmesh restore", mesh.ListOwners(0)...)
+			mesh.RunCommand(exitError, "restore", "--all").RequireText("received-updates/ of [node-0]", "rehearsal")
+			removeReceivedMatches(t, mesh, "*", 0)
+			mesh.RunCommand(exitError, "restore", "--all").RequireText("disks of [node-0]", "rehearsal")
+			mesh.KillNodes(0)
+			removeDataDirectories(t, mesh, 0)
+			meshtest.RequireNoError(t, mesh.Start(0))
+			waitForAnswers(t, mesh)
+			mesh.RunCommand(exitSuccess, "restore", "--all")
+			requireUnregistered(t, mesh, rehearsed)
+		})
 	}
+}
+
+func TestRehearsedMachineBringsNoEntryToAnActiveGroup(t *testing.T) {
+	t.Parallel()
+	mesh, rehearsed, installRehearsedMachine := rehearseOnAllMachines(t, 6)
+	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
+	mesh.Resume()
+	mesh.KillNodes(0)
+	installRehearsedMachine()
+	mesh.StartNodes(0)
+	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
+	mesh.RequireReason(meshtest.SignFirst(mesh.RegisterCommittee("usd"), 1), certificate.ReasonQuorumMet)
+	requireUnregistered(t, mesh, rehearsed)
+	meshtest.RequireEqual(t, "count of stores that node-0 has set aside", len(listSetAsideManifests(t, mesh, 0)), 1)
 }
 
 func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
 	mesh.KillNodes(nodes...)
-	rollBackImages := backUpDirectories(t, listNodeDirectories(mesh, 2, 3, 4)...)
+	rollBackImages := backUpDirectories(t, listMachineDirectories(mesh, 2, 3, 4)...)
 	mesh.StartNodes(nodes...)
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 	waitForReceivedItems(t, mesh, 1)
 	mesh.KillNodes(nodes...)
 	rollBackData := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, 0), config.GetDataDirectory(mesh.Directory, 1))
 	mesh.StartNodes(nodes...)
-	waitForDurableStarts(t, mesh, nodes...)
 	mesh.KillNodes(nodes...)
 	rollBackImages()
 	rollBackData()
 	meshtest.RequireNoError(t, mesh.Start(nodes...))
 	waitForAnswers(t, mesh)
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("replayed 0 updates")
-}
-
-// removeReceivedMatches deletes the files of the stopped nodes' received-updates/ that match pattern.
-func removeReceivedMatches(t *testing.T, mesh *meshtest.Mesh, pattern string, nodes ...topology.NodeID) {
-	t.Helper()
-	for _, id := range nodes {
-		paths, err := filepath.Glob(filepath.Join(getReceivedDirectory(mesh, id), pattern))
-		meshtest.RequireNoError(t, err)
-		for _, path := range paths {
-			meshtest.RequireNoError(t, os.Remove(path))
-		}
-	}
 }
 
 func TestRestoreDisputesUpdatesInArchivesWithoutEntries(t *testing.T) {
@@ -246,7 +229,7 @@ func TestRestoreContinuesTheLogOfAMovedSurvivor(t *testing.T) {
 			mesh.RegisterCommittee("eur")
 			waitForReceivedItems(t, mesh, 1)
 			mesh.KillNodes(nodes...)
-			rollBackImages := backUpDirectories(t, listNodeDirectories(mesh, nodes[:4]...)...)
+			rollBackImages := backUpDirectories(t, listMachineDirectories(mesh, nodes[:4]...)...)
 			mesh.StartNodes(nodes...)
 			mesh.KillNodes(4)
 			mesh.RunCommand(exitSuccess, "topology", "replace", "node-4", "--host", "127.0.0.2")
@@ -267,7 +250,7 @@ func TestRestoreContinuesTheLogOfAMovedSurvivor(t *testing.T) {
 
 func TestRestoreReplaysNoUpdateOfHalfOfTheArchives(t *testing.T) {
 	t.Parallel()
-	mesh, rehearsed := startWithRehearsedDisk(t, "received-updates")
+	mesh, rehearsed := startWithRehearsedDisk(t, true)
 	nodes := meshtest.ListOwners(0)
 	mesh.KillNodes(nodes...)
 	removeDataDirectories(t, mesh, nodes...)
@@ -292,7 +275,6 @@ func startStaleDisksWithoutArchives(t *testing.T, mesh *meshtest.Mesh) {
 	t.Helper()
 	nodes := meshtest.ListOwners(0)
 	rollBack := mesh.BackUpDisks(nodes...)
-	waitForDurableStarts(t, mesh, nodes...)
 	mesh.KillNodes(nodes...)
 	removeReceivedMatches(t, mesh, "*", nodes...)
 	rollBack()

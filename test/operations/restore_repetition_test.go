@@ -97,18 +97,14 @@ func TestUpdateThatAnotherCopyResolvedBlocksNoRegistration(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "registry", "apply", writeRegistryFile(t, committee.BuildUpdate()))
 }
 
-// The rollback of group 1 includes its anchors and witnesses, so no node notices it.
+// The rollback of group 1 includes its anchors, so no node notices it.
 func TestRestoreAfterALaterRollbackRepeatsNoInterruptedRun(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0, 1)
 	_, err := mesh.OpenAdmin().Restore(t.Context(), admin.RestoreOptions{Groups: []topology.GroupID{0}, Report: func(*admin.RestoreResult) error { return io.ErrClosedPipe }})
 	meshtest.RequireEqual(t, "failure of the report", errors.Is(err, io.ErrClosedPipe), true)
-	mesh.KillNodes(nodes...)
-	rollBack := backUpDirectories(t, listNodeDirectories(mesh, nodes...)...)
-	mesh.StartNodes(nodes...)
-	mesh.KillNodes(nodes...)
+	rollBack := backUpForUnnoticedRollback(t, mesh, nodes...)
 	rollBack()
-	mesh.StartNodes(nodes...)
 	mesh.RunCommand(exitError, "restore").RequireText("of group 1 have restarted", "--all")
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 }

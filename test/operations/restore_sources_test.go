@@ -34,7 +34,7 @@ func writeRegistryFile(t *testing.T, update *registry.Update) string {
 // waitForReceivedItems waits until each registry owner has that many updates and proofs outside data/.
 func waitForReceivedItems(t *testing.T, mesh *meshtest.Mesh, expectedCount int) {
 	t.Helper()
-	for _, id := range meshtest.ListOwners(0) {
+	for _, id := range mesh.ListOwners(0) {
 		meshtest.WaitUntil(t, func() error {
 			paths, _ := filepath.Glob(filepath.Join(getReceivedDirectory(mesh, id), "*.entry"))
 			count := 0
@@ -108,12 +108,10 @@ func TestOnlyARestoreOfEveryGroupEndsTheRollbackAlarm(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0, 1)
 	keyArgument := "--recovery-key=" + filepath.Join(t.TempDir(), "recovery.pem")
-	committee, oldCopy, rollBack := mesh.RegisterCommittee("eur"), copyAdminDirectory(t, mesh), mesh.BackUpDisks(nodes...)
+	committee, oldCopy, rollBack := mesh.RegisterCommittee("eur"), copyAdminDirectory(t, mesh), backUpForUnnoticedRollback(t, mesh, nodes...)
 	path := writeRegistryFile(t, mesh.RegisterCommittee("usd").BuildUpdate())
-	removeAnchors(t, mesh, nodes...)
 	removeReceivedFiles(t, mesh)
 	rollBack()
-	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
 
 	mesh.RunCommand(exitError, "authority", "enroll", keyArgument).RequireText("restore --all")
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("restore --all")
@@ -152,11 +150,11 @@ func TestStatusCompletesTheJournalFromAShortenedLog(t *testing.T) {
 
 func TestMergingJournalsAfterARestoreRaisesNoAlarm(t *testing.T) {
 	t.Parallel()
-	for name, subdirectory := range map[string]string{"known update": "data", "unknown update": wholeMachine} {
+	for name, scope := range map[string]rollbackScope{"known update": dataOnly, "unknown update": wholeMachine} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			lost := newLostEpoch(t)
-			lost.rollBack(subdirectory)
+			lost.rollBack(scope)
 			lost.restoreAndRegisterAgain(confirmRegistryOwners)
 			paths, err := filepath.Glob(filepath.Join(meshdirectory.GetAdminDirectory(lost.copyDirectory), "journal", "*"))
 			meshtest.RequireNoError(t, err)
@@ -176,7 +174,7 @@ func TestEpochThatMayHaveBeenLostNeedsAConfirmation(t *testing.T) {
 	lost := newLostEpoch(t)
 	lost.rollBack(wholeMachine)
 	// The second rollback erases the first restore, but not the doubt.
-	for _, rollBack := range []func(){func() {}, func() { lost.rollBack("data") }} {
+	for _, rollBack := range []func(){func() {}, func() { lost.rollBack(dataOnly) }} {
 		rollBack()
 		waitForAnswers(t, lost.mesh)
 		lost.mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("may have erased later epochs")
@@ -203,12 +201,10 @@ func TestChangesWaitForTheAdminDirectoryLock(t *testing.T) {
 func TestRestoreOfAnotherGroupNoticesALostProof(t *testing.T) {
 	t.Parallel()
 	mesh, nodes := meshtest.StartMesh(t, 10), meshtest.ListOwners(0, 1)
-	committee, rollBack := mesh.RegisterCommittee("eur"), mesh.BackUpDisks(nodes...)
+	committee, rollBack := mesh.RegisterCommittee("eur"), backUpForUnnoticedRollback(t, mesh, nodes...)
 	quarantineSharedMembers(t, mesh, committee, 1)
 	waitForReceivedItems(t, mesh, 4)
-	removeAnchors(t, mesh, nodes...)
 	rollBack()
-	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
 	mesh.RunCommand(exitError, "restore", "--group", "1").RequireText("lacks the proof", "restore --all")
 	mesh.RunCommand(exitError, "restore", "--group", "0").RequireText("lacks the proof", "restore --all")
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers")
@@ -220,7 +216,7 @@ func TestAddedGroupDoesNotReviveTheRollbackAlarm(t *testing.T) {
 	lost := newLostEpoch(t)
 	mesh, oldCopy := lost.mesh, copyAdminDirectory(t, lost.mesh)
 	waitForReceivedItems(t, mesh, 1)
-	lost.rollBack("data")
+	lost.rollBack(dataOnly)
 	lost.restoreAndRegisterAgain(confirmRegistryOwners)
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
 	mesh.StartNodes(meshtest.ListOwners(1)...)

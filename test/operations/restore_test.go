@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"testing"
-	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -13,9 +12,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
-
-// backupAge is several report intervals: witnesses cannot detect a shorter rollback.
-const backupAge = 1500 * time.Millisecond
 
 // requireSealedUntilNextEpoch checks that round is never decided again, and that
 // group accepts a certificate of the committee's next epoch.
@@ -46,7 +42,6 @@ func TestRestoreReactivatesAGroupFromABackup(t *testing.T) {
 				rounds = append(rounds, mesh.FindRound(committee, group))
 				mesh.RequireReason(meshtest.SignFirst(committee, rounds[index]), certificate.ReasonQuorumMet)
 			}
-			time.Sleep(backupAge)
 			rollBack()
 
 			waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
@@ -71,6 +66,7 @@ func TestRestoreOfTheWholeMeshReplaysTheJournalAndImportsEvidence(t *testing.T) 
 	mesh := meshtest.StartMesh(t, 10)
 	equivocating := mesh.RegisterCommittee("before-backup")
 	rollBack := mesh.BackUpDisks(meshtest.ListOwners(0, 1)...)
+	rollBackUnnoticed := backUpForUnnoticedRollback(t, mesh, meshtest.ListOwners(0, 1)...)
 	lost := mesh.RegisterCommittee("after-backup")
 	mesh.RequireReason(meshtest.SignFirst(lost, 1), certificate.ReasonQuorumMet)
 	quarantineSharedMembers(t, mesh, equivocating, 1)
@@ -82,9 +78,7 @@ func TestRestoreOfTheWholeMeshReplaysTheJournalAndImportsEvidence(t *testing.T) 
 			rollBack()
 			waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
 		} else {
-			removeAnchors(t, mesh, nodes...)
-			rollBack()
-			meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
+			rollBackUnnoticed()
 			mesh.RunCommand(exitError, "restore").RequireText("--all")
 		}
 		mesh.RunCommand(exitSuccess, "restore", "--all", "--evidence", evidencePath).RequireText("Restored groups [0 1]", "2 committees need a new epoch")
