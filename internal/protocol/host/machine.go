@@ -6,39 +6,16 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // ErrResumed stops a process that was resumed from a snapshot of its memory. The
-// node then starts again from its disk, which it has marked as stale.
+// node then starts again from its disk.
 var ErrResumed = errors.New("the process was resumed from a memory snapshot")
 
 // MaxPauseDuration is the longest that a process may not run, by either of its clocks, before its
 // disruption marker changes. It is below the time to save and revert a machine, and above a stall under load.
 const MaxPauseDuration = 2 * time.Second
-
-// MaxStopCount bounds the incarnations that a disk and an anchor each list. An anchor that is older makes the disk known stale.
-const MaxStopCount = 256
-
-// AnchorFile is what a node can learn about a rollback from outside its store. All its
-// methods but WriteAnchor and the two lists run for every batch of events, so they may not need a system call.
-type AnchorFile interface {
-	// ReadAnchor returns the last value of WriteAnchor, also of an earlier process.
-	// On a new or rolled-back machine it returns an earlier value, or zero.
-	ReadAnchor() (wire.Progress, error)
-	// ListMarkers returns values that the anchor once had, and that a copy of another anchor did not overwrite.
-	// It runs only at a start.
-	ListMarkers() []wire.Progress
-	// ListEarlierAnchors returns the anchor's last value in each earlier incarnation, and may omit any. It runs only at a start.
-	ListEarlierAnchors() []wire.Progress
-	// WriteAnchor makes progress durable. It runs off the event loop.
-	WriteAnchor(progress wire.Progress) error
-	// GetGeneration returns a value that changes when the machine is resumed from a
-	// snapshot, or a constant if the machine cannot tell.
-	GetGeneration() uint64
-	// GetDisruptionMarker is like GetGeneration, but also changes when nothing was lost,
-	// as in a long pause or a live migration.
-	GetDisruptionMarker() uint64
-}
 
 // AnchorState says how a store compared with its journal when it was opened.
 type AnchorState uint8
@@ -58,7 +35,7 @@ const (
 
 // Anchor is what a start has found outside its store.
 type Anchor struct {
-	// State must outlast a crash until the start's first commit, which records it, is durable. It may last until ReleaseAnchor.
+	// State outlasts restarts until ReleaseAnchor.
 	State AnchorState
 	// IsDeclared means that the configuration promises that the anchor directory is never snapshotted, backed up or restored.
 	IsDeclared bool
@@ -70,15 +47,18 @@ type Anchor struct {
 type Machine interface {
 	// GetAnchor returns the same value throughout one start.
 	GetAnchor() Anchor
+	// ListInterimValues returns the last value at key of each start that ran on another data directory since this one last did,
+	// and never became active. isComplete is false if one of them cannot be read. It does no I/O.
+	ListInterimValues(key storage.Key) (values [][]byte, isComplete bool)
 	// GetDisruptionMarker returns a value that changes whenever the process may have been resumed from a memory snapshot:
 	// after a pause or a clock step above MaxPauseDuration, and at each signal of the hypervisor. It runs for every batch of
 	// events, so it may not need a system call.
 	GetDisruptionMarker() uint64
 	// HasLaterFrame reads the journal from the device, and reports whether it has a commit or a name that this process has not
-	// written. It runs off the event loop, after a disruption. The node calls Store.Commit only after it has returned.
+	// written. It runs off the event loop, after a disruption. The node commits nothing until it returns, and stops if it returns true.
 	HasLaterFrame() (bool, error)
 	// ReleaseAnchor durably deletes what made State differ from AnchorMatched, and the files of EarlierProgress. It runs off the
-	// event loop, when a recovery has copied its peers, and before the node becomes active.
+	// event loop, once in each start, when a recovery has copied its peers and before the node becomes active.
 	ReleaseAnchor() error
 }
 
@@ -94,6 +74,22 @@ func (h *Host) ReseedRandom() {
 func (h *Host) FailWhenDurable(err error) {
 	h.Active, h.isStopping = false, true
 	h.RunWhenDurable(func() { h.Fail(err) })
+}
+
+// SuspendCommits keeps the writes from now on in memory, and with them their acknowledgements, until as many calls of ResumeCommits.
+func (h *Host) SuspendCommits() { h.suspensionCount++ }
+
+// ResumeCommits ends one SuspendCommits.
+func (h *Host) ResumeCommits() { h.suspensionCount-- }
+
+// AreCommitsSuspended reports whether a SuspendCommits is in effect.
+func (h *Host) AreCommitsSuspended() bool { return h.suspensionCount > 0 }
+
+// Commit begins to make all writes durable, unless commits are suspended.
+func (h *Host) Commit() {
+	if !h.AreCommitsSuspended() {
+		h.Store.Commit()
+	}
 }
 
 // IsStopping reports whether FailWhenDurable was called.
