@@ -51,9 +51,6 @@ func (l *Log) replayEntries() {
 	if size := h.Registry.Size(); size > 0 {
 		h.Load(getEntryKey(size-1), &previous)
 	}
-	defer func() {
-		l.successor.isTailUnconfirmed = !previous.isLinked() && h.Registry.GetRestoreID(topology.RegistryGroup) != 0
-	}()
 	var restoreSize uint64 // of the log that ends with the registry group's last restore, or 0
 	for ; h.Load(getEntryKey(h.Registry.Size()), &entry); previous = entry {
 		// An entry of format 1 behind one of format 2 is older than its predecessor.
@@ -76,12 +73,15 @@ func (l *Log) replayEntries() {
 func (l *Log) appendEntry(data []byte) {
 	previous := l.host.Registry.Checkpoint()
 	entry := StoredEntry{PreviousHead: previous.Head, Data: bytes.Clone(data)}
+	isStored := l.matchTail(data)
 	if l.eraseSuccessor(previous.Extend(data)); l.host.Err() != nil {
 		return
 	}
 	l.applyEntry(entry.Data)
 	l.checkOrphans()
-	l.host.Put(getEntryKey(previous.Size), 0, &entry)
+	if !isStored {
+		l.host.Put(getEntryKey(previous.Size), 0, &entry)
+	}
 	l.savePlacements()
 }
 

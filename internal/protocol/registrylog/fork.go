@@ -61,7 +61,10 @@ func (l *Log) GetSplitView() error {
 func (l *Log) MayBeAbandoned() bool { return !l.host.Active && len(l.fork.laterRestores) > 0 }
 
 // ConfirmLog is called at the end of a recovery.
-func (l *Log) ConfirmLog() { l.fork.laterRestores = nil }
+func (l *Log) ConfirmLog() {
+	l.fork.laterRestores = nil
+	l.abandonTail()
+}
 
 func (l *Log) clearSuspicion(node topology.NodeID) {
 	delete(l.fork.laterRestores, node)

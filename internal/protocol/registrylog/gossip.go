@@ -77,7 +77,7 @@ func (l *Log) flood(message wire.Message, isOrigin bool) {
 func (l *Log) buildGossip() *wire.Gossip {
 	return &wire.Gossip{
 		Checkpoint: l.host.Registry.Checkpoint(), UnixMilli: uint64(l.host.Now.UnixMilli()),
-		AddressBookVersion: l.addressBook.book.Version, AddressBookHash: l.hashAddressBooks(),
+		AddressBookVersion: l.addressBook.book.Version, AddressBookHash: l.hashAddressBooks(), WithheldEnd: l.tail.end,
 	}
 }
 
@@ -148,6 +148,7 @@ func (l *Log) sendNewerAddressBook(to host.Peer, announced *wire.Gossip) {
 func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
 	l.sendNewerAddressBook(from, m)
 	l.sendDivergentBooks(from, m)
+	l.compareTail(from.Node, m)
 	if !l.Observe(from, &m.Checkpoint) {
 		return // If the node with the shorter log answered, two nodes would answer each other forever.
 	}

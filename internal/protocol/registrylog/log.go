@@ -34,6 +34,7 @@ type Log struct {
 	snapshots         snapshotState
 	salvage           salvageState
 	successor         successorState
+	tail              tailState
 
 	addressBook     addressBook
 	peerRevocations peerRevocations
@@ -66,6 +67,7 @@ func New(h *host.Host, initialBook, unadoptedBook authority.Signed) *Log {
 	l.loadSnapshot()
 	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)
+	l.withholdTail()
 	l.loadAddressBook(l.chooseInitialBook(initialBook))
 	l.loadPeerRevocations()
 	l.loadUnadoptedBooks(initialBook, unadoptedBook)
@@ -90,6 +92,7 @@ func (l *Log) FinishLoading(inherited []certificate.Evidence) {
 	l.saveSalvageState()
 	l.saveConfiguredBook()
 	l.adoptProofs(inherited)
+	l.appendUnanimousTail() // A group of one has nobody to ask.
 }
 
 // canVote reports whether this node counts in majorities.

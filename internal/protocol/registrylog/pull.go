@@ -13,7 +13,6 @@ import (
 // the log contains it. If the peer is ahead, it starts to pull the suffix.
 func (l *Log) Observe(from host.Peer, checkpoint *registry.Checkpoint) bool {
 	h := l.host
-	l.compareTail(from.Node, checkpoint)
 	if checkpoint.Size <= h.Registry.Size() {
 		local := h.Registry.CheckpointAt(checkpoint.Size)
 		if local != *checkpoint {

@@ -76,14 +76,23 @@ func (l *Log) scanSalvagedStore() {
 }
 
 func (l *Log) saveSalvageState() {
-	h, s := l.host, &l.salvage
+	h := l.host
 	if h.Store.GetOrigin() != storage.OriginSalvaged {
 		return
 	}
-	h.Put(orphansKey, 0, s)
 	h.Put(restoreOrderKey, 0, &l.restore)
 	// The stored register may be for an entry behind the lost one.
-	h.Put(acceptorKey, 0, l.advanceAcceptor())
+	if l.HasWithheldTail() {
+		h.Put(acceptorKey, 0, &l.tail.acceptor)
+	} else {
+		h.Put(acceptorKey, 0, l.advanceAcceptor())
+	}
+	l.saveScanResults()
+}
+
+func (l *Log) saveScanResults() {
+	s := &l.salvage
+	l.host.Put(orphansKey, 0, s)
 	l.adoptProofs(s.proofs)
 	s.proofs = nil
 }

@@ -17,7 +17,7 @@ import (
 // entries that the mesh never chose. No chosen entry depends on such a disk, unless the registry group
 // has a stale majority. No node can tell the two cases apart, so none takes entries from it without the authority's approval.
 type sourceState struct {
-	// isDiskChecked means that a peer's reports and the anchor have not shown this node's disk to be stale.
+	// isDiskChecked means that this node's disk is trusted, and that a peer has not shown it to be stale.
 	isDiskChecked bool
 	// checkedSize is the log's size after its last entry from a checked log, or at its last approval.
 	checkedSize uint64
@@ -30,7 +30,7 @@ func (l *Log) ObserveRecovery(isDiskChecked bool) { l.source.isDiskChecked = isD
 
 // IsUnchecked reports whether the log may end with entries that the mesh never chose.
 func (l *Log) IsUnchecked() bool {
-	return !l.host.Active && !l.source.isDiskChecked && l.source.checkedSize < l.host.Registry.Size() || l.HasUnconfirmedTail()
+	return !l.host.Active && !l.source.isDiskChecked && l.source.checkedSize < l.host.Registry.Size()
 }
 
 // Approve makes the prefix that a registry.LogApproval names count as checked, until the next start.

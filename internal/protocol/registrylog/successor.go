@@ -2,11 +2,8 @@ package registrylog
 
 import (
 	"fmt"
-	"slices"
 
-	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
 
 // erasedEntry overwrites a stored entry. No log has its predecessor, so no start replays it.
@@ -20,10 +17,6 @@ type successorState struct {
 	data []byte
 	// mustErase means that the replay has stopped at an abandoned entry of format 1.
 	mustErase bool
-	// isTailUnconfirmed means that the log has a restore and ends with an entry of format 1, and too few nodes have shown one as long.
-	isTailUnconfirmed bool
-	// tailHolders are the other nodes that have shown such a log.
-	tailHolders []topology.NodeID
 }
 
 // eraseSuccessor must precede the write of the entry that extends the log to end.
@@ -54,40 +47,4 @@ func (l *Log) isOlderThanRestore(restoreIndex uint64) bool {
 		h.Fail(fmt.Errorf("find registry log entry %d: %w", h.Registry.Size(), err))
 	}
 	return isOlder
-}
-
-// HasUnconfirmedTail reports whether the log may end with abandoned entries that isOlderThanRestore has
-// missed, as in a store that has pruned. The node must then neither become active nor pass its entries on.
-// It keeps its store, because that disk is not known to be stale.
-func (l *Log) HasUnconfirmedTail() bool {
-	return l.successor.isTailUnconfirmed && !l.host.Active && l.source.checkedSize < l.host.Registry.Size()
-}
-
-// ConfirmTail ends the doubt until the next start if a majority may have had this log. Of that majority, the peers in lostSlots cannot show it.
-// They do not count if the store may have been salvaged, because only a salvage leaves abandoned entries behind a log.
-func (l *Log) ConfirmTail(lostSlots bitset.Set) {
-	h, s := l.host, &l.successor
-	if s.isTailUnconfirmed && h.Store.MayHaveBeenSalvaged() {
-		lostSlots = 0
-	}
-	for _, holder := range s.tailHolders {
-		if h.Layout.Group(holder) == h.Layout.Group(h.ID) {
-			lostSlots &^= bitset.Only(h.Layout.Slot(holder))
-		}
-	}
-	if 1+len(s.tailHolders)+lostSlots.Count() >= h.Layout.Majority() {
-		s.isTailUnconfirmed = false
-	}
-}
-
-// compareTail counts sender if it has the same log or a longer one.
-func (l *Log) compareTail(sender topology.NodeID, checkpoint *registry.Checkpoint) {
-	h, s := l.host, &l.successor
-	if !s.isTailUnconfirmed || sender == h.ID || slices.Contains(s.tailHolders, sender) {
-		return
-	}
-	if checkpoint.Size > h.Registry.Size() || *checkpoint == h.Registry.Checkpoint() {
-		s.tailHolders = append(s.tailHolders, sender)
-		l.ConfirmTail(0)
-	}
 }

@@ -132,8 +132,7 @@ func (r *Replica) driveRecovery() {
 	if !a.isFencing {
 		r.renewReservations()
 		r.checkFirstStart()
-		r.log.ConfirmTail(r.getKnownStale() &^ bitset.Only(h.Slot))
-		if r.choosePeerSet() && r.endRepairWait() && !r.rejectUncheckedLog() && !r.log.HasUnconfirmedTail() {
+		if r.choosePeerSet() && r.endRepairWait() && !r.rejectUncheckedLog() {
 			a.isFencing, a.nextSend = true, h.Now
 			a.fenceDeadline, a.comparisonDeadline = h.Now.Add(copyTimeout), h.Now.Add(coldStartTimeout)
 		}

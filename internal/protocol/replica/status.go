@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -44,6 +43,8 @@ func (r *Replica) GetStatus() Status {
 		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.recovery.peers&^r.getCopied())
 	case r.needsRestore():
 		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
+	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
+		status.WaitingFor = "every owner, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
 	case r.needsResume():
 		status.WaitingFor, status.NeedsResume = r.describeChoice(), true
 	default:
@@ -86,8 +87,6 @@ func (r *Replica) describeWait() string {
 	switch {
 	case r.isReinstalled():
 		return "`qcmesh restore --all`: nodes beyond the address book have a registry log, and this node has none"
-	case isSufficient && r.log.HasUnconfirmedTail():
-		return r.describeTail()
 	case isSufficient:
 		return "the last answers of its peers and witnesses"
 	case r.getResumedPeers() != 0:
@@ -101,19 +100,6 @@ func (r *Replica) describeWait() string {
 		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from %s)", group, r.listOwners(group, r.getUnansweredWitnesses(group)))
 	}
 	return "its peers to check their disks"
-}
-
-func (r *Replica) describeTail() string {
-	h, remedy := r.host, "empty this node's data directory"
-	// If this disk is needed, either remedy needs a restore, and this one keeps the records.
-	if loss, own := r.findLoss(), bitset.Only(h.Slot); r.isLossFatal(diskLoss{loss.stale | own, loss.replaced | own}) {
-		remedy = "run `qcmesh restore --group 0`"
-		if h.Group != topology.RegistryGroup { // Only a restore that includes the registry group approves a log.
-			remedy = "run `qcmesh restore --all`"
-		}
-	}
-	return fmt.Sprintf("more nodes with a registry log of %d entries: an earlier release wrote the last ones, and a restore may have abandoned them; "+
-		"if all nodes run and most have fewer, %s", h.Registry.Size(), remedy)
 }
 
 func (r *Replica) listOwners(group topology.GroupID, slots quorum.Slots) string {

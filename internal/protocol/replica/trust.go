@@ -35,10 +35,15 @@ func (r *Replica) isDiskNew() bool { return r.state.Progress.Incarnation == 0 }
 
 // getTrust returns how this node counts in its own recovery and in its peers'.
 func (r *Replica) getTrust() quorum.Trust {
-	if len(r.repair.lost) > 0 && !r.state.IsReplaced {
+	trust := r.judgeAnchor()
+	switch {
+	case trust == quorum.Replaced:
+	case len(r.repair.lost) > 0 || r.log.IsTailUnconfirmable():
 		return quorum.Stale
+	case trust == quorum.Trusted && r.log.HasWithheldTail():
+		return quorum.Unvouched
 	}
-	return r.judgeAnchor()
+	return trust
 }
 
 // judgeAnchor is getTrust without regard to the records that a salvage has lost, and a peer may yet repair.

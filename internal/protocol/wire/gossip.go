@@ -15,6 +15,8 @@ type Gossip struct {
 	UnixMilli uint64
 	// AddressBookHash tells two books of one version apart.
 	AddressBookHash uint64
+	// WithheldEnd is the end of an earlier release's entries that the sender's disk has after Checkpoint, or zero.
+	WithheldEnd registry.Checkpoint
 }
 
 func (*Gossip) Kind() Kind { return kindGossip }
@@ -24,6 +26,11 @@ func (m *Gossip) Code(c *codec.Coder) {
 	codec.Uint(c, &m.AddressBookVersion)
 	codec.Uint(c, &m.UnixMilli)
 	codec.Uint64(c, &m.AddressBookHash)
+	if codec.Uint(c, &m.WithheldEnd.Size); m.WithheldEnd.Size > 0 {
+		c.Array(m.WithheldEnd.Head[:])
+	} else if c.IsDecoding() {
+		m.WithheldEnd = registry.Checkpoint{}
+	}
 }
 
 // LogPull asks for the registry log from StartIndex on.
