@@ -2,13 +2,10 @@ package simulation
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
