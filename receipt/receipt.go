@@ -76,9 +76,9 @@ func LoadChecker(caPath string) (*Checker, error) {
 	return checker, nil
 }
 
-// Check returns nil if every vote of r is authentic and precedes any known removal of its key, and the votes are
-// from a majority of one group of this mesh, answer one request and do not fence one another. It then
-// vouches that those nodes signed all fields of r; see docs/receipts.md for what that proves.
+// Check returns nil if every vote of r is authentic, and the votes are from a majority of one group
+// of this mesh, answer one request, do not fence one another, and precede the known removals of their keys.
+// It then vouches that those nodes signed all fields of r; see docs/receipts.md for what that proves.
 func (c *Checker) Check(r *certificate.Receipt) error {
 	switch {
 	case r == nil || len(r.Votes) == 0:
@@ -90,15 +90,13 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 	case c.Replicas != 0 && r.Replicas != c.Replicas:
 		return fmt.Errorf("replicas is %d, expected %d", r.Replicas, c.Replicas)
 	}
-	isSizeConfirmed := c.Replicas != 0
+	isSizeConfirmed, keys := c.Replicas != 0, make([]*nodeKey, len(r.Votes))
 	for index := range r.Votes {
 		key, err := c.verifyVote(&r.Acceptance, &r.Votes[index])
 		if err != nil {
 			return fmt.Errorf("vote of %s: %w", topology.NodeID(r.Votes[index].Node), err)
 		}
-		if err := c.checkRemoval(key, &r.Votes[index]); err != nil {
-			return fmt.Errorf("vote of %s: %w", key.node, err)
-		}
+		keys[index] = key
 		if key.hasExternalCA && !c.hasGenesisHash() {
 			return fmt.Errorf("vote of %s: %w", key.node, ErrUnknownMesh)
 		}
@@ -110,7 +108,7 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 	if !isSizeConfirmed && len(r.Votes) < minUncertifiedVotes {
 		return fmt.Errorf("%w, and %d votes cannot prove that it is %d", ErrUnknownReplicas, len(r.Votes), r.Replicas)
 	}
-	return nil
+	return c.checkRemovals(r.Votes, keys)
 }
 
 func (c *Checker) hasGenesisHash() bool { return c.GenesisHash != [32]byte{} }

@@ -11,6 +11,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
+const maxRevocationDelay = time.Minute
+
 // LoadRevokedNodes makes Check reject a vote that is dated after the removal of its key, according to
 // the revoked-nodes.json at path. It replaces an earlier file, and must not run concurrently with Check.
 func (c *Checker) LoadRevokedNodes(path string) (err error) {
@@ -34,10 +36,23 @@ func (c *Checker) loadRevokedNodesOfCA(caPath string) error {
 	return err
 }
 
-func (c *Checker) checkRemoval(key *nodeKey, vote *certificate.ReceiptVote) error {
-	if removedAt, isKnown := c.revoked.FindRemovalTime(key.node, key.generation, key.notBefore); isKnown && vote.Time.After(removedAt) {
-		return fmt.Errorf("its time is %s, but its key of generation %d was revoked, replaced or retired at %s",
-			vote.Time.UTC().Format(time.RFC3339Nano), key.generation, removedAt.UTC().Format(time.RFC3339Nano))
+// checkRemovals fails for a vote that is dated after its key's removal. keys has the key of each vote.
+//
+// A running node votes until its revocation reaches it, and such an acceptance is real. So one vote may be
+// late by maxRevocationDelay, if at least two others are not. A replacement must read one of those owners.
+func (c *Checker) checkRemovals(votes []certificate.ReceiptVote, keys []*nodeKey) error {
+	allowsLateVote := len(votes) > 2
+	for index, key := range keys {
+		signedAt := votes[index].Time
+		removedAt, isKnown := c.revoked.FindRemovalTime(key.node, key.generation, key.notBefore)
+		switch {
+		case !isKnown || !signedAt.After(removedAt):
+		case allowsLateVote && signedAt.Sub(removedAt) <= maxRevocationDelay:
+			allowsLateVote = false
+		default:
+			return fmt.Errorf("vote of %s: its time is %s, but its key of generation %d was revoked, replaced or retired at %s",
+				key.node, signedAt.UTC().Format(time.RFC3339Nano), key.generation, removedAt.UTC().Format(time.RFC3339Nano))
+		}
 	}
 	return nil
 }

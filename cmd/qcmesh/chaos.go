@@ -44,6 +44,7 @@ func newChaosCommand(global *globalOptions) *cobra.Command {
 	}
 	command.Flags().IntVar(&config.NodeCount, "nodes", 0, "number of verifiers (default three groups)")
 	command.Flags().IntVar(&config.Replicas, "replicas", meshdirectory.DefaultReplicas, "owners per group; it is 5 if only 5 divides --nodes")
+	command.Flags().BoolVar(&config.HasUndeclaredAnchors, "undeclared-anchors", false, "leave the anchors undeclared, and run \"resume\" whenever its statement is true")
 	command.Flags().Float64Var(&config.Rate, "rate", 300, "new valid certificates per second")
 	command.Flags().DurationVar(&config.Duration, "duration", 20*time.Second, "how long to inject faults")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "seed of the load and the faults")

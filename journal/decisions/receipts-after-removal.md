@@ -8,7 +8,9 @@
 | Read the time from the key generation, which is a clock reading | The first guess. It has only a node's last removal, nothing for a retired group, and a884166 used address book versions, which would read as January 2026 and void valid receipts. It remains for old files, where the reading is later than the certificate's start. |
 | Record each removal's time in `revoked-nodes.json` | Chosen. A lost file makes the times later, which rejects no valid receipt. |
 
-A tolerance for the time in which a revocation spreads was rejected: it has no bound. So a receipt with a vote from that interval is invalid, and has to be requested again.
+The first version rejected every late vote. That voids real receipts whenever a running node is revoked under load, which the black-box audit does in every run.
+A tolerance for all votes would pass the original attack for its duration. So only one vote may be late, by a minute. A replacement cannot recover without
+one of the other voters, who then knows of the revocation, so one old machine gives no second digest. That argument was not model-checked.
 
 **Limit.** Machines that reach only each other, and a caller without the new file, see exactly what they saw before the removal. No protocol can tell them apart from a healthy group
 without making every verdict depend on the administrator. A machine whose clock is set back can also date its vote earlier.

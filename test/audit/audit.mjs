@@ -6,7 +6,7 @@ import os from 'node:os';
 import { resolve } from 'node:path';
 import { parseArgs } from 'node:util';
 import { Faults } from './faults.mjs';
-import { GROUP_SIZE, MAX_NODE_COUNT, Mesh } from './mesh.mjs';
+import { MAX_NODE_COUNT, Mesh } from './mesh.mjs';
 import { Model } from './model.mjs';
 import { runMutations } from './mutations.mjs';
 import { MISTAKES, Operator } from './operator.mjs';
@@ -16,18 +16,20 @@ import { checkReceiptsOffline } from './receipts.mjs';
 import { summarizeRun } from './summary.mjs';
 import { Workload } from './workload.mjs';
 
-const INTEGER_DEFAULTS = { seed: 1, duration: 60, nodes: 15, rate: 200, spray: 5000 };
+const INTEGER_DEFAULTS = { seed: 1, duration: 60, nodes: 18, replicas: 6, rate: 200, spray: 5000 };
 const MAX_PRINTED_VIOLATIONS = 20;
 
 function parseOptions() {
   const names = [...Object.keys(INTEGER_DEFAULTS), 'binary', 'relay', 'check', 'output'];
-  const { values } = parseArgs({ options: Object.fromEntries(names.map((name) => [name, { type: 'string' }])) });
+  const stringOptions = Object.fromEntries(names.map((name) => [name, { type: 'string' }]));
+  const { values } = parseArgs({ options: { ...stringOptions, 'undeclared-anchors': { type: 'boolean' } } });
   for (const [name, defaultValue] of Object.entries(INTEGER_DEFAULTS)) {
     if (!/^[1-9]\d*$/.test(values[name] ?? defaultValue)) throw new Error(`--${name} is "${values[name]}", expected a positive integer`);
     values[name] = Number(values[name] ?? defaultValue);
   }
-  if (values.nodes % GROUP_SIZE !== 0 || values.nodes > MAX_NODE_COUNT) {
-    throw new Error(`--nodes is ${values.nodes}, expected a multiple of ${GROUP_SIZE} up to ${MAX_NODE_COUNT}`);
+  if (![5, 6].includes(values.replicas)) throw new Error(`--replicas is ${values.replicas}, expected 5 or 6`);
+  if (values.nodes % values.replicas !== 0 || values.nodes > MAX_NODE_COUNT) {
+    throw new Error(`--nodes is ${values.nodes}, expected a multiple of ${values.replicas} up to ${MAX_NODE_COUNT}`);
   }
   return values;
 }
@@ -40,7 +42,7 @@ function buildBinary(source, path) {
 async function recordRun(options, directory) {
   const binary = resolve(options.binary ?? buildBinary('./cmd/qcmesh', `${directory}/qcmesh`));
   const relayBinary = resolve(options.relay ?? buildBinary('./test/audit/relay', `${directory}/relay`));
-  const mesh = new Mesh(binary, relayBinary, `${directory}/mesh`, options.nodes);
+  const mesh = new Mesh(binary, relayBinary, `${directory}/mesh`, options.nodes, options.replicas, !options['undeclared-anchors']);
   const workload = new Workload(mesh, new Random(`workload ${options.seed}`));
   const faults = new Faults(mesh, new Random(`faults ${options.seed}`));
   const operator = new Operator(mesh, faults, workload, new Random(`operator ${options.seed}`));
@@ -59,6 +61,7 @@ async function recordRun(options, directory) {
   } catch (error) {
     mesh.recordEvent('failure', { message: error.stack });
   }
+  await mesh.stopResuming();
   await mesh.stopNodes(mesh.nodes);
   checkReceiptsOffline(mesh);
   const file = await fs.open(`${directory}/record.jsonl`, 'w');

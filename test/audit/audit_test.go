@@ -25,9 +25,20 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		meshtest.RequireNoError(t, err)
 	}
 
+	for name, flags := range map[string][]string{
+		"groups of five":                        {"--nodes", "10", "--replicas", "5"},
+		"groups of six":                         {"--nodes", "12"},
+		"groups of six with undeclared anchors": {"--nodes", "12", "--undeclared-anchors"},
+	} {
+		t.Run(name, func(t *testing.T) { runAudit(t, flags) })
+	}
+}
+
+func runAudit(t *testing.T, flags []string) {
 	command := exec.CommandContext(t.Context(), "node", "audit.mjs",
 		"--binary", meshtest.GetExecutable(t), "--output", filepath.Join(t.TempDir(), "audit"),
-		"--seed", "1", "--duration", "6", "--nodes", "10", "--rate", "100", "--spray", "300")
+		"--seed", "1", "--duration", "6", "--rate", "100", "--spray", "300")
+	command.Args = append(command.Args, flags...)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.CombinedOutput()
 	t.Logf("%s\n%s", command, output)

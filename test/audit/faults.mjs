@@ -5,9 +5,9 @@ import { setTimeout as sleep } from 'node:timers/promises';
 
 const GROUP_SCENARIOS = [
   'killMinority', 'pauseMinority', 'isolateMinority', 'killMajority', 'pauseMajority', 'splitGroup',
-  'interruptRecovery', 'replaceQuorumDisks', 'recoverWithPausedPeers',
+  'interruptRecovery', 'replaceQuorumDisks', 'recoverWithPausedPeers', 'halveGroup', 'loseSiteWithPower',
 ];
-const DISK_FAULTS = ['rollBackDisk', 'eraseDisk', 'corruptDisk'];
+const DISK_FAULTS = ['rollBackDisk', 'eraseDisk', 'corruptDisk', 'eraseAnchor'];
 
 export async function replaceDirectory(source, destination) {
   await fs.rm(destination, { recursive: true, force: true });
@@ -64,7 +64,7 @@ export class Faults {
     for (const node of staleNodes) {
       const name = this.random.drawElement(DISK_FAULTS);
       this.mesh.recordEvent('fault', { name, nodes: [node.id] });
-      await this[name](node.dataDirectory);
+      await this[name](node.dataDirectory, node);
     }
     await this.sleepUpTo(maximumDowntimeMs);
     this.mesh.startNodes(nodes);
@@ -93,13 +93,27 @@ export class Faults {
     return this.mesh.runWhilePartitioned([group.slice(0, 2), group.slice(2, 4), group.slice(4)], () => this.sleepUpTo(3500));
   }
 
+  // Neither half of six owners has a majority.
+  halveGroup(group) {
+    return this.mesh.runWhilePartitioned([group.slice(0, 3), group.slice(3)], () => this.sleepUpTo(3500));
+  }
+
+  // The group must recover while two owners stay down.
+  async loseSiteWithPower(group) {
+    await this.mesh.stopNodes(group);
+    this.mesh.startNodes(group.slice(2));
+    await this.mesh.waitUntilReady(group.slice(2));
+    await this.sleepUpTo(1500);
+    this.mesh.startNodes(group.slice(0, 2));
+  }
+
   // The group keeps deciding but receives no evidence or seal, so none may be reported as stored.
   isolateGroup(group) {
     return this.mesh.runWhilePartitioned([group], () => sleep(3000));
   }
 
   killMajority(group) {
-    return this.restartNodes(group.slice(0, this.random.drawInteger(3, 4)), group.slice(0, this.random.drawInteger(0, 2)), 3500);
+    return this.restartNodes(group.slice(0, this.random.drawInteger(3, group.length - 1)), group.slice(0, this.random.drawInteger(0, 2)), 3500);
   }
 
   pauseMajority(group) {
@@ -123,7 +137,7 @@ export class Faults {
     }
   }
 
-  // Only three owners store the new records, and then all three lose their disks: first two, then the third.
+  // Only a majority stores the new records, and then all of it loses its disks: first two owners, then the rest.
   async replaceQuorumDisks(group) {
     const [lagging, firstStale, lastStale] = [group.slice(0, 2), group.slice(2, 4), group.slice(4)];
     await this.snapshotDisks(group.slice(2));
@@ -159,6 +173,10 @@ export class Faults {
 
   eraseDisk(directory) {
     return fs.rm(directory, { recursive: true });
+  }
+
+  eraseAnchor(directory, node) {
+    return fs.rm(this.mesh.getAnchorDirectory(node), { recursive: true, force: true });
   }
 
   // Deletes, truncates or flips a bit in one file. The offset excludes preallocated zeros.

@@ -3,6 +3,7 @@ import { execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import fs from 'node:fs';
 import net from 'node:net';
+import { resolve as resolvePath } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 import { Client } from './client.mjs';
@@ -11,12 +12,12 @@ import { createArray } from './random.mjs';
 import { startGateway, startRelay } from './services.mjs';
 import { MESH_NAME } from './statement.mjs';
 
-export const GROUP_SIZE = 5;
 export const MAX_NODE_COUNT = 60;
 const FIRST_PORT = 10000;
 const PORT_BLOCK_SIZE = 250;
 const PORT_BLOCK_COUNT = 7;
 const PROGRESS_TIMEOUT_MS = 60000;
+const RESUME_INTERVAL_MS = 500;
 
 export async function waitUntil(description, isDone) {
   const deadline = performance.now() + PROGRESS_TIMEOUT_MS;
@@ -54,19 +55,22 @@ export class Mesh {
   network = new Network();
   #openVerifyCalls = new Set();
   #clientGate = null;
+  #resuming = null;
 
-  constructor(binary, relayBinary, directory, nodeCount) {
-    Object.assign(this, { binary, relayBinary, directory, foreignDirectory: `${directory}-foreign` });
+  constructor(binary, relayBinary, directory, nodeCount, groupSize, areAnchorsDeclared) {
+    Object.assign(this, { binary, relayBinary, directory, foreignDirectory: `${directory}-foreign`, groupSize, areAnchorsDeclared });
+    this.majority = Math.floor(groupSize / 2) + 1;
+    this.recordEvent('layout', { groupSize });
     this.nodes = createArray(nodeCount, (index) => `node-${index}`)
       .map((id) => ({ id, path: 'json', directory: `${directory}/nodes/${id}`, dataDirectory: `${directory}/nodes/${id}/data` }));
-    this.groups = createArray(nodeCount / GROUP_SIZE, (index) => this.nodes.slice(index * GROUP_SIZE, (index + 1) * GROUP_SIZE));
+    this.groups = createArray(nodeCount / groupSize, (index) => this.nodes.slice(index * groupSize, (index + 1) * groupSize));
   }
 
   async startMesh() {
     const basePort = await reservePorts(4 * this.nodes.length + 4);
     const [gatewayPort, ...sparePorts] = createArray(4, (index) => basePort + 4 * this.nodes.length + index);
     this.sparePorts = sparePorts;
-    const initCommand = ['init', '--nodes', this.nodes.length, '--mesh', MESH_NAME, '--base-port', basePort];
+    const initCommand = ['init', '--nodes', this.nodes.length, '--replicas', this.groupSize, '--mesh', MESH_NAME, '--base-port', basePort];
     await this.#createForeignMesh(initCommand);
     await this.runCommand(initCommand);
     this.client = new Client(`${this.directory}/client`);
@@ -75,11 +79,39 @@ export class Mesh {
       node.sendCall = (method, request) => this.client.postJson(`https://${endpoints[index]}/qcmesh.v1.VerifierService/${method}`, request);
       await this.network.startProxy(node, basePort + 3 * this.nodes.length + index);
     }
+    if (!this.areAnchorsDeclared) this.#startResuming();
     this.startNodes(this.nodes);
     await this.waitUntilReady(this.nodes);
     this.gateway = startGateway(this, gatewayPort);
     this.services = [this.gateway, ...['direct', 'coordinated'].map((path) => startRelay(this, this.relayBinary, path))];
     await this.waitUntilReady([this.gateway]);
+  }
+
+  // No fault rolls back an anchor, so the statement is always true. It must never override a known-stale disk.
+  #startResuming() {
+    for (const { directory } of this.nodes) {
+      const config = JSON.parse(fs.readFileSync(`${directory}/config.json`));
+      fs.writeFileSync(`${directory}/config.json`, JSON.stringify({ ...config, anchorDirectory: undefined }));
+    }
+    this.#resuming = (async () => {
+      do {
+        await sleep(RESUME_INTERVAL_MS);
+        await this.runCommand(['resume', '--yes', '--timeout', '1s']).catch(() => {}); // It fails while other faults last.
+      } while (this.#resuming);
+    })();
+  }
+
+  async stopResuming() {
+    const resuming = this.#resuming;
+    this.#resuming = null;
+    await resuming;
+  }
+
+  // Returns the directory of the node's journal, in this mesh directory or in a copy of it.
+  getAnchorDirectory(node, meshDirectory = this.directory) {
+    const { anchorDirectory, anchorSubdirectory } = JSON.parse(fs.readFileSync(`${node.directory}/config.json`));
+    const nodeDirectory = `${meshDirectory}/nodes/${node.id}`;
+    return anchorDirectory ? resolvePath(nodeDirectory, anchorDirectory, anchorSubdirectory ?? node.id) : `${nodeDirectory}/anchor`;
   }
 
   // An earlier mesh with the same name and addresses. It runs once, so that its disks have content.
@@ -206,7 +238,7 @@ export class Mesh {
   }
 
   async runWhilePartitioned(sides, action) {
-    const minorityNodes = sides.filter((side) => side.length < GROUP_SIZE / 2).flat();
+    const minorityNodes = sides.filter((side) => side.length < this.majority).flat();
     this.network.addPartition(sides);
     for (const node of minorityNodes) this.#startOutage(node, { isPartitioned: true });
     await action();

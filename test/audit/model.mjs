@@ -159,12 +159,12 @@ export class Model {
     return this.eventsByType.get('restore').some((restore) => view(restore) && this.#ownersByKey.get(key)?.some((owner) => restore.nodes.includes(owner)));
   }
 
-  // Whether a majority of the key's owners was down from start to end. A partition cuts only the peer ports,
+  // Whether at least half of the key's owners were down from start to end. A partition cuts only the peer ports,
   // so it does not stop votes, which every Verify call uses except one that an owner coordinates.
   lacksMajority({ type, key, node: target, request, start, end }) {
     const owners = this.findOwners({ key, start });
     const needsPeers = type === 'GetRecord' || (owners.includes(target) && !request.includeReceipt);
     const isDown = (node) => this.#outages.get(node).some((outage) => (needsPeers || !outage.isPartitioned) && outage.start < start && end < (outage.end ?? Infinity));
-    return owners.filter(isDown).length > owners.length / 2;
+    return owners.length > 0 && owners.filter(isDown).length >= owners.length / 2;
   }
 }

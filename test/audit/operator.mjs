@@ -61,7 +61,10 @@ export class Operator {
   async #copyMachine(node) {
     const meshDirectory = `${this.mesh.directory}-stray`;
     const directory = `${meshDirectory}/nodes/${node.id}`;
-    await this.faults.runWhilePaused([node], () => replaceDirectory(node.directory, directory));
+    await this.faults.runWhilePaused([node], async () => {
+      await replaceDirectory(node.directory, directory);
+      await replaceDirectory(this.mesh.getAnchorDirectory(node), this.mesh.getAnchorDirectory(node, meshDirectory));
+    });
     const config = JSON.parse(await fs.readFile(`${directory}/config.json`));
     const [api, peer, metrics] = this.mesh.sparePorts.map((port) => `127.0.0.1:${port}`);
     await fs.writeFile(`${directory}/config.json`, JSON.stringify({ ...config, listen: { api, peer, metrics } }));
@@ -85,7 +88,8 @@ export class Operator {
     await mesh.runUntilExit(node, oldMachine, EXIT_SUPERSEDED);
   }
 
-  // The restart gives each node a new incarnation, so that its backup is stale however idle the group was.
+  // The restart gives each node a new incarnation, so that its backup lacks writes however idle the group was.
+  // The second one checkpoints them. Without that, the node would complete the backup from its journal.
   async #backUpDisks(nodes) {
     this.#backupTime = performance.now();
     await this.mesh.stopNodes(nodes);
@@ -93,6 +97,9 @@ export class Operator {
     this.mesh.startNodes(nodes);
     await this.mesh.waitUntilReady(this.mesh.nodes);
     await this.workload.acceptAfterBackup();
+    await this.mesh.stopNodes(nodes);
+    this.mesh.startNodes(nodes);
+    await this.mesh.waitUntilReady(this.mesh.nodes);
   }
 
   // The nodes' outages continue, because a majority of known-stale disks must not decide.
@@ -104,7 +111,7 @@ export class Operator {
   }
 
   async undoMajorityRollback(group) {
-    const nodes = group.slice(0, this.random.drawInteger(3, 5));
+    const nodes = group.slice(0, this.random.drawInteger(this.mesh.majority, group.length));
     await this.#backUpDisks(nodes);
     await this.#rollBackDisks(nodes);
     await this.workload.runWithConflicts(async () => {
@@ -114,7 +121,7 @@ export class Operator {
   }
 
   async restoreGroup(group) {
-    const nodes = group.slice(0, this.random.drawInteger(3, 5));
+    const nodes = group.slice(0, this.random.drawInteger(this.mesh.majority, group.length));
     await this.#backUpDisks(nodes);
     await this.#rollBackAndRestore(nodes, []);
   }

@@ -66,9 +66,10 @@ function* checkMessageCount(model) {
   const { messageCount, nodeSeconds, certificateCount } = measureMessages(model);
   const limit = certificateCount * MAX_MESSAGES_PER_CERTIFICATE + nodeSeconds * MAX_BACKGROUND_MESSAGES_PER_NODE_SECOND;
   if (messageCount > limit) yield [{}, `${messageCount} peer messages for ${certificateCount} certificates, limit ${limit}`];
+  const [{ groupSize }] = model.eventsByType.get('layout');
   for (const read of model.reads) {
     const { owners } = read.response;
-    if (owners.length !== 5 || !model.findOwners(read).every((owner, slot) => owner === owners[slot])) yield [read, `owners are [${owners}], expected the same 5 in every read`];
+    if (owners.length !== groupSize || !model.findOwners(read).every((owner, slot) => owner === owners[slot])) yield [read, `owners are [${owners}], expected the same ${groupSize} in every read`];
   }
 }
 

@@ -1,9 +1,11 @@
 package receipts
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
@@ -15,7 +17,7 @@ import (
 // Machines that keep running after their replacement, and a caller that reaches no other node, cannot know of it.
 func TestReplacedMachinesThatKeepRunningSignNoValidReceipt(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 6)
+	mesh, start := meshtest.StartMesh(t, 6), time.Now()
 	committee, oldClient := mesh.RegisterCommittee("eur"), filepath.Join(t.TempDir(), "client")
 	clientDirectory := meshdirectory.GetClientDirectory(mesh.Directory)
 	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(oldClient, clientDirectory))
@@ -30,10 +32,20 @@ func TestReplacedMachinesThatKeepRunningSignNoValidReceipt(t *testing.T) {
 	// The revocations reach the mesh directory's files, and none of the running nodes.
 	files, err := meshdirectory.LoadMesh(mesh.Directory)
 	meshtest.RequireNoError(t, err)
-	for _, id := range mesh.ListOwners(0) {
+	mesh.KillNodes(4, 5) // Each receipt now has the votes of the other four.
+	meshtest.RequireNoError(t, files.RevokeNode(0))
+	oneLatePath := saveReceipt(meshtest.SignFirst(committee, 4))
+	meshtest.RequireNoError(t, files.RevokeNode(1))
+	twoLatePath := saveReceipt(meshtest.SignFirst(committee, 5))
+	for _, id := range mesh.ListOwners(0)[2:] {
 		meshtest.RequireNoError(t, files.RevokeNode(id))
 	}
 	laterPath := saveReceipt(meshtest.SignFirst(committee, 2))
+	meshtest.RunCommand(t, exitSuccess, "receipt", "verify", oneLatePath, "--ca", getCAPath(mesh))
+	meshtest.RunCommand(t, exitNegative, "receipt", "verify", twoLatePath, "--ca", getCAPath(mesh)).RequireText("vote of node-1")
+	earlyRemoval := fmt.Sprintf(`{"formatVersion": 1, "minKeyGenerations": {"node-0": 1}, "removalTimes": {"node-0": {"1": %q}}}`, start.Add(-time.Minute).Format(time.RFC3339))
+	meshtest.RunCommand(t, exitNegative, "receipt", "verify", oneLatePath, "--ca", getCAPath(mesh),
+		"--revoked-nodes", meshtest.WriteFile(t, "early.json", earlyRemoval)).RequireText("vote of node-0")
 
 	revokedPath := filepath.Join(clientDirectory, credentials.RevokedNodesFile)
 	for _, flags := range [][]string{

@@ -8,7 +8,8 @@
 //
 // A run has stages (stage.go). Each is a load with faults inside the fault model,
 // and an audit. Between two stages, a majority of a group's disks or more is
-// rolled back and restored (rollback.go).
+// rolled back and restored (rollback.go). With undeclared anchors, the operator also
+// runs `qcmesh resume` whenever its statement is true (resume.go).
 package chaos
 
 import (
@@ -43,6 +44,8 @@ type Config struct {
 	Executable string
 
 	NodeCount, Replicas int
+	// HasUndeclaredAnchors makes each cold start wait for `qcmesh resume`, which the run then issues.
+	HasUndeclaredAnchors bool
 	// Rate is the number of new certificates per second.
 	Rate     float64
 	Duration time.Duration
@@ -117,7 +120,7 @@ func runInDirectory(ctx context.Context, config *Config, directory string, baseP
 	if err := mesh.startAll(); err != nil {
 		return nil, err
 	}
-	if err := mesh.waitUntilReady(ctx); err != nil {
+	if err := mesh.waitUntilReady(ctx, mesh.nodes); err != nil {
 		return nil, err
 	}
 	i := &injector{
@@ -126,7 +129,9 @@ func runInDirectory(ctx context.Context, config *Config, directory string, baseP
 		complicationRandom:   rand.New(rand.NewPCG(config.Seed, 0)),
 		foreignMeshDirectory: foreignMesh.Directory, replacedNodes: make(map[topology.NodeID]bool),
 	}
+	stopResuming := i.startResuming(ctx)
 	err = i.runStages(ctx)
+	stopResuming()
 	for _, s := range i.stages {
 		_ = s.Close() // The history is complete.
 	}

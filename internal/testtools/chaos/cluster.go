@@ -28,8 +28,8 @@ type node struct {
 	// identityDirectory is the node's directory as the administrator last issued it.
 	identityDirectory string
 	// backupDirectory is the data that an old-disk fault installs, and
-	// snapshotDirectory the data that a rollback installs.
-	backupDirectory, snapshotDirectory string
+	// snapshotDirectory the data that a rollback installs, perhaps with anchorSnapshotDirectory.
+	backupDirectory, snapshotDirectory, anchorSnapshotDirectory string
 	// isFaulty is set while a fault other than a partition affects the node.
 	isFaulty bool
 	// isStale is set from the loss of acknowledged writes until the recovery.
@@ -74,11 +74,14 @@ type cluster struct {
 
 // newCluster creates a mesh on ports that are reserved for every machine.
 func newCluster(ctx context.Context, config *Config, directory string, basePort int) (*cluster, error) {
-	err := meshdirectory.Init(meshdirectory.Options{
+	options := meshdirectory.Options{
 		Directory: directory, NodeCount: config.NodeCount, Replicas: config.Replicas, BasePort: basePort,
 		Hosts: []meshdirectory.Host{{Name: meshHost}},
-	})
-	if err != nil {
+	}
+	if !config.HasUndeclaredAnchors {
+		options.AnchorDirectory = filepath.Join(directory, "anchors") // RunNode moves it to each machine.
+	}
+	if err := meshdirectory.Init(options); err != nil {
 		return nil, err
 	}
 	mesh, err := meshdirectory.LoadMesh(directory)
@@ -94,6 +97,7 @@ func newCluster(ctx context.Context, config *Config, directory string, basePort 
 	for _, id := range mesh.ListNodes() {
 		getPath := func(name string) string { return filepath.Join(directory, "machines", id.String(), name) }
 		n := &node{id: id, identityDirectory: getPath("identity"), backupDirectory: getPath("backup"), snapshotDirectory: getPath("snapshot")}
+		n.anchorSnapshotDirectory = getPath("anchor-snapshot")
 		for index, name := range [machinesPerNode]string{"first", "second"} {
 			machineIndex := index*config.NodeCount + int(id)
 			n.machines[index] = &machine{
@@ -174,16 +178,19 @@ func (c *cluster) killAll() {
 }
 
 // waitUntilReady names every node that does not recover in time.
-func (c *cluster) waitUntilReady(ctx context.Context) (err error) {
+func (c *cluster) waitUntilReady(ctx context.Context, nodes []*node) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	for _, n := range c.nodes {
+	for _, n := range nodes {
 		err = errors.Join(err, n.getMachine().process.WaitUntilReady(ctx))
 	}
 	return err
 }
 
 func (c *cluster) getGroupCount() int { return len(c.nodes) / c.layout.Replicas }
+
+// countToleratedFailures returns how many owners a group can lack, which is also the size of a site.
+func (c *cluster) countToleratedFailures() int { return c.layout.BlockingCount() - 1 }
 
 func (c *cluster) getOwners(group topology.GroupID) []*node {
 	return c.nodes[c.layout.Owner(group, 0):][:c.layout.Replicas]

@@ -12,8 +12,18 @@ import (
 func TestMain(m *testing.M) { meshtest.Main(m) }
 
 func TestShortRunKeepsEveryPromise(t *testing.T) {
+	for name, flags := range map[string][]string{
+		"groups of five":     {"--nodes=10", "--seed=1"},
+		"groups of six":      {"--nodes=12", "--seed=1"},
+		"undeclared anchors": {"--nodes=12", "--seed=8", "--undeclared-anchors"}, // This seed rolls back all machines.
+	} {
+		t.Run(name, func(t *testing.T) { checkShortRun(t, flags) })
+	}
+}
+
+func checkShortRun(t *testing.T, flags []string) {
 	var report chaos.Report
-	meshtest.RunCommand(t, 0, "chaos", "--json", "--nodes=10", "--duration=8s", "--rate=100", "--seed=1").DecodeJSON(&report)
+	meshtest.RunCommand(t, 0, append([]string{"chaos", "--json", "--duration=8s", "--rate=100"}, flags...)...).DecodeJSON(&report)
 	// The checker allows a new certificate's refusal only in a range that the run has sealed.
 	if report.AcceptedCount+report.RefusedCount != 800 || report.AcceptedCount == 0 || len(report.Faults) == 0 || report.ConflictToStored.Count == 0 {
 		t.Errorf("expected 800 decided certificates, acceptances, faults and stored evidence:\n%s", &report)

@@ -49,10 +49,14 @@ type faultKind struct {
 	scope scope
 	// Either action may be nil. If inject starts Fault.task, heal follows its end.
 	inject, heal faultAction
+	// copiesMachine means that two machines have the target's anchor, so an operator must not run `qcmesh resume`.
+	copiesMachine bool
 	// duration is 0 for a random one.
 	duration time.Duration
 	// next starts on the same targets when this fault is healed.
 	next *faultKind
+	// isNextAtOneSite limits next to the targets that selectSite returns.
+	isNextAtOneSite bool
 }
 
 var (
@@ -62,8 +66,12 @@ var (
 	stalledDisk = newMarkerFault("stalled disk", stalledDiskMarker)
 	// powerLoss follows slow disks, which leave the owners at different positions. No write
 	// completes while it lasts, so every owner loses whatever the group acknowledges then.
-	powerLoss = faultKind{name: "power loss", scope: scopeGroup, duration: stallDuration, inject: stalledDisk.inject, heal: cutPower}
-	oldDisk   = newDiskLoss("old disk", func(_ *injector, n *node, data string) error { return replaceDirectory(data, n.backupDirectory) })
+	powerLoss             = faultKind{name: "power loss", scope: scopeGroup, duration: stallDuration, inject: stalledDisk.inject, heal: cutPower}
+	powerLossWithDeadSite = faultKind{
+		name: "power loss with a dead site", scope: scopeGroup, duration: stallDuration, inject: stalledDisk.inject, heal: cutPower,
+		next: &faultKind{name: "dead site", scope: scopeOwners, duration: longFaultDuration, heal: applyToEach(restartNode)}, isNextAtOneSite: true,
+	}
+	oldDisk = newDiskLoss("old disk", func(_ *injector, n *node, data string) error { return replaceDirectory(data, n.backupDirectory) })
 )
 
 var faultKinds = []faultKind{
@@ -93,6 +101,8 @@ var faultKinds = []faultKind{
 	revokedClient,
 	newSealCommand("seal"),
 	newSealCommand("prune"),
+	powerLossWithDeadSite,
+	newDiskLoss("lost anchor", func(_ *injector, n *node, _ string) error { return os.RemoveAll(n.getMachine().getAnchorDirectory()) }),
 }
 
 func applyToEach(action func(*injector, *node) error) faultAction {
@@ -182,12 +192,16 @@ func newMarkerFault(name, marker string) faultKind {
 }
 
 // cutPower ends a stalled disk by killing all targets at once, which loses the
-// writes that they had not finished, and restarts them.
+// writes that they had not finished, and restarts those that the next fault does not keep down.
 func cutPower(i *injector, fault *Fault) error {
 	for _, n := range fault.targets {
 		n.getMachine().process.Signal(syscall.SIGKILL)
 	}
-	return errors.Join(applyToEach(killAndBackUp)(i, fault), stalledDisk.heal(i, fault), applyToEach(restartNode)(i, fault))
+	restarted := &Fault{targets: fault.targets}
+	if fault.kind.isNextAtOneSite {
+		restarted.targets = fault.targets[len(i.selectSite(fault.targets)):]
+	}
+	return errors.Join(applyToEach(killAndBackUp)(i, fault), stalledDisk.heal(i, fault), applyToEach(restartNode)(i, restarted))
 }
 
 func newDiskLoss(name string, damageDisk func(i *injector, n *node, dataDirectory string) error) faultKind {

@@ -1,11 +1,14 @@
 package chaos
 
-import "time"
+import (
+	"os"
+	"time"
+)
 
 // The faults of this file run a second process for one node.
 var (
 	duplicatedNode = faultKind{
-		name: "duplicated node", scope: scopeRecoveredOwner, duration: longFaultDuration,
+		name: "duplicated node", scope: scopeRecoveredOwner, duration: longFaultDuration, copiesMachine: true,
 		inject: applyToEach(startDuplicate), heal: applyToEach(retirePredecessor),
 	}
 	strayCopy = faultKind{name: "stray copy", scope: scopeOwners, inject: applyToEach(startStrayCopy), heal: applyToEach(killSpareMachine)}
@@ -13,7 +16,7 @@ var (
 	// from a copy of its machine, and then returns to the stopped process, which has
 	// run no recovery and lacks what the copy acknowledged.
 	memorySnapshot = faultKind{
-		name: "memory snapshot", scope: scopeRecoveredOwner, duration: maxFaultDuration,
+		name: "memory snapshot", scope: scopeRecoveredOwner, duration: maxFaultDuration, copiesMachine: true,
 		inject: applyToEach(continueAfterSnapshot), heal: applyToEach(revertToSnapshot),
 		next: &faultKind{name: "resumed snapshot", scope: scopeRecoveredOwner, duration: time.Second, heal: applyToEach(restartNode)},
 	}
@@ -48,6 +51,12 @@ func retirePredecessor(i *injector, n *node) error {
 	if m := n.getMachine(); m.process != nil && m.process.wasReady.Load() {
 		m.process.rules = processRules{}
 		return nil
+	}
+	if i.config.HasUndeclaredAnchors { // The copy may lack writes, so a later statement must not vouch for it.
+		n.getMachine().killProcess()
+		if err := os.RemoveAll(n.getMachine().getAnchorDirectory()); err != nil {
+			return err
+		}
 	}
 	return restartNode(i, n)
 }

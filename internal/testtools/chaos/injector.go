@@ -39,6 +39,8 @@ type Fault struct {
 	task *task
 	// blockedLinks is set in a partition.
 	blockedLinks []link
+	// allowResume runs after the fault is healed.
+	allowResume func()
 }
 
 // injector applies a seeded sequence of overlapping faults to a cluster.
@@ -66,6 +68,8 @@ type injector struct {
 	revokedClientDirectories []string
 	// addressBookMutex serializes the tasks that rewrite the administrator's node directories.
 	addressBookMutex sync.Mutex
+	// resumeLocks has one lock per group; see suspendResume.
+	resumeLocks []sync.RWMutex
 }
 
 // injectFaults runs until end, and heals everything.
@@ -165,7 +169,12 @@ func (i *injector) logFault(kind *faultKind, targets []*node, duration time.Dura
 }
 
 func (i *injector) startFault(kind *faultKind, targets []*node, duration time.Duration) error {
+	allowResume := func() {}
+	if kind.copiesMachine {
+		allowResume = i.suspendResume(i.layout.Group(targets[0].id))
+	}
 	fault := i.logFault(kind, targets, duration)
+	fault.allowResume = allowResume
 	for _, n := range targets {
 		n.isFaulty = n.isFaulty || kind.scope.isExclusive()
 		n.isStale = n.isStale || kind.scope.isDiskLoss()
@@ -197,6 +206,7 @@ func (i *injector) healFaults(isSelected func(*Fault) bool) error {
 }
 
 func (i *injector) healFault(fault *Fault) error {
+	defer fault.allowResume()
 	if fault.task != nil {
 		i.report.addViolation(RuleProgress, fault.task.awaitResult(progressTimeout))
 	}
@@ -207,7 +217,11 @@ func (i *injector) healFault(fault *Fault) error {
 	if err := i.applyAction(fault.kind.heal, fault); err != nil || fault.kind.next == nil {
 		return err
 	}
-	return i.startFault(fault.kind.next, fault.targets, i.chooseFaultDuration(fault.kind.next))
+	targets := fault.targets
+	if fault.kind.isNextAtOneSite {
+		targets = i.selectSite(targets)
+	}
+	return i.startFault(fault.kind.next, targets, i.chooseFaultDuration(fault.kind.next))
 }
 
 func (i *injector) applyAction(action faultAction, fault *Fault) error {
@@ -244,7 +258,7 @@ func (i *injector) inspectProcess(m *machine) error {
 	}
 	if p.rules.mustNotRecover && p.wasReady.Load() {
 		p.rules.mustNotRecover = false
-		i.report.AddViolation(RuleReadiness, "%s was ready at %v, as a stray copy or on a foreign or rolled-back disk; see %s", m.ID, time.Since(i.start), p.LogPath)
+		i.report.AddViolation(RuleReadiness, "%s was ready at %v, as a stray copy, on a foreign or rolled-back disk, or without a statement; see %s", m.ID, time.Since(i.start), p.LogPath)
 	}
 	if !p.HasExited() {
 		return nil

@@ -58,10 +58,11 @@ type process struct {
 	wasReady, hasRecovered atomic.Bool
 }
 
-func (m *machine) getNodeDirectory() string { return config.GetNodeDirectory(m.directory, m.ID) }
-func (m *machine) getDataDirectory() string { return config.GetDataDirectory(m.directory, m.ID) }
-func (m *machine) isResponsive() bool       { return m.process != nil && !m.isPaused }
-func (m *machine) hasRecovered() bool       { return m.process != nil && m.process.hasRecovered.Load() }
+func (m *machine) getNodeDirectory() string   { return config.GetNodeDirectory(m.directory, m.ID) }
+func (m *machine) getDataDirectory() string   { return config.GetDataDirectory(m.directory, m.ID) }
+func (m *machine) getAnchorDirectory() string { return getAnchorDirectory(m.directory, m.ID) }
+func (m *machine) isResponsive() bool         { return m.process != nil && !m.isPaused }
+func (m *machine) hasRecovered() bool         { return m.process != nil && m.process.hasRecovered.Load() }
 
 func (m *machine) writeSettings() error {
 	content, err := json.Marshal(m.machineSettings)

@@ -57,8 +57,16 @@ func RunNode(ctx context.Context, directory string, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if config.IsAnchorDeclared() { // All machines share one file system, and each needs a directory of its own.
+		config.DeclaredDirectory, config.AnchorSubdirectory = filepath.Split(getAnchorDirectory(directory, settings.ID))
+	}
 	config.Listen, net.DefaultResolver = settings.Listen, newFixedResolver(settings.ProxyAddress)
 	return nodeprocess.RunWithFileSystem(ctx, config, logger, faultyFS{markerDirectory: directory})
+}
+
+// getAnchorDirectory returns a machine's anchor directory. RunNode gives a declared one the path of an undeclared one.
+func getAnchorDirectory(machineDirectory string, id topology.NodeID) string {
+	return (&config.Node{DataDirectory: config.GetDataDirectory(machineDirectory, id)}).GetAnchorDirectory()
 }
 
 type faultyFS struct {

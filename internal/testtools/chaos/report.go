@@ -20,7 +20,7 @@ const (
 	// rejected, and every equivocation on an unsealed key becomes stored evidence.
 	RuleProgress history.Rule = "progress"
 	// RuleReadiness forbids the recovery of a stray copy, of a node on a foreign disk,
-	// and of a rolled-back majority before its restore.
+	// of a rolled-back majority before its restore, and of undeclared anchors before a statement.
 	RuleReadiness history.Rule = "false-readiness"
 )
 
@@ -37,6 +37,7 @@ const (
 	situationOldAdminRestore    Situation = "restores from an older admin directory"
 	situationDamagedSnapshot    Situation = "rolled-back disks that were damaged too"
 	situationStrayInRollback    Situation = "stray copies on a disk that a rollback replaced"
+	situationDeadSite           Situation = "starts of the whole mesh without one site"
 	situationSealed             Situation = "timed requests refused because of a seal or a prune"
 	situationRollback           Situation = "conflicts sent after an owner lost its disk since the first answer"
 	situationRace               Situation = "conflicts sent before the first digest was answered"
@@ -50,7 +51,7 @@ const (
 
 var situations = []Situation{
 	situationOverlap, situationStaleRecovery, situationExit, situationRevertedSnapshot, situationHold, situationInterruptedRestore, situationSealed,
-	situationOldAdminRestore, situationDamagedSnapshot, situationStrayInRollback, situationRollback, situationRace,
+	situationDeadSite, situationOldAdminRestore, situationDamagedSnapshot, situationStrayInRollback, situationRollback, situationRace,
 	situationNoMajority, situationIsolatedClient, situationIsolated, situationPendingEvidence, situationQuarantine, situationQuorumLost,
 }
 

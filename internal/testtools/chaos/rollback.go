@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// witnessDelay is several report intervals. Witnesses cannot detect a shorter rollback.
-	witnessDelay = time.Second
 	// holdDuration is how long clients and peers may try a group that waits for a restore.
 	holdDuration = time.Second
 	// maxInterruptedRestoreTime is about the time of a whole restore.
@@ -32,6 +30,9 @@ type rollbackKind struct {
 	// scope is scopeOwners for exactly a majority, scopeGroup or scopeMesh.
 	scope        scope
 	keepsAnchors bool
+	// revertsAnchors installs the anchors of the snapshots' time. That would make a declaration
+	// false, so declared anchors are lost instead.
+	revertsAnchors bool
 	// isUndone brings the current disks back, after which nothing may be lost or sealed.
 	isUndone bool
 }
@@ -45,12 +46,16 @@ var rollbackKinds = []rollbackKind{
 	{name: "rollback of the mesh without anchors", scope: scopeMesh},
 	{name: "rollback of a group, undone", scope: scopeGroup, keepsAnchors: true, isUndone: true},
 	{name: "rollback of the mesh, undone", scope: scopeMesh, keepsAnchors: true, isUndone: true},
+	{name: "rollback of all machines", scope: scopeMesh, revertsAnchors: true},
 }
 
 // takeSnapshots saves the disks to which the next rollback returns.
 func (i *injector) takeSnapshots() (err error) {
 	for _, n := range i.nodes {
-		err = errors.Join(err, n.getMachine().copyDisk(n.snapshotDirectory))
+		m := n.getMachine()
+		m.pauseProcess()
+		err = errors.Join(err, replaceDirectory(n.snapshotDirectory, m.getDataDirectory()), replaceDirectory(n.anchorSnapshotDirectory, m.getAnchorDirectory()))
+		m.resumeProcess()
 	}
 	return errors.Join(err, i.backUpAdminDirectory())
 }
@@ -74,19 +79,27 @@ func (i *injector) chooseRollbackTargets(scope scope) (targets []*node, groups [
 // every proof that a client has seen as stored after the restore.
 func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) error {
 	targets, groups := i.chooseRollbackTargets(kind.scope)
-	// Nothing remembers a later state when every machine has lost its anchor too. The operator
-	// must then export the evidence, and keep the clients away until the restore has finished.
-	isDetectable := kind.keepsAnchors || len(targets) < len(i.nodes)
+	kind.revertsAnchors = kind.revertsAnchors && i.config.HasUndeclaredAnchors
+	// A node completes a snapshot from its journal, unless a checkpoint has followed. A start writes one.
+	if err := i.applyAction(applyToEach(restartNode), &Fault{targets: targets}); err != nil {
+		return err
+	}
+	if err := i.waitUntilReady(ctx, i.nodes); err != nil {
+		return &progressError{err}
+	}
+	// No machine keeps a later proof or update when all have lost their anchors too. The operator
+	// must then have exported the evidence, and must have the current admin directory.
+	hasLaterState := kind.keepsAnchors || len(targets) < len(i.nodes)
 	var options []string
-	if !isDetectable {
+	if !hasLaterState {
 		evidencePath := filepath.Join(i.directory, fmt.Sprintf("evidence-%d.json", len(i.stages)))
 		if _, err := i.runCommand(ctx, "", "evidence", "export", "--output", evidencePath); err != nil {
 			return &progressError{err}
 		}
 		options = []string{"--evidence", evidencePath}
 	}
-	if err := loadgen.SleepUntil(ctx, time.Now().Add(witnessDelay)); err != nil {
-		return err
+	if kind.revertsAnchors { // Otherwise the disks are known stale, which no statement may override.
+		defer i.suspendResume(groups...)()
 	}
 	fault := i.logFault(&faultKind{name: kind.name, scope: kind.scope}, targets, 0)
 	defer func() { fault.EndMs = time.Since(i.start).Milliseconds() }()
@@ -95,21 +108,20 @@ func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) er
 			n.getSpareMachine().killProcess()
 		}
 	}()
-	if isDetectable && !kind.isUndone {
+	if hasLaterState && !kind.isUndone {
 		if err := i.rollBackAdminDirectory(); err != nil {
 			return err
 		}
 	}
-	if err := i.applyAction(newRollbackAction(kind, processRules{mustNotRecover: isDetectable}), fault); err != nil {
+	if err := i.applyAction(newRollbackAction(kind, processRules{mustNotRecover: true}), fault); err != nil {
 		return err
-	}
-	if !isDetectable {
-		return i.restoreGroups(ctx, groups, options)
 	}
 
 	holdStart := time.Since(i.start)
 	requests := startTask(ctx, func(ctx context.Context) error { return i.sendWithListings(ctx, i.getStage().SendAudit) })
-	i.report.addViolation(RuleProgress, i.waitUntilRestoreIsRequested(ctx, targets, groups))
+	if !kind.revertsAnchors { // That equals a power loss, so only the operator can select the groups.
+		i.report.addViolation(RuleProgress, i.waitUntilRestoreIsRequested(ctx, targets, groups))
+	}
 	err := errors.Join(loadgen.SleepUntil(ctx, time.Now().Add(holdDuration)), i.inspectProcesses())
 	for _, n := range targets {
 		n.getMachine().process.rules = processRules{}
@@ -136,7 +148,10 @@ func newRollbackAction(kind rollbackKind, rules processRules) faultAction {
 		if kind.keepsAnchors {
 			return replaceDirectory(n.getMachine().getDataDirectory(), n.snapshotDirectory)
 		}
-		return n.installNode(n.getMachine(), n.snapshotDirectory)
+		if err := n.installNode(n.getMachine(), n.snapshotDirectory); err != nil || !kind.revertsAnchors {
+			return err
+		}
+		return replaceDirectory(n.getMachine().getAnchorDirectory(), n.anchorSnapshotDirectory)
 	})
 	start := applyToEach(func(i *injector, n *node) error { return i.startMachine(n.getMachine(), rules) })
 	return func(i *injector, fault *Fault) error {

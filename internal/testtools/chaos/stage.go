@@ -60,7 +60,7 @@ func (i *injector) runStages(ctx context.Context) error {
 			return &progressError{err}
 		}
 		if index == i.config.countStages()-1 {
-			break
+			return i.checkStartWithDeadSite(ctx)
 		}
 		if err := i.rollBackAndRestore(ctx, rollbackKinds[rollbackIndex]); err != nil {
 			return err
@@ -122,7 +122,7 @@ func (i *injector) sendWithListings(ctx context.Context, send func(context.Conte
 // auditMesh asks the healed mesh about everything again, and returns the first
 // breach of RuleProgress.
 func (i *injector) auditMesh(ctx context.Context) error {
-	if err := i.waitUntilReady(ctx); err != nil {
+	if err := i.waitUntilReady(ctx, i.nodes); err != nil {
 		return err
 	}
 	for _, s := range i.stages {

@@ -74,6 +74,11 @@ func (i *injector) chooseSide(owners []*node) []*node {
 	return side[:min(len(side), len(i.nodes)-1)]
 }
 
+// selectSite returns as many of the first owners as one site has.
+func (i *injector) selectSite(owners []*node) []*node {
+	return owners[:min(len(owners), i.countToleratedFailures())]
+}
+
 func (i *injector) shuffleOwners(group topology.GroupID) []*node {
 	owners := slices.Clone(i.getOwners(group))
 	i.random.Shuffle(len(owners), func(a, b int) { owners[a], owners[b] = owners[b], owners[a] })
@@ -81,8 +86,8 @@ func (i *injector) shuffleOwners(group topology.GroupID) []*node {
 }
 
 // countSpareDisks returns how many more of a group's disks may become stale
-// within the fault model.
+// without a hold until a restore.
 func (i *injector) countSpareDisks(owners []*node) int {
 	stale := slices.DeleteFunc(slices.Clone(owners), func(n *node) bool { return !n.isStale })
-	return i.layout.Majority() - 1 - len(stale)
+	return i.countToleratedFailures() - len(stale)
 }

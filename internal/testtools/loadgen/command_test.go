@@ -31,7 +31,7 @@ func runLoad(t *testing.T, mesh *meshtest.Mesh, expectedCount int, arguments ...
 
 func TestSpraysOnOneMesh(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	runSpray := func(arguments ...string) map[string]history.Figures {
 		return runLoad(t, mesh, 200, append(arguments, "--spray-count=200", "--spray-at=0s")...).Kinds
 	}
