@@ -32,6 +32,7 @@ var repairProcedures = []string{
 	qcmeshv1connect.AdminServiceInstallAddressBookProcedure,
 	qcmeshv1connect.AdminServiceGetAddressBookProcedure,
 	qcmeshv1connect.AdminServiceBeginRestoreProcedure,
+	qcmeshv1connect.AdminServiceResumeProcedure,
 	qcmeshv1connect.AdminServiceApproveLogProcedure,
 }
 
