@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-
-	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 )
 
 const (
@@ -29,17 +27,6 @@ func (c *Node) GetAnchorDirectory() string {
 // GetAnchorPath returns where an earlier release kept the node's anchor.bin.
 func (c *Node) GetAnchorPath() string {
 	return cmp.Or(c.AnchorPath, filepath.Join(c.getNodeDirectory(), legacyAnchorFile))
-}
-
-// GetActivationPath returns the path of an empty file which shows that this replacement has been active, or has used an anchorPath.
-// Its name has the key's generation, so no backup of the replaced machine has it.
-func (c *Node) GetActivationPath() string {
-	return filepath.Join(filepath.Dir(c.DataDirectory), fmt.Sprint("activated-v1-", c.Credentials.Identity().KeyGeneration))
-}
-
-// NeedsAnchorPathCheck reports whether the node, unless it has an anchorPath, must wait for an operator if another node has one.
-func (c *Node) NeedsAnchorPathCheck() bool {
-	return c.IsAnchorPathUnknown && !atomicfile.IsPresent(c.GetActivationPath())
 }
 
 func (c *Node) getNodeDirectory() string { return filepath.Dir(c.DataDirectory) }

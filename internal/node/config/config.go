@@ -106,7 +106,7 @@ type NodeSettings struct {
 	AnchorSubdirectory string `json:"anchorSubdirectory,omitempty"`
 	// AnchorPath locates the anchor.bin of an earlier release. If it is relative, it starts at the node's directory.
 	AnchorPath string `json:"anchorPath,omitempty"`
-	// IsAnchorPathUnknown means that `topology replace` could ask no majority of the group whether the hosts set AnchorPath.
+	// IsAnchorPathUnknown has no effect. An earlier release may have written it.
 	IsAnchorPathUnknown bool `json:"isAnchorPathUnknown,omitempty"`
 }
 
@@ -148,9 +148,8 @@ type Node struct {
 	// AnchorSubdirectory is empty for the default.
 	AnchorSubdirectory string
 	// AnchorPath is empty for the default; see GetAnchorPath.
-	AnchorPath          string
-	IsAnchorPathUnknown bool
-	Credentials         *credentials.Credentials
+	AnchorPath  string
+	Credentials *credentials.Credentials
 }
 
 // Load reads the directory of node id, and nothing else.
@@ -170,13 +169,12 @@ func readNodeDirectory(meshDirectory string, id topology.NodeID) (*Node, error) 
 		return nil, err
 	}
 	config := &Node{
-		ID:                  id,
-		Genesis:             settings.GetGenesis(),
-		Listen:              settings.Listen,
-		BasePort:            settings.BasePort,
-		FingerprintKey:      [FingerprintKeyBytes]byte(settings.FingerprintKey),
-		DataDirectory:       GetDataDirectory(meshDirectory, id),
-		IsAnchorPathUnknown: settings.IsAnchorPathUnknown,
+		ID:             id,
+		Genesis:        settings.GetGenesis(),
+		Listen:         settings.Listen,
+		BasePort:       settings.BasePort,
+		FingerprintKey: [FingerprintKeyBytes]byte(settings.FingerprintKey),
+		DataDirectory:  GetDataDirectory(meshDirectory, id),
 	}
 	if err := config.setAnchorSettings(&settings); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, SettingsFile), err)
