@@ -57,8 +57,8 @@ func TestBootedBackupOfOneNodeNeedsNoRestore(t *testing.T) {
 	}
 }
 
-// The lost incarnations are above those of the cold start, and below the running ones.
-func TestLateReportsStopAGroupAfterRollingRestarts(t *testing.T) {
+// The restarts lift the incarnations above the lost ones.
+func TestRolledBackGroupHoldsThroughRollingRestarts(t *testing.T) {
 	runScenario(t, 5, 2, func(s *scenario) {
 		owners, witnesses, x := s.getOwners(0), s.getOwners(1), s.moveToGroup(certificateX, 0)
 		backups, earlierChecker := collectImages(owners), s.checker.clone()
@@ -71,9 +71,11 @@ func TestLateReportsStopAGroupAfterRollingRestarts(t *testing.T) {
 		s.runFor(10 * witnessDelay)
 		answers := s.dropPackets(hasType[*wire.WitnessReply], matchSender(witnesses[0]))
 		*s.checker = *earlierChecker
-		revertMachines(owners, backups)
-		s.waitForRecovery(owners...)
-		s.restartSequentially(slices.Repeat(owners, 2)...)
+		rollBackMachines(owners, backups)
+		for _, n := range slices.Repeat(owners, 2) {
+			s.runFor(2 * witnessDelay)
+			n.restartProcess()
+		}
 		s.network.removeFilter(answers)
 		s.runFor(10 * witnessDelay)
 		s.requireHold(owners, x)
@@ -101,7 +103,7 @@ func TestRollbacksOfOneNodeAtATimeNeedNoRestore(t *testing.T) {
 func TestRestoredColdStartAsksForNoSecondRestore(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
 		owners := s.getOwners(0)
-		s.requireHold(owners, s.runUnnoticedRollback(0, func(_, _ []image) {}))
+		s.requireHold(owners, s.runUnreportedRollback(revertMachines, 0, keepBackups))
 		s.restoreGroup(0)
 		s.waitUntilSettled()
 		// The empty node gets its peers' history before any message with the restore's ID.
@@ -122,5 +124,8 @@ func TestBackupWithMoreBootsNeedsNoRestore(t *testing.T) {
 		booted := s.bootBackup(func() { s.restartGroup(0) })
 		s.waitUntilSettled()
 		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(booted[0]) })
+		if !s.hasDeclaredAnchors { // The disk's fences of its peers are above their incarnations, so it counts none of them.
+			s.nodes[0].restartFrom(emptyImage)
+		}
 	})
 }

@@ -45,7 +45,7 @@ func TestFenceThatAPeerHasRelayedIsDurable(t *testing.T) {
 }
 
 // The booted backup joins replies that are older than node-0's fence.
-func TestBootedBackupKeepsTheFencesOfItsRecovery(t *testing.T) {
+func TestBootedBackupThatRecoversLastNeedsNoRestore(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		n, peer := s.nodes[0], s.nodes[1]
 		booted := s.rehearseOnBackup(func() {})
@@ -59,7 +59,9 @@ func TestBootedBackupKeepsTheFencesOfItsRecovery(t *testing.T) {
 		s.waitForRecovery(n)
 		s.network.removeFilter(scans)
 		s.waitForRecovery(s.nodes...)
-		s.requireIncarnationAt(peer, n)
+		if s.restartGroup(0); s.hasAskedForRestore {
+			reportViolation("restore", "a node asked for a restore, although only one disk was stale")
+		}
 	})
 }
 

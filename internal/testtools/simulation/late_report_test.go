@@ -1,17 +1,20 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// runUnnoticedRollback rolls back the machines of group 0 under false declarations, whose reports only one witness has. The
-// group starts, and restarts restartCount times, before that witness answers. It has none of the unreported nodes.
-func (s *scenario) runUnnoticedRollback(restartCount int, changeBackups func(backups, latest []image), unreported ...*node) (accepted submission) {
+// runUnreportedRollback rolls back the machines of group 0, whose reports only one witness has. The owners
+// start, and restart restartCount times, before that witness answers. It has none of the unreported nodes.
+func (s *scenario) runUnreportedRollback(
+	rollBack func([]*node, []image), restartCount int, changeBackups func(backups, latest []image), unreported ...*node,
+) (accepted submission) {
 	owners, witnesses := s.getOwners(0), s.getOwners(1)
 	backups, earlierChecker := collectImages(owners), s.checker.clone()
 	reports := s.dropPackets(hasType[*wire.Report], matchSender(owners...), matchReceiver(slices.Concat(owners, witnesses[1:])...))
@@ -21,30 +24,31 @@ func (s *scenario) runUnnoticedRollback(restartCount int, changeBackups func(bac
 	s.runFor(5 * witnessDelay)
 	answers := s.dropPackets(hasType[*wire.WitnessReply], matchSender(witnesses[0]))
 	changeBackups(backups, collectImages(owners))
-	lost := *owners[0].getProcess().verifier.Vector
-	*s.checker = *earlierChecker // Until the answer, the group is active without the acceptance.
-	revertMachines(owners, backups)
+	*s.checker = *earlierChecker // Under false declarations, the group is active without the acceptance until the answer.
+	rollBack(owners, backups)
 	s.network.removeFilter(reports)
-	s.waitForRecovery(owners...)
 	for range restartCount {
-		s.runFor(witnessDelay)
-		s.restartGroup(0)
+		s.runFor(2 * witnessDelay)
+		for _, n := range owners {
+			n.restartProcess()
+		}
 	}
 	s.runFor(5 * witnessDelay)
-	for _, p := range listProcesses(owners) {
-		// To a node, a forgotten incarnation above its own looks like a copy that has run.
-		p.hadDuplicate = p.verifier.Vector[p.verifier.Slot] < lost[p.verifier.Slot]
-	}
 	s.network.removeFilter(answers)
 	s.runFor(5 * witnessDelay)
 	return accepted
 }
 
-func TestLateReportsStopAGroupThatHasStarted(t *testing.T) {
-	for _, restartCount := range []int{0, 3} {
-		t.Run(fmt.Sprint(restartCount, " restarts"), func(t *testing.T) {
+func keepBackups(_, _ []image) {}
+
+func TestGroupHoldsAfterARollbackWhoseReportsAreLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		rollBack     func([]*node, []image)
+		restartCount int
+	}{"no restart": {rollBackMachines, 0}, "3 restarts": {rollBackMachines, 3}, "false declarations": {revertMachines, 0}} {
+		t.Run(name, func(t *testing.T) {
 			runScenario(t, 3, 2, func(s *scenario) {
-				owners, accepted := s.getOwners(0), s.runUnnoticedRollback(restartCount, func(_, _ []image) {})
+				owners, accepted := s.getOwners(0), s.runUnreportedRollback(test.rollBack, test.restartCount, keepBackups)
 				s.requireHold(owners, accepted)
 				s.isolateNodes(s.getOwners(1)[0])
 				for _, n := range owners {
@@ -58,20 +62,70 @@ func TestLateReportsStopAGroupThatHasStarted(t *testing.T) {
 	}
 }
 
-func TestLateReportCountsTogetherWithADiskThatWasKnownStale(t *testing.T) {
+// Rule 6. Every declaration is false, so only the witnesses can tell.
+func TestWitnessesRevealARollbackUnderFalseDeclarations(t *testing.T) {
+	for name, witnessGroup := range map[string]topology.GroupID{"next group": 2, "previous group": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 6, 3, func(s *scenario) {
+				owners, x := s.getOwners(1), s.moveToGroup(certificateX, 1)
+				backups := collectImages(owners)
+				s.dropPackets(hasType[*wire.Report], matchSender(owners...), matchReceiver(s.getOwners(2-witnessGroup)...))
+				s.decideAll(x)
+				s.runFor(witnessDelay)
+				answers := s.holdPackets(hasType[*wire.WitnessReply])
+				revertMachines(owners, backups)
+				s.runFor(longWait / 2)
+				s.releasePackets(answers)
+				s.requireHold(owners, x)
+				s.restoreGroup(1)
+			})
+		})
+	}
+}
+
+func TestWitnessesOfTheGroupAfterARetiredOneRevealARollback(t *testing.T) {
+	runScenario(t, 3, 4, func(s *scenario) {
+		s.emptyGroups(2)
+		s.publishRetirement(2)
+		s.runFor(witnessDelay)
+		owners := s.getOwners(1)
+		backups := collectImages(owners)
+		s.dropPackets(hasType[*wire.Report], matchSender(owners...), matchReceiver(s.getOwners(0)...))
+		accepted := s.acceptInNewEpoch(1)
+		s.runFor(witnessDelay)
+		revertMachines(owners, backups)
+		s.requireHold(owners, accepted)
+		s.restoreGroup(1)
+	})
+}
+
+// The backups are from when the mesh had one group, so only the address book names the witnesses.
+func TestWitnessesOfAnAddedGroupRevealARollback(t *testing.T) {
+	runActivationScenario(t, 0, func(s *scenario) {
+		owners := s.getOwners(0)
+		backups := collectImages(owners)
+		s.applyUpdate(&registry.Update{GroupCount: 2})
+		accepted := s.acceptInNewEpoch(0)
+		s.runFor(witnessDelay)
+		s.dropPackets(hasType[*wire.LogEntries])
+		revertMachines(owners, backups)
+		s.requireHold(owners, accepted)
+	})
+}
+
+func TestOldMachineCountsTogetherWithAnEmptyDisk(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
-		accepted := s.runUnnoticedRollback(0, func(backups, latest []image) { backups[0], backups[2] = emptyImage, latest[2] })
+		accepted := s.runUnreportedRollback(rollBackMachines, 0, func(backups, latest []image) { backups[0], backups[2] = emptyImage, latest[2] })
 		s.requireHold(s.getOwners(0), accepted)
 		s.restoreGroup(0)
 	})
 }
 
-func TestLateReportOfAHigherIncarnationCountsToo(t *testing.T) {
+func TestMachineFromBeforeSeveralRestartsCountsToo(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
 		owners := s.getOwners(0)
-		// The node that stops must inform its peers even if it cannot recover.
 		fences := s.dropPackets(hasType[*wire.Fence], matchSender(owners[1]), func(p *packet) bool { return p.from.verifier.Replica.GetStatus().KnownStale })
-		accepted := s.runUnnoticedRollback(0, func(backups, _ []image) {
+		accepted := s.runUnreportedRollback(rollBackMachines, 0, func(backups, _ []image) {
 			owners[1].crash()
 			backups[1] = owners[1].current.image
 			s.restartSequentially(owners[1], owners[1], owners[1])
@@ -100,7 +154,7 @@ func TestPreviousGroupRemembersATimeWithoutWitnesses(t *testing.T) {
 
 func TestLateReportOfAStaleMinorityNeedsNoRestore(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
-		s.decideAll(s.runUnnoticedRollback(0, func(backups, latest []image) { copy(backups[1:], latest[1:]) }))
+		s.decideAll(s.runUnreportedRollback(revertMachines, 0, func(backups, latest []image) { copy(backups[1:], latest[1:]) }))
 	})
 }
 

@@ -77,27 +77,14 @@ func TestReplacementOfANodeRevokedByNameJoinsAColdStart(t *testing.T) {
 	})
 }
 
-// Only a second copy of the peer, which is then switched off, knows the old machine's last incarnation.
-func TestReplacementWithALowerIncarnationBecomesCurrent(t *testing.T) {
+func TestGroupOfTwoReplacesAMachineWhileItsPeerIsActive(t *testing.T) {
 	runScenario(t, 2, 1, func(s *scenario) {
 		peer, n := s.nodes[0], s.nodes[1]
-		first := peer.getProcess()
-		s.dropPackets(hasType[*wire.Report])
-		s.dropPackets(func(p *packet) bool { return p.from == first || p.from.node == peer && hasType[*wire.Reserve](p) })
-		second := peer.duplicate(peer.current.image)
-		for range 3 {
-			n.restartProcess()
-			s.waitForRecovery(n)
-		}
-		oldIncarnation := n.incarnation
-		peer.switchOff(second.disk)
-		book := n.replaceKeys(false)
-		s.installAddressBook(book, peer)
+		s.decideAll(certificateX)
+		s.restartSequentially(n, n, n)
+		s.installAddressBook(n.replaceKeys(false), peer)
 		n.start()
-		n.switchOff(n.current)
 		s.repairMesh()
-		if n.incarnation >= oldIncarnation {
-			s.t.Fatalf("the replacement has incarnation %d, expected one below %d", n.incarnation, oldIncarnation)
-		}
+		s.expectRefusalOfY(n.getProcess())
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	quickScheduleCount  = 400
-	maxReportedFailures = 10
+	maxReportedFailures = 50
 )
 
 var (

@@ -184,7 +184,7 @@ func TestColdStartSetsAbandonedLogAside(t *testing.T) {
 	})
 }
 
-func TestColdStartReportsForkUntilItsNodeIsEmptied(t *testing.T) {
+func TestColdStartLeavesOutAForkedDisk(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		abandoned := s.abandonEpochSilently(func() {}, s.nodes...)
 		s.waitUntilSettled()
@@ -194,7 +194,7 @@ func TestColdStartReportsForkUntilItsNodeIsEmptied(t *testing.T) {
 		s.nodes[2].restartProcess()
 		s.nodes[0].restartFrom(abandoned[0])
 		s.runFor(10 * longWait)
-		s.expectSplitView(s.nodes[1].getProcess(), s.nodes[0].id.String())
+		s.expectSplitView(s.nodes[0].getProcess(), "split view")
 		s.nodes[0].restartFrom(emptyImage)
 		s.runFor(10 * longWait)
 		if err := s.nodes[1].getProcess().verifier.Log.GetSplitView(); err != nil {
@@ -218,11 +218,10 @@ func TestForkedDiskWithoutRestoreHoldsAlone(t *testing.T) {
 	})
 }
 
-func TestForkedDiskRevealsTheRollbackOfItsGroup(t *testing.T) {
+func TestRolledBackGroupWritesNoForkOfItsLatestDisk(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
-		abandoned := s.abandonEpochSilently(func() {}, s.nodes...)
-		s.waitUntilSettled()
-		s.applyUpdate(buildScenarioEpoch(scenarioKey.Epoch + 2))
+		abandoned := s.abandonEpoch(func() {}, s.nodes...)
+		s.proposeAtRegistry()
 		s.nodes[0].restartFrom(abandoned[0])
 		s.runFor(5 * longWait)
 		s.nodes[0].restartFrom(emptyImage)
