@@ -60,7 +60,6 @@ func (c *checkpointer) writeCheckpoint(next *checkpoint) error {
 	s.mutex.Unlock()
 	s.progress.Broadcast()
 	c.requestFlushIfDue(end, next.sequence)
-	// A power loss that reverts the name loses no commit, so the directory is not synced.
 	return c.journal.rename()
 }
 

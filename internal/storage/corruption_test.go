@@ -22,26 +22,34 @@ func flipByte(fileSystem *memoryFS, name string, offset int) {
 
 func TestZeroedSector(t *testing.T) {
 	for name, scenario := range map[string]struct {
-		batchIndex     int
-		isClosed       bool
+		batchIndex int
+		isClosed   bool
+		// isInterrupted means that the crash precedes the manifest of the last checkpoint.
+		isInterrupted  bool
 		expectedOrigin Origin
 	}{
-		"in the last batch after a crash": {2, false, OriginFormatted},
-		"in the last batch after Close":   {2, true, OriginSalvaged},
-		"before a later batch":            {1, false, OriginSalvaged},
-		"in the first batch":              {0, false, OriginSalvaged},
+		"in an interrupted checkpoint":    {2, false, true, OriginFormatted},
+		"in the last batch after a crash": {2, false, false, OriginSalvaged},
+		"in the last batch after Close":   {2, true, false, OriginSalvaged},
+		"before a later batch":            {1, false, false, OriginSalvaged},
+		"in the first batch":              {0, false, false, OriginSalvaged},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem, thresholds := formatMemoryFS(t, 1), smallLimits
 			thresholds.segmentSize = 8 * sectorSize
 			store := openStore(t, "store", fileSystem, &thresholds)
 			// Three batches of two records, each of which fills one sector.
+			var previousManifest []byte
 			for round := range uint64(6) {
-				if store.Put(Key{Round: round}, round, make([]byte, sectorSize-headerSize)); round%2 == 1 {
-					require.NoError(t, store.commitAndWait())
+				if end := store.Put(Key{Round: round}, round, make([]byte, sectorSize-headerSize)); round%2 == 1 {
+					previousManifest = fileSystem.getFile(manifestName)
+					require.NoError(t, store.writeThrough(end))
 				}
 			}
 			crashed := fileSystem.simulateCrash(1)
+			if scenario.isInterrupted {
+				crashed.setFile(manifestName, previousManifest)
+			}
 			if store.closeStore(); !scenario.isClosed {
 				fileSystem = crashed
 			}
@@ -56,7 +64,7 @@ func TestZeroedSector(t *testing.T) {
 			for round := range 6 {
 				_, found, err := store.GetFingerprint(Key{Round: uint64(round)})
 				require.NoError(t, err)
-				require.Equal(t, "found", found, round < lost || round > lost && scenario.expectedOrigin == OriginSalvaged)
+				require.Equal(t, "found", found, round != lost || scenario.isInterrupted)
 			}
 		})
 	}
@@ -93,7 +101,7 @@ func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
 	t.Parallel()
 	original, load, summaries := buildClosedStore(t, 20)
 	atOpenCount, atRunTimeCount := 0, 0
-	for _, name := range original.findNames("") {
+	for _, name := range original.listDataNames() {
 		damaged, isSegment := parseSegmentName(name)
 		for offset := 0; offset < len(original.getFile(name)); offset += 1 + load.random.IntN(30) {
 			fileSystem := original.simulateCrash(1)
@@ -131,7 +139,7 @@ func TestScrubberReportsDamageThatNobodyReads(t *testing.T) {
 	for _, suffix := range []string{".log", runSuffix} {
 		fileSystem, failures := original.simulateCrash(1), make(chan error, 1)
 		flipByte(fileSystem, fileSystem.findNames(suffix)[0], 5)
-		store, err := Open("store", Options{FS: fileSystem, limits: &thresholds, OnFailure: func(err error) { failures <- err }})
+		store, err := Open("store", Options{JournalDirectory: memoryJournalDirectory, FS: fileSystem, limits: &thresholds, OnFailure: func(err error) { failures <- err }})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -150,7 +158,7 @@ func TestOpenDetectsAnyDamageInASmallStore(t *testing.T) {
 	original, load, _ := buildClosedStore(t, 20)
 	thresholds := smallLimits
 	thresholds.maxVerifiedSize = defaultLimits.maxVerifiedSize
-	for _, name := range original.findNames("") {
+	for _, name := range original.listDataNames() {
 		for offset := 0; offset < len(original.getFile(name)); offset += 61 {
 			fileSystem := original.simulateCrash(1)
 			flipByte(fileSystem, name, offset)
@@ -184,7 +192,7 @@ func verifySurvivors(t *testing.T, store *testStore, load *workload, expected []
 
 func TestMissingOrTruncatedFileIsSalvaged(t *testing.T) {
 	original, load, summaries := buildClosedStore(t, 20)
-	for _, name := range original.findNames("") {
+	for _, name := range original.listDataNames() {
 		for _, isRemoved := range []bool{true, false} {
 			fileSystem := original.simulateCrash(1)
 			lost, isSegment := parseSegmentName(name)
@@ -211,9 +219,10 @@ func TestCrashDuringSalvage(t *testing.T) {
 		require.NoError(t, load.writeBatches(store, 3, 5))
 		store.closeStore()
 	}) {
-		verifyCrashImage(t, image, OriginSalvaged)
+		verifyImageWithFindings(t, image, OriginSalvaged, JournalMismatched)
 	}
 	store := openMemoryStore(t, fileSystem)
+	require.NoError(t, store.ReleaseJournal())
 	store.ClearOrigin()
 	store.closeStore()
 	verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
@@ -226,7 +235,15 @@ func TestOldManifestDoesNotDeleteNewerSegments(t *testing.T) {
 	require.NoError(t, load.writeBatches(store, 20, 10))
 	store.closeStore()
 	fileSystem.setFile(manifestName, oldManifest)
-	verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged)
+	verifyImageWithFindings(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged, JournalMismatched)
+}
+
+func TestOldManifestDoesNotTruncateTheActiveSegment(t *testing.T) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
+	oldManifest := fileSystem.getFile(manifestName)
+	load.runStore(t, fileSystem, 2)
+	fileSystem.setFile(manifestName, oldManifest)
+	requireLastingFindings(t, fileSystem, load.copyHistory(), JournalMismatched)
 }
 
 func TestNewerFormatVersionIsAnError(t *testing.T) {
@@ -235,9 +252,9 @@ func TestNewerFormatVersionIsAnError(t *testing.T) {
 	fileSystem.setFile(manifestName, newer)
 	fileSystem.setFile(corruptionMarkerName, nil)
 	failedCount := failOperations(fileSystem, 0, 1)
-	_, err := Open("store", Options{FS: fileSystem})
-	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 4") {
-		t.Fatalf("error = %v, expected one that names version 4", err)
+	_, err := Open("store", Options{JournalDirectory: memoryJournalDirectory, FS: fileSystem})
+	if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "format version is 5") {
+		t.Fatalf("error = %v, expected one that names version 5", err)
 	}
 	require.Equal(t, "attempted file changes", *failedCount, 0)
 }
@@ -252,6 +269,7 @@ func TestCopyOfRunningStoreOpens(t *testing.T) {
 	for copyIndex := range uint64(8) {
 		require.NoError(t, load.writeBatches(store, 2, 20))
 		load.pruneThrough(store, Key{Round: 20 * copyIndex})
+		require.NoError(t, store.writeThrough(store.GetEnd()))
 		target, durableCount := t.TempDir(), load.durableCount
 		names, err := OSFS{}.ListDirectory(source)
 		require.NoError(t, err)

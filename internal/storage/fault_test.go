@@ -44,7 +44,12 @@ func collectCrashImages(fileSystem *memoryFS, load *workload, action func()) (im
 }
 
 func verifyCrashImage(t *testing.T, image crashImage, expectedOrigin Origin) {
+	verifyImageWithFindings(t, image, expectedOrigin, 0)
+}
+
+func verifyImageWithFindings(t *testing.T, image crashImage, expectedOrigin Origin, expectedFindings Findings) {
 	store := openMemoryStore(t, image.fileSystem)
+	require.Equal(t, "findings after a crash before "+image.operation, store.GetFindings(), expectedFindings)
 	require.Equal(t, "origin after a crash before "+image.operation, store.GetOrigin(), expectedOrigin)
 	image.expected.verifyPrefix(store)
 	store.closeStore()
@@ -79,7 +84,7 @@ func TestCrashBeforeEveryOperation(t *testing.T) {
 			}
 		})
 	}
-	for _, operation := range []string{"create .log", "sync .log", "remove .log", "write .journal", "sync .journal", "write .run", "remove .run", "rename "} {
+	for _, operation := range []string{"create .log", "sync .log", "remove .log", "write .journal", "sync .journal", "write .run", "remove .run", "rename ", "rename .journal"} {
 		require.Equal(t, "reached "+operation, reached[operation], true)
 	}
 }

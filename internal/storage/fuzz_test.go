@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -99,4 +100,36 @@ func sealRunBlocks(target *run, data []byte) {
 	}
 	offset, size := target.locateFooter()
 	sealRange(offset, offset+size, size)
+}
+
+// The input is the payload of a frame, with or without a valid checksum, between two valid frames.
+func FuzzJournal(f *testing.F) {
+	header := journalHeader{salt: 7, owner: []byte("owner")}
+	records := []extent{{data: appendRecord(nil, Key{Round: 1}, 0, []byte("value"))}}
+	encodeAt := func(index int64, source frame) []byte {
+		source.location.start = firstFrameOffset + index*computeFrameSize(0)
+		return header.encodeFrame(nil, &source, records)
+	}
+	versions := []logVersion{{0, 1}, {100, 2}, {200, 3}, {300, 4}}
+	middle := encodeAt(1, frame{sequence: 2, previous: versions[1], version: versions[2]})
+	f.Add(middle[:frameHeaderSize+len(records[0].data)], true, uint16(0))
+	f.Add(bytes.Repeat([]byte{0xFF}, 200), false, uint16(5000))
+	f.Fuzz(func(t *testing.T, payload []byte, isSealed bool, truncatedSize uint16) {
+		payload = bytes.Clone(payload[:min(len(payload), sectorSize-checksumSize)])
+		if isSealed {
+			payload = sealBlock(payload, 0, header.salt, uint64(firstFrameOffset+computeFrameSize(0)))
+		}
+		_, _ = decodeJournal(setLength(payload, sectorSize)) // As a header, it must cause no panic.
+		content := slices.Concat(header.encode(), encodeAt(0, frame{sequence: 1, previous: versions[0], version: versions[1]}),
+			setLength(payload, int(computeFrameSize(0))), encodeAt(2, frame{sequence: 3, previous: versions[2], version: versions[3]}))
+		decoded, err := decodeJournal(content[:len(content)-int(truncatedSize)%(2*sectorSize)])
+		require.NoError(t, err)
+		require.Equal(t, "the first frame is found", decoded.frames[versions[1]] != nil, true)
+		frames, isComplete := decoded.listFrames(versions[0], decoded.newest.version)
+		require.Equal(t, "a complete list starts at its version", !isComplete || len(frames) == 0 || frames[len(frames)-1].previous == versions[0], true)
+		for _, commit := range listCommits(frames) {
+			require.Equal(t, "the commit has a valid range", commit.start <= commit.getEnd(), true)
+		}
+		decoded.findLastValue(Key{Round: 2})
+	})
 }

@@ -17,17 +17,21 @@ const (
 	testTimeout   = 60 * time.Second
 	runSuffix     = ".run"
 	journalSuffix = ".journal"
+	// The journal directory of a test has the path of the data directory with journalDirectorySuffix.
+	journalDirectorySuffix = "-journal"
+	memoryJournalDirectory = "store" + journalDirectorySuffix
 )
 
 // smallLimits makes a few kilobytes of records reach rotation, flush, merge and eviction.
 var smallLimits = limits{
-	segmentSize:          12 << 10,
-	journalStepSize:      4 * sectorSize,
-	maxJournalCommitSize: 2 << 10,
-	minFlushEntryCount:   16,
-	maxFlushEntryCount:   64,
-	maxReplaySize:        64 << 10,
-	readRetryDelays:      []time.Duration{0, 0, 0},
+	segmentSize:        12 << 10,
+	journalStepSize:    4 * sectorSize,
+	initialJournalSize: 18 * sectorSize,
+	maxJournalSize:     22 * sectorSize,
+	minFlushEntryCount: 16,
+	maxFlushEntryCount: 64,
+	maxReplaySize:      64 << 10,
+	readRetryDelays:    []time.Duration{0, 0, 0},
 }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -49,20 +53,22 @@ type testStore struct {
 }
 
 func tryOpenStore(t testing.TB, directory string, fileSystem FS, thresholds *limits) (*testStore, error) {
+	return tryOpenStoreWith(t, directory, Options{FS: fileSystem, limits: thresholds})
+}
+
+func tryOpenStoreWith(t testing.TB, directory string, options Options) (*testStore, error) {
 	result := &testStore{t: t, reported: make(chan Position, 1), failures: make(chan error, 2)}
+	options.JournalDirectory = directory + journalDirectorySuffix
+	options.OnFailure = func(err error) { result.failures <- err }
+	options.OnDurable = func(end Position) {
+		select {
+		case <-result.reported:
+		default:
+		}
+		result.reported <- end
+	}
 	var err error
-	result.Store, err = Open(directory, Options{
-		FS:        fileSystem,
-		limits:    thresholds,
-		OnFailure: func(err error) { result.failures <- err },
-		OnDurable: func(end Position) {
-			select {
-			case <-result.reported:
-			default:
-			}
-			result.reported <- end
-		},
-	})
+	result.Store, err = Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
@@ -82,9 +88,17 @@ func openMemoryStore(t testing.TB, fileSystem FS) *testStore {
 	return openStore(t, "store", fileSystem, &smallLimits)
 }
 
+// formatMemoryFS returns an empty store with a journal that has no findings.
 func formatMemoryFS(t testing.TB, seed uint64) *memoryFS {
+	return formatMemoryFSWith(t, seed, &smallLimits)
+}
+
+func formatMemoryFSWith(t testing.TB, seed uint64, thresholds *limits) *memoryFS {
 	fileSystem := newMemoryFS(seed)
 	require.NoError(t, formatDirectory(fileSystem, "store"))
+	store := openStore(t, "store", fileSystem, thresholds)
+	require.NoError(t, store.ReleaseJournal())
+	store.closeStore()
 	return fileSystem
 }
 

@@ -76,7 +76,7 @@ func reopenJournal(directory *storeDirectory, found *foundJournal) (*journalFile
 	return j, nil
 }
 
-// rename gives the file an unused name, so that no older copy of the directory can overwrite it.
+// rename durably gives the file an unused name, so that no older copy of the directory can overwrite it.
 func (j *journalFile) rename() error {
 	oldName, newName := j.getName(), formatJournalName(rand.Uint64())
 	if err := j.checkLink(); err != nil {
@@ -87,14 +87,6 @@ func (j *journalFile) rename() error {
 		return err
 	}
 	j.names.Store(&[2]string{newName, newName})
-	return nil
-}
-
-// renameDurably is rename followed by a sync of the directory.
-func (j *journalFile) renameDurably() error {
-	if err := j.rename(); err != nil {
-		return err
-	}
 	return j.directory.fs.SyncDirectory(j.directory.path)
 }
 

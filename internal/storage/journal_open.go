@@ -196,6 +196,9 @@ func (s *journalSet) compareLog(loaded *manifest, filesEnd Position) {
 func (s *journalSet) compareOtherJournals() {
 	newest := s.current.newest
 	s.findings = newest.findings
+	if s.current.isInterim() {
+		return // Its findings have kept the others.
+	}
 	if newest.birthTime != s.current.birthTime || len(s.readable) < len(s.names) {
 		s.findings |= JournalCopied
 	}

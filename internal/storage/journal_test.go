@@ -3,9 +3,14 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
@@ -56,6 +61,7 @@ func (m *memoryFS) destroyDirtySectors() *memoryFS {
 			}
 		}
 		result.setFile(name, disk)
+		result.names[name].times = node.times
 	}
 	return result
 }
@@ -63,100 +69,228 @@ func (m *memoryFS) destroyDirtySectors() *memoryFS {
 func TestSmallCommitsAreStoredDensely(t *testing.T) {
 	t.Parallel()
 	const commitCount = 2000
-	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
-	store := openStore(t, "store", fileSystem, nil)
+	thresholds := defaultLimits
+	thresholds.checkpointInterval = time.Hour
+	fileSystem, load := formatMemoryFSWith(t, 1, &thresholds), newWorkload(1, 30)
+	store := openStore(t, "store", fileSystem, &thresholds)
 	load.writeSingleCommits(store, commitCount)
 	require.Equal(t, "sync count", store.GetStats().SyncCount, commitCount)
 	load.verifyPrefix(store)
 	store.closeStore()
 	fileBytes := 0
-	for _, name := range fileSystem.findNames("") {
+	for _, name := range fileSystem.listDataNames() {
 		fileBytes += len(fileSystem.getFile(name))
 	}
-	// The smallest journal has 48 frames, and each batch has less than a sector of padding.
+	// Half of the smallest journal has over 48 frames, and each batch has less than a sector of padding.
 	if limit := commitCount*750 + (commitCount/48+1)*sectorSize; fileBytes > limit {
 		t.Errorf("files have %d bytes, expected at most %d", fileBytes, limit)
 	}
 }
 
-func TestJournalGrowsWithTheLog(t *testing.T) {
+// countOperations returns the number of each operation that action causes on a journal.
+func countOperations(fileSystem *memoryFS, action func()) map[string]int {
+	counts := map[string]int{}
+	fileSystem.setHook(func(operation, name string) error {
+		if isInJournalDirectory(name) && operation != "rename" {
+			counts[operation]++
+		}
+		return nil
+	})
+	action()
+	fileSystem.setHook(nil)
+	return counts
+}
+
+// gatedFS blocks the writes to segments while gate is locked.
+type gatedFS struct {
+	*memoryFS
+	gate      sync.Mutex
+	freeBytes uint64
+}
+
+type gatedFile struct {
+	File
+	gate *sync.Mutex
+}
+
+func (f *gatedFS) Open(path string) (File, error) {
+	file, err := f.memoryFS.Open(path)
+	if err != nil || !strings.HasSuffix(path, ".log") {
+		return file, err
+	}
+	return gatedFile{file, &f.gate}, nil
+}
+
+func (f *gatedFS) GetFreeBytes(string) (uint64, error) { return f.freeBytes, nil }
+
+func (f gatedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.gate.Lock()
+	defer f.gate.Unlock()
+	return f.File.WriteAt(data, offset)
+}
+
+// The data directory is stalled, so no commit can depend on a sync there.
+func TestCommitOfAnySizeTakesOneSync(t *testing.T) {
+	t.Parallel()
+	for _, length := range []int{0, 750, sectorSize, maxDirectSize / 2, maxDirectSize, 3 << 20, MaxValueSize} {
+		fileSystem, load := &gatedFS{memoryFS: formatMemoryFS(t, 1), freeBytes: 1 << 40}, newWorkload(1, 30)
+		store := openStore(t, "store", fileSystem, nil)
+		fileSystem.gate.Lock()
+		var dataOperations []string
+		counts := map[string]int{}
+		fileSystem.setHook(func(operation, name string) error {
+			if counts[operation]++; !isInJournalDirectory(name) {
+				dataOperations = append(dataOperations, operation+" "+name)
+			}
+			return nil
+		})
+		load.putValue(store, Key{}, length)
+		require.NoError(t, load.commitPuts(store))
+		fileSystem.setHook(nil)
+		require.Equal(t, fmt.Sprintf("operations for %d bytes", length), counts, map[string]int{"write": 1, "sync": 1})
+		require.Equal(t, "operations in the data directory", dataOperations, nil)
+		verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
+		fileSystem.gate.Unlock()
+		store.closeStore()
+	}
+}
+
+func TestCheckpointsAddNoSyncToTheJournal(t *testing.T) {
+	const commitCount = 100
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
+	store := openMemoryStore(t, fileSystem)
+	defer store.closeStore()
+	counts := countOperations(fileSystem, func() { load.writeSingleCommits(store, commitCount) })
+	require.Equal(t, "operations", counts, map[string]int{"write": commitCount, "sync": commitCount})
+	require.Equal(t, "checkpoints were written", store.getWrittenEnd() > 0, true)
+}
+
+func TestStalledCheckpointDelaysCommitsOnlyWhenTheJournalIsFull(t *testing.T) {
+	for freeBytes, expectedSize := range map[uint64]int64{0: smallLimits.initialJournalSize, 1 << 40: smallLimits.maxJournalSize} {
+		fileSystem, load := &gatedFS{memoryFS: formatMemoryFS(t, 1), freeBytes: freeBytes}, newWorkload(1, 30)
+		thresholds := smallLimits
+		thresholds.segmentSize, thresholds.journalStepSize = 1<<20, 0
+		store := openStore(t, "store", fileSystem, &thresholds)
+		fileSystem.gate.Lock()
+		load.writeSingleCommits(store, int((expectedSize-firstFrameOffset)/computeFrameSize(750)))
+		for range 3 {
+			load.putValue(store, Key{Space: 6}, sectorSize)
+		}
+		store.Commit()
+		waitUntil(t, "the writer has taken the commit", func() bool {
+			store.mutex.Lock()
+			defer store.mutex.Unlock()
+			return store.buffer.getUncutSize() == 0
+		})
+		verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
+		require.Equal(t, "the commit waits", store.getDurable() < store.GetEnd(), true)
+		require.Equal(t, "the journal is within its limit", int64(len(fileSystem.getFile(fileSystem.listJournalNames()[0]))) <= expectedSize, true)
+		fileSystem.gate.Unlock()
+		require.NoError(t, load.commitPuts(store))
+		verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
+		store.closeStore()
+	}
+}
+
+func TestBusyJournalGrowsUpToItsLimit(t *testing.T) {
 	t.Parallel()
 	fileSystem, load, thresholds := formatMemoryFS(t, 1), newWorkload(1, 30), smallLimits
-	thresholds.journalStepSize, thresholds.maxJournalSize = sectorSize, 3*sectorSize
+	thresholds.minJournalWrapInterval, thresholds.maxJournalSize = time.Hour, 40*sectorSize
 	store := openStore(t, "store", fileSystem, &thresholds)
 	defer store.closeStore()
-	load.putValue(store, Key{}, 2*sectorSize*logBytesPerJournalByte-sectorSize)
-	for _, image := range collectCrashImages(fileSystem, load, func() { load.writeSingleCommits(store, 16) }) {
+	for _, image := range collectCrashImages(fileSystem, load, func() { load.writeSingleCommits(store, 50) }) {
 		verifyCrashImage(t, image, OriginFormatted)
 	}
-	require.Equal(t, "journal size", store.manifest.Load().journal.size, 2*sectorSize)
-	load.putValue(store, Key{}, 4*sectorSize*logBytesPerJournalByte)
-	load.writeSingleCommits(store, 16)
-	require.Equal(t, "journal size", store.manifest.Load().journal.size, thresholds.maxJournalSize)
+	size := int64(len(fileSystem.getFile(fileSystem.listJournalNames()[0])))
+	if limit := thresholds.maxJournalSize + computeFrameSize(750) + thresholds.journalStepSize; size < thresholds.maxJournalSize || size > limit {
+		t.Errorf("the journal has %d bytes, expected %d to %d", size, thresholds.maxJournalSize, limit)
+	}
+}
+
+func TestIdleStoreWritesACheckpoint(t *testing.T) {
+	fileSystem, load, thresholds := formatMemoryFS(t, 1), newWorkload(1, 30), smallLimits
+	thresholds.monitorInterval = testInterval
+	store := openStore(t, "store", fileSystem, &thresholds)
+	defer store.closeStore()
+	load.writeSingleCommits(store, 1)
+	waitUntil(t, "the segment has the commit", func() bool { return store.getWrittenEnd() == store.GetEnd() })
+}
+
+// buildCrashedStore returns a disk whose three commits are only in the journal, and the offsets of their frames.
+func buildCrashedStore(t *testing.T) (crashed *memoryFS, load *workload, frameOffsets []int) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
+	store := openMemoryStore(t, fileSystem)
+	for range 3 {
+		load.writeSingleCommits(store, 1)
+		frameOffsets = append(frameOffsets, int(store.writer.journal.newest.location.start))
+	}
+	crashed = fileSystem.simulateCrash(1)
+	require.Equal(t, "end of the segment", store.getWrittenEnd(), 0)
+	store.closeStore()
+	return crashed, load, frameOffsets
+}
+
+func TestOneDamagedSectorOfTheJournalLosesNothing(t *testing.T) {
+	t.Parallel()
+	original, load, _ := buildCrashedStore(t)
+	name := original.listJournalNames()[0]
+	for offset := int64(0); offset < smallLimits.initialJournalSize; offset += sectorSize {
+		flipped, unreadable := original.simulateCrash(1), original.simulateCrash(1)
+		flipByte(flipped, name, int(offset)+20)
+		unreadable.setReadHook(func(readName string, start, end int64) error {
+			if readName == name && start < offset+sectorSize && end > offset {
+				return syscall.EIO
+			}
+			return nil
+		})
+		for _, fileSystem := range []*memoryFS{flipped, unreadable} {
+			verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginFormatted)
+		}
+		// Open has repaired the header, so it survives damage to its other copy.
+		flipByte(flipped, flipped.listJournalNames()[0], int(offset^sectorSize)+20)
+		verifyCrashImage(t, crashImage{"nothing", flipped, load.copyHistory()}, OriginFormatted)
+	}
 }
 
 func TestDamagedJournal(t *testing.T) {
-	for name, scenario := range map[string]struct {
-		damage         func(fileSystem *memoryFS, journalName string)
-		expectedOrigin Origin
-		expectedRounds string // One character per Put.
+	original, load, offsets := buildCrashedStore(t)
+	name := original.listJournalNames()[0]
+	flipBothCopies := func(offset int) func(*memoryFS) {
+		return func(m *memoryFS) {
+			flipByte(m, name, offset+20)
+			flipByte(m, name, offset+sectorSize+20)
+		}
+	}
+	removeFile := func(name string) func(*memoryFS) { return func(m *memoryFS) { require.NoError(t, m.Remove(name)) } }
+	for description, scenario := range map[string]struct {
+		damage           func(*memoryFS)
+		expectedOrigin   Origin
+		expectedFindings Findings
+		expectedRounds   string // One character per Put.
 	}{
-		"last frame":   {func(m *memoryFS, name string) { flipByte(m, name, 2*sectorSize+99) }, OriginFormatted, "++-"},
-		"middle frame": {func(m *memoryFS, name string) { flipByte(m, name, sectorSize+99) }, OriginSalvaged, "+-+"},
-		"first frame":  {func(m *memoryFS, name string) { flipByte(m, name, 0) }, OriginSalvaged, "-++"},
-		"truncated":    {func(m *memoryFS, name string) { m.setFile(name, m.getFile(name)[:sectorSize]) }, OriginSalvaged, "+--"},
-		"deleted":      {func(m *memoryFS, name string) { require.NoError(t, m.Remove(name)) }, OriginSalvaged, "---"},
-		"no manifest":  {func(m *memoryFS, _ string) { require.NoError(t, m.Remove(manifestName)) }, OriginSalvaged, "+++"},
-		"no segment":   {func(m *memoryFS, _ string) { require.NoError(t, m.Remove(m.findNames(".log")[0])) }, OriginSalvaged, "+++"},
+		"torn last frame": {flipBothCopies(offsets[2]), OriginFormatted, 0, "++-"},
+		"middle frame":    {flipBothCopies(offsets[1]), OriginSalvaged, JournalMismatched, "+-+"},
+		"first frame":     {flipBothCopies(offsets[0]), OriginSalvaged, JournalMismatched, "-++"},
+		"header":          {flipBothCopies(0), OriginFormatted, JournalMissing, "---"},
+		"truncated":       {func(m *memoryFS) { m.setFile(name, m.getFile(name)[:offsets[1]]) }, OriginSalvaged, JournalMismatched, "+--"},
+		"deleted":         {removeFile(name), OriginFormatted, JournalMissing, "---"},
+		"no manifest":     {removeFile(manifestName), OriginSalvaged, JournalMismatched, "+++"},
+		"no segment":      {removeFile(original.findNames(".log")[0]), OriginSalvaged, 0, "+++"},
 	} {
-		fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
-		store := openMemoryStore(t, fileSystem)
-		load.writeSingleCommits(store, 3)
-		crashed := fileSystem.simulateCrash(1)
-		store.closeStore()
-		scenario.damage(crashed, crashed.findNames(journalSuffix)[0])
+		crashed := original.simulateCrash(1)
+		scenario.damage(crashed)
 		for range 2 {
-			store = openMemoryStore(t, crashed)
-			require.Equal(t, name+": origin", store.GetOrigin(), scenario.expectedOrigin)
+			store := openMemoryStore(t, crashed)
+			require.Equal(t, description+": origin", store.GetOrigin(), scenario.expectedOrigin)
+			require.Equal(t, description+": findings", store.GetFindings(), scenario.expectedFindings)
 			for i, expected := range load.puts {
 				value, err := store.Get(expected.key)
 				require.NoError(t, err)
-				require.Equal(t, name+": has the value", bytes.Equal(value, expected.value), scenario.expectedRounds[i] == '+')
+				require.Equal(t, description+": has the value", bytes.Equal(value, expected.value), scenario.expectedRounds[i] == '+')
 			}
 			store.closeStore()
 		}
 	}
-}
-
-// Release bbf142f wrote testdata/version2: rounds 0 to 49 in one commit each, and a torn commit of round 50.
-func TestVersion2StoreIsUpgraded(t *testing.T) {
-	t.Parallel()
-	fileSystem, load := newMemoryFS(1), newWorkload(1, 30)
-	paths, err := filepath.Glob("testdata/version2/*")
-	require.NoError(t, err)
-	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		require.NoError(t, err)
-		fileSystem.setFile(filepath.Base(path), data)
-	}
-	for round := range 50 {
-		load.puts = append(load.puts, put{Key{Space: 1, Round: uint64(round)}, bytes.Repeat([]byte{byte(round)}, 100+round*7)})
-	}
-	load.durableCount = len(load.puts)
-	for _, image := range collectCrashImages(fileSystem, load, func() {
-		for range 2 {
-			store := openMemoryStore(t, fileSystem)
-			_, found, err := store.GetFingerprint(Key{Space: 1, Round: 50})
-			require.Equal(t, "the torn commit is absent", found || err != nil, false)
-			load.writeSingleCommits(store, 6)
-			store.closeStore()
-		}
-	}) {
-		verifyCrashImage(t, image, OriginFormatted)
-	}
-	upgraded, err := decodeManifest(fileSystem.getFile(manifestName))
-	require.NoError(t, err)
-	require.Equal(t, "version", upgraded.version, formatVersion)
 }
 
 func TestScrubberVerifiesTheJournal(t *testing.T) {
@@ -164,6 +298,85 @@ func TestScrubberVerifiesTheJournal(t *testing.T) {
 	thresholds.scrubInterval = testInterval
 	store := openStore(t, "store", fileSystem, &thresholds)
 	load.writeSingleCommits(store, 2)
-	flipByte(fileSystem, fileSystem.findNames(journalSuffix)[0], sectorSize+99)
-	require.Equal(t, "the failure is ErrCorrupt", errors.Is(store.waitForFailure(), ErrCorrupt), true)
+	name, location := fileSystem.listJournalNames()[0], store.writer.journal.newest.location
+	fileSystem.mutex.Lock()
+	clear(fileSystem.names[name].disk[location.start:location.end])
+	fileSystem.mutex.Unlock()
+	require.Equal(t, "the failure is errJournalChanged", errors.Is(store.waitForFailure(), errJournalChanged), true)
+	verifyImageWithFindings(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginFormatted, JournalMismatched)
+}
+
+func TestJournalTakesANewNameAtEachStartCheckpointAndStop(t *testing.T) {
+	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
+	names := fileSystem.listJournalNames()
+	hasNewName := func() bool { return !slices.Contains(names, fileSystem.listJournalNames()[0]) }
+	store := openMemoryStore(t, fileSystem)
+	require.Equal(t, "new name after Open", hasNewName(), true)
+	names = append(names, fileSystem.listJournalNames()...)
+	load.writeSingleCommits(store, 1)
+	require.NoError(t, store.writeThrough(store.GetEnd()))
+	waitUntil(t, "the checkpoint has renamed the journal", hasNewName)
+	names = append(names, fileSystem.listJournalNames()...)
+	store.closeStore()
+	require.Equal(t, "new name after Close", hasNewName(), true)
+	require.Equal(t, "count of journals", len(fileSystem.simulateCrash(0).listJournalNames()), 1)
+}
+
+func TestJournalOfAnotherOwnerIsRefusedUnchanged(t *testing.T) {
+	fileSystem := newMemoryFS(1)
+	store, err := tryOpenStoreWith(t, "store", Options{FS: fileSystem, Owner: []byte("node-1")})
+	require.NoError(t, err)
+	store.closeStore()
+	forbidChanges(t, fileSystem)
+	_, err = tryOpenStoreWith(t, "store", Options{FS: fileSystem, Owner: []byte("node-2")})
+	foreign, isForeign := errors.AsType[*ForeignJournalError](err)
+	require.Equal(t, "the error names the owner", isForeign && string(foreign.Owner) == "node-1", true)
+}
+
+func TestJournalDirectoryIsLocked(t *testing.T) {
+	options := Options{JournalDirectory: t.TempDir()}
+	store, err := Open(t.TempDir(), options)
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = Open(t.TempDir(), options)
+	require.Equal(t, "a second Open finds the lock", errors.Is(err, syscall.EWOULDBLOCK), true)
+}
+
+// The store keeps its memory, while its journal returns to a later state without a sign in the page cache.
+func TestResumedProcessHidesNoLaterFrame(t *testing.T) {
+	for name, action := range map[string]func(*testStore) error{
+		"commit": func(store *testStore) error {
+			store.Put(Key{Space: 7}, 1, nil)
+			return store.commitAndWait()
+		},
+		"checkpoint": func(store *testStore) error { return store.writeThrough(store.GetEnd()) },
+		"close":      func(store *testStore) error { return store.Close() },
+		"read": func(store *testStore) error {
+			if hasLaterFrame, err := store.HasLaterFrame(); !hasLaterFrame || err != nil {
+				return err
+			}
+			return ErrLaterFrame
+		},
+	} {
+		var marker atomic.Uint64
+		fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
+		store, err := tryOpenStoreWith(t, "store", Options{FS: fileSystem, limits: &smallLimits, GetDisruptionMarker: marker.Load})
+		require.NoError(t, err)
+		load.writeSingleCommits(store, 1)
+		marker.Add(1)
+		hasLaterFrame, err := store.HasLaterFrame()
+		require.Equal(t, "result after a mere pause", hasLaterFrame || err != nil, false)
+
+		journal, node := *store.writer.journal, fileSystem.names[fileSystem.listJournalNames()[0]]
+		later := journal.prepareFrame(journal.newest.base, journal.newest.version.end, nil)
+		later.location, _ = journal.findSpace(computeFrameSize(0))
+		fileSystem.mutex.Lock()
+		copy(node.disk[later.location.start:], journal.encodeFrame(nil, &later, nil))
+		expected := bytes.Clone(node.disk)
+		fileSystem.mutex.Unlock()
+		marker.Add(1)
+		require.Equal(t, name+" fails with ErrLaterFrame", errors.Is(action(store), ErrLaterFrame), true)
+		_ = store.Close() // It returns the failure.
+		require.Equal(t, "the journal is unchanged after the "+name, bytes.Equal(node.disk, expected), true)
+	}
 }

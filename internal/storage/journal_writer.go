@@ -53,7 +53,7 @@ func (r *recovery) startJournal(owner []byte, stored logVersion) (w *journalWrit
 		return nil, err
 	}
 	w.newest.findings, w.newest.segmentSalt = set.findings, segmentSalt
-	err = w.renameDurably()
+	err = w.rename()
 	if err == nil {
 		w.direct, err = set.directory.fs.OpenDirect(set.directory.getPath(w.getName()))
 	}

@@ -1,36 +1,43 @@
 package storage
 
 import (
-	"bytes"
-	"slices"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-// A direct write can complete after its process was killed and a successor has opened the store.
-func TestLateJournalWriteOfAKilledProcessDamagesNothing(t *testing.T) {
-	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
-	store := openMemoryStore(t, fileSystem)
+// A direct write can complete after its process was killed. Until then it keeps that process's file, with its lock.
+func TestOpenWaitsForALateJournalWriteOfAKilledProcess(t *testing.T) {
+	directory, load := t.TempDir(), newWorkload(1, 30)
+	store := openStore(t, directory, nil, &smallLimits)
 	load.writeSingleCommits(store, 2)
-	restarted := fileSystem.simulateCrash(1)
-	store.closeStore()
-	oldName := restarted.findNames(journalSuffix)[0]
-	oldJournal, err := restarted.OpenDirect("store/" + oldName)
+	path := store.writer.journal.directory.getPath(store.writer.journal.getName())
+	lateWriter, err := os.Open(path)
 	require.NoError(t, err)
-
-	store = openMemoryStore(t, restarted)
-	// Unlike memoryFS, the operating system truncates an existing file in Create, and keeps its inode.
-	require.Equal(t, "the old journal's name is in use", slices.Contains(restarted.findNames(journalSuffix), oldName), false)
-	load.writeSingleCommits(store, 3)
-	_, err = oldJournal.WriteAt(bytes.Repeat([]byte{0xff}, 3*sectorSize), 0)
-	require.NoError(t, err)
-	require.NoError(t, oldJournal.Sync())
-	crashed := restarted.simulateCrash(2)
+	defer lateWriter.Close()
+	require.Equal(t, "the lock of a running store", lockFile(lateWriter, syscall.LOCK_EX|syscall.LOCK_NB), error(syscall.EWOULDBLOCK))
 	store.closeStore()
+	require.NoError(t, lockFile(lateWriter, syscall.LOCK_EX))
 
-	store = openMemoryStore(t, crashed)
+	var hasWriteEnded atomic.Bool
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(path), "*"+journalSuffix))
+	require.NoError(t, err)
+	go func() {
+		// Open renames the journal before it takes the lock.
+		for _, err := os.Stat(paths[0]); err == nil; _, err = os.Stat(paths[0]) {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(50 * time.Millisecond) // A longer delay can only make the test stricter.
+		hasWriteEnded.Store(true)
+		_ = lockFile(lateWriter, syscall.LOCK_UN) // Open fails otherwise.
+	}()
+	store = openStore(t, directory, nil, &smallLimits)
 	defer store.closeStore()
-	require.Equal(t, "origin", store.GetOrigin(), OriginFormatted)
+	require.Equal(t, "the late write has ended before Open", hasWriteEnded.Load(), true)
 	require.Equal(t, "count of surviving records", load.verifyPrefix(store), len(load.puts))
 }

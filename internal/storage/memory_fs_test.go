@@ -11,9 +11,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
-// memoryFS is one directory with a page cache and a disk. A crash keeps what was synced and a
+// memoryFS is a data directory and a journal directory, with a page cache and a disk.
+// A crash keeps what was synced and a
 // seeded share of the other sectors, size changes and directory changes. A sector that it does not
 // keep has its old content, random bytes, or a mix of old and new 512-byte parts.
 type memoryFS struct {
@@ -32,11 +34,26 @@ type memoryFS struct {
 type inode struct {
 	cache, disk []byte
 	dirty       map[int]bool // Sector indexes.
+	times       FileTimes
 }
 
+// fileClock gives each change of any file its own timestamp.
+var fileClock atomic.Int64
+
 func newInode(data []byte) *inode {
-	return &inode{cache: slices.Clone(data), disk: slices.Clone(data), dirty: map[int]bool{}}
+	now := fileClock.Add(1)
+	return &inode{cache: slices.Clone(data), disk: slices.Clone(data), dirty: map[int]bool{}, times: FileTimes{now, now}}
 }
+
+// getFileName returns the key of path in memoryFS.names. Only that of a file in the journal directory includes the directory.
+func getFileName(path string) string {
+	if isInJournalDirectory(path) {
+		return path
+	}
+	return filepath.Base(path)
+}
+
+func isInJournalDirectory(path string) bool { return strings.HasPrefix(path, memoryJournalDirectory) }
 
 func newMemoryFS(seed uint64) *memoryFS {
 	return &memoryFS{random: rand.New(rand.NewPCG(seed, 1)), names: map[string]*inode{}, synced: map[string]*inode{}}
@@ -47,6 +64,7 @@ func setLength(data []byte, length int) []byte {
 }
 
 func (n *inode) markDirty(start, end int) {
+	n.times.Modification = fileClock.Add(1)
 	for sector := start / sectorSize; sector*sectorSize < end && start < end; sector++ {
 		n.dirty[sector] = true
 	}
@@ -106,6 +124,7 @@ func (m *memoryFS) crashLocked(probability float64) *memoryFS {
 	result := newMemoryFS(m.random.Uint64())
 	for name, node := range names {
 		result.setFile(name, node.writeBack(slices.Clone(node.disk), m.random, probability))
+		result.names[name].times = node.times
 	}
 	return result
 }
@@ -127,9 +146,11 @@ func (m *memoryFS) setFile(name string, data []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.names[name] == nil {
-		m.names[name] = &inode{}
+		m.names[name] = newInode(nil)
 	}
+	birthTime := m.names[name].times.Birth
 	*m.names[name] = *newInode(data)
+	m.names[name].times.Birth = birthTime
 	m.synced[name] = m.names[name]
 }
 
@@ -145,11 +166,33 @@ func (m *memoryFS) findNames(suffix string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.names)), func(name string) bool { return !strings.HasSuffix(name, suffix) })
 }
 
+func (m *memoryFS) listDataNames() []string {
+	return slices.DeleteFunc(m.findNames(""), isInJournalDirectory)
+}
+
+func (m *memoryFS) listJournalNames() []string {
+	return slices.DeleteFunc(m.findNames(journalSuffix), func(name string) bool { return !isInJournalDirectory(name) })
+}
+
+// combineDirectories returns the data directory of one disk with the journal directory of another.
+// The files keep their birth times, as in a snapshot of a volume.
+func combineDirectories(data, journal *memoryFS) *memoryFS {
+	result := data.simulateCrash(1)
+	maps.DeleteFunc(result.names, func(name string, _ *inode) bool { return isInJournalDirectory(name) })
+	for name, node := range journal.simulateCrash(1).names {
+		if isInJournalDirectory(name) {
+			result.names[name] = node
+		}
+	}
+	result.synced = maps.Clone(result.names)
+	return result
+}
+
 func (m *memoryFS) runHook(operation, path string) error {
 	if m.hook == nil {
 		return nil
 	}
-	return m.hook(operation, filepath.Base(path))
+	return m.hook(operation, getFileName(path))
 }
 
 // runOperation calls apply under the mutex, unless the hook fails.
@@ -167,9 +210,17 @@ func (m *memoryFS) changeNames(change map[string]*inode) {
 	m.unsynced = append(m.unsynced, change)
 }
 
-func (m *memoryFS) MakeDirectory(string) error             { return nil }
-func (m *memoryFS) GetFreeBytes(string) (uint64, error)    { return 0, errors.ErrUnsupported }
-func (m *memoryFS) ListDirectory(string) ([]string, error) { return m.findNames(""), nil }
+func (m *memoryFS) MakeDirectory(string) error          { return nil }
+func (m *memoryFS) GetFreeBytes(string) (uint64, error) { return 0, errors.ErrUnsupported }
+
+func (m *memoryFS) ListDirectory(directory string) (names []string, err error) {
+	for _, name := range m.findNames("") {
+		if isInJournalDirectory(name) == isInJournalDirectory(directory) {
+			names = append(names, filepath.Base(name))
+		}
+	}
+	return names, nil
+}
 
 func (m *memoryFS) LockDirectory(string) (io.Closer, error) {
 	m.mutex.Lock()
@@ -180,14 +231,20 @@ func (m *memoryFS) LockDirectory(string) (io.Closer, error) {
 
 func (m *memoryFS) SyncDirectory(directory string) error {
 	return m.runOperation("sync directory", directory, func() error {
-		m.synced, m.unsynced = maps.Clone(m.names), nil
+		m.unsynced = slices.DeleteFunc(m.unsynced, func(change map[string]*inode) bool {
+			isSynced := isInJournalDirectory(slices.Collect(maps.Keys(change))[0]) == isInJournalDirectory(directory)
+			if isSynced {
+				applyNameChange(m.synced, change)
+			}
+			return isSynced
+		})
 		return nil
 	})
 }
 
 func (m *memoryFS) Create(path string) (File, error) {
 	err := m.runOperation("create", path, func() error {
-		m.changeNames(map[string]*inode{filepath.Base(path): newInode(nil)})
+		m.changeNames(map[string]*inode{getFileName(path): newInode(nil)})
 		return nil
 	})
 	if err != nil {
@@ -199,7 +256,7 @@ func (m *memoryFS) Create(path string) (File, error) {
 func (m *memoryFS) Open(path string) (File, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	node := m.names[filepath.Base(path)]
+	node := m.names[getFileName(path)]
 	if node == nil {
 		return nil, fs.ErrNotExist
 	}
@@ -225,17 +282,17 @@ func (m *memoryFS) OpenUncached(path string) (File, error) {
 
 func (m *memoryFS) Rename(oldPath, newPath string) error {
 	return m.runOperation("rename", newPath, func() error {
-		m.changeNames(map[string]*inode{filepath.Base(oldPath): nil, filepath.Base(newPath): m.names[filepath.Base(oldPath)]})
+		m.changeNames(map[string]*inode{getFileName(oldPath): nil, getFileName(newPath): m.names[getFileName(oldPath)]})
 		return nil
 	})
 }
 
 func (m *memoryFS) Remove(path string) error {
 	return m.runOperation("remove", path, func() error {
-		if m.names[filepath.Base(path)] == nil {
+		if m.names[getFileName(path)] == nil {
 			return fs.ErrNotExist
 		}
-		m.changeNames(map[string]*inode{filepath.Base(path): nil})
+		m.changeNames(map[string]*inode{getFileName(path): nil})
 		return nil
 	})
 }
@@ -264,7 +321,7 @@ func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) 
 			content = f.node.disk
 		}
 		if f.fs.readHook != nil {
-			if err := f.fs.readHook(filepath.Base(f.path), offset, offset+int64(len(buffer))); err != nil {
+			if err := f.fs.readHook(getFileName(f.path), offset, offset+int64(len(buffer))); err != nil {
 				return err
 			}
 		}
@@ -327,9 +384,17 @@ func (f *memoryFile) GetSize() (size int64, err error) {
 	return size, err
 }
 
+func (f *memoryFile) GetTimes() (times FileTimes, err error) {
+	err = f.runLocked(func() error {
+		times = f.node.times
+		return nil
+	})
+	return times, err
+}
+
 func (f *memoryFile) IsLinkedAt(path string) (isLinked bool, err error) {
 	err = f.runLocked(func() error {
-		isLinked = f.fs.names[filepath.Base(path)] == f.node
+		isLinked = f.fs.names[getFileName(path)] == f.node
 		return nil
 	})
 	return isLinked, err

@@ -12,7 +12,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-const testInterval = time.Millisecond
+const (
+	testInterval = time.Millisecond
+	// These patterns are relative to a data directory with the name "data".
+	journalDirectoryPattern = "../data" + journalDirectorySuffix
+	journalPattern          = journalDirectoryPattern + "/*" + journalSuffix
+)
 
 // waitForFailure returns the argument of OnFailure, and closes the store.
 func (s *testStore) waitForFailure() error {
@@ -32,6 +37,22 @@ func replaceWithCopy(path string) error {
 	return errors.Join(err, os.WriteFile(path+".copy", data, 0o600), os.Rename(path+".copy", path))
 }
 
+func moveAside(path string) error { return os.Rename(path, path+".old") }
+
+// overwriteFile keeps the file's size and inode. Like cp -a, it sets an earlier modification time.
+func overwriteFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close(), os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+}
+
+func overwriteWithZeros(path string) error {
+	return overwriteFile(path, make([]byte, smallLimits.initialJournalSize))
+}
+
 func TestChangedFileFailsTheStore(t *testing.T) {
 	t.Parallel()
 	type change struct {
@@ -40,13 +61,16 @@ func TestChangedFileFailsTheStore(t *testing.T) {
 	}
 	changes := map[string]change{
 		"delete the directory": {".", os.RemoveAll},
-		"move the directory":   {".", func(path string) error { return os.Rename(path, path+".old") }},
+		"move the directory":   {".", moveAside},
 		"replace the directory": {".", func(path string) error {
 			return errors.Join(Format(path+".new"), os.Rename(path, path+".old"), os.Rename(path+".new", path))
 		}},
-		"overwrite the manifest": {manifestName, func(path string) error { return os.WriteFile(path, make([]byte, 4096), 0o600) }},
+		"delete the journal directory": {journalDirectoryPattern, os.RemoveAll},
+		"move the journal directory":   {journalDirectoryPattern, moveAside},
+		"overwrite the journal":        {journalPattern, overwriteWithZeros},
+		"overwrite the manifest":       {manifestName, func(path string) error { return os.WriteFile(path, make([]byte, 4096), 0o600) }},
 	}
-	for _, pattern := range []string{manifestName, "*.log", "*" + runSuffix, "*" + journalSuffix} {
+	for _, pattern := range []string{manifestName, "*.log", "*" + runSuffix, journalPattern} {
 		changes["delete "+pattern] = change{pattern, os.Remove}
 		changes["replace "+pattern] = change{pattern, replaceWithCopy}
 		changes["truncate "+pattern] = change{pattern, func(path string) error { return os.Truncate(path, 10) }}
@@ -58,6 +82,7 @@ func TestChangedFileFailsTheStore(t *testing.T) {
 			store := openStore(t, directory, nil, &thresholds)
 			load.writeSingleCommits(store, 2)
 			require.NoError(t, store.rotateAndFlush())
+			require.NoError(t, store.writer.runTask(store.writer.waitForCheckpoint))
 			paths, err := filepath.Glob(filepath.Join(directory, scenario.pattern))
 			require.NoError(t, err)
 			require.NoError(t, scenario.apply(paths[0]))
@@ -82,7 +107,7 @@ func TestUnrelatedAndForeignFilesAreIgnored(t *testing.T) {
 	for _, name := range []string{"install.run", "1.run", "node.log", "0-0.log", "system.journal", "00000000000000FF.run"} {
 		foreign.setFile(name, []byte("unrelated"))
 	}
-	names := slices.DeleteFunc(foreign.findNames(""), func(name string) bool { return strings.HasPrefix(name, manifestName) })
+	names := slices.DeleteFunc(foreign.listDataNames(), func(name string) bool { return strings.HasPrefix(name, manifestName) })
 
 	for _, origin := range []Origin{OriginFormatted, OriginSalvaged} {
 		fileSystem, load, summaries := buildClosedStore(t, 10)
@@ -108,12 +133,20 @@ func TestUnrelatedAndForeignFilesAreIgnored(t *testing.T) {
 // requireOpenError also checks that Open changes no file.
 func requireOpenError(t *testing.T, fileSystem *memoryFS, expected string) {
 	t.Helper()
-	failedCount := failOperations(fileSystem, 0, 1)
+	forbidChanges(t, fileSystem)
 	defer fileSystem.setHook(nil)
-	if _, err := Open("store", Options{FS: fileSystem}); err == nil || !strings.Contains(err.Error(), expected) {
+	if _, err := Open("store", Options{JournalDirectory: memoryJournalDirectory, FS: fileSystem}); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Fatalf("error = %v, expected one with %q", err, expected)
 	}
-	require.Equal(t, "attempted file changes", *failedCount, 0)
+}
+
+func forbidChanges(t *testing.T, fileSystem *memoryFS) {
+	fileSystem.setHook(func(operation, name string) error {
+		if operation != "sync" {
+			t.Errorf("unexpected operation: %s %s", operation, name)
+		}
+		return nil
+	})
 }
 
 func TestForeignManifestIsRefused(t *testing.T) {
@@ -121,7 +154,7 @@ func TestForeignManifestIsRefused(t *testing.T) {
 	fileSystem.setFile(manifestName, formatMemoryFS(t, 2).getFile(manifestName))
 	requireOpenError(t, fileSystem, "MANIFEST does not belong to the log segments")
 	require.NoError(t, fileSystem.Remove(manifestName))
-	verifyCrashImage(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged)
+	verifyImageWithFindings(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginSalvaged, JournalMismatched)
 }
 
 func TestIdleStoreEvictsTheCachesOfABurst(t *testing.T) {
@@ -157,18 +190,18 @@ func TestCommitToAChangedFileIsNotReportedDurable(t *testing.T) {
 		apply       func(path string) error
 		valueLength int
 	}{
-		"frame after a deletion of the directory": {".", os.RemoveAll, 10},
-		"frame after a deletion of the journal":   {"*" + journalSuffix, os.Remove, 10},
-		"frame after a deletion of the segment":   {"*.log", os.Remove, 10},
-		"frame after a truncation of the segment": {"*.log", func(path string) error { return os.Truncate(path, 0) }, 10},
-		"batch after a deletion of the segment":   {"*.log", os.Remove, sectorSize},
+		"frame after a deletion of the directory":     {".", os.RemoveAll, 10},
+		"frame after a deletion of the journal":       {journalPattern, os.Remove, 10},
+		"frame after a deletion of the segment":       {"*.log", os.Remove, 10},
+		"frame after a truncation of the segment":     {"*.log", func(path string) error { return os.Truncate(path, 0) }, 10},
+		"large frame after a deletion of the segment": {"*.log", os.Remove, maxDirectSize},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "data")
 			store := openStore(t, directory, nil, &smallLimits)
 			defer store.Close()
-			store.Put(Key{}, 1, make([]byte, sectorSize))
-			require.NoError(t, store.commitAndWait())
+			require.NoError(t, store.writeThrough(store.Put(Key{}, 1, make([]byte, sectorSize))))
+			require.NoError(t, errors.Join(store.commitAndWait(), store.writer.runTask(store.writer.waitForCheckpoint)))
 			paths, err := filepath.Glob(filepath.Join(directory, change.pattern))
 			require.NoError(t, errors.Join(err, change.apply(paths[0])))
 			store.Put(Key{Round: 1}, 2, make([]byte, change.valueLength))
@@ -177,4 +210,55 @@ func TestCommitToAChangedFileIsNotReportedDurable(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestChangedJournalGetsNoCommitAndLosesNone(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(path string, oldContent []byte) error{
+		"deleted":           func(path string, _ []byte) error { return os.Remove(path) },
+		"moved":             func(path string, _ []byte) error { return moveAside(path) },
+		"replaced":          func(path string, _ []byte) error { return replaceWithCopy(path) },
+		"truncated":         func(path string, _ []byte) error { return os.Truncate(path, 0) },
+		"zeroed":            func(path string, _ []byte) error { return overwriteWithZeros(path) },
+		"rolled back":       overwriteFile,
+		"directory deleted": func(path string, _ []byte) error { return os.RemoveAll(filepath.Dir(path)) },
+		"directory moved":   func(path string, _ []byte) error { return moveAside(filepath.Dir(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, load := t.TempDir(), newWorkload(1, 30)
+			store := openStore(t, directory, nil, &smallLimits)
+			require.NoError(t, store.ReleaseJournal())
+			path := store.writer.journal.directory.getPath(store.writer.journal.getName())
+			oldContent, err := os.ReadFile(path)
+			require.NoError(t, err)
+			load.writeSingleCommits(store, 2)
+			require.NoError(t, change(path, oldContent))
+			load.putValue(store, Key{Space: 9}, 10)
+			if err := load.commitPuts(store); !errors.Is(err, ErrFileChanged) {
+				t.Fatalf("result of the commit = %v, expected ErrFileChanged", err)
+			}
+			require.Equal(t, "Close reports the failure", errors.Is(store.Close(), ErrFileChanged), true)
+
+			store = openStore(t, directory, nil, &smallLimits)
+			defer store.closeStore()
+			require.Equal(t, "Open has a finding", store.GetFindings() != 0, true)
+			load.verifyPrefix(store)
+		})
+	}
+}
+
+func TestJournalThatIsMovedBackMatches(t *testing.T) {
+	directory, load := t.TempDir(), newWorkload(1, 30)
+	store := openStore(t, directory, nil, &smallLimits)
+	require.NoError(t, store.ReleaseJournal())
+	load.writeSingleCommits(store, 2)
+	require.NoError(t, moveAside(directory+journalDirectorySuffix))
+	load.putValue(store, Key{Space: 9}, 10)
+	require.Equal(t, "the commit fails", errors.Is(errors.Join(load.commitPuts(store), store.Close()), ErrFileChanged), true)
+	require.NoError(t, os.Rename(directory+journalDirectorySuffix+".old", directory+journalDirectorySuffix))
+
+	store = openStore(t, directory, nil, &smallLimits)
+	defer store.closeStore()
+	require.Equal(t, "findings", store.GetFindings(), 0)
+	load.verifyPrefix(store)
 }

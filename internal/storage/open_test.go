@@ -22,7 +22,7 @@ func TestOpenMakesACopiedStoreDurable(t *testing.T) {
 	}
 	store := openMemoryStore(t, copied)
 	defer store.closeStore()
-	verifyCrashImage(t, crashImage{"nothing", copied.simulateCrash(0), load.copyHistory()}, OriginFormatted)
+	verifyImageWithFindings(t, crashImage{"nothing", copied.simulateCrash(0), load.copyHistory()}, OriginFormatted, JournalCopied)
 }
 
 // After a failed writeback, ext4 answers direct reads of the unwritten blocks with EIO.
@@ -54,23 +54,24 @@ func TestUnreadableSectorsOfAFailedCommitAreATornWrite(t *testing.T) {
 			return nil
 		})
 		load.putValue(store, Key{Space: 9}, valueLength)
-		require.Equal(t, "the commit fails", errors.Is(load.commitPuts(store), syscall.ENOSPC), true)
+		require.Equal(t, "the checkpoint fails", errors.Is(store.writeThrough(store.GetEnd()), syscall.ENOSPC), true)
 		require.Equal(t, "Close reports the failure", errors.Is(store.Close(), syscall.ENOSPC), true)
 
 		store = openMemoryStore(t, fileSystem)
 		require.Equal(t, "origin after a failed sync of the "+suffix+" file", store.GetOrigin(), OriginFormatted)
+		require.Equal(t, "findings", store.GetFindings(), 0)
 		load.verifyPrefix(store)
 		store.closeStore()
 	}
 }
 
-func TestJournalProvesThatADamagedLastBatchWasDurable(t *testing.T) {
+func TestDamagedLastBatchIsNoTornWrite(t *testing.T) {
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 40)
 	store := openMemoryStore(t, fileSystem)
 	for round := range uint64(10) {
 		load.putValue(store, Key{Round: round}, 400)
 	}
-	require.NoError(t, load.commitPuts(store))
+	require.NoError(t, store.writeThrough(store.GetEnd()))
 	load.writeSingleCommits(store, 1)
 	summaries, err := store.scanRange(0, store.GetEnd(), 100)
 	require.NoError(t, err)
@@ -154,10 +155,9 @@ func TestPutsBeforeClearOriginSurviveTheJournal(t *testing.T) {
 	waitUntil(t, "the origin is cleared", func() bool { return store.manifest.Load().origin == OriginFormatted })
 	crashed := fileSystem.simulateCrash(1)
 	crashed.eraseJournal()
-	verifyCrashImage(t, crashImage{"nothing", crashed, load.copyHistory()}, OriginFormatted)
+	verifyImageWithFindings(t, crashImage{"nothing", crashed, load.copyHistory()}, OriginFormatted, JournalMissing)
 }
 
-// A copy of a running store can have a newer manifest than journal.
 func TestRelocatedRecordsSurviveTheJournal(t *testing.T) {
 	fileSystem, load, _ := buildClosedStore(t, 40)
 	store := openMemoryStore(t, fileSystem)
@@ -174,7 +174,7 @@ func TestRelocatedRecordsSurviveTheJournal(t *testing.T) {
 	require.Equal(t, "several segments were removed", len(images) > 2, true)
 	for _, image := range images {
 		image.eraseJournal()
-		verifyCrashImage(t, crashImage{"a removal", image, load.copyHistory()}, OriginFormatted)
+		verifyImageWithFindings(t, crashImage{"a removal", image, load.copyHistory()}, OriginFormatted, JournalMissing)
 	}
 }
 

@@ -22,7 +22,7 @@ func TestUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
 	original, load, summaries := buildClosedStore(t, 20)
 	thresholds := smallLimits
 	thresholds.maxVerifiedSize = defaultLimits.maxVerifiedSize
-	for _, damagedName := range original.findNames("") {
+	for _, damagedName := range original.listDataNames() {
 		damaged, isSegment := parseSegmentName(damagedName)
 		for offset := int64(0); offset < int64(len(original.getFile(damagedName))); offset += sectorSize {
 			fileSystem := original.simulateCrash(1)

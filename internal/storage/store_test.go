@@ -25,7 +25,7 @@ func TestRoundTripWithDefaults(t *testing.T) {
 	store := openStore(t, directory, nil, nil)
 	require.Equal(t, "origin", store.GetOrigin(), OriginFormatted)
 	require.Equal(t, "end", store.GetEnd(), 0)
-	_, err := Open(directory, Options{})
+	_, err := Open(directory, Options{JournalDirectory: t.TempDir()})
 	require.Equal(t, "second Open fails", err != nil, true)
 
 	var end Position
@@ -58,15 +58,16 @@ func TestOversizedValuePanics(t *testing.T) {
 
 // mediumLimits lets runs reach several partitions.
 var mediumLimits = limits{
-	scrubInterval:        time.Millisecond,
-	segmentSize:          256 << 10,
-	monitorInterval:      time.Millisecond,
-	journalStepSize:      16 << 10,
-	maxJournalSize:       64 << 10,
-	maxJournalCommitSize: 8 << 10,
-	minFlushEntryCount:   1500,
-	maxFlushEntryCount:   3000,
-	maxReplaySize:        1 << 20,
+	scrubInterval:          time.Millisecond,
+	segmentSize:            256 << 10,
+	monitorInterval:        time.Millisecond,
+	journalStepSize:        16 << 10,
+	initialJournalSize:     64 << 10,
+	maxJournalSize:         128 << 10,
+	minJournalWrapInterval: time.Second,
+	minFlushEntryCount:     1500,
+	maxFlushEntryCount:     3000,
+	maxReplaySize:          1 << 20,
 }
 
 func TestRandomOperationsMatchMap(t *testing.T) {
@@ -187,10 +188,10 @@ func TestPruneFreesLogAndIndexSpace(t *testing.T) {
 	require.Equal(t, "relocation end", store.GetRelocationEnd(), store.GetEnd())
 	load.verifyPrefix(store)
 	fileBytes := 0
-	for _, name := range fileSystem.findNames("") {
+	for _, name := range fileSystem.listDataNames() {
 		fileBytes += len(fileSystem.getFile(name))
 	}
-	if limit := int(end)/8 + int(defaultLimits.journalStepSize); fileBytes > limit || int(store.GetStats().DiskBytes) > limit {
+	if limit := int(end) / 8; fileBytes > limit || int(store.GetStats().DiskBytes) > limit {
 		t.Fatalf("files have %d bytes and stats are %+v, expected at most %d bytes", fileBytes, store.GetStats(), limit)
 	}
 	require.NoError(t, store.ReadRecords([]Position{0}, func(Key, []byte) { t.Error("a pruned record was visited") }))

@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/testtools/require"
+)
+
+// Each fixture has rounds 0 to 49, in one commit each. Release bbf142f wrote version2, which ends with a torn commit
+// of round 50. Release e26886b wrote version3 and was killed, so only its journal has the last ten commits.
+var legacyFixtures = []string{"version2", "version3"}
+
+func loadLegacyStore(t *testing.T, fixture string) (*memoryFS, *workload) {
+	fileSystem, load := newMemoryFS(1), newWorkload(1, 30)
+	paths, err := filepath.Glob(filepath.Join("testdata", fixture, "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		fileSystem.setFile(filepath.Base(path), data)
+	}
+	for round := range 50 {
+		load.puts = append(load.puts, put{Key{Space: 1, Round: uint64(round)}, bytes.Repeat([]byte{byte(round)}, 100+round*7)})
+	}
+	load.durableCount = len(load.puts)
+	return fileSystem, load
+}
+
+func TestUpgradeSurvivesACrashBeforeEveryOperation(t *testing.T) {
+	t.Parallel()
+	for _, fixture := range legacyFixtures {
+		fileSystem, load := loadLegacyStore(t, fixture)
+		for _, image := range collectCrashImages(fileSystem, load, func() {
+			for range 2 {
+				store := openMemoryStore(t, fileSystem)
+				_, found, err := store.GetFingerprint(Key{Space: 1, Round: 50})
+				require.Equal(t, "the torn commit is absent", found || err != nil, false)
+				load.writeSingleCommits(store, 6)
+				store.closeStore()
+			}
+		}) {
+			verifyImageWithFindings(t, image, OriginFormatted, JournalUpgraded)
+		}
+		upgraded, err := decodeManifest(fileSystem.getFile(manifestName))
+		require.NoError(t, err)
+		require.Equal(t, "version", upgraded.version, formatVersion)
+		require.Equal(t, "journals", fileSystem.findNames(journalSuffix), fileSystem.listJournalNames())
+	}
+}
+
+func TestLegacyStoreIsStaleOnceItsUpgradeHasCommitted(t *testing.T) {
+	for _, fixture := range legacyFixtures {
+		for _, isReleased := range []bool{false, true} {
+			fileSystem, load := loadLegacyStore(t, fixture)
+			legacy, expected := fileSystem.simulateCrash(1), load.copyHistory()
+			store := openMemoryStore(t, fileSystem)
+			if isReleased {
+				require.NoError(t, store.ReleaseJournal())
+			} else {
+				load.writeSingleCommits(store, 1)
+			}
+			requireLastingFindings(t, combineDirectories(legacy, fileSystem), expected, JournalMismatched)
+			store.closeStore()
+		}
+	}
+}
