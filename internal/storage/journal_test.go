@@ -87,11 +87,11 @@ func TestSmallCommitsAreStoredDensely(t *testing.T) {
 	}
 }
 
-// countOperations returns the number of each operation that action causes on a journal.
+// countOperations returns the number of writes and syncs that action causes on a journal.
 func countOperations(fileSystem *memoryFS, action func()) map[string]int {
 	counts := map[string]int{}
 	fileSystem.setHook(func(operation, name string) error {
-		if isInJournalDirectory(name) && operation != "rename" {
+		if isInJournalDirectory(name) && (operation == "write" || operation == "sync") {
 			counts[operation]++
 		}
 		return nil
