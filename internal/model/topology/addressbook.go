@@ -12,7 +12,7 @@ type Address struct {
 	Metrics string   `json:"metrics"`
 	Site    string   `json:"site,omitempty"`
 	Keys    KeyState `json:"keys,omitzero"`
-	// MinProgress is what the node had reported when its witnesses were retired.
+	// MinProgress is a report that an earlier release has signed into the book. Only the encoding keeps it.
 	// A disk that is behind it is stale.
 	MinProgress Progress `json:"-"`
 }

@@ -42,27 +42,12 @@ func (b *AddressBook) FindNextGroup(layout Layout, group GroupID) GroupID {
 	return next
 }
 
-// GetMinProgress returns Address.MinProgress, which is zero if the book lacks the node.
-func (b *AddressBook) GetMinProgress(node NodeID) Progress {
-	if int(node) >= len(b.Nodes) {
-		return Progress{}
-	}
-	return b.Nodes[node].MinProgress
-}
-
-// Retire marks the owners of groups as retired. They were the witnesses of the groups before
-// them, so the book keeps the progress that they observed, as those owners' MinProgress.
-func (b *AddressBook) Retire(layout Layout, groups []GroupID, observed map[NodeID]Progress) {
+// Retire marks the owners of groups as retired.
+func (b *AddressBook) Retire(layout Layout, groups []GroupID) {
 	for _, group := range groups {
 		for slot := range layout.Replicas {
 			address := &b.Nodes[layout.Owner(group, slot)]
 			address.Keys, address.MinProgress = KeyState{MinGeneration: RetiredGeneration}, Progress{}
-		}
-	}
-	for index := range b.Nodes {
-		node, address := NodeID(index), &b.Nodes[index]
-		if !address.IsRetired() && b.IsRetired(layout, layout.Group(node)+1) {
-			address.MinProgress = address.MinProgress.Join(observed[node])
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		books = append([]*topology.AddressBook{reported}, books...)
 	}
 	if len(plan.retiredGroups) > 0 {
-		plan.book.Retire(a.layout, plan.retiredGroups, nil)
+		plan.book.Retire(a.layout, plan.retiredGroups)
 	}
 	if len(plan.usedGroups) > 0 {
 		if err := options.Confirm(ctx, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+

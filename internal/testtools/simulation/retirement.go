@@ -46,7 +46,7 @@ func (m *mesh) retireGroups(groups ...topology.GroupID) authority.Signed {
 	}
 	m.logf("groups %v are retired", groups)
 	m.addressBook.Version++
-	m.addressBook.Retire(m.layout, groups, observed)
+	m.addressBook.Retire(m.layout, groups)
 	return m.signAddressBook()
 }
 
