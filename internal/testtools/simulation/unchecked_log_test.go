@@ -150,11 +150,6 @@ func TestNewlyInstalledWitnessesStartNoGroup(t *testing.T) {
 	})
 }
 
-
-
-
-
-
 func TestStaleMajorityTakesNoEntryWithoutAnApproval(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		rehearsed := s.rehearseOnBackup(func() { s.acceptInNewEpoch(0) })
