@@ -38,7 +38,7 @@ func (m *mesh) emptyGroups(groups ...topology.GroupID) {
 func (m *mesh) retireGroups(groups ...topology.GroupID) authority.Signed {
 	m.logf("groups %v are retired", groups)
 	m.addressBook.Version++
-	m.addressBook.Retire(m.layout, groups, nil)
+	m.addressBook.Retire(m.layout, groups)
 	return m.signAddressBook()
 }
 
