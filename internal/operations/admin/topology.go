@@ -216,7 +216,7 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 
 // listAnchorWarnings says so if the new directories of ids declare no anchors.
 func (a *Admin) listAnchorWarnings(ids []topology.NodeID) []string {
-	if a.addresses[ids[0]].IsRetired() {
+	if len(ids) == 0 || a.addresses[ids[0]].IsRetired() {
 		return nil
 	}
 	if directory, err := a.mesh.FindNodeAnchorDirectory(ids[0]); err != nil || directory != "" {

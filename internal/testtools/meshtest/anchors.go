@@ -59,7 +59,7 @@ func (m *Mesh) BackUpMachines(ids ...topology.NodeID) (rollBack func()) {
 	})
 }
 
-// BackUpDisks kills the nodes, copies their data and makes them ready again. The
+// BackUpDisks stops the nodes, copies their data and makes them ready again. The
 // returned function kills them and starts them from the copies, without waiting.
 func (m *Mesh) BackUpDisks(ids ...topology.NodeID) (rollBack func()) {
 	m.t.Helper()
@@ -69,7 +69,7 @@ func (m *Mesh) BackUpDisks(ids ...topology.NodeID) (rollBack func()) {
 func (m *Mesh) backUp(ids []topology.NodeID, listDirectories func(topology.NodeID) []string) (rollBack func()) {
 	m.t.Helper()
 	backups := map[string]string{}
-	m.KillNodes(ids...)
+	m.StopNodes(ids...)
 	for _, id := range ids {
 		for _, directory := range listDirectories(id) {
 			backups[directory] = m.t.TempDir()

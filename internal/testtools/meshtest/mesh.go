@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -216,6 +217,15 @@ func (m *Mesh) KillNodes(ids ...topology.NodeID) {
 	for _, id := range ids {
 		m.GetProcess(id).Kill()
 	}
+}
+
+// StopNodes sends SIGTERM to the nodes and waits for their exits. Unlike after a kill, data/ alone then has every commit.
+func (m *Mesh) StopNodes(ids ...topology.NodeID) {
+	var stops sync.WaitGroup
+	for _, id := range ids {
+		stops.Go(m.GetProcess(id).Stop)
+	}
+	stops.Wait()
 }
 
 // StartNodes starts stopped nodes and waits until they are ready.
