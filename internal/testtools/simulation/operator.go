@@ -47,8 +47,9 @@ func (m *mesh) observeStatus(p *process) {
 	}
 }
 
+// countVoters omits a node whose address may lead to another copy.
 func (m *mesh) countVoters(group topology.GroupID) int {
-	return m.countOwners(group, func(owner *node) bool { return owner.findVoter() != nil })
+	return m.countOwners(group, func(owner *node) bool { return owner.findVoter() != nil && len(owner.disks) == 1 })
 }
 
 // deservesStatement reports whether no declaration covers p's anchor, its machine was not rolled back, and its node has no other.

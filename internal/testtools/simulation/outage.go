@@ -47,9 +47,11 @@ func (m *mesh) listSite(site int) []*node {
 // stopSite keeps the site's nodes down until the faults stop, and returns the others.
 func (m *mesh) stopSite(site int) (running []*node) {
 	m.logf("site %d is down", site)
-	for _, n := range m.listSite(site) {
-		n.crash()
-		n.isDown = true
+	stopped := m.listSite(site)
+	for _, n := range m.nodes {
+		if n.isDown = slices.Contains(stopped, n); n.isDown {
+			n.crash()
+		}
 	}
 	return slices.DeleteFunc(m.listUnretiredNodes(), func(n *node) bool { return n.isDown })
 }

@@ -62,7 +62,10 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 		machine.disruptionMarker++
 	}
 	if !kind.keepsAnchor {
-		machine.journal, machine.keptJournals, machine.incarnation = s.journal, nil, 0
+		machine.journal, machine.keptJournals = s.journal, nil
+	}
+	if !kind.keepsAnchor && kind.hasSignal {
+		machine.incarnation = 0
 	}
 	p.runEvent(func() {})
 }

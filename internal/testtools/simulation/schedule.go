@@ -136,6 +136,10 @@ func (w *workload) runFaults() {
 	m.decideAll(w.submissions...)
 	m.waitUntilSettled()
 	m.compareVerdicts(w.submissions)
+	if silent := m.bound.silent; silent != nil { // Its fault counts until it has recovered.
+		silent.restartProcess()
+		m.waitUntilSettled()
+	}
 }
 
 func (m *mesh) waitUntilSettled() { m.runUntil(m.checker.checkSettled) }

@@ -222,10 +222,11 @@ func TestRolledBackGroupWritesNoForkOfItsLatestDisk(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		abandoned := s.abandonEpoch(func() {}, s.nodes...)
 		s.proposeAtRegistry()
+		s.restores.abandonedLog = nil // The latest disk brings its entries back.
 		s.nodes[0].restartFrom(abandoned[0])
 		s.runFor(5 * longWait)
-		s.nodes[0].restartFrom(emptyImage)
 		s.requireHold(s.nodes[1:], certificateX)
+		approveLogs(s.nodes[0])
 		s.restoreGroup(0)
 	})
 }

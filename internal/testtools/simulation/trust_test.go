@@ -406,3 +406,17 @@ func TestRecoveryMessagesWaitForTheDisk(t *testing.T) {
 		requireSilence(peer, hasType[*wire.FenceReply])
 	})
 }
+
+// Only A has learned a chosen entry when it restarts beside two stale disks. The three active owners cannot choose the entry again.
+func TestUnvouchedDiskWithTheLongestLogIsNotSetAside(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		s.isOperatorEager = false
+		backup, entries := s.nodes[2].current.image, s.dropPackets(hasType[*wire.LogEntries])
+		s.prepareBallot(s.nodes[0])
+		s.nodes[0].restartProcess()
+		s.nodes[1].restartFrom(emptyImage)
+		rollBackData(s.nodes[2:3], []image{backup})
+		s.network.removeFilter(entries)
+		s.waitUntilSettled()
+	})
+}

@@ -23,7 +23,7 @@ var (
 	groupSize     = flag.Int("replicas", 0, "the group size of every random schedule, or 0 for a mix")
 	isMutating    = flag.Bool("mutants", false, "require a violation from each mutant")
 	mutantFilter  = regexp.MustCompile("")
-	testFilter = flag.String("run", "", "run the unmodified tests whose name matches this regular expression")
+	testFilter    = flag.String("run", "", "run the unmodified tests whose name matches this regular expression")
 	isRecording   = flag.Bool("record", false, "with -mutants, save the test that detects each mutant in detectors.json")
 	isListingAll  = flag.Bool("all", false, "with -mutants, run every test, and list those that detect the mutant")
 )
