@@ -35,6 +35,7 @@ func TestOrphansAtAMajoritySetNoStoreAsideAfterARestore(t *testing.T) {
 	orphan := meshtest.SignFirst(mesh.RegisterCommittee("gbp"), 1)
 	mesh.RequireReason(orphan, certificate.ReasonQuorumMet)
 	mesh.WaitForMarks(orphan)
+	mesh.StopNodes(2, 3, 4)
 	removeReceivedFiles(t, mesh)
 	for _, id := range []topology.NodeID{2, 3, 4} {
 		corruptText(t, mesh, id, damaged.Name)

@@ -31,7 +31,7 @@ func startWithRehearsedDisk(t *testing.T, includesArchive bool) (*meshtest.Mesh,
 	rehearsed := mesh.RegisterCommittee("rehearsed")
 	mesh.RequireReason(meshtest.SignFirst(rehearsed, 1), certificate.ReasonQuorumMet)
 	waitForReceivedItems(t, mesh, 2)
-	mesh.KillNodes(nodes...)
+	mesh.StopNodes(nodes...)
 	directories := []string{config.GetDataDirectory(mesh.Directory, 0)}
 	if includesArchive {
 		directories = append(directories, getReceivedDirectory(mesh, 0))
@@ -118,10 +118,11 @@ func rehearseOnAllMachines(t *testing.T, nodeCount int) (mesh *meshtest.Mesh, re
 	waitForReceivedItems(t, mesh, 1)
 	mesh.KillNodes(nodes...)
 	endRehearsal := backUpDirectories(t, append(listMachineDirectories(mesh, nodes...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
-	for range 2 { // The rehearsal starts more often than the real group.
-		mesh.KillNodes(nodes...)
-		meshtest.RequireNoError(t, mesh.Start(nodes...))
-		mesh.Resume()
+	meshtest.RequireNoError(t, mesh.Start(nodes...))
+	mesh.Resume()
+	for range 3 { // No fence of the real group is then above its incarnation.
+		mesh.KillNodes(0)
+		mesh.StartNodes(0)
 	}
 	rehearsed = mesh.RegisterCommittee("rehearsed")
 	waitForReceivedItems(t, mesh, 2)
@@ -156,8 +157,11 @@ func TestRestoreContinuesNoRehearsalThatIsNotKnownStale(t *testing.T) {
 func TestRehearsedMachineBringsNoEntryToAnActiveGroup(t *testing.T) {
 	t.Parallel()
 	mesh, rehearsed, installRehearsedMachine := rehearseOnAllMachines(t, 6)
-	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
-	mesh.Resume()
+	for range 2 { // Its peers then have higher incarnations than in the rehearsal.
+		mesh.StopNodes(mesh.ListOwners(0)...)
+		meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
+		mesh.Resume()
+	}
 	mesh.KillNodes(0)
 	installRehearsedMachine()
 	mesh.StartNodes(0)
@@ -175,7 +179,7 @@ func TestRestoreSpreadsANewerBackupToOlderImages(t *testing.T) {
 	mesh.StartNodes(nodes...)
 	mesh.RunCommand(exitSuccess, "restore", "--all")
 	waitForReceivedItems(t, mesh, 1)
-	mesh.KillNodes(nodes...)
+	mesh.StopNodes(nodes...)
 	rollBackData := backUpDirectories(t, config.GetDataDirectory(mesh.Directory, 0), config.GetDataDirectory(mesh.Directory, 1))
 	mesh.StartNodes(nodes...)
 	mesh.KillNodes(nodes...)
@@ -197,7 +201,7 @@ func TestRestoreDisputesUpdatesInArchivesWithoutEntries(t *testing.T) {
 			mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
 			mesh.RegisterCommittee("eur")
 			waitForReceivedItems(t, mesh, 1)
-			mesh.KillNodes(nodes...)
+			mesh.StopNodes(nodes...)
 			directories := []string{meshdirectory.GetAdminDirectory(mesh.Directory), config.GetDataDirectory(mesh.Directory, 0)}
 			for _, id := range nodes[1:] {
 				directories = append(directories, config.GetDataDirectory(mesh.Directory, id), getReceivedDirectory(mesh, id))
@@ -288,7 +292,7 @@ func TestRestoreWithAnEmptyJournalAsksForTheLogOfEveryStaleDisk(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	waitForReceivedItems(t, mesh, 1)
 	startStaleDisksWithoutArchives(t, mesh)
-	meshtest.RunCommand(t, exitError, "--directory", oldCopy, "restore").RequireText("only the stale disks", "--confirm-log node-0")
+	meshtest.RunCommand(t, exitError, "--directory", oldCopy, "restore").RequireText("only the stale or unvouched disks", "--confirm-log node-0")
 	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--confirm-log", "node-0")
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }

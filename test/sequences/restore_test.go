@@ -19,7 +19,7 @@ import (
 
 func (o *operator) backUpDisks() {
 	directory, ids := o.t.TempDir(), o.listNodes()
-	o.mesh.KillNodes(ids...)
+	o.mesh.StopNodes(ids...)
 	for _, id := range ids {
 		meshtest.RequireNoError(o.t, meshdirectory.ReplaceDirectory(filepath.Join(directory, id.String()), config.GetDataDirectory(o.mesh.Directory, id)))
 	}
