@@ -141,7 +141,7 @@ func (a *Admin) AddNodes(ctx context.Context, nodeCount int, hosts []meshdirecto
 	if err != nil {
 		return nil, err
 	}
-	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: slices.Concat(warnings, a.listSigningWarnings(ids), a.listAnchorWarnings(ids))}, nil
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: slices.Concat(warnings, a.listSigningWarnings(ids), a.listAnchorWarnings(ids[0]))}, nil
 }
 
 // finishActivatedAddition forgets an interrupted addition if a restore, or another copy of
@@ -184,7 +184,7 @@ func (a *Admin) findActivatedGroupCount(ctx context.Context, statuses []statusRe
 // ReplaceNode prepares node id to start on host with an empty disk, and
 // publishes its address. It does not need the registry group.
 func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdirectory.Host, confirm ConfirmFunc) (*TopologyChange, error) {
-	return a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
+	change, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
 		if a.addresses[id].IsRetired() {
 			return nil, fmt.Errorf("%s: %w", id, errRetired)
 		}
@@ -196,6 +196,10 @@ func (a *Admin) ReplaceNode(ctx context.Context, id topology.NodeID, host meshdi
 		}
 		return []topology.NodeID{id}, a.mesh.ReplaceNode(id, host)
 	})
+	if err == nil {
+		change.Warnings = append(change.Warnings, a.listAnchorWarnings(id)...)
+	}
+	return change, err
 }
 
 func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) ([]topology.NodeID, error)) (*TopologyChange, error) {
@@ -211,15 +215,12 @@ func (a *Admin) changeTopology(ctx context.Context, change func([]statusReply) (
 	if err != nil {
 		return nil, err
 	}
-	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: slices.Concat(warnings, a.listSigningWarnings(ids), a.listAnchorWarnings(ids))}, nil
+	return &TopologyChange{Nodes: a.describeNodes(ids), Warnings: append(warnings, a.listSigningWarnings(ids)...)}, nil
 }
 
-// listAnchorWarnings says so if the new directories of ids declare no anchors.
-func (a *Admin) listAnchorWarnings(ids []topology.NodeID) []string {
-	if a.addresses[ids[0]].IsRetired() {
-		return nil
-	}
-	if directory, err := a.mesh.FindNodeAnchorDirectory(ids[0]); err != nil || directory != "" {
+// listAnchorWarnings says so if the new directory of id, and so each of its addition, declares no anchors.
+func (a *Admin) listAnchorWarnings(id topology.NodeID) []string {
+	if directory, err := a.mesh.FindNodeAnchorDirectory(id); err != nil || directory != "" {
 		return nil
 	}
 	return []string{"the new directories declare no anchors: " + UndeclaredAnchorAdvice}
