@@ -8,10 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-func TestProcessThatMayHaveBeenResumedDoesNotVote(t *testing.T) {
-	runResumeScenario(t, 1, resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors}, func(*scenario, *process) {})
-}
-
 func TestPauseOfAWholeMeshNeedsNoRestore(t *testing.T) {
 	runScenario(t, 5, 2, func(s *scenario) {
 		s.decideAll(certificateX)
@@ -54,5 +50,18 @@ func TestPeersCopyWhatAResumedProcessStoredBeforeItNoticed(t *testing.T) {
 		s.expectVerdict(snapshot.process.submit(certificateX), certificate.VerdictHold)
 		s.network.removeFilter(partition)
 		s.waitForResumeError(snapshot.process)
+	})
+}
+
+// The machines are loaded once, so the journals have no later frame.
+func TestSavedMachinesNeedNoRestore(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		for _, snapshot := range s.takeIdleSnapshots(s.nodes[:3]...) {
+			snapshot.resumeProcess(resumption{hasSignal: true, keepsAnchor: true})
+		}
+		s.waitUntilSettled()
+		s.expectRefusalOfY(s.nodes[0].getProcess())
 	})
 }

@@ -40,7 +40,7 @@ func (p *process) takeSnapshot() *processSnapshot {
 }
 
 // resumeProcess replaces the node's only process with the snapshot, which must be from the
-// same disk. The node is stale until it has restarted and recovered.
+// same disk. The node is stale until it has recovered, unless it is a silent owner that the fault model allows.
 func (s *processSnapshot) resumeProcess(kind resumption) {
 	p := s.process
 	m, machine := p.mesh, &p.disk.machine
@@ -52,15 +52,17 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 	p.stopConnections()
 	s.memory.restoreMemory()
 	p.disk.image, p.store.image, p.store.relocationEnd, p.store.journal = s.disk, s.disk, s.relocationEnd, s.journal
-	p.store.records, p.store.isSyncing = slices.Clip(s.disk.records), false
+	p.store.records, p.store.isSyncing, p.store.hasFailed = slices.Clip(s.disk.records), false, false
 	p.resumeCount++
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
-	p.node.current = nil
+	if kind.hasSignal || !m.toleratesSilentOwner() || p.verifier.Vector[p.verifier.Slot] != p.node.incarnation {
+		p.node.current = nil
+	}
 	if kind.hasSignal {
 		machine.disruptionMarker++
 	}
 	if !kind.keepsAnchor {
-		machine.journal, machine.keptJournal, machine.incarnation = s.journal, nil, 0
+		machine.journal, machine.keptJournals, machine.incarnation = s.journal, nil, 0
 	}
 	p.runEvent(func() {})
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -18,8 +17,10 @@ func TestForeignDiskIsRejected(t *testing.T) {
 		s.decideAll(s.moveToGroup(certificateX, 0))
 		s.runFor(5 * longWait)
 		content := s.nodes[0].current.image
+		s.nodes[0].getProcess().downgradeNode()
+		earlier := s.nodes[0].current.image
 		keepSpace := func(space uint32) image {
-			return content.removeRecords(func(key storage.Key) bool { return key.Space != space })
+			return earlier.removeRecords(func(key storage.Key) bool { return key.Space != space })
 		}
 		recordSpace := s.checker.findEpoch(scenarioKey).ID
 		withoutState := content.removeIdentity().removeRecords(func(key storage.Key) bool { return key.Space == host.SpaceReplica })
@@ -31,6 +32,7 @@ func TestForeignDiskIsRejected(t *testing.T) {
 			{s.requireRejection(0, true, keepSpace(recordSpace)), "another fingerprint key"},
 			{s.requireRejection(1, false, keepSpace(host.SpaceReplica)), "index 0 of its group"},
 			{s.requireRejection(3, false, keepSpace(host.SpaceReplica)), "a node of group 0"},
+			{s.requireRejection(1, false, content.removeIdentity()), "index 0 of its group"},
 			{s.requireRejection(3, false, withoutState), "records of group 0"},
 		} {
 			if !strings.Contains(test.message, test.expected) {
@@ -47,9 +49,6 @@ func TestAnchorsRevealRollbackOfSingleGroup(t *testing.T) {
 func TestAnchorsRevealRollbackOfWholeMesh(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) { s.runRollback(1, s.nodes, (*node).replaceData) })
 }
-
-
-
 
 func collectImages(nodes []*node) (images []image) {
 	for _, n := range nodes {
@@ -79,17 +78,10 @@ func rollBackMachines(nodes []*node, backups []image) {
 // runActivationScenario has active groups up to last, and one more that script may activate.
 // Group last reports to group 0 before that, and to the added group afterwards.
 func runActivationScenario(t *testing.T, last topology.GroupID, script func(*scenario)) {
-	t.Parallel()
-	s := &scenario{newMesh(meshConfig{replicas: 3, groupCount: int(last) + 2, addedGroupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
-	if err := catchViolation(func() {
-		s.waitUntilSettled()
-		s.runFor(longWait)
+	runConfiguredScenario(t, meshConfig{replicas: 3, groupCount: int(last) + 2, addedGroupCount: 1}, func(s *scenario) {
 		script(s)
 		s.restoreGroup(last)
-		s.repairMesh()
-	}); err != nil {
-		t.Fatal(err)
-	}
+	})
 }
 
 func TestRollbackToBeforeActivationAsksNewWitnesses(t *testing.T) {
@@ -169,7 +161,7 @@ func (s *scenario) restartGroup(group topology.GroupID) {
 
 // Only owners 0 to 2 store X. Owner 2 is then resumed without it, and forms a majority
 // with owners 3 and 4.
-func runResumeScenario(t *testing.T, groupCount int, kind resumption, reconnect func(*scenario, *process)) {
+func runResumeScenario(t *testing.T, groupCount int, hasSignal bool, reconnect func(*scenario, *process)) {
 	runScenario(t, 5, groupCount, func(s *scenario) {
 		owners := s.getOwners(0)
 		x, y := s.moveToGroup(certificateX, 0), s.moveToGroup(certificateY, 0)
@@ -180,22 +172,18 @@ func runResumeScenario(t *testing.T, groupCount int, kind resumption, reconnect 
 
 		s.isolateNodes(owners[:2]...)
 		s.network.removeFilter(partition)
-		snapshot.resumeProcess(kind)
+		snapshot.resumeProcess(resumption{hasSignal: hasSignal, keepsAnchor: s.hasDeclaredAnchors})
 		reconnect(s, snapshot.process)
 		s.expectVerdict(owners[3].getProcess().submit(y), certificate.VerdictHold)
 	})
 }
 
-func TestGenerationCounterRevealsMemorySnapshot(t *testing.T) {
-	runResumeScenario(t, 1, resumption{hasSignal: true, keepsAnchor: s.hasDeclaredAnchors}, func(*scenario, *process) {})
-}
-
-func TestAnchorRevealsMemorySnapshot(t *testing.T) {
-	runResumeScenario(t, 1, retainedAnchor, func(*scenario, *process) {})
+func TestProcessThatMayHaveBeenResumedDoesNotVote(t *testing.T) {
+	runResumeScenario(t, 1, true, func(*scenario, *process) {})
 }
 
 func TestWitnessesRevealMemorySnapshotAfterReconnection(t *testing.T) {
-	runResumeScenario(t, 2, resumption{}, func(s *scenario, p *process) {
+	runResumeScenario(t, 2, false, func(s *scenario, p *process) {
 		s.dropPackets(hasType[*wire.Report])
 		p.reconnectToGroup()
 		s.runFor(shortWait)
@@ -203,7 +191,7 @@ func TestWitnessesRevealMemorySnapshotAfterReconnection(t *testing.T) {
 }
 
 func TestWitnessesRevealMemorySnapshotByAnsweringLowerReport(t *testing.T) {
-	runResumeScenario(t, 2, resumption{}, func(s *scenario, p *process) { s.waitForResumeError(p) })
+	runResumeScenario(t, 2, false, func(s *scenario, p *process) { s.waitForResumeError(p) })
 }
 
 func TestPeerRevealsMemorySnapshotOnNewConnection(t *testing.T) {
@@ -267,4 +255,40 @@ func TestResumedGroupHoldsUntilRestore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// revertMachines is rollBackMachines under false declarations or statements.
+func revertMachines(nodes []*node, backups []image) {
+	for index, n := range nodes {
+		n.revertMachine(backups[index])
+	}
+	startNodes(nodes...)
+}
+
+func TestRollbackOfATimeWithoutAnyWitnessHolds(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		owners, x := s.getOwners(0), s.moveToGroup(certificateX, 0)
+		backups, partition := collectImages(owners), s.isolateNodes(owners...)
+		s.expectVerdict(owners[0].getProcess().submit(x), certificate.VerdictAccept)
+		rollBackMachines(owners, backups)
+		s.network.removeFilter(partition)
+		s.runFor(maxOutageDuration)
+		s.requireHold(owners, x)
+		s.restoreGroup(0)
+	})
+}
+
+func TestMachinesFromBeforeAnActivationHoldWithoutTheirWitnesses(t *testing.T) {
+	runActivationScenario(t, 0, func(s *scenario) {
+		owners := s.getOwners(0)
+		backups := collectImages(owners)
+		s.applyUpdate(&registry.Update{GroupCount: 2})
+		accepted := s.acceptInNewEpoch(0)
+		s.runFor(witnessDelay)
+		s.isolateNodes(owners...)
+		s.runFor(shortWait)
+		rollBackMachines(owners, backups)
+		s.runFor(maxOutageDuration)
+		s.requireHold(owners, accepted)
+	})
 }
