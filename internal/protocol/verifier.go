@@ -88,7 +88,6 @@ func New(config Config, now time.Time) *Verifier {
 	v.stopIfRevoked()
 	v.Replica = replica.New(v.Host, v.Log, config.FingerprintKey)
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
-	v.Coordinator.LoadStatements()
 	v.Voter = voter.New(v.Host, v.Log, v.Coordinator)
 	return v
 }

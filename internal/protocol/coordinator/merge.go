@@ -63,6 +63,7 @@ func (c *Coordinator) sendAttempt(o *operation) {
 		Conflicts:  o.conflicts.Sets,
 		Client:     o.Client,
 		Unrecorded: o.listUnrecorded(),
+		Unverified: o.selectSignatures(o.unknownKeys),
 	}
 	h.Broadcast(h.Group, a.tally.GetValid(), &c.merge)
 }

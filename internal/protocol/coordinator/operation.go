@@ -27,8 +27,8 @@ type operation struct {
 	// accused is epoch.Accused at the start of the signature check. The check runs off the
 	// event loop, so it needs its own copy.
 	accused bitset.Set
-	// outsiders is the result of findOutsiders. Their signatures get a second check, which unknown keys do not cause.
-	outsiders clientwire.Positions
+	// outsiders and unknownKeys are the results of findOutsiders. Only the former cause a second check of signatures.
+	outsiders, unknownKeys clientwire.Positions
 	// isInFlight is set from the start of the signature check until a majority has replied
 	// or the vote is sent. A wait for registry entries or evidence also clears it.
 	isInFlight bool
@@ -60,7 +60,7 @@ func (c *Coordinator) getFacts(o *operation) verdict.Facts {
 // dispatchOperation continues o after its signature checks, as a vote or as a coordination.
 func (c *Coordinator) dispatchOperation(o *operation) {
 	if o.outsiders == 0 {
-		if o.outsiders = c.findOutsiders(o); o.outsiders != 0 {
+		if o.outsiders, o.unknownKeys = c.findOutsiders(o); o.outsiders != 0 {
 			c.clearInFlight(o)
 			c.queue.enqueue(o)
 			return

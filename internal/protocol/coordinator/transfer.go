@@ -13,12 +13,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// transferState moves statements from the statementCache to the group that now owns their key, which
+// transferState moves statements without a record to the group that now owns their key, which
 // gets any conflicting statement. A key moves when its epoch is compacted, and then with each added or drained group.
 type transferState struct {
-	// placementVersion is the registry's when unchecked was filled, or 0 after a start.
+	// placementVersion is the registry's when unchecked was filled, or 0 after a recovery, which may have copied such statements.
 	placementVersion uint64
-	// unchecked has the cached keys that have not been located since.
+	// unchecked has the listed keys that have not been located since.
 	unchecked []certificate.Key
 	transfers []*transfer
 }
@@ -32,11 +32,11 @@ type transfer struct {
 	nextSend time.Time
 }
 
-// HasPendingTransfer reports whether a cached statement may belong to another group that has not confirmed it.
+// HasPendingTransfer reports whether a listed statement may belong to another group that has not confirmed it.
 func (c *Coordinator) HasPendingTransfer() bool {
 	s, state := &c.transferState, c.host.Registry
 	if s.placementVersion != state.GetPlacementVersion() {
-		return state.GroupCount() > 1 && len(c.statements.previous)+len(c.statements.current) > 0
+		return state.GroupCount() > 1 && !c.replica.GetStatements().IsEmpty()
 	}
 	return len(s.unchecked) > 0 || len(s.transfers) > 0
 }
@@ -44,10 +44,11 @@ func (c *Coordinator) HasPendingTransfer() bool {
 func (c *Coordinator) driveTransfers() {
 	h, s := c.host, &c.transferState
 	if !c.replica.IsServing() || h.Registry.GroupCount() == 1 {
+		*s = transferState{}
 		return
 	}
 	if version := h.Registry.GetPlacementVersion(); version != s.placementVersion {
-		*s = transferState{placementVersion: version, unchecked: slices.Concat(c.statements.previousKeys, c.statements.currentKeys)}
+		*s = transferState{placementVersion: version, unchecked: c.replica.GetStatements().ListKeys()}
 	}
 	count := min(len(s.unchecked), maxLocatedKeysPerTick)
 	for _, key := range s.unchecked[:count] {
@@ -75,7 +76,7 @@ func (c *Coordinator) queueIfMoved(key certificate.Key) {
 	if index < 0 {
 		index, s.transfers = len(s.transfers), append(s.transfers, &transfer{group: group})
 	}
-	if t := s.transfers[index]; len(t.keys) < 2*statementsPerGeneration {
+	if t := s.transfers[index]; len(t.keys) < maxTransferKeyCount {
 		key.Committee = strings.Clone(key.Committee)
 		t.keys = append(t.keys, key)
 	}
@@ -85,9 +86,9 @@ func (c *Coordinator) queueIfMoved(key certificate.Key) {
 func (c *Coordinator) advanceTransfer(t *transfer) {
 	h := c.host
 	if t.request == nil {
-		var certificates []certificate.Certificate
+		var certificates []wire.SavedCertificate
 		for ; len(t.keys) > 0 && len(certificates) < maxTransferCertificateCount; t.keys = t.keys[1:] {
-			certificates = append(certificates, c.statements.listCertificates(t.keys[0])...)
+			certificates = append(certificates, c.replica.GetStatements().ListCertificates(t.keys[0])...)
 		}
 		if len(certificates) == 0 {
 			return
@@ -102,17 +103,14 @@ func (c *Coordinator) advanceTransfer(t *transfer) {
 }
 
 // handleStatements saves the statements at any rate, because the reply makes the sender forget them.
-// The sender's statementCache bounds the writes of each move.
+// The sender's list bounds the writes of each move.
 func (c *Coordinator) handleStatements(from host.Peer, m *wire.Statements) {
 	if !c.replica.IsServing() || c.host.IsBacklogged() {
 		return
 	}
-	if c.host.Layout.Group(from.Node) == c.host.Group {
-		c.joinCopiedStatements(m)
-	} else {
-		for index := range m.Certificates {
-			c.addStatements(&m.Certificates[index], true)
-		}
+	c.replica.GetStatements().JoinCopied(m.Certificates...)
+	for index := range m.Certificates {
+		c.queueIfMoved(m.Certificates[index].Key) // It may have moved again.
 	}
 	c.host.SendWhenDurable(from, &wire.StatementsReply{ID: m.ID})
 }
@@ -130,9 +128,7 @@ func (c *Coordinator) handleStatementsReply(from host.Peer, m *wire.StatementsRe
 	if t.answered |= bitset.Only(h.Layout.Slot(from.Node)); t.answered.Count() < h.Layout.Majority() {
 		return
 	}
-	for position := range t.request.Certificates {
-		c.statements.removeStatements(&t.request.Certificates[position])
-	}
+	c.replica.GetStatements().Remove(t.request.Certificates)
 	t.request = nil
 	c.advanceTransfer(t)
 }

@@ -91,19 +91,10 @@ const (
 	maxLightQueueCount = maxBatchSize / 2
 )
 
-// The cache of statements that have no record (unrecorded.go).
+// The transfer of statements without a record (transfer.go).
 const (
-	// statementsPerGeneration of 128 bytes each take 8 MiB, and their index up to as much again.
-	statementsPerGeneration = 1 << 16
-	// maxCachedStatementsPerKey bounds the linear search for a signer.
-	maxCachedStatementsPerKey = 128
-	// statementLogLength certificates take about as many statements as a generation, and bound the reads of a start.
-	statementLogLength = 1 << 13
-	// statementRefillDuration is ample for a copy of statementLogLength entries from each peer.
-	statementRefillDuration = time.Minute
-	// statementCopyLatency is the target for a statementCopy's requests, and so about the delay that they add to a slow link.
-	statementCopyLatency    = 400 * time.Millisecond
-	maxStatementCopyBackoff = 8 * time.Second
 	// maxLocatedKeysPerTick and maxTransferCertificateCount bound the time that a transfer takes from other requests.
 	maxLocatedKeysPerTick, maxTransferCertificateCount = 1024, 64
+	// maxTransferKeyCount bounds the keys that wait for one group. It exceeds the number of keys in a statements.List.
+	maxTransferKeyCount = 1 << 18
 )

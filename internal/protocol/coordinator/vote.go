@@ -118,7 +118,7 @@ func (c *Coordinator) castVote(o *operation, stored *record.Record) {
 	c.merge.Checkpoint.Size = o.epoch.Version
 	merged := c.replica.MergeRecord(o.epoch, &c.merge, stored)
 	o.conflicts.Join(&record.Record{Sets: merged.Conflicts})
-	c.compareUnrecorded(o.listUnrecorded())
+	c.addUnrecorded(o.Client, o.listUnrecorded(), o.selectSignatures(o.unknownKeys))
 
 	facts := c.getFacts(o)
 	decision := verdict.Evaluate(&facts)

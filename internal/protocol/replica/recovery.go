@@ -77,7 +77,8 @@ type attempt struct {
 	// knownStale has the disks that were known stale when the peer set was chosen.
 	knownStale quorum.Slots
 	// acceptors are the Paxos registers of the fenced peers.
-	acceptors []wire.AcceptorState
+	acceptors       []wire.AcceptorState
+	statementCopies [topology.MaxReplicas]statementCopy
 }
 
 // restartRecovery makes the node recover from step 1, as after a restart.
@@ -178,7 +179,7 @@ func (r *Replica) isAttemptObsolete() bool {
 			return true
 		case !a.fenced.Has(slot) && h.IsDue(a.fenceDeadline):
 			return true
-		case a.fenced.Has(slot) && !copied.Has(slot) && !r.sources[slot].isCopying:
+		case a.fenced.Has(slot) && !copied.Has(slot) && !r.sources[slot].isCopying && !a.statementCopies[slot].isRunning:
 			return true // the peer stopped or restarted during the copy
 		}
 	}

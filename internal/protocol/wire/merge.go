@@ -31,6 +31,8 @@ type Merge struct {
 	// Unrecorded has at most one element, with the valid statements that the record may omit.
 	// It has the full key, because all compacted epochs share one ID.
 	Unrecorded []certificate.Certificate
+	// Unverified has at most one element, with the unchecked signatures of keys that the coordinator does not know.
+	Unverified []certificate.Certificate
 }
 
 func (*Merge) Kind() Kind { return kindMerge }
@@ -44,6 +46,7 @@ func (m *Merge) Code(c *codec.Coder) {
 	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
 	c.String(&m.Client)
 	codec.Slice(c, &m.Unrecorded, codec.Certificate)
+	codec.Slice(c, &m.Unverified, codec.Certificate)
 }
 
 // PeekMergeKey returns the key of message, if it is a Merge. It validates nothing,

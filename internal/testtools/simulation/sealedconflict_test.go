@@ -105,7 +105,7 @@ func TestTransferredStatementsOutliveARestartOfTheirNewGroup(t *testing.T) {
 		s.applyUpdate(&registry.Update{Drains: []topology.GroupID{1}})
 		s.runFor(longWait)
 
-		fillers := &wire.Statements{Certificates: slices.Repeat([]certificate.Certificate{first.buildCertificate()}, fillerCount)}
+		fillers := &wire.Statements{Certificates: slices.Repeat([]wire.SavedCertificate{{Certificate: first.buildCertificate()}}, fillerCount)}
 		for index := range fillers.Certificates {
 			fillers.Certificates[index].Round += 1 + uint64(index)
 		}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -71,28 +72,9 @@ func TestStatementsWithoutARecordOutliveTheRefillOfEveryOwner(t *testing.T) {
 	}
 }
 
-func TestCopiedStatementsOverwriteNoEntryOfAnIntactDisk(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		s.applyUpdate(buildPruneUpdate(registry.AllRounds))
-		s.runFor(longWait)
-		s.fillStatementLogs()
-		s.nodes[0].crash()
-		s.requireReason(s.nodes[1].getProcess().submit(certificateX), certificate.ReasonSealed)
-		s.runFor(longWait)
-		s.nodes[0].start()
-		s.waitUntilSettled()
-		s.runFor(longWait)
-		var count savedCertificateCount
-		s.nodes[0].getProcess().verifier.Load(storage.Key{Space: host.SpaceStatements}, &count)
-		if count != fullStatementLog {
-			s.t.Fatalf("%s has saved %d certificates, expected %d", s.nodes[0].id, count, fullStatementLog)
-		}
-	})
-}
-
 func TestCopyOfStatementsFitsASlowLink(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
-		const certificateCount, latency = 70, time.Second
+		const certificateCount, latency, maxPageLength = 150, time.Second, 256
 		s.applyUpdate(buildPruneUpdate(registry.AllRounds))
 		s.runFor(longWait)
 		saved := certificateX
@@ -101,33 +83,105 @@ func TestCopyOfStatementsFitsASlowLink(t *testing.T) {
 			s.requireReason(s.drawProcess(0).submit(saved), certificate.ReasonSealed)
 		}
 		s.runFor(longWait)
-		s.nodes[0].crash()
-		s.nodes[0].start()
-		for range 5 {
-			requests := s.holdPackets(hasType[*wire.Statements])
+		s.nodes[0].restartFrom(emptyImage)
+		pageCount := 0
+		for !s.nodes[0].getProcess().verifier.Active && pageCount < certificateCount {
+			pages := s.holdPackets(hasType[*wire.StatementScanReply])
 			s.runFor(latency)
-			for _, p := range requests.held {
-				if count := len(p.message.(*wire.Statements).Certificates); count > 2 {
-					s.t.Fatalf("a request has %d certificates at a latency of %s, expected at most 2", count, latency)
+			for _, p := range pages.held {
+				if count := countStatements(p.message.(*wire.StatementScanReply)); count > maxPageLength {
+					s.t.Fatalf("a page has %d statements at a latency of %s, expected at most %d", count, latency, maxPageLength)
 				}
 			}
-			s.network.removeFilter(requests)
-			s.waitForRecovery(s.nodes[0])
+			pageCount += max(len(pages.held), 1)
+			s.network.removeFilter(pages)
+		}
+		if !s.nodes[0].getProcess().verifier.Active {
+			s.t.Fatalf("%s still recovers after %d pages", s.nodes[0].id, pageCount)
 		}
 	})
 }
 
-func TestKnownIssueRefillsOutrunTheCopyOfStatements(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
+func countStatements(page *wire.StatementScanReply) (count int) {
+	for _, saved := range page.Certificates {
+		count += len(saved.Signatures)
+	}
+	return count
+}
+
+func TestRestartWithAllStatementsCopiesNone(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
 		s.applyUpdate(buildPruneUpdate(registry.AllRounds))
 		s.runFor(longWait)
 		s.requireReason(s.drawProcess(0).submit(certificateX), certificate.ReasonSealed)
-		loss := s.dropPackets(hasType[*wire.Statements])
-		s.refillSequentially(slices.Repeat([]image{emptyImage}, len(s.nodes)), s.nodes...)
-		s.network.removeFilter(loss)
 		s.runFor(longWait)
-		s.requireReason(s.drawProcess(0).submit(certificateY), certificate.ReasonSealed)
-		s.runFor(longWait)
-		expectKnownIssue(len(s.drawProcess(0).verifier.Registry.ListEvidence()) == 0)
+		s.dropPackets(hasType[*wire.StatementScanReply], func(p *packet) bool { return countStatements(p.message.(*wire.StatementScanReply)) > 0 })
+		s.nodes[0].restartProcess()
+		s.waitForRecovery(s.nodes[0])
 	})
+}
+
+// Each disk is emptied as soon as the previous node is active, and no active node receives statements.
+func TestRefillsCannotOutrunTheCopyOfStatements(t *testing.T) {
+	for _, replicas := range []int{3, 6} {
+		t.Run(strconv.Itoa(replicas), func(t *testing.T) {
+			runScenario(t, replicas, 1, func(s *scenario) {
+				s.applyUpdate(buildPruneUpdate(registry.AllRounds))
+				s.runFor(longWait)
+				s.requireReason(s.drawProcess(0).submit(certificateX), certificate.ReasonSealed)
+				s.dropPackets(hasType[*wire.Statements])
+				for _, n := range s.nodes {
+					lostPages := s.dropPackets(hasType[*wire.StatementScanReply])
+					n.restartFrom(emptyImage)
+					s.runFor(3 * longWait)
+					if !n.getProcess().verifier.Active {
+						s.network.removeFilter(lostPages)
+					}
+					s.waitForRecovery(n)
+				}
+				s.requireReason(s.drawProcess(0).submit(certificateY), certificate.ReasonSealed)
+				s.runFor(longWait)
+				s.requireEvidence(certificateX.valid & certificateY.valid)
+			})
+		})
+	}
+}
+
+// requireEvidence is expectQuarantined, but reports a missing proof as a violation.
+func (s *scenario) requireEvidence(expected signerSet) {
+	s.waitUntilSettled()
+	if count := len(s.checker.log.ListEvidence()); count < expected.Count() {
+		reportViolation("evidence", "the registry log has %d proofs, expected %d", count, expected.Count())
+	}
+	s.expectQuarantined(expected)
+}
+
+// Signer 0 is registered while group 1 is cut off, and then signs two digests for a key of that group.
+func TestConflictOfASignerThatALaggingGroupDoesNotKnowBecomesEvidence(t *testing.T) {
+	for name, test := range map[string]struct{ isDirect, isRefilled bool }{"coordinated": {}, "direct": {isDirect: true}, "refilled": {isRefilled: true}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 6, 2, func(s *scenario) {
+				client, owners, outsider := s.addConnectedService(serviceConfig{}), s.getOwners(1), selectSigners(0, 0)
+				partition := s.isolateNodes(owners...)
+				s.applyAtFirstOwner(buildCommitteeUpdate(registry.Committee{Name: "other", Epoch: 1, Threshold: 1}, outsider))
+				first, second := s.moveToGroup(certificateX, 1), s.moveToGroup(certificateY, 1)
+				first.valid, second.valid = outsider, outsider
+				forged := first
+				forged.valid, forged.forged = 0, outsider
+				for _, submitted := range []submission{forged, first, second} {
+					if test.isDirect {
+						s.requireReason(client.submit(submitted), certificate.ReasonBelowThreshold)
+					} else {
+						s.requireReason(owners[0].getProcess().submit(submitted), certificate.ReasonBelowThreshold)
+					}
+				}
+				if test.isRefilled {
+					s.refillSequentially(slices.Repeat([]image{emptyImage}, len(owners)), owners...)
+				}
+				s.network.removeFilter(partition)
+				s.runFor(5 * longWait)
+				s.requireEvidence(outsider)
+			})
+		})
+	}
 }
