@@ -34,8 +34,8 @@ const (
 	ReasonUnknownCommittee
 	ReasonEvidencePending
 	ReasonOverloaded
-	// ReasonRollbackDetected comes from whoever counts the owners' votes: the group
-	// no longer has an acceptance or a registry entry that it had confirmed.
+	// ReasonRollbackDetected comes only from earlier releases. A group that may have
+	// been rolled back holds with ReasonNoMajority.
 	ReasonRollbackDetected
 )
 
@@ -129,7 +129,8 @@ func (r *Result) Message() string {
 	case ReasonSealed:
 		return "The authority has sealed this decision key."
 	case ReasonNoMajority:
-		return "A majority of the key's owners did not answer."
+		return "A majority of the key's owners did not answer; if `qcmesh status` shows that they wait for an operator, " +
+			"run `qcmesh resume` if none of their machines was rolled back, and otherwise `qcmesh restore`."
 	case ReasonUnknownCommittee:
 		return "This committee epoch is not registered."
 	case ReasonEvidencePending:

@@ -22,7 +22,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
-// minUncertifiedVotes is the majority of the default group of five. Fewer nodes must
+// minUncertifiedVotes is the majority of the first release's group of five. Fewer nodes must
 // not be able to make themselves a majority by claiming a small group.
 const minUncertifiedVotes = 3
 
@@ -45,6 +45,7 @@ type Checker struct {
 	GenesisHash [32]byte
 
 	authorities *x509.CertPool
+	revoked     credentials.RevokedNodes
 	mutex       sync.Mutex
 	// nodeKeys has the verified delegations, by signing key.
 	nodeKeys map[certificate.PublicKey]*nodeKey
@@ -60,7 +61,8 @@ func NewChecker(authorities *x509.CertPool) *Checker {
 }
 
 // LoadChecker is NewChecker for a PEM file with one or more CA certificates. It takes
-// GenesisHash from that file or, if it names no mesh, from the cert.pem beside it.
+// GenesisHash from that file or, if it names no mesh, from the cert.pem beside it. It also calls LoadRevokedNodes
+// for the revoked-nodes.json beside it or, for a file in a mesh's admin/, in that mesh's client/.
 func LoadChecker(caPath string) (*Checker, error) {
 	trust, err := credentials.ReadTrust(caPath)
 	if err != nil {
@@ -68,12 +70,15 @@ func LoadChecker(caPath string) (*Checker, error) {
 	}
 	checker := NewChecker(trust.Pool)
 	checker.GenesisHash = trust.FindGenesisHash(filepath.Dir(caPath))
+	if err := checker.loadRevokedNodesOfCA(caPath); err != nil {
+		return nil, err
+	}
 	return checker, nil
 }
 
-// Check returns nil if every vote of r is authentic, and the votes are from a majority
-// of one group of this mesh, answer one request and do not fence one another. It then
-// vouches that those nodes signed all fields of r; see docs/receipts.md for what that proves.
+// Check returns nil if every vote of r is authentic, and the votes are from a majority of one group
+// of this mesh, answer one request, do not fence one another, and precede the known removals of their keys.
+// It then vouches that those nodes signed all fields of r; see docs/receipts.md for what that proves.
 func (c *Checker) Check(r *certificate.Receipt) error {
 	switch {
 	case r == nil || len(r.Votes) == 0:
@@ -85,12 +90,13 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 	case c.Replicas != 0 && r.Replicas != c.Replicas:
 		return fmt.Errorf("replicas is %d, expected %d", r.Replicas, c.Replicas)
 	}
-	isSizeConfirmed := c.Replicas != 0
+	isSizeConfirmed, keys := c.Replicas != 0, make([]*nodeKey, len(r.Votes))
 	for index := range r.Votes {
 		key, err := c.verifyVote(&r.Acceptance, &r.Votes[index])
 		if err != nil {
 			return fmt.Errorf("vote of %s: %w", topology.NodeID(r.Votes[index].Node), err)
 		}
+		keys[index] = key
 		if key.hasExternalCA && !c.hasGenesisHash() {
 			return fmt.Errorf("vote of %s: %w", key.node, ErrUnknownMesh)
 		}
@@ -102,7 +108,7 @@ func (c *Checker) Check(r *certificate.Receipt) error {
 	if !isSizeConfirmed && len(r.Votes) < minUncertifiedVotes {
 		return fmt.Errorf("%w, and %d votes cannot prove that it is %d", ErrUnknownReplicas, len(r.Votes), r.Replicas)
 	}
-	return nil
+	return c.checkRemovals(r.Votes, keys)
 }
 
 func (c *Checker) hasGenesisHash() bool { return c.GenesisHash != [32]byte{} }

@@ -8,7 +8,6 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/node/config"
-	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -43,30 +42,43 @@ func (l *lostEpoch) applyFromCopy(expectedStatus int) meshtest.Output {
 	return meshtest.RunCommand(l.t, expectedStatus, "--directory", l.copyDirectory, "registry", "apply", l.registryPath)
 }
 
-// rollBack starts every node with the given subdirectory of its own from the backup.
-func (l *lostEpoch) rollBack(subdirectory string) {
+// rollbackScope says which directories of each node return to the backup.
+type rollbackScope int
+
+const (
+	dataOnly rollbackScope = iota
+	// wholeMachine includes the anchor directory, and is followed by a false statement.
+	wholeMachine
+)
+
+func (l *lostEpoch) rollBack(scope rollbackScope) {
 	l.t.Helper()
 	owners := meshtest.ListOwners(0)
 	l.mesh.KillNodes(owners...)
 	for _, id := range owners {
-		meshtest.RequireNoError(l.t, meshdirectory.ReplaceDirectory(
-			filepath.Join(config.GetNodeDirectory(l.mesh.Directory, id), subdirectory), filepath.Join(config.GetNodeDirectory(l.backupDirectory, id), subdirectory)))
+		directories := []string{config.GetDataDirectory(l.mesh.Directory, id)}
+		if scope == wholeMachine {
+			directories = listMachineDirectories(l.mesh, id)
+		}
+		for _, directory := range directories {
+			relativePath, err := filepath.Rel(l.mesh.Directory, directory)
+			meshtest.RequireNoError(l.t, err)
+			meshtest.RequireNoError(l.t, meshdirectory.ReplaceDirectory(directory, filepath.Join(l.backupDirectory, relativePath)))
+		}
 	}
 	meshtest.RequireNoError(l.t, l.mesh.Start(owners...))
-	if subdirectory == wholeMachine {
-		meshtest.RequireNoError(l.t, l.mesh.WaitUntilReady(meshtest.NewContext(l.t)))
+	if scope == wholeMachine {
+		l.mesh.Resume()
 	}
 }
 
-const wholeMachine = "."
+// confirmRegistryOwners lets a restore replay the updates of another copy of the admin directory.
+const confirmRegistryOwners = "--confirm-log=node-0,node-1,node-2,node-3,node-4"
 
-func (l *lostEpoch) restoreAndRegisterAgain() {
+func (l *lostEpoch) restoreAndRegisterAgain(flags ...string) {
 	l.t.Helper()
-	meshtest.WaitUntil(l.t, func() error {
-		_, err := l.mesh.OpenAdmin().Restore(l.t.Context(), admin.RestoreOptions{AllGroups: true, DryRun: true})
-		return err
-	})
-	l.mesh.RunCommand(exitSuccess, "restore", "--all")
+	waitForAnswers(l.t, l.mesh)
+	l.mesh.RunCommand(exitSuccess, append([]string{"restore", "--all"}, flags...)...)
 	l.mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", assumeUnusedFlag, l.registryPath)
 }
 
@@ -78,8 +90,10 @@ func (l *lostEpoch) requireSealed() {
 func TestRestoreLearnsALostEpochFromTheRegistryOwners(t *testing.T) {
 	t.Parallel()
 	lost := newLostEpoch(t)
-	lost.rollBack("data")
-	lost.restoreAndRegisterAgain()
+	lost.rollBack(dataOnly)
+	waitForRecoveryState(t, lost.mesh, "qcmesh restore", meshtest.ListOwners(0)...)
+	lost.mesh.RunCommand(exitError, "restore", "--all").RequireText("the journal lacks updates", "--confirm-log")
+	lost.restoreAndRegisterAgain(confirmRegistryOwners)
 	lost.requireSealed()
 }
 

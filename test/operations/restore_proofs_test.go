@@ -28,14 +28,11 @@ func TestStoredFactsOutliveAKillBeforeTheirEntriesAreCopied(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	quarantineSharedMembers(t, mesh, committee, 1)
 	mesh.KillNodes(owners...)
-	paths, err := filepath.Glob(filepath.Join(mesh.Directory, "nodes", "*", "received-updates", "*.entry"))
-	meshtest.RequireNoError(t, err)
-	for _, path := range append(paths, getReceivedDirectory(mesh, 0), getReceivedDirectory(mesh, 1)) {
-		meshtest.RequireNoError(t, os.RemoveAll(path))
-	}
+	removeReceivedMatches(t, mesh, "*.entry", owners...)
+	removeReceivedMatches(t, mesh, "*", 0, 1)
 	rollBack()
 	waitForAnswers(t, mesh)
-	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all").RequireText("quarantine 3 signers", "replayed 1 updates")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all", confirmRegistryOwners).RequireText("quarantine 3 signers", "replayed 1 updates")
 	mesh.RequireReason(meshtest.SignConflict(committee, 2), certificate.ReasonSealed)
 	requireQuarantineInNextEpoch(t, mesh, committee)
 }
@@ -62,13 +59,11 @@ func TestJournalKeepsProofsThroughARollbackOfWholeMachines(t *testing.T) {
 			t.Parallel()
 			mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
 			committee := mesh.RegisterCommittee("eur")
-			otherCopy, rollBack := copyAdminDirectory(t, mesh), mesh.BackUpDisks(owners...)
+			otherCopy, rollBack := copyAdminDirectory(t, mesh), backUpForUnnoticedRollback(t, mesh, owners...)
 			quarantineSharedMembers(t, mesh, committee, 1)
 			meshtest.WaitUntil(t, func() error { return mesh.OpenAdmin().CopyRecentUpdates(t.Context()) })
-			removeAnchors(t, mesh, owners...)
 			removeReceivedFiles(t, mesh)
 			rollBack()
-			meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
 			mesh.RunCommand(exitError, "registry", "apply", writeRegistryFile(t, committee.BuildUpdate())).RequireText("lacks the proofs against 3 signers")
 			if usesOtherCopy {
 				meshtest.RunCommand(t, exitSuccess, "--directory", otherCopy, "restore", "--all")
@@ -99,13 +94,11 @@ func TestReadsWarnThatTheLogLacksAProofOfTheJournal(t *testing.T) {
 	t.Parallel()
 	mesh, owners := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
 	committee := mesh.RegisterCommittee("eur")
-	rollBack := mesh.BackUpDisks(owners...)
+	rollBack := backUpForUnnoticedRollback(t, mesh, owners...)
 	quarantineSharedMembers(t, mesh, committee, 1)
 	meshtest.WaitUntil(t, func() error { return mesh.OpenAdmin().CopyRecentUpdates(t.Context()) })
-	removeAnchors(t, mesh, owners...)
 	removeReceivedFiles(t, mesh)
 	rollBack()
-	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
 	var warnings string
 	operator := mesh.OpenAdmin()
 	operator.ReportProgress = func(format string, arguments ...any) { warnings += fmt.Sprintf(format, arguments...) }

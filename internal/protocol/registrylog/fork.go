@@ -43,7 +43,7 @@ func (l *Log) expireLaterRestores() {
 }
 
 // GetSplitView returns an error if this node must hold because another node
-// showed a different log, or is beyond the address book.
+// showed a different log.
 func (l *Log) GetSplitView() error {
 	switch {
 	case l.splitView != nil:
@@ -53,7 +53,7 @@ func (l *Log) GetSplitView() error {
 	case !l.host.Active && !l.host.IsDue(l.fork.suspectedUntil):
 		return l.fork.suspected
 	}
-	return l.checkUnlistedNodes()
+	return nil
 }
 
 // MayBeAbandoned reports whether this node is recovering, and too few others have shown a later restore to
@@ -61,7 +61,10 @@ func (l *Log) GetSplitView() error {
 func (l *Log) MayBeAbandoned() bool { return !l.host.Active && len(l.fork.laterRestores) > 0 }
 
 // ConfirmLog is called at the end of a recovery.
-func (l *Log) ConfirmLog() { l.fork.laterRestores = nil }
+func (l *Log) ConfirmLog() {
+	l.fork.laterRestores = nil
+	l.abandonTail()
+}
 
 func (l *Log) clearSuspicion(node topology.NodeID) {
 	delete(l.fork.laterRestores, node)

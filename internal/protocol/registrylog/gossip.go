@@ -77,7 +77,7 @@ func (l *Log) flood(message wire.Message, isOrigin bool) {
 func (l *Log) buildGossip() *wire.Gossip {
 	return &wire.Gossip{
 		Checkpoint: l.host.Registry.Checkpoint(), UnixMilli: uint64(l.host.Now.UnixMilli()),
-		AddressBookVersion: l.addressBook.book.Version, AddressBookHash: l.hashAddressBooks(),
+		AddressBookVersion: l.addressBook.book.Version, AddressBookHash: l.hashAddressBooks(), WithheldEnd: l.tail.end,
 	}
 }
 
@@ -86,15 +86,6 @@ func (l *Log) buildGossip() *wire.Gossip {
 func (l *Log) AnnounceToGroup() {
 	h := l.host
 	h.Broadcast(h.Group, bitset.Only(h.Slot), l.buildGossip())
-	l.AnnounceEmptyLog(topology.RegistryGroup)
-}
-
-// AnnounceEmptyLog tells group if this is an added node with an empty log. That group
-// would otherwise take the node's next query for one from a forgotten witness.
-func (l *Log) AnnounceEmptyLog(group topology.GroupID) {
-	if h := l.host; h.Registry.Size() == 0 && int(h.Group) >= h.Genesis.GroupCount {
-		h.Broadcast(group, 0, l.buildGossip())
-	}
 }
 
 // announceOnce compares logs with every neighbor after a start.
@@ -157,6 +148,7 @@ func (l *Log) sendNewerAddressBook(to host.Peer, announced *wire.Gossip) {
 func (l *Log) handleGossip(from host.Peer, m *wire.Gossip) {
 	l.sendNewerAddressBook(from, m)
 	l.sendDivergentBooks(from, m)
+	l.compareTail(from.Node, m)
 	if !l.Observe(from, &m.Checkpoint) {
 		return // If the node with the shorter log answered, two nodes would answer each other forever.
 	}

@@ -34,6 +34,7 @@ type Log struct {
 	snapshots         snapshotState
 	salvage           salvageState
 	successor         successorState
+	tail              tailState
 
 	addressBook     addressBook
 	peerRevocations peerRevocations
@@ -42,7 +43,7 @@ type Log struct {
 	unverifiedBookVersion uint64
 	unverifiedBookExpiry  time.Time
 	gossip                gossipState
-	unlisted              unlistedNodes
+	hasUnlistedLog        bool
 	fork                  forkState
 	restore               restoreState
 	source                sourceState
@@ -62,10 +63,11 @@ type Log struct {
 // New loads the log from the store. initialBook is the address book in the
 // node's configuration, and unadoptedBook an earlier result of GetUnadoptedRotation. An error stops the host.
 func New(h *host.Host, initialBook, unadoptedBook authority.Signed) *Log {
-	l := &Log{host: h, unlisted: newUnlistedNodes()}
+	l := &Log{host: h}
 	l.loadSnapshot()
 	l.replayEntries()
 	h.Load(acceptorKey, &l.acceptor)
+	l.withholdTail()
 	l.loadAddressBook(l.chooseInitialBook(initialBook))
 	l.loadPeerRevocations()
 	l.loadUnadoptedBooks(initialBook, unadoptedBook)
@@ -90,6 +92,7 @@ func (l *Log) FinishLoading(inherited []certificate.Evidence) {
 	l.saveSalvageState()
 	l.saveConfiguredBook()
 	l.adoptProofs(inherited)
+	l.appendUnanimousTail() // A group of one has nobody to ask.
 }
 
 // canVote reports whether this node counts in majorities.

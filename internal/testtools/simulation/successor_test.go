@@ -2,10 +2,8 @@ package simulation
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
-	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -97,150 +95,6 @@ func TestStartOmitsEntriesThatAnEarlierReleasesRestoreAbandoned(t *testing.T) {
 	})
 }
 
-func TestAbandonedEntriesOfAnEarlierReleasesPrunedStoreReachNoOtherNode(t *testing.T) {
-	for _, isColdStart := range []bool{false, true} {
-		t.Run(fmt.Sprint("isColdStart=", isColdStart), func(t *testing.T) {
-			runScenario(t, 3, 1, func(s *scenario) {
-				survivor, others := s.nodes[2], s.nodes[:2]
-				pruned := s.buildEarlierReleasesDisk(survivor)
-				pruned.pruned = storage.KeySet{{}}
-				size := s.checker.log.Size()
-				s.restores.isForkExpected = true
-				if isColdStart {
-					for _, n := range others {
-						n.crash()
-						n.restartFrom(removeEntryLinks(n.current.image))
-					}
-				}
-				for range 2 { // The second start has a snapshot of the abandoned entries.
-					survivor.restartFrom(pruned)
-					s.runFor(5 * longWait)
-					if status := survivor.getProcess().verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "empty this node's data directory") {
-						reportViolation("registry", "%s waits for %q, expected an unconfirmed log", survivor.id, status.WaitingFor)
-					}
-					for _, n := range others {
-						s.expectLogSize(n, size)
-					}
-					used := survivor.getProcess().disk
-					survivor.crash()
-					pruned = used.image
-				}
-				survivor.restartFrom(emptyImage)
-				s.waitForRecovery(s.nodes...)
-			})
-		})
-	}
-}
-
-// startTwoSalvagedStores starts both nodes on pruned stores of an earlier release, which have the same
-// abandoned entries. It returns the size of the true log, and the intact disk of second.
-func (s *scenario) startTwoSalvagedStores(first, second *node, isolated ...*node) (size uint64, intact image) {
-	pruned := s.buildEarlierReleasesDisk(first)
-	second.crash()
-	intact = second.current.image
-	other := removeEntryLinks(intact)
-	pruned.pruned, other.pruned = storage.KeySet{{}}, storage.KeySet{{}}
-	size = s.checker.log.Size()
-	for key := (storage.Key{Space: host.SpaceRegistryLog, Round: size}); pruned.findRecord(key) != nil; key.Round++ {
-		abandoned := *pruned.findRecord(key)
-		abandoned.Position = 0
-		other.records = append([]logRecord{abandoned}, other.records...)
-	}
-	s.restores.isForkExpected = true
-	s.isolateNodes(isolated...)
-	first.restartFrom(pruned)
-	second.restartFrom(other)
-	s.runFor(longWait)
-	return size, intact
-}
-
-func TestEmptiedHolderOfAbandonedEntriesCountsOnce(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		first, second := s.nodes[4], s.nodes[3]
-		size, _ := s.startTwoSalvagedStores(first, second)
-		slowRefill := s.dropPackets(matchSender(second), matchReceiver(s.nodes[:3]...))
-		second.restartFrom(emptyImage)
-		s.runFor(5 * longWait)
-		if !first.getProcess().verifier.Log.HasUnconfirmedTail() {
-			reportViolation("registry", "%s has confirmed its log with one other holder, expected two", first.id)
-		}
-		s.network.removeFilter(slowRefill)
-		s.runFor(5 * longWait)
-		for _, n := range s.nodes[:4] {
-			s.expectLogSize(n, size)
-		}
-		first.restartFrom(emptyImage)
-		s.waitForRecovery(s.nodes...)
-	})
-}
-
-func TestEmptiedDisksConfirmNoTailOfASalvagedStore(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		survivor, intact, emptied := s.nodes[4], s.nodes[:2], s.nodes[2:4]
-		pruned := s.buildEarlierReleasesDisk(survivor)
-		pruned.pruned = storage.KeySet{{}}
-		size := s.checker.log.Size()
-		s.restores.isForkExpected = true
-		survivor.restartFrom(pruned)
-		s.runFor(longWait)
-		images := map[topology.NodeID]image{}
-		for _, n := range emptied {
-			n.crash()
-			images[n.id] = n.current.image
-			n.restartFrom(emptyImage)
-		}
-		s.runFor(5 * longWait)
-		for _, n := range intact {
-			s.expectLogSize(n, size)
-		}
-		if status := survivor.getProcess().verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore --group 0") {
-			reportViolation("registry", "%s waits for %q, expected the advice to keep its disk", survivor.id, status.WaitingFor)
-		}
-		for _, n := range emptied {
-			n.restartFrom(images[n.id])
-		}
-		survivor.restartFrom(emptyImage)
-		s.waitForRecovery(s.nodes...)
-	})
-}
-
-func TestUnconfirmedTailOutsideTheRegistryGroupKeepsItsDisk(t *testing.T) {
-	runScenario(t, 5, 2, func(s *scenario) {
-		survivor, emptied := s.nodes[9], s.nodes[7:9]
-		pruned := s.buildEarlierReleasesDisk(survivor)
-		pruned.pruned = storage.KeySet{{}}
-		s.restores.isForkExpected = true
-		survivor.restartFrom(pruned)
-		s.runFor(longWait)
-		images := map[topology.NodeID]image{}
-		for _, n := range emptied {
-			n.crash()
-			images[n.id] = n.current.image
-			n.restartFrom(emptyImage)
-		}
-		s.runFor(5 * longWait)
-		if status := survivor.getProcess().verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore --all") {
-			reportViolation("registry", "%s waits for %q, expected the advice to keep its disk", survivor.id, status.WaitingFor)
-		}
-		for _, n := range emptied {
-			n.restartFrom(images[n.id])
-		}
-		survivor.restartFrom(emptyImage)
-		s.waitForRecovery(s.nodes...)
-	})
-}
-
-func TestKnownIssueSalvagedMajorityConfirmsAbandonedEntries(t *testing.T) {
-	runScenario(t, 3, 1, func(s *scenario) {
-		first, second := s.nodes[2], s.nodes[1]
-		size, intact := s.startTwoSalvagedStores(first, second, s.nodes[0])
-		verifier := first.getProcess().verifier
-		expectKnownIssue(verifier.Registry.Size() > size && !verifier.Log.HasUnconfirmedTail())
-		first.restartFrom(emptyImage)
-		second.restartFrom(intact)
-	})
-}
-
 func TestRestoredMeshOfAnEarlierReleaseStartsWithALaggingNode(t *testing.T) {
 	for _, lostCount := range []int{0, 1} {
 		t.Run(fmt.Sprint("lostCount=", lostCount), func(t *testing.T) {
@@ -250,8 +104,7 @@ func TestRestoredMeshOfAnEarlierReleaseStartsWithALaggingNode(t *testing.T) {
 				s.waitUntilSettled()
 				s.runFor(longWait)
 				s.nodes[2].crash()
-				s.applyUpdate(buildScenarioEpoch(2))
-				s.runFor(longWait)
+				s.applyAtFirstOwner(buildScenarioEpoch(2))
 				s.nodes[0].crash()
 				s.nodes[1].crash()
 				for index, n := range s.nodes {
