@@ -44,7 +44,8 @@ func (c *Coordinator) startAttempt(o *operation) {
 	if o.attempt.id != 0 {
 		delete(c.byRequestID, o.attempt.id)
 	}
-	o.attempt = attempt{id: c.host.NewRequestID(), version: o.epoch.Version, unlogged: c.log.GetUnlogged(o.epoch)}
+	o.attempt = attempt{version: o.epoch.Version, unlogged: c.log.GetUnlogged(o.epoch)}
+	o.attempt.id = c.host.NewRecordRequestID(o.permit.key, o.statements.Digest, uint64(o.statements.Members)<<32|uint64(o.attempt.unlogged), o.attempt.version)
 	c.byRequestID[o.attempt.id] = o
 	c.sendAttempt(o)
 }
@@ -69,32 +70,44 @@ func (c *Coordinator) sendAttempt(o *operation) {
 }
 
 // handleMergeReply applies m to each operation that it answers. An owner endorses
-// consecutive request IDs with one reply.
+// consecutive merges with one reply.
 func (c *Coordinator) handleMergeReply(from host.Peer, m *wire.MergeReply) {
 	if c.host.Layout.Group(from.Node) != c.host.Group {
 		return
 	}
 	slot := c.host.Layout.Slot(from.Node)
 	c.replyDeadlines[slot] = time.Time{}
-	answered := c.answered[:0]
-	for offset := range wire.RequestID(m.RepeatCount) + 1 {
-		if o := c.byRequestID[m.ID+offset]; o != nil {
-			answered = append(answered, o)
+	c.answered = c.answered[:0]
+	c.addAnswered(m.ID)
+	for _, id := range m.FurtherIDs {
+		c.addAnswered(id)
+	}
+	for index, answered := range c.answered {
+		c.prefetchAnswered(c.answered[index+1:])
+		if answered.attempt.id == answered.id { // A resent merge may be answered twice, and the first answer may end its attempt.
+			c.addReply(answered.operation, slot, m)
 		}
 	}
-	for index, o := range answered {
-		c.prefetchAnswered(answered[index+1:])
-		c.addReply(o, slot, m)
+}
+
+// answeredAttempt is an operation with the ID of the attempt that a reply answers.
+type answeredAttempt struct {
+	*operation
+	id wire.RequestID
+}
+
+func (c *Coordinator) addAnswered(id wire.RequestID) {
+	if o := c.byRequestID[id]; o != nil {
+		c.answered = append(c.answered, answeredAttempt{o, id})
 	}
-	c.answered = answered
 }
 
 // prefetchAnswered starts to load the memory of the operations that get a reply next.
-func (c *Coordinator) prefetchAnswered(following []*operation) {
+func (c *Coordinator) prefetchAnswered(following []answeredAttempt) {
 	if len(following) < 2 {
 		return
 	}
-	prefetch.Value(following[1])
+	prefetch.Value(following[1].operation)
 	if o := following[0]; o.attempt.endorsed.Count()+1 >= c.host.Layout.Majority() {
 		prefetch.Value(o.Request)
 		prefetch.Slice(o.epoch.Members)

@@ -66,8 +66,9 @@ func (c *Coordinator) ReadRecord(key certificate.Key, done func(*RecordView, err
 		case len(c.reads) >= maxOpenReads:
 			done(nil, fmt.Errorf("%w: %d reads are already open", host.ErrUnavailable, maxOpenReads))
 		default:
+			recordKey := storage.Key{Space: epoch.ID, Round: key.Round}
 			r := &read{
-				request:   &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRequestID(), Key: storage.Key{Space: epoch.ID, Round: key.Round}},
+				request:   &wire.Read{Dependency: h.DependOn(epoch.Version), ID: h.NewRecordRequestID(recordKey, certificate.Digest{}), Key: recordKey},
 				view:      RecordView{Members: epoch.Members, Group: epoch.Stripes.Locate(key)},
 				deadline:  h.Now.Add(RequestTimeout),
 				settleAt:  h.Now.Add(allOwnersTimeout),

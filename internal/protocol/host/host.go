@@ -105,7 +105,7 @@ type Host struct {
 	err             error
 	isStopping      bool
 	suspensionCount int
-	lastRequestID   wire.RequestID
+	requestIDs      requestIDSource
 	coder           codec.Coder
 	encoded         []byte
 	durableEnd      storage.Position
@@ -121,14 +121,14 @@ type Host struct {
 func New(config Config, now time.Time) *Host {
 	layout := topology.Layout{Replicas: config.Genesis.Replicas}
 	return &Host{
-		Config:        config,
-		Layout:        layout,
-		Group:         layout.Group(config.ID),
-		Slot:          layout.Slot(config.ID),
-		Registry:      registry.NewState(config.Genesis),
-		Now:           now,
-		lastRequestID: wire.RequestID(config.Random.Uint64() >> 1),
-		durableEnd:    config.Store.GetEnd(),
+		Config:     config,
+		Layout:     layout,
+		Group:      layout.Group(config.ID),
+		Slot:       layout.Slot(config.ID),
+		Registry:   registry.NewState(config.Genesis),
+		Now:        now,
+		requestIDs: newRequestIDSource(config.Random),
+		durableEnd: config.Store.GetEnd(),
 	}
 }
 
@@ -141,12 +141,6 @@ func (h *Host) Fail(err error) {
 
 // Err returns the error that stopped the node, if any.
 func (h *Host) Err() error { return h.err }
-
-// NewRequestID returns a nonzero ID that this node has not used.
-func (h *Host) NewRequestID() wire.RequestID {
-	h.lastRequestID++
-	return h.lastRequestID
-}
 
 // IsDue reports whether deadline has been reached.
 func (h *Host) IsDue(deadline time.Time) bool { return !h.Now.Before(deadline) }

@@ -66,7 +66,7 @@ type Machine interface {
 // from a snapshot would otherwise repeat the values that it drew after the snapshot.
 func (h *Host) ReseedRandom() {
 	h.Random = rand.New(rand.NewPCG(h.Random.Uint64(), uint64(h.Now.UnixNano())))
-	h.lastRequestID += wire.RequestID(h.Random.Uint64() >> 20)
+	h.requestIDs = newRequestIDSource(h.Random)
 }
 
 // FailWhenDurable stops the node with err once every write so far is durable. Until

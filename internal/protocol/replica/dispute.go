@@ -123,7 +123,7 @@ func (r *Replica) sendDisputeRead(d *dispute) {
 		return
 	}
 	delete(t.byID, d.id)
-	d.id, d.version, d.nextRead = h.NewRequestID(), epoch.Version, h.Now.Add(disputeInterval)
+	d.id, d.version, d.nextRead = h.NewRecordRequestID(d.Key, d.digest, epoch.Version), epoch.Version, h.Now.Add(disputeInterval)
 	d.tally, d.refusing, d.marking = quorum.Tally{}, 0, 0
 	t.byID[d.id], t.queue = d, append(t.queue, d)
 	h.Broadcast(h.Group, 0, &wire.Read{Dependency: h.DependOn(d.version), ID: d.id, Key: d.Key})

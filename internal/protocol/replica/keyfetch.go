@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/record"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
@@ -33,7 +34,7 @@ func (r *Replica) fetchRecord(epoch *registry.Epoch, key storage.Key) {
 		if len(r.keyFetches) == maxKeyFetchCount {
 			r.keyFetches = r.keyFetches[1:]
 		}
-		index, r.keyFetches = len(r.keyFetches), append(r.keyFetches, keyFetch{id: h.NewRequestID(), key: key, deadline: h.Now.Add(keyFetchTimeout)})
+		index, r.keyFetches = len(r.keyFetches), append(r.keyFetches, keyFetch{id: h.NewRecordRequestID(key, certificate.Digest{}), key: key, deadline: h.Now.Add(keyFetchTimeout)})
 	}
 	h.Broadcast(h.Group, bitset.Only(h.Slot), &wire.Read{Dependency: h.DependOn(epoch.Version), ID: r.keyFetches[index].id, Key: key})
 }

@@ -65,9 +65,9 @@ func PeekMergeKey(message Encoded) (key locator.Key, isMerge bool) {
 type MergeReply struct {
 	Dependency
 	ID RequestID
-	// RepeatCount is the number of IDs after ID that get the same reply.
-	RepeatCount uint8
-	Vector      quorum.Vector
+	// FurtherIDs are the other merges that get the same reply.
+	FurtherIDs []RequestID
+	Vector     quorum.Vector
 	// Endorsed also implies a mark for the merged digest.
 	Endorsed bool
 	// Conflicts has both statements of each member in conflict who has no logged evidence.
@@ -83,7 +83,7 @@ func (*MergeReply) Kind() Kind { return kindMergeReply }
 func (m *MergeReply) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	m.ID.Code(c)
-	codec.Uint(c, &m.RepeatCount)
+	codec.Slice(c, &m.FurtherIDs, (*RequestID).Code)
 	m.Vector.Code(c)
 	c.Bool(&m.Endorsed)
 	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)

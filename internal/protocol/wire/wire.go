@@ -189,8 +189,8 @@ type Dependency struct{ Checkpoint registry.Checkpoint }
 // GetDependency implements Dependent.
 func (d *Dependency) GetDependency() *registry.Checkpoint { return &d.Checkpoint }
 
-// RequestID matches a reply to its request. Each start of a node begins at a
-// random value, so a reply to an earlier start matches nothing.
+// RequestID matches a reply to its request. It is pseudorandom,
+// so a reply to an earlier start matches nothing.
 type RequestID uint64
 
 // Code implements codec.Value.

@@ -149,7 +149,7 @@ func (n *network) observeDelivery(p *packet, receiver *process) {
 	switch message := p.message.(type) {
 	case *wire.MergeReply:
 		receiver.mergeReplyEvents[slot] = m.eventCount
-		m.markIf(repeatedReply, message.RepeatCount > 0)
+		m.markIf(repeatedReply, len(message.FurtherIDs) > 0)
 	case *wire.Proofs:
 		if !p.from.isRunning() {
 			n.orphanedProofCount++

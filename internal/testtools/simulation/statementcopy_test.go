@@ -164,8 +164,10 @@ func TestConflictOfASignerThatALaggingGroupDoesNotKnowBecomesEvidence(t *testing
 				client, owners, outsider := s.addConnectedService(serviceConfig{}), s.getOwners(1), selectSigners(0, 0)
 				partition := s.isolateNodes(owners...)
 				s.applyAtFirstOwner(buildCommitteeUpdate(registry.Committee{Name: "other", Epoch: 1, Threshold: 1}, outsider))
-				first, second := s.moveToGroup(certificateX, 1), s.moveToGroup(certificateY, 1)
-				first.valid, second.valid = outsider, outsider
+				first := s.moveToGroup(s.moveToUnusedRound(certificateX), 1)
+				first.valid = outsider
+				second := first
+				second.digest = certificateY.digest
 				forged := first
 				forged.valid, forged.forged = 0, outsider
 				for _, submitted := range []submission{forged, first, second} {

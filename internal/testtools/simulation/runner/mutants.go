@@ -69,8 +69,13 @@ func (l *Log) handleProposal(`},
 		{"protocol/replica/loader.go", "h.Store.MayHaveChanged(loaded.key, end)", "h.Store.MayHaveChanged(loaded.key, end) && false"},
 	}},
 	{"a reply that also answers another request's merge", []edit{
-		{"protocol/replica/merge.go", " || id != run.first+wire.RequestID(run.count)", ""},
-		{"protocol/replica/merge.go", " || to != run.to", ""},
+		{"protocol/coordinator/merge.go", "	for _, id := range m.FurtherIDs {", `
+	for _, o := range c.dispatched {
+		if m.Endorsed && c.byRequestID[o.attempt.id] == o {
+			m.FurtherIDs = append(m.FurtherIDs, o.attempt.id)
+		}
+	}
+	for _, id := range m.FurtherIDs {`},
 	}},
 	{"fencing at the reservation", []edit{
 		{"protocol/replica/reserve.go", "r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)",

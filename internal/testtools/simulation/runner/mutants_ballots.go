@@ -11,5 +11,8 @@ func init() {
 		mutant{"ballots: a recovery that copies either of two values", []edit{
 			{"protocol/replica/acceptor.go", "register.Value = nil", ""},
 		}},
+		mutant{"silent revert: request IDs that repeat", []edit{
+			{"protocol/host/requestid.go", "s.input)), 1)", "s.input[:8])), 1)"},
+		}},
 	)
 }
