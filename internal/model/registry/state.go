@@ -66,6 +66,7 @@ type State struct {
 	suspension    suspensionState
 	// earlierSeals is nil unless seals are tracked. It has, by ID, the sealed rounds that changed epochs had before.
 	earlierSeals map[uint32]roundPrefix
+	untakenSeals []EarlierSeal
 
 	evidence         []*LoggedEvidence
 	evidenceBySigner map[certificate.PublicKey]*LoggedEvidence

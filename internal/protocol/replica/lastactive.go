@@ -31,6 +31,7 @@ type lastActiveState struct {
 	signers map[storage.Key][]record.StatementSet
 	// successors are the incarnations that starts from this disk have chosen since. Each began with all facts of that state.
 	successors []quorum.Incarnation
+	undoLog    undoLog
 }
 
 // storedLastActive lets a later process continue an interrupted recovery with part of its lastActiveState.
@@ -61,7 +62,7 @@ func (r *Replica) captureLastActive() {
 	state := r.host.Registry
 	state.StartSealTracking()
 	r.lastActive = newLastActiveState(state.Size(), len(state.ListEvidence()))
-	r.lastActive.edgeCount = state.Lineage().EdgeCount()
+	r.lastActive.edgeCount, r.lastActive.undoLog.logSize = state.Lineage().EdgeCount(), state.Size()
 }
 
 // saveLastActive adds successor. Every start calls it, so one that follows a salvage erases the stored value.
@@ -75,7 +76,7 @@ func (r *Replica) saveLastActive(successor quorum.Incarnation) {
 }
 
 // loadLastActive runs if an earlier process began the recovery. It ignores a value that the last start has not
-// written, as after a start of an earlier release. An epoch that has changed since counts without seals and parents.
+// written, as after a start of an earlier release.
 func (r *Replica) loadLastActive() {
 	h, s := r.host, &r.state
 	var stored storedLastActive
@@ -85,6 +86,7 @@ func (r *Replica) loadLastActive() {
 	if size := stored.checkpoint.Size; size > 0 && size <= h.Registry.Size() && h.Registry.CheckpointAt(size) == stored.checkpoint {
 		r.lastActive = newLastActiveState(size, stored.evidenceCount)
 		r.lastActive.successors = stored.successors
+		r.loadUndoLog()
 	}
 }
 
@@ -110,7 +112,7 @@ func (r *Replica) retainLastActiveSigners(key storage.Key, stored *record.Record
 	for index := range sets {
 		sets[index].Signatures = nil
 	}
-	active.signers[key] = sets
+	active.signers[key], active.undoLog.unsaved = sets, append(active.undoLog.unsaved, earlierSigners{key, sets})
 }
 
 // wasRefused is isRefused for the state in which the last active incarnation left this disk. The disk may lack that
