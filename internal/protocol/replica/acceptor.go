@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
@@ -29,6 +30,9 @@ func (r *Replica) recoverAcceptor() {
 		// that. Otherwise it may have lost its vote for either, and a copy of the wrong one would outvote a chosen value.
 		if slices.ContainsFunc(r.recovery.acceptors, func(other wire.AcceptorState) bool { return register.ConflictsWith(&other) }) {
 			register.Value = nil
+		}
+		if len(register.Value) == 0 && r.getTrust() == quorum.Trusted {
+			register.Accepted = wire.Ballot{} // This disk has lost no vote.
 		}
 		r.log.JoinAcceptorState(&register)
 	}

@@ -99,10 +99,12 @@ func (r *Replica) renewDisputes() {
 		return
 	}
 	for index, d := range r.disputes.entries {
-		if d.incarnation == last {
+		// A successor's disputes are from a crash between this write and that of its activation.
+		if d.incarnation == last || slices.Contains(r.lastActive.successors, d.incarnation) {
 			d.incarnation, r.disputes.unsaved = r.recovery.incarnation, append(r.disputes.unsaved, index)
 		}
 	}
+	r.saveDisputes()
 }
 
 func (r *Replica) addDispute(key disputeKey, sets []bitset.Set, incarnation quorum.Incarnation) {
