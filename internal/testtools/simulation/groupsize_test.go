@@ -86,5 +86,3 @@ func TestEveryMajorityServesAClient(t *testing.T) {
 		}
 	})
 }
-
-

@@ -5,11 +5,11 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
-	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
@@ -89,9 +89,9 @@ func TestOneSilentOwnerOfSixGivesNoSecondDigest(t *testing.T) {
 				revert()
 				s.requireNoSecondDigest(s.nodes[3:]...)
 				s.network.removeFilter(partition)
-				s.runFor(maxOutageDuration)
+				s.requireNoSecondDigest(s.nodes[2:]...)
+				s.repairMesh()
 				s.expectRefusalOfY(s.nodes[3].getProcess())
-				s.nodes[3].restartProcess()
 			})
 		})
 	}
@@ -201,8 +201,6 @@ func TestReplacedOriginalsStartNoQuorum(t *testing.T) {
 		})
 	}
 }
-
-
 
 // A distrusted node writes a journal that matches its disk, and restarts.
 func TestDistrustOutlastsRestarts(t *testing.T) {
