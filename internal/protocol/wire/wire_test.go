@@ -97,7 +97,7 @@ func TestDecodeRejectsTruncatedAndUnknownMessages(t *testing.T) {
 }
 
 func TestEncodingChangesOnlyWithProtocolVersion(t *testing.T) {
-	const expected = "qcmesh-peer/7 d8a5158f5ed7d6048281ef73daf3223d"
+	const expected = "qcmesh-peer/8 8f0d9697687540ae37f2b1f23154a0dd"
 	hash := sha256.New()
 	for _, message := range buildSamples() {
 		hash.Write(encodeMessage(message))

@@ -144,7 +144,7 @@ func TestSilentOwnerOfSixVoidsNoAcceptance(t *testing.T) {
 		partition := s.isolateNodes(s.nodes[4:]...)
 		s.requireReason(s.nodes[0].getProcess().submit(certificateX), certificate.ReasonQuorumMet)
 		s.runFor(shortWait)
-		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.resumeProcess(resumption{})
 		s.network.removeFilter(partition)
 		s.applyAtFirstOwner(&registry.Update{Seals: buildPruneUpdate(scenarioKey.Round).Seals})
 		// The replies of the other endorsers come last.

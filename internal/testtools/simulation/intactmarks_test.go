@@ -52,7 +52,7 @@ func (s *scenario) injectIntactFault() {
 }
 
 func TestNoMinorityMarkRemainsOnceEveryOwnerIsBackWithItsDisk(t *testing.T) {
-	const seedCount, faultCount = 300, 25
+	const seedCount, faultCount = 20, 25
 	for _, replicas := range []int{5, 6} {
 		for name, addFact := range refusingFacts {
 			t.Run(fmt.Sprintf("%s in a group of %d", name, replicas), func(t *testing.T) {

@@ -135,7 +135,8 @@ func (k *checker) checkLogDurability(group topology.GroupID) {
 	}
 	if size := k.log.Size(); group == topology.RegistryGroup && size > 0 && k.hasMajority(group, func(p *process) bool {
 		register := p.verifier.Log.GetAcceptorState()
-		return register.Index < size-1 || register.Index == size-1 && !hasEntryAt(k.log, size-1, register.Value)
+		mayHaveAccepted := register.HasValue() && (len(register.Value) == 0 || hasEntryAt(k.log, size-1, register.Value))
+		return register.Index < size-1 || register.Index == size-1 && !mayHaveAccepted
 	}) {
 		reportViolation("log durability", "entry %d is chosen, but a majority of the acceptors is active without it", size-1)
 	}

@@ -17,7 +17,7 @@ func TestSilentCoordinatorCountsNoReplyToAForgottenMerge(t *testing.T) {
 		coordinator.getProcess().submit(certificateX)
 		s.expectVerdict(s.nodes[1].getProcess().submit(certificateX), certificate.VerdictAccept)
 		s.runFor(shortWait)
-		snapshot.resumeProcess(noLocalEvidence)
+		snapshot.resumeProcess(resumption{})
 		lostMerges := s.dropPackets(hasType[*wire.Merge])
 		second := coordinator.getProcess().submit(certificateY)
 		s.runFor(shortWait)
