@@ -29,7 +29,7 @@ const (
 // stored is the record at key, and has mark. After a restore, the lack of an endorsement proves nothing.
 func (r *Replica) isDisputed(key storage.Key, stored *record.Record, mark *record.Mark) bool {
 	d := r.disputes.byKey[disputeKey{key, mark.Digest}]
-	return d != nil && d.incarnation != 0 && d.incarnation == r.state.Progress.Incarnation &&
+	return d != nil && d.incarnation != 0 && d.incarnation == r.recovery.GetProgress().Incarnation &&
 		slices.Equal(d.signerSets, stored.ListSignerSets(mark)) && !r.host.FindEpoch(key).MayLackHistory(key.Round)
 }
 
@@ -45,7 +45,7 @@ func (r *Replica) isRefused(epoch *registry.Epoch, round uint64, sets []bitset.S
 // the marks that this owner would refuse and has not endorsed, and those that are void in copied.
 func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored, copied *record.Record) bool {
 	r.retainLastActiveSigners(key, stored)
-	if epoch.MayLackHistory(key.Round) || !r.host.Active && r.state.KnownStale && len(copied.VoidMarks) == 0 {
+	if epoch.MayLackHistory(key.Round) || !r.host.Active && r.recovery.IsKnownStale() && len(copied.VoidMarks) == 0 {
 		return stored.Join(copied)
 	}
 	// unendorsed has, for each mark that this owner lacks, the members that its record has with another digest.
@@ -63,7 +63,7 @@ func (r *Replica) joinAndDispute(epoch *registry.Epoch, key storage.Key, stored,
 			// with void marks would rewrite each other without end.
 			isChanged = isChanged || len(copied.VoidMarks) == 0
 		} else if sets := stored.ListSignerSets(mark); !r.isDisputed(key, stored, mark) && r.mayDispute(epoch, key, sets, stored, other) {
-			r.addDispute(disputeKey{key, mark.Digest}, sets, r.state.Progress.Incarnation)
+			r.addDispute(disputeKey{key, mark.Digest}, sets, r.recovery.GetProgress().Incarnation)
 		}
 	}
 	for _, void := range copied.VoidMarks {
@@ -85,7 +85,7 @@ func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bits
 	if r.lastActive.size == 0 {
 		return false
 	}
-	if r.host.Store.MayHaveChanged(key, r.state.Progress.Position) {
+	if r.host.Store.MayHaveChanged(key, r.recovery.GetProgress().Position) {
 		other.Members = (&record.Record{Sets: r.lastActive.signers[key]}).GetOtherSigners(other.Digest)
 	}
 	return r.wasRefused(epoch, key.Round, sets, other.Members)
@@ -94,15 +94,17 @@ func (r *Replica) mayDispute(epoch *registry.Epoch, key storage.Key, sets []bits
 // renewDisputes runs at the end of a recovery. What the disk's last active incarnation has not endorsed, the new one has not
 // either, unless the disk has lost records, or an incarnation on another disk may have been active between the two.
 func (r *Replica) renewDisputes() {
-	last := r.state.Progress.Incarnation
-	if r.state.KnownStale || !r.hasOnlyOwnSuccessors() {
+	last := r.recovery.GetProgress().Incarnation
+	if r.recovery.IsKnownStale() || !r.hasOnlyOwnSuccessors() {
 		return
 	}
 	for index, d := range r.disputes.entries {
-		if d.incarnation == last {
-			d.incarnation, r.disputes.unsaved = r.recovery.incarnation, append(r.disputes.unsaved, index)
+		// A successor's disputes are from a crash between this write and that of its activation.
+		if d.incarnation == last || slices.Contains(r.lastActive.successors, d.incarnation) {
+			d.incarnation, r.disputes.unsaved = r.recovery.GetIncarnation(), append(r.disputes.unsaved, index)
 		}
 	}
+	r.saveDisputes()
 }
 
 func (r *Replica) addDispute(key disputeKey, sets []bitset.Set, incarnation quorum.Incarnation) {
@@ -123,7 +125,7 @@ func (r *Replica) sendDisputeRead(d *dispute) {
 		return
 	}
 	delete(t.byID, d.id)
-	d.id, d.version, d.nextRead = h.NewRequestID(), epoch.Version, h.Now.Add(disputeInterval)
+	d.id, d.version, d.nextRead = h.NewRecordRequestID(d.Key, d.digest, epoch.Version), epoch.Version, h.Now.Add(disputeInterval)
 	d.tally, d.refusing, d.marking = quorum.Tally{}, 0, 0
 	t.byID[d.id], t.queue = d, append(t.queue, d)
 	h.Broadcast(h.Group, 0, &wire.Read{Dependency: h.DependOn(d.version), ID: d.id, Key: d.Key})

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"encoding/hex"
@@ -20,9 +20,11 @@ func TestEarlierStateFormatNeverChanges(t *testing.T) {
 		},
 		Progress:   wire.Progress{Incarnation: 7, Position: 8},
 		Recovering: true,
-		Boots:      []wire.Cursor{{Boot: 9, Position: 10}},
-		Cursors:    [topology.MaxReplicas]wire.Cursor{{Boot: 11, Position: 12}},
-	}, observations: []wire.Observation{{Node: 3, Progress: wire.Progress{Incarnation: 4, Position: 5}}}}
+	},
+		observations: []wire.Observation{{Node: 3, Progress: wire.Progress{Incarnation: 4, Position: 5}}},
+		boots:        []wire.Cursor{{Boot: 9, Position: 10}},
+		cursors:      [topology.MaxReplicas]wire.Cursor{{Boot: 11, Position: 12}},
+	}
 	expected := strings.Join([]string{
 		"01", "0100000000000000", // Fenced
 		"02", "0000000000000000", "0200000000000000", // Reserved

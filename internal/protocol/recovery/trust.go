@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -12,18 +12,18 @@ import (
 )
 
 // Resume takes the authority's registry.ResumeStatement for this process. It lasts until the next start or pause.
-func (r *Replica) Resume(signed authority.Signed) error {
+func (r *Recovery) Resume(signed authority.Signed) error {
 	h := r.host
 	var statement registry.ResumeStatement
 	if _, err := h.Genesis.Anchor.OpenCurrent(r.log.GetAuthorityChain(), signed, &statement); err != nil {
 		return err
 	}
-	if statement.Group != h.Group || !slices.Contains(statement.BootIDs, uint64(r.boot)) {
+	if statement.Group != h.Group || !slices.Contains(statement.BootIDs, uint64(r.records.GetBoot())) {
 		return fmt.Errorf("the statement is for group %d and boot IDs %v, but this node has group %d and boot ID %d",
-			statement.Group, statement.BootIDs, h.Group, r.boot)
+			statement.Group, statement.BootIDs, h.Group, r.records.GetBoot())
 	}
 	if statement.IsFirstStart {
-		r.recovery.hasFirstStartStatement = true
+		r.run.hasFirstStartStatement = true
 	} else if !r.isDiskNew() {
 		r.isVouched = true
 	}
@@ -31,14 +31,17 @@ func (r *Replica) Resume(signed authority.Signed) error {
 }
 
 // isDiskNew reports whether no incarnation was ever active on the disk.
-func (r *Replica) isDiskNew() bool { return r.state.Progress.Incarnation == 0 }
+func (r *Recovery) isDiskNew() bool { return r.state.Progress.Incarnation == 0 }
+
+// isDiskStale reports whether the disk is known to lack writes that it may have acknowledged.
+func (r *Recovery) isDiskStale() bool { return r.state.KnownStale || r.records.HasLostRecords() }
 
 // getTrust returns how this node counts in its own recovery and in its peers'.
-func (r *Replica) getTrust() quorum.Trust {
+func (r *Recovery) getTrust() quorum.Trust {
 	trust := r.judgeAnchor()
 	switch {
 	case trust == quorum.Replaced:
-	case len(r.repair.lost) > 0 || r.log.IsTailUnconfirmable():
+	case r.records.HasLostRecords() || r.log.IsTailUnconfirmable():
 		return quorum.Stale
 	case trust == quorum.Trusted && r.log.HasWithheldTail():
 		return quorum.Unvouched
@@ -47,7 +50,7 @@ func (r *Replica) getTrust() quorum.Trust {
 }
 
 // judgeAnchor is getTrust without regard to the records that a salvage has lost, and a peer may yet repair.
-func (r *Replica) judgeAnchor() quorum.Trust {
+func (r *Recovery) judgeAnchor() quorum.Trust {
 	switch s := &r.state; {
 	case s.IsReplaced:
 		return quorum.Replaced
@@ -64,11 +67,11 @@ func (r *Replica) judgeAnchor() quorum.Trust {
 }
 
 // judgeOwner returns the trust in this node, or in a peer that has answered the attempt. A peer may not have seen a fence or a report yet.
-func (r *Replica) judgeOwner(slot int) quorum.Trust {
+func (r *Recovery) judgeOwner(slot int) quorum.Trust {
 	if slot == r.host.Slot {
 		return r.getTrust()
 	}
-	owner := &r.recovery.reservations[slot].OwnerState
+	owner := &r.run.reservations[slot].OwnerState
 	switch {
 	case !owner.Active && isForeignFence(r.state.Fenced[slot], owner.Base, owner.Started):
 		return quorum.Replaced
@@ -90,7 +93,7 @@ func appendStarted(started []quorum.Incarnation, incarnation quorum.Incarnation)
 }
 
 // markStale stores that the disk is known stale, and makes an active node recover.
-func (r *Replica) markStale(cause string, attributes ...any) {
+func (r *Recovery) markStale(cause string, attributes ...any) {
 	s := &r.state
 	r.host.Logger.Warn("the disk is stale: "+cause, append(attributes, "disk", s.Progress)...)
 	s.KnownStale = true
@@ -98,15 +101,15 @@ func (r *Replica) markStale(cause string, attributes ...any) {
 		r.restartRecovery()
 		return
 	}
-	if r.recovery.followsDisruption {
+	if r.run.followsDisruption {
 		// The signal may have come after the resumed process had reused positions.
-		s.Boots = s.Boots[len(s.Boots)-1:]
+		r.records.ForgetBoots(1)
 	}
 	r.saveStateBeforeRequests()
 }
 
 // markReplaced must precede this node's next fence, which would hide the one that has revealed the other disk.
-func (r *Replica) markReplaced(cause string, attributes ...any) {
+func (r *Recovery) markReplaced(cause string, attributes ...any) {
 	if !r.state.IsReplaced {
 		r.state.IsReplaced = true
 		r.markStale(cause, attributes...)
@@ -114,20 +117,20 @@ func (r *Replica) markReplaced(cause string, attributes ...any) {
 }
 
 // checkReports marks the disk if a report shows that it lacks writes, or that it lacked them in a recovery that relied on it.
-func (r *Replica) checkReports() {
+func (r *Recovery) checkReports() {
 	h, s := r.host, &r.state
 	switch latest := r.witness.getLatestReport(h.Slot); {
 	case s.KnownStale:
 	case s.Recovering && s.Progress.IsBefore(latest):
 		s.IsReplaced = r.isDiskNew()
 		r.markStale("it is behind a report", "report", latest)
-	case h.Active && r.witness.hasLostReport(h.Slot, r.recovery.incarnation, r.base):
+	case h.Active && r.witness.hasLostReport(h.Slot, r.run.incarnation, r.base):
 		r.markStale("a late report shows that it was behind when its group started", "start", r.base)
 	}
 }
 
 // checkRegistryLog marks the disk if the registry log shows that the node has run on another one.
-func (r *Replica) checkRegistryLog() {
+func (r *Recovery) checkRegistryLog() {
 	if r.hasMissedRestore() && !r.isDiskNew() {
 		r.markReplaced("its group was restored without it")
 	} else if r.isReinstalled() {
@@ -136,6 +139,6 @@ func (r *Replica) checkRegistryLog() {
 }
 
 // isReinstalled reports whether the registry group may have taken itself for a new mesh, because it knows of no group to ask.
-func (r *Replica) isReinstalled() bool {
+func (r *Recovery) isReinstalled() bool {
 	return r.log.IsBehindUnlistedNode() && r.host.Group == topology.RegistryGroup && r.state.RestoreID == 0
 }

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
@@ -7,7 +7,7 @@ import (
 
 // AnswerUnverified tells a process that may not be at its node's address that it is a
 // surplus copy, if this node knows that. It changes no state.
-func (r *Replica) AnswerUnverified(from host.Peer, message wire.Message) {
+func (r *Recovery) AnswerUnverified(from host.Peer, message wire.Message) {
 	h := r.host
 	switch m := message.(type) {
 	case *wire.AddressProbe:

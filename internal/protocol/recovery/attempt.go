@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -12,7 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-// recovery is the progress of a start. A node cannot tell from its disk whether
+// run is the progress of one recovery. A node cannot tell from its disk whether
 // the disk is old, so every start goes through these steps:
 //
 //  1. Choose an incarnation above every known one, and store it.
@@ -23,7 +23,7 @@ import (
 // Reserving is separate from fencing because a fence from a crashed attempt may arrive
 // late. That attempt had reserved its incarnation first, so every later start has chosen
 // a higher one, and the late fence cannot stop it.
-type recovery struct {
+type run struct {
 	incarnation quorum.Incarnation
 	startTime   time.Time
 	// savedEnd is the end of the last write of the incarnation or of distrust. No request leaves before that is durable.
@@ -73,7 +73,6 @@ type attempt struct {
 	peers, fenced quorum.Slots
 	fences        [topology.MaxReplicas]fenceRequest
 	fenceDeadline time.Time
-	ends          [topology.MaxReplicas]wire.Cursor
 	// fullyCompared has the peers whose whole logs must be compared. If the others suffice, that may last until comparisonDeadline.
 	fullyCompared      quorum.Slots
 	comparisonDeadline time.Time
@@ -82,43 +81,46 @@ type attempt struct {
 }
 
 // restartRecovery makes the node recover from step 1, as after a restart.
-func (r *Replica) restartRecovery() {
+func (r *Recovery) restartRecovery() {
 	h, s := r.host, &r.state
 	if !s.Recovering {
 		s.Recovering, s.Progress.Position = true, h.Store.GetEnd()
-		r.captureLastActive()
+		r.records.BeginRecovery()
 	}
 	h.Active, r.addressCheck = false, addressCheck{}
-	r.recovery = recovery{startTime: h.Now, witnesses: make(map[topology.GroupID]witnessAnswers), queryID: h.NewRequestID()}
+	r.run = run{startTime: h.Now, witnesses: make(map[topology.GroupID]witnessAnswers), queryID: h.NewRequestID()}
 	r.startAttempt()
 }
 
 // startAttempt begins again at step 2, or at step 1 if a higher incarnation of
 // this node is known. What earlier attempts copied is kept.
-func (r *Replica) startAttempt() {
-	h, s, a := r.host, &r.state, &r.recovery
+func (r *Recovery) startAttempt() {
+	h, s, a := r.host, &r.state, &r.run
 	if highest := r.getHighestIncarnation(); a.incarnation == 0 || highest > a.incarnation {
 		a.incarnation = highest.Next(h.Random.Uint32())
 		s.Reserved[h.Slot], s.Started = a.incarnation, appendStarted(s.Started, a.incarnation)
-		r.saveLastActive(a.incarnation)
+		r.records.SaveIncarnation(a.incarnation)
 		r.saveStateBeforeRequests()
 	}
 	a.attempt = attempt{id: h.NewRequestID()}
 }
 
-func (r *Replica) saveStateBeforeRequests() {
+// RepeatAttempt makes the running recovery ask its peers again, because this disk's trust has changed.
+func (r *Recovery) RepeatAttempt() { r.startAttempt() }
+
+func (r *Recovery) saveStateBeforeRequests() {
 	r.saveState()
-	r.recovery.savedEnd = r.host.Store.GetEnd()
+	r.run.savedEnd = r.host.Store.GetEnd()
 }
 
 // getHighestIncarnation returns the value that a new incarnation of this node must exceed.
-func (r *Replica) getHighestIncarnation() quorum.Incarnation {
+func (r *Recovery) getHighestIncarnation() quorum.Incarnation {
 	h, s := r.host, &r.state
 	return max(s.Reserved[h.Slot], s.Fenced[h.Slot], r.witness.getLatestReport(h.Slot).Incarnation, r.getIncarnationFloor())
 }
 
-func (r *Replica) driveRecovery() {
-	h, a := r.host, &r.recovery
+func (r *Recovery) driveRecovery() {
+	h, a := r.host, &r.run
 	r.checkReports()
 	r.log.ObserveRecovery(a.hasPeerState && r.judgeAnchor() == quorum.Trusted)
 	if r.isAttemptObsolete() {
@@ -132,9 +134,9 @@ func (r *Replica) driveRecovery() {
 	if !a.isFencing {
 		r.renewReservations()
 		r.checkFirstStart()
-		if r.choosePeerSet() && r.endRepairWait() && !r.rejectUncheckedLog() {
+		if r.choosePeerSet() && r.records.EndRepairWait() && !r.rejectUncheckedLog() {
 			a.isFencing, a.nextSend = true, h.Now
-			a.fenceDeadline, a.comparisonDeadline = h.Now.Add(copyTimeout), h.Now.Add(coldStartTimeout)
+			a.fenceDeadline, a.comparisonDeadline = h.Now.Add(fenceTimeout), h.Now.Add(coldStartTimeout)
 		}
 	}
 	switch {
@@ -149,8 +151,8 @@ func (r *Replica) driveRecovery() {
 	}
 }
 
-func (r *Replica) isAttemptObsolete() bool {
-	h, s, a := r.host, &r.state, &r.recovery
+func (r *Recovery) isAttemptObsolete() bool {
+	h, s, a := r.host, &r.state, &r.run
 	if r.getHighestIncarnation() > a.incarnation {
 		return true
 	}
@@ -160,7 +162,6 @@ func (r *Replica) isAttemptObsolete() bool {
 	if !r.canRecoverFrom(a.peers) || a.isColdStart && r.log.MayBeAbandoned() {
 		return true
 	}
-	copied := r.getCopied()
 	for slot := range a.peers.All() {
 		switch {
 		case s.Fenced[slot] > a.reservations[slot].Incarnation:
@@ -169,15 +170,15 @@ func (r *Replica) isAttemptObsolete() bool {
 			return true
 		case !a.fenced.Has(slot) && h.IsDue(a.fenceDeadline):
 			return true
-		case a.fenced.Has(slot) && !copied.Has(slot) && !r.sources[slot].isCopying:
-			return true // the peer stopped or restarted during the copy
+		case a.fenced.Has(slot) && r.records.GetCopyState(slot) == CopyAbandoned:
+			return true
 		}
 	}
 	return false
 }
 
-func (r *Replica) sendRecoveryRequests() {
-	h, a := r.host, &r.recovery
+func (r *Recovery) sendRecoveryRequests() {
+	h, a := r.host, &r.run
 	if a.isFencing {
 		for slot := range (a.peers &^ a.fenced).All() {
 			r.sendFence(slot)
@@ -186,7 +187,7 @@ func (r *Replica) sendRecoveryRequests() {
 	}
 	// A replaced node must see the new address book before it reaches step 3.
 	r.log.AnnounceToGroup()
-	r.requestRepair()
+	r.records.RequestRepair()
 	r.queryWitnesses()
 	r.forwardReports(r.getResumedPeers() | r.selectAnswered(func(slot int) bool {
 		reply := a.reservations[slot]
@@ -199,7 +200,7 @@ func (r *Replica) sendRecoveryRequests() {
 
 // releaseAnchor reports whether only this start's journal is left. An earlier one would
 // match an earlier data directory, which lacks what the node is about to acknowledge.
-func (r *Replica) releaseAnchor() bool {
+func (r *Recovery) releaseAnchor() bool {
 	h := r.host
 	if !r.isReleasingAnchor {
 		r.isReleasingAnchor = true
@@ -213,18 +214,15 @@ func (r *Replica) releaseAnchor() bool {
 	return r.isAnchorReleased
 }
 
-func (r *Replica) activate() {
-	h, s, a := r.host, &r.state, &r.recovery
+func (r *Recovery) activate() {
+	h, s, a := r.host, &r.state, &r.run
 	r.base = wire.Progress{Incarnation: a.incarnation}
 	if a.isColdStart && a.restoreID == 0 && r.getTrust() == quorum.Trusted {
 		r.base = s.Progress
 	}
 	r.recoverAcceptor()
-	r.renewDisputes()
-	r.releaseLastActive()
 	r.log.ConfirmLog()
-	r.finishRefill()
-	r.finishRepair()
+	r.records.FinishRecovery()
 	s.Fenced[h.Slot], s.Progress, s.Started = a.incarnation, wire.Progress{Incarnation: a.incarnation}, nil
 	s.Recovering, s.distrust, s.WasDeclared = false, distrust{}, h.Machine.GetAnchor().IsDeclared
 	r.isVouched, a.restoreID = true, 0

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -12,8 +12,8 @@ type diskLoss struct {
 }
 
 // findLoss includes the owners whose replies do not count, if they call their own disks stale.
-func (r *Replica) findLoss() diskLoss {
-	a, counted := &r.recovery, r.getReserved()|bitset.Only(r.host.Slot)
+func (r *Recovery) findLoss() diskLoss {
+	a, counted := &r.run, r.getReserved()|bitset.Only(r.host.Slot)
 	loss := diskLoss{a.abandonedStale, a.abandonedStale}
 	for slot := range r.host.Layout.Replicas {
 		trust := quorum.Trusted
@@ -33,8 +33,8 @@ func (r *Replica) findLoss() diskLoss {
 }
 
 // isLossFatal reports whether the recovery needs a restore order, even if all other owners answer and are trusted.
-func (r *Replica) isLossFatal(loss diskLoss) bool {
-	layout, a := r.host.Layout, &r.recovery
+func (r *Recovery) isLossFatal(loss diskLoss) bool {
+	layout, a := r.host.Layout, &r.run
 	recovering := r.selectAnswered(func(slot int) bool { return !a.reservations[slot].Active })
 	best := quorum.ReadSet{
 		OriginalCount: layout.Replicas - loss.replaced.Count(), TrustedCount: layout.Replicas - loss.stale.Count(),
@@ -45,15 +45,15 @@ func (r *Replica) isLossFatal(loss diskLoss) bool {
 
 // needsRestore reports whether two attempts have found the same fatal loss. The replies
 // of one attempt may be from different times, at each of which fewer disks were stale.
-func (r *Replica) needsRestore() bool {
-	loss, earlier := r.findLoss(), r.recovery.earlierLoss
+func (r *Recovery) needsRestore() bool {
+	loss, earlier := r.findLoss(), r.run.earlierLoss
 	return r.isLossFatal(diskLoss{loss.stale & earlier.stale, loss.replaced & earlier.replaced})
 }
 
 // confirmLoss repeats the attempt that is the first to find a fatal loss.
-func (r *Replica) confirmLoss() {
+func (r *Recovery) confirmLoss() {
 	if loss := r.findLoss(); r.isLossFatal(loss) && !r.needsRestore() {
-		r.recovery.earlierLoss = loss
+		r.run.earlierLoss = loss
 		r.startAttempt()
 	}
 }
