@@ -96,6 +96,9 @@ func New(h *host.Host, log *registrylog.Log, disk *Disk) *Recovery {
 func (r *Recovery) Start(records Records, mayLackRecords bool) {
 	s := &r.state
 	r.records, r.resume.disruptionMarker = records, r.host.Machine.GetDisruptionMarker()
+	if r.host.Err() != nil {
+		return // The state may be incomplete, so it says nothing about the disk.
+	}
 	if s.KnownStale = s.KnownStale || mayLackRecords; s.KnownStale {
 		// This disk's restore order may have been abandoned. If the group has used it, so has a disk that is not stale.
 		s.RestoreID = 0
