@@ -89,6 +89,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 
 func printRestorePlan(w io.Writer, plan *admin.RestoreResult) {
 	fmt.Fprintf(w, "A restore would seal the committee epochs of groups %v.\n", plan.Groups)
+	fmt.Fprintln(w, "No other copy of their nodes may start again: it would not know the seals.")
 	if plan.ReplayedUpdateCount > 0 {
 		fmt.Fprintf(w, "It would replay %d updates, with %d prunes.\n", plan.ReplayedUpdateCount, plan.ReplayedPruneCount)
 	}

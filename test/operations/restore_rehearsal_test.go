@@ -1,12 +1,10 @@
 package operations
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -330,16 +328,7 @@ func TestRerunOfARestoreNeedsNoConfirmationForItsOwnReplay(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	rollBack()
 	waitForAnswers(t, mesh)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	operator := mesh.OpenAdmin()
-	operator.ReportProgress = func(format string, _ ...any) {
-		if strings.HasPrefix(format, "Sealing") {
-			cancel()
-		}
-	}
-	_, err := operator.Restore(ctx, admin.RestoreOptions{AllGroups: true})
-	meshtest.RequireEqual(t, "the restore was interrupted", errors.Is(err, context.Canceled), true)
+	interruptRestore(t, mesh, "Sealing", admin.RestoreOptions{AllGroups: true})
 	mesh.KillNodes(nodes...)
 	removeReceivedMatches(t, mesh, "*", nodes[1:]...) // Only the receiver of the replay has saved it.
 	rollBack()

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"os"
@@ -93,17 +92,7 @@ func TestRestoreFailsIfEitherOfTwoConflictingUpdatesMayBeConfirmed(t *testing.T)
 		meshtest.RequireNoError(t, os.Remove(path))
 	}
 	// An interrupted restore leaves the rejected update in the log.
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	operator := mesh.OpenAdmin()
-	operator.ReportProgress = func(format string, _ ...any) {
-		if strings.HasPrefix(format, "Sealing") {
-			cancel()
-		}
-	}
-	if _, err := operator.Restore(ctx, admin.RestoreOptions{}); !errors.Is(err, context.Canceled) {
-		t.Fatalf("the interrupted restore returned %v, expected %v", err, context.Canceled)
-	}
+	interruptRestore(t, mesh, "Sealing", admin.RestoreOptions{})
 	mesh.RunCommand(exitError, "restore").RequireText("Restored groups [0]", "may have been confirmed", ".resolved")
 	committee.Epoch++
 	nextEpochPath := meshtest.WriteFile(t, "registry.jsonl", formatRegistryFile(t, committee.BuildUpdate()))

@@ -68,7 +68,7 @@ func (o *operator) rollBackDisks(ids []topology.NodeID) {
 }
 
 func (o *operator) rollBackMinority() {
-	owners := meshtest.ListOwners(drawElement(o.random, o.listGroups()))
+	owners := o.mesh.ListOwners(drawElement(o.random, o.listGroups()))
 	first := o.random.IntN(len(owners) - 1)
 	o.rollBackDisks(owners[first : first+2])
 }
@@ -94,7 +94,7 @@ func (o *operator) restoreGroups(selectionFlag string, groups ...topology.GroupI
 			}
 		}
 	}
-	o.rollBackDisks(meshtest.ListOwners(groups...))
+	o.rollBackDisks(o.mesh.ListOwners(groups...))
 	if o.random.IntN(2) == 0 {
 		o.rollBackJournal()
 	}

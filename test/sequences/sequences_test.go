@@ -49,6 +49,7 @@ type operator struct {
 	mesh   *meshtest.Mesh
 	model  *model
 
+	replicas                    int
 	activeGroups, drainedGroups []topology.GroupID
 	nextGroup                   topology.GroupID
 	// backupDirectories starts with one that stands for empty disks.
@@ -69,17 +70,19 @@ func TestPromisesHoldAfterEachCommand(t *testing.T) {
 		t.Fatalf("-seeds is %q, expected a range such as 1-200", *seedRange)
 	}
 	for seed := firstSeed; seed <= lastSeed; seed++ {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			t.Parallel()
-			runSequence(t, seed)
-		})
+		for _, replicas := range []int{5, 6} {
+			t.Run(fmt.Sprintf("seed-%d/replicas-%d", seed, replicas), func(t *testing.T) {
+				t.Parallel()
+				runSequence(t, seed, replicas)
+			})
+		}
 	}
 }
 
-func runSequence(t *testing.T, seed uint64) {
-	mesh := meshtest.StartMesh(t, 10)
+func runSequence(t *testing.T, seed uint64, replicas int) {
+	mesh := meshtest.StartMesh(t, 2*replicas)
 	o := &operator{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), mesh: mesh, model: newModel(t, mesh.Directory),
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), mesh: mesh, replicas: replicas, model: newModel(t, mesh.Directory),
 		activeGroups: []topology.GroupID{0, 1}, nextGroup: 2, backupDirectories: []string{t.TempDir()},
 		journalBackups: []string{t.TempDir()}, recoveryKeyPath: filepath.Join(t.TempDir(), "recovery.pem"),
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
 
 // maxGroupCount keeps the nodes within the ports that the mesh has reserved.
@@ -15,14 +14,14 @@ func (o *operator) listGroups() []topology.GroupID {
 	return slices.Concat(o.activeGroups, o.drainedGroups)
 }
 
-func (o *operator) listNodes() []topology.NodeID { return meshtest.ListOwners(o.listGroups()...) }
+func (o *operator) listNodes() []topology.NodeID { return o.mesh.ListOwners(o.listGroups()...) }
 
 func (o *operator) addGroup() {
 	if o.nextGroup == maxGroupCount {
 		return
 	}
-	o.runCommand("topology", "add", "--nodes", "5")
-	o.mesh.StartNodes(meshtest.ListOwners(o.nextGroup)...)
+	o.runCommand("topology", "add", "--nodes", fmt.Sprint(o.replicas))
+	o.mesh.StartNodes(o.mesh.ListOwners(o.nextGroup)...)
 	o.runCommand("topology", "activate")
 	o.activeGroups = append(o.activeGroups, o.nextGroup)
 	o.nextGroup++
@@ -55,7 +54,7 @@ func (o *operator) retireGroup() {
 	o.registerNextEpochs()
 	o.pruneSupersededEpochs()
 	o.runCommand("topology", "retire", fmt.Sprint(o.drainedGroups[index]))
-	o.mesh.KillNodes(meshtest.ListOwners(o.drainedGroups[index])...)
+	o.mesh.KillNodes(o.mesh.ListOwners(o.drainedGroups[index])...)
 	o.drainedGroups = slices.Delete(o.drainedGroups, index, index+1)
 }
 
