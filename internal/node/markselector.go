@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"sort"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -68,11 +69,18 @@ func (s rangeSelector) selectsEpoch(id uint32) bool {
 
 func (s rangeSelector) addRecord(page *qcmeshv1.ScanMarksResponse, key storage.Key, stored *record.Record) {
 	for _, mark := range stored.Marks {
-		if unixMilli := int64(mark.UnixMilli); unixMilli >= s.request.MinUnixTimeMs {
-			page.EpochMarks = append(page.EpochMarks, &qcmeshv1.EpochMark{
-				EpochId: key.Space, Round: key.Round, HeadDigest: mark.Digest[:], MemberBits: uint32(mark.Members), UnixTimeMs: unixMilli, Client: mark.Client,
-			})
+		if int64(mark.UnixMilli) < s.request.MinUnixTimeMs {
+			continue
 		}
+		selected := &qcmeshv1.EpochMark{
+			EpochId: key.Space, Round: key.Round, HeadDigest: mark.Digest[:], MemberBits: uint32(mark.Members), UnixTimeMs: int64(mark.UnixMilli), Client: mark.Client,
+		}
+		for _, set := range stored.Sets {
+			if s.request.IncludeSignatures && set.Digest == mark.Digest {
+				selected.SignerBits, selected.Signatures = uint32(set.Members), bytes.Clone(set.Signatures)
+			}
+		}
+		page.EpochMarks = append(page.EpochMarks, selected)
 	}
 }
 

@@ -28,7 +28,7 @@ import (
 const (
 	exportPrefix = "acceptances-"
 	// maxExportingGroups bounds the open files and the memory of an export.
-	maxExportingGroups = 8
+	maxExportingGroups = 4
 )
 
 // exportFormat recognizes no file: once its epochs are pruned, an export cannot be written again.
@@ -50,9 +50,17 @@ type Acceptance struct {
 	HeadDigest []byte `json:"headDigest"`
 	// PublicKeys are those of the signers on which an owner relied.
 	PublicKeys []string `json:"publicKeys"`
+	// Signatures has all that the owners had for HeadDigest. They make the line a certificate.
+	Signatures []ExportedSignature `json:"signatures"`
 	// Time and Client come from the earliest mark.
 	Time   time.Time `json:"time"`
 	Client string    `json:"client"`
+}
+
+// ExportedSignature is a signature in the JSON form of a certificate.
+type ExportedSignature struct {
+	PublicKey []byte `json:"publicKey"`
+	Signature []byte `json:"signature"`
 }
 
 // exporter writes the acceptances of sealed epochs.
@@ -102,6 +110,7 @@ func (a *Admin) exportAcceptances(ctx context.Context, state *registry.State, di
 	epochs = slices.DeleteFunc(epochs, func(epoch SupersededEpoch) bool { return e.epochs[epoch.id] == nil })
 	var groups []topology.GroupID
 	e.request, groups = buildEpochScan(state, epochs)
+	e.request.IncludeSignatures = true
 	before := e.listLosses(state)
 	err = exportFormat.Write(e.result.Path, func(file io.Writer) error {
 		if err := e.exportGroups(ctx, groups, file); err != nil {
@@ -181,7 +190,11 @@ func (e *exporter) writeAcceptance(mark *qcmeshv1.EpochMark) error {
 		EpochName: getEpochName(epoch), Round: mark.Round, HeadDigest: mark.HeadDigest,
 		Time: time.UnixMilli(mark.UnixTimeMs).UTC(), Client: mark.Client,
 	}
+	statements := getStatements(mark)
 	for index, member := range epoch.Members {
+		if statements.Members.Has(index) {
+			acceptance.Signatures = append(acceptance.Signatures, ExportedSignature{member.PublicKey[:], statements.GetSignature(index)})
+		}
 		if bitset.Set(mark.MemberBits).Has(index) {
 			acceptance.PublicKeys = append(acceptance.PublicKeys, member.PublicKey.String())
 		}

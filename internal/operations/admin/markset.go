@@ -3,7 +3,9 @@ package admin
 import (
 	"bufio"
 	"cmp"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -11,11 +13,13 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/record"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// markPartitionCount keeps a partition of a busy group's day, 30 million keys, near 100 MiB.
-const markPartitionCount = 64
+// markPartitionCount keeps a partition of a busy group's day, 30 million keys, near 150 MiB.
+const markPartitionCount = 128
 
 // markSet joins the marks that several owners have for one digest. They need not fit
 // in memory: it partitions them by key into temporary files, and joins one file at a time.
@@ -63,7 +67,7 @@ func createMarkPartition(directory string) (*markPartition, error) {
 	return &markPartition{file, bufio.NewWriter(file)}, os.Remove(file.Name())
 }
 
-// visitJoined calls visit once per digest, with the earliest time and client, and all members.
+// visitJoined calls visit once per digest, with the earliest time and client, and all members and signatures.
 func (s *markSet) visitJoined(visit func(*qcmeshv1.EpochMark) error) error {
 	if s.err != nil {
 		return s.err
@@ -102,13 +106,33 @@ func (p *markPartition) readJoined() (map[markID]*qcmeshv1.EpochMark, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if expected := bitset.Set(mark.SignerBits).Count() * ed25519.SignatureSize; len(mark.Signatures) != expected {
+			return nil, fmt.Errorf("the mark of round %d has %d bytes of signatures, expected %d", mark.Round, len(mark.Signatures), expected)
+		}
+		joinSignatures(mark, joined[getMarkID(mark)])
 		joinMark(joined, mark)
 	}
 }
 
+func getMarkID(mark *qcmeshv1.EpochMark) markID {
+	return markID{mark.EpochId, mark.Round, string(mark.HeadDigest)}
+}
+
+// getStatements returns the signatures of mark, which may be nil, without their digest.
+func getStatements(mark *qcmeshv1.EpochMark) *record.StatementSet {
+	return &record.StatementSet{Members: bitset.Set(mark.GetSignerBits()), Signatures: mark.GetSignatures()}
+}
+
+// joinSignatures adds those of other, which may be nil, to mark.
+func joinSignatures(mark, other *qcmeshv1.EpochMark) {
+	joined := record.Record{Sets: []record.StatementSet{*getStatements(mark)}}
+	joined.JoinSet(getStatements(other))
+	mark.SignerBits, mark.Signatures = uint32(joined.Sets[0].Members), joined.Sets[0].Signatures
+}
+
 // joinMark stores mark in joined, with the earliest time and client, and all members.
 func joinMark(joined map[markID]*qcmeshv1.EpochMark, mark *qcmeshv1.EpochMark) {
-	id := markID{mark.EpochId, mark.Round, string(mark.HeadDigest)}
+	id := getMarkID(mark)
 	if known := joined[id]; known != nil {
 		mark.MemberBits |= known.MemberBits
 		if known.UnixTimeMs <= mark.UnixTimeMs {

@@ -16,7 +16,7 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// ReadCertificate reads a Certificate, or a VerifyRequest that contains one.
+// ReadCertificate reads a Certificate, a VerifyRequest that contains one, or a line of a retention export.
 func ReadCertificate(path string) (*certificate.Certificate, error) {
 	content, err := textfile.Read(path)
 	if err != nil {
@@ -49,6 +49,12 @@ type document struct {
 }
 
 func (d document) parseCertificate() (*certificate.Certificate, error) {
+	if gjson.GetBytes(d.content, "publicKeys").Exists() && json.Valid(d.content) {
+		if !gjson.GetBytes(d.content, "signatures").Exists() {
+			return nil, fmt.Errorf("%s is a line of an export without signatures, as earlier releases wrote it", d.path)
+		}
+		d.content = []byte(gjson.GetBytes(d.content, "{committee,epoch,round,headDigest,signatures}").Raw)
+	}
 	request := &qcmeshv1.VerifyRequest{Certificate: &qcmeshv1.Certificate{}}
 	message, prefix := proto.Message(request.Certificate), ""
 	if gjson.GetBytes(d.content, "certificate").Exists() {

@@ -1047,9 +1047,11 @@ type ScanMarksRequest struct {
 	// has every mark that the node will ever write in the epochs that this prefix seals.
 	MinLogSize uint64 `protobuf:"varint,5,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
 	// Selects epoch_summaries instead of epoch_marks.
-	Summarize     bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summarize bool `protobuf:"varint,6,opt,name=summarize,proto3" json:"summarize,omitempty"`
+	// Adds the signatures to epoch_marks.
+	IncludeSignatures bool `protobuf:"varint,7,opt,name=include_signatures,json=includeSignatures,proto3" json:"include_signatures,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanMarksRequest) Reset() {
@@ -1124,6 +1126,13 @@ func (x *ScanMarksRequest) GetSummarize() bool {
 	return false
 }
 
+func (x *ScanMarksRequest) GetIncludeSignatures() bool {
+	if x != nil {
+		return x.IncludeSignatures
+	}
+	return false
+}
+
 // An epoch's ID is its index in the order of registration.
 type EpochRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,9 +1192,13 @@ type EpochMark struct {
 	Round      uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	HeadDigest []byte                 `protobuf:"bytes,3,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
 	// Bit i stands for the committee's member at index i.
-	MemberBits    uint32 `protobuf:"varint,4,opt,name=member_bits,json=memberBits,proto3" json:"member_bits,omitempty"`
-	UnixTimeMs    int64  `protobuf:"varint,5,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
-	Client        string `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`
+	MemberBits uint32 `protobuf:"varint,4,opt,name=member_bits,json=memberBits,proto3" json:"member_bits,omitempty"`
+	UnixTimeMs int64  `protobuf:"varint,5,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	Client     string `protobuf:"bytes,6,opt,name=client,proto3" json:"client,omitempty"`
+	// The members whose signatures of head_digest the record has, as in member_bits.
+	SignerBits uint32 `protobuf:"varint,7,opt,name=signer_bits,json=signerBits,proto3" json:"signer_bits,omitempty"`
+	// 64 bytes for each of those, in the order of their indexes.
+	Signatures    []byte `protobuf:"bytes,8,opt,name=signatures,proto3" json:"signatures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1273,20 @@ func (x *EpochMark) GetClient() string {
 		return x.Client
 	}
 	return ""
+}
+
+func (x *EpochMark) GetSignerBits() uint32 {
+	if x != nil {
+		return x.SignerBits
+	}
+	return 0
+}
+
+func (x *EpochMark) GetSignatures() []byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
 }
 
 // The times in some of an epoch's records, by the clocks of the owners that wrote
@@ -1656,7 +1683,7 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x0eResumeResponse\"<\n" +
 	"\x11ApproveLogRequest\x12'\n" +
 	"\x0fsigned_approval\x18\x01 \x01(\fR\x0esignedApproval\"\x14\n" +
-	"\x12ApproveLogResponse\"\xf3\x01\n" +
+	"\x12ApproveLogResponse\"\xa2\x02\n" +
 	"\x10ScanMarksRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1d\n" +
@@ -1666,11 +1693,12 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"\x10min_unix_time_ms\x18\x04 \x01(\x03R\rminUnixTimeMs\x12 \n" +
 	"\fmin_log_size\x18\x05 \x01(\x04R\n" +
 	"minLogSize\x12\x1c\n" +
-	"\tsummarize\x18\x06 \x01(\bR\tsummarize\"@\n" +
+	"\tsummarize\x18\x06 \x01(\bR\tsummarize\x12-\n" +
+	"\x12include_signatures\x18\a \x01(\bR\x11includeSignatures\"@\n" +
 	"\n" +
 	"EpochRange\x12\x19\n" +
 	"\bfirst_id\x18\x01 \x01(\rR\afirstId\x12\x17\n" +
-	"\alast_id\x18\x02 \x01(\rR\x06lastId\"\xb8\x01\n" +
+	"\alast_id\x18\x02 \x01(\rR\x06lastId\"\xf9\x01\n" +
 	"\tEpochMark\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\rR\aepochId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
@@ -1680,7 +1708,12 @@ const file_qcmesh_v1_admin_proto_rawDesc = "" +
 	"memberBits\x12 \n" +
 	"\funix_time_ms\x18\x05 \x01(\x03R\n" +
 	"unixTimeMs\x12\x16\n" +
-	"\x06client\x18\x06 \x01(\tR\x06client\"\xc3\x01\n" +
+	"\x06client\x18\x06 \x01(\tR\x06client\x12\x1f\n" +
+	"\vsigner_bits\x18\a \x01(\rR\n" +
+	"signerBits\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\b \x01(\fR\n" +
+	"signatures\"\xc3\x01\n" +
 	"\fEpochSummary\x12\x19\n" +
 	"\bepoch_id\x18\x01 \x01(\rR\aepochId\x121\n" +
 	"\x15earliest_unix_time_ms\x18\x02 \x01(\x03R\x12earliestUnixTimeMs\x12-\n" +
