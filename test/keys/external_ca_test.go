@@ -108,7 +108,7 @@ func TestRequestsSatisfyNameConstraints(t *testing.T) {
 		require.NoError(t, err)
 		replicas, err := credentials.GetReplicas(leaf)
 		require.NoError(t, err)
-		require.Equal(t, "group size", replicas, 5)
+		require.Equal(t, "group size", replicas, meshdirectory.DefaultReplicas)
 		if actual := leaf.URIs[0].String(); !strings.HasPrefix(actual, c.expectedPrefix) {
 			t.Errorf("%+v: URI is %s", c, actual)
 		}

@@ -64,7 +64,7 @@ func TestKeyOfARejectedRotationSurvivesAnOldDisk(t *testing.T) {
 // The first rotation reads the log of an unready node without the old key.
 func TestRotationBeforeReadinessUndoesNoRetirement(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 10)
+	mesh := meshtest.StartUndeclaredMesh(t, 10)
 	old := takeBackup(t, mesh)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
 	mesh.KillNodes(meshtest.ListOwners(1)...)
@@ -86,7 +86,7 @@ func TestRotationBeforeReadinessUndoesNoRetirement(t *testing.T) {
 
 func TestUnreadyNodeRejectsTheAddressesOfARotationWithoutItsRetirement(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 10)
+	mesh := meshtest.StartUndeclaredMesh(t, 10)
 	old := takeBackup(t, mesh)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "1")
 	mesh.KillNodes(meshtest.ListOwners(1)...)

@@ -73,7 +73,7 @@ func TestRotationOnOldDisksKeepsARetirement(t *testing.T) {
 			}
 			old.rotateAuthority(exitError, "--yes", "--timeout", "3s").RequireText("generation 2")
 			require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
-			old.runCommand(exitSuccess, "restore", "--all", "--yes")
+			old.runCommand(exitSuccess, "restore", "--all", "--yes", "--confirm-log", "node-0,node-1,node-2,node-3,node-4")
 			require.NoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), nodes...))
 		})
 	}

@@ -133,7 +133,7 @@ func TestUnusableAnchorDirectoryIsAnError(t *testing.T) {
 		linkPath:       "inside the data directory",
 		"data/anchors": "inside the data directory",
 		danglingPath:   "symbolic link without a target",
-		"key.pem":      "check anchorDirectory",
+		"key.pem":      "config.json: anchorDirectory:",
 	} {
 		mesh.SetAnchorDirectory(path, 0)
 		mesh.RunCommand(exitError, "node", "--id", "node-0").RequireText(expected)

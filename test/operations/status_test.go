@@ -48,10 +48,28 @@ func TestStatusFollowsNodeFailures(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "status", "--safe-to-stop", "node-3")
 	mesh.RunCommand(exitNegative, "status", "--safe-to-stop", "node-2").RequireText("not ready: node-3, node-4")
 
-	mesh.KillNodes(2)
+	mesh.KillNodes(1, 2)
 	meshtest.RequireNoError(t, mesh.Start(2))
-	waitForRecoveryState(t, mesh, "3 active owners", 2)
-	mesh.RunCommand(exitNegative, "status").RequireText("unavailable 2/5", "waits for 3 active owners")
+	waitForRecoveryState(t, mesh, "3 trusted owners", 2)
+	mesh.RunCommand(exitNegative, "status").RequireText("unavailable 1/5", "waits for 3 trusted owners")
+}
+
+func TestGroupOfSixCanLoseTwoOwners(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	mesh.KillNodes(5)
+	mesh.RunCommand(exitSuccess, "status", "--safe-to-stop", "node-4").RequireText("4 are required")
+	mesh.KillNodes(4)
+	mesh.RunCommand(exitSuccess, "status").RequireText("degraded 4/6")
+	mesh.RunCommand(exitNegative, "status", "--safe-to-stop", "node-3")
+	mesh.RunCommand(exitError, "identity", "revoke", "node-3", "--force").RequireText("group 0 loses its majority")
+
+	// Three intact owners of six refill no replacement, because two others have empty disks.
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-5")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	mesh.KillNodes(3)
+	mesh.RunCommand(exitNegative, "status").RequireText("unavailable 3/6")
+	mesh.RunCommand(exitError, "topology", "replace", "node-3").RequireText("may lose a majority of its disks")
 }
 
 func TestRollingRestartGuardedBySafeToStop(t *testing.T) {

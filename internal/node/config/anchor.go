@@ -2,9 +2,11 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 const (
@@ -69,6 +71,9 @@ func resolveLinks(path string) (string, error) {
 	resolved, err := filepath.EvalSymlinks(absolute)
 	if err == nil {
 		return resolved, nil
+	}
+	if errors.Is(err, syscall.ENOTDIR) {
+		return "", fmt.Errorf("%s: %w", path, err)
 	}
 	if _, linkErr := os.Readlink(absolute); linkErr == nil {
 		return "", fmt.Errorf("%s is a symbolic link without a target: %w", path, err)
