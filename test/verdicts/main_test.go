@@ -35,10 +35,15 @@ type testMesh struct {
 
 func startMesh(t *testing.T, nodeCount int) *testMesh {
 	t.Helper()
-	mesh := &testMesh{Mesh: meshtest.StartMesh(t, nodeCount), t: t}
+	return connectToMesh(t, meshtest.StartMesh(t, nodeCount))
+}
+
+func connectToMesh(t *testing.T, started *meshtest.Mesh) *testMesh {
+	t.Helper()
+	mesh := &testMesh{Mesh: started, t: t}
 	mesh.client, mesh.endpoints = mesh.OpenClient()
 	mesh.http = newHTTPClient(t, mesh.getClientDirectory())
-	for node := range topology.NodeID(nodeCount) {
+	for node := range topology.NodeID(len(mesh.endpoints)) {
 		mesh.nodes = append(mesh.nodes, node)
 	}
 	return mesh

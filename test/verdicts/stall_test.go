@@ -13,18 +13,20 @@ import (
 )
 
 // A long pause looks like a revert to a memory snapshot, after which only nodes 0 and 1 may have a record.
+// An undeclared anchor may have been reverted too.
 func TestPausedNodeVotesOnlyAfterARecovery(t *testing.T) {
 	t.Parallel()
-	mesh := startMesh(t, 5)
+	mesh := connectToMesh(t, meshtest.StartUndeclaredMesh(t, 5))
 	release := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
 	mesh.pauseNodes(2)
 	mesh.KillNodes(0, 1)
 	time.Sleep(host.MaxPauseDuration + 100*time.Millisecond)
 	mesh.signalNodes(syscall.SIGCONT, 2)
 	mesh.requireHold(3, release, certificate.ReasonNoMajority)
-	mesh.waitForStatus(2, false, "node-0")
+	mesh.waitForStatus(2, false, "qcmesh resume")
 
-	mesh.StartNodes(0, 1)
+	meshtest.RequireNoError(t, mesh.Start(0, 1))
+	mesh.Resume()
 	mesh.requireDecision(2, release, certificate.ReasonQuorumMet, 7)
 }
 

@@ -15,7 +15,7 @@ func (g *GroupStatus) formatAdvice() string {
 	switch {
 	case g.NeedsResume:
 		return fmt.Sprintf("nothing vouches for its disks. If none of its machines was rolled back to a snapshot or a backup, and no copy of one will start, "+
-			"run `qcmesh resume`. Otherwise, or if you do not know, run `qcmesh restore --group %d`, which seals its epochs", g.ID)
+			"run `qcmesh resume`. Otherwise, or if you do not know, run `qcmesh restore --group %d` (--all for the whole mesh), which seals its epochs", g.ID)
 	case g.NeedsRestore:
 		return "too many of its disks are known to be stale or empty, which `qcmesh resume` cannot override. " +
 			"Put their latest data back, or run `qcmesh restore`, which seals its epochs"
