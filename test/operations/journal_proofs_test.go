@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 )
@@ -70,5 +71,27 @@ func TestDeclaredAnchorsKeepProofsThroughARollbackOfWholeMachines(t *testing.T) 
 	meshtest.RequireNoError(t, mesh.Start(owners...))
 	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
 	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("quarantine 3 signers")
+	requireQuarantineInNextEpoch(t, mesh, committee)
+}
+
+// Undeclared machines have no copy that a rollback spares, so only an export can bring the proofs back.
+func TestRollbackOfUndeclaredMachinesKeepsOnlyExportedProofs(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartUndeclaredMesh(t, 6)
+	committee, owners := mesh.RegisterCommittee("eur"), mesh.ListOwners(0)
+	mesh.StopNodes(owners...)
+	rollBack := backUpDirectories(t, append(listMachineDirectories(mesh, owners...), meshdirectory.GetAdminDirectory(mesh.Directory))...)
+	meshtest.RequireNoError(t, mesh.Start(owners...))
+	mesh.Resume()
+	quarantineSharedMembers(t, mesh, committee, 1)
+	exportPath := meshtest.WriteFile(t, "evidence.json", mesh.RunCommand(exitSuccess, "evidence", "export").Stdout)
+	mesh.KillNodes(owners...)
+	rollBack()
+	meshtest.RequireNoError(t, mesh.Start(owners...))
+	waitForRecoveryState(t, mesh, "qcmesh restore", owners...)
+	var plan admin.RestoreResult
+	mesh.RunCommand(exitSuccess, "restore", "--all", "--dry-run", "--json").DecodeJSON(&plan)
+	meshtest.RequireEqual(t, "count of proofs without the export", plan.ImportedProofCount, 0)
+	mesh.RunCommand(exitSuccess, "restore", "--all", "--evidence", exportPath).RequireText("quarantine 3 signers")
 	requireQuarantineInNextEpoch(t, mesh, committee)
 }

@@ -70,12 +70,16 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 	if options.DryRun {
 		a = a.withVolatileAddressBook()
 	}
-	for {
+	for deadline := time.Now().Add(min(a.Timeout, participantTimeout)); ; {
 		result, err := a.restoreSelectedGroups(ctx, options)
-		if !errors.Is(err, errSelectionChanged) {
+		switch {
+		case errors.Is(err, errSelectionChanged):
+			a.ReportProgress("Selecting the groups again, because %v.", errSelectionChanged)
+		case errors.Is(err, errNoAnswer) && time.Now().Before(deadline) && ctx.Err() == nil:
+			time.Sleep(retryInterval)
+		default:
 			return result, err
 		}
-		a.ReportProgress("Selecting the groups again, because %v.", errSelectionChanged)
 	}
 }
 
@@ -309,4 +313,3 @@ func (a *Admin) finishRestore(ctx context.Context, state *registry.State, result
 	// A lost update does not keep the groups on hold, because its correction needs them.
 	return result, checkSkippedResolved(skipped)
 }
-

@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
+// participantTimeout is how long a restore waits for nodes that may still be starting.
+const participantTimeout = 5 * time.Second
+
 var (
+	errNoAnswer     = errors.New("does not answer")
 	errNoGroupWaits = errors.New("no running group waits for a restore with a majority of its owners; start all owners of the restored groups, " +
 		"or name the groups with --group or --all, since nodes cannot detect every rollback that includes their anchor directories")
 	// errSelectionChanged makes a restore that has changed nothing yet begin again.
@@ -112,9 +117,9 @@ func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topolo
 		case errors.Is(status.err, errRetired):
 			return fmt.Errorf("the admin directory is out of date: it does not know that group %d is retired; %s", group, meshdirectory.StaleAdminAdvice)
 		case slices.Contains(groups, group):
-			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s does not answer: %w", group, status.node, status.err)
+			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s %w: %w", group, status.node, errNoAnswer, status.err)
 		case slices.Contains(groups, topology.RegistryGroup) && !slices.Contains(replaced, status.node):
-			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %[1]s if its disk will never be used again: %w", status.node, status.err)
+			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %s if its disk will never be used again; it %w: %w", status.node, status.node, errNoAnswer, status.err)
 		}
 	}
 	return nil

@@ -13,7 +13,7 @@ def run_test(work_directory):
         require_condition(lambda: all((status := mesh.get_status(node)).get("needsRestore") or status.get("ready") for node in NODES), "the nodes")
 
     def list_update_files():
-        return {path for path in os.listdir(f"{mesh.directory}/nodes/node-0/received-updates") if path.endswith(".update") and path[0] != "."}
+        return {path for path in os.listdir(f"{mesh.directory}/anchors/node-0/received-updates") if path.endswith(".update") and path[0] != "."}
 
     for attempt in range(8):
         mesh.register_committee(f"lost-{attempt}", 1, create_signers(f"lost-{attempt}"))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Whole machines return to images from before a quarantine whose proofs were never exported. `restore --all` follows.
 # Expected: the quarantined signers do not count in the next epoch. CONTROL=1 exports the evidence, and gives it to the restore.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):
