@@ -210,6 +210,11 @@ func TestWithheldTailKeepsTheValueThatFollowsIt(t *testing.T) {
 			disks[index] = hideEntryOrder(disks[index])
 		}
 		s.startFromDisks(disks, s.nodes...)
+		for _, n := range s.nodes { // A peer's fence reads the register while the log is short.
+			if register := n.getProcess().verifier.Log.GetAcceptorState(); register.Index >= votes[0].Index {
+				s.t.Fatalf("%s has a register for entry %d, expected an earlier one", n.id, register.Index)
+			}
+		}
 		s.waitForRecovery(s.nodes...)
 		s.runFor(longWait)
 		if size := s.nodes[0].getProcess().verifier.Registry.Size(); size <= votes[0].Index {
