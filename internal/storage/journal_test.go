@@ -216,6 +216,14 @@ func TestIdleStoreWritesACheckpoint(t *testing.T) {
 	waitUntil(t, "the segment has the commit", func() bool { return store.getWrittenEnd() == store.GetEnd() })
 }
 
+func TestFirstCommitAfterAReleaseStartsACheckpoint(t *testing.T) {
+	store, load := openMemoryStore(t, newMemoryFS(1)), newWorkload(1, 30)
+	defer store.closeStore()
+	require.NoError(t, store.ReleaseJournal())
+	load.writeSingleCommits(store, 1)
+	waitUntil(t, "the segment has the commit", func() bool { return store.getWrittenEnd() == store.GetEnd() })
+}
+
 // buildCrashedStore returns a disk whose three commits are only in the journal, and the offsets of their frames.
 func buildCrashedStore(t *testing.T) (crashed *memoryFS, load *workload, frameOffsets []int) {
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)

@@ -212,6 +212,13 @@ func TestCommitToAChangedFileIsNotReportedDurable(t *testing.T) {
 	}
 }
 
+// openReleasedStore returns an empty store without findings, and with no checkpoint due.
+func openReleasedStore(t *testing.T, directory string) *testStore {
+	store := openStore(t, directory, nil, &smallLimits)
+	require.NoError(t, errors.Join(store.ReleaseJournal(), store.Close()))
+	return openStore(t, directory, nil, &smallLimits)
+}
+
 func TestChangedJournalGetsNoCommitAndLosesNone(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(path string, oldContent []byte) error{
@@ -226,8 +233,7 @@ func TestChangedJournalGetsNoCommitAndLosesNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, load := t.TempDir(), newWorkload(1, 30)
-			store := openStore(t, directory, nil, &smallLimits)
-			require.NoError(t, store.ReleaseJournal())
+			store := openReleasedStore(t, directory)
 			path := store.writer.journal.directory.getPath(store.writer.journal.getName())
 			oldContent, err := os.ReadFile(path)
 			require.NoError(t, err)
@@ -249,8 +255,7 @@ func TestChangedJournalGetsNoCommitAndLosesNone(t *testing.T) {
 
 func TestJournalThatIsMovedBackMatches(t *testing.T) {
 	directory, load := t.TempDir(), newWorkload(1, 30)
-	store := openStore(t, directory, nil, &smallLimits)
-	require.NoError(t, store.ReleaseJournal())
+	store := openReleasedStore(t, directory)
 	load.writeSingleCommits(store, 2)
 	require.NoError(t, moveAside(directory+journalDirectorySuffix))
 	load.putValue(store, Key{Space: 9}, 10)

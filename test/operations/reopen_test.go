@@ -7,7 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -16,21 +17,22 @@ import (
 func TestSecondFailureDuringAReopeningIsRetried(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	locked, err := os.Create(mesh.LoadNode(0).GetAnchorPath() + ".new")
+	// The anchor directory is replaced by one that another process has locked.
+	anchorDirectory := mesh.GetAnchorDirectory(0)
+	meshtest.RequireNoError(t, os.Mkdir(anchorDirectory+".new", 0o700))
+	locked, err := os.Open(anchorDirectory + ".new")
 	meshtest.RequireNoError(t, err)
-	meshtest.RequireNoError(t, errors.Join(syscall.Flock(int(locked.Fd()), syscall.LOCK_EX), os.Rename(locked.Name(), mesh.LoadNode(0).GetAnchorPath())))
+	meshtest.RequireNoError(t, syscall.Flock(int(locked.Fd()), syscall.LOCK_EX))
+	meshtest.RequireNoError(t, unix.Renameat2(unix.AT_FDCWD, locked.Name(), unix.AT_FDCWD, anchorDirectory, unix.RENAME_EXCHANGE))
 	meshtest.WaitUntil(t, func() error {
 		log, err := os.ReadFile(mesh.GetProcess(0).LogPath)
-		if err == nil && !strings.Contains(string(log), "cannot lock") {
-			return errors.New("the node has not noticed the locked anchor")
+		if err == nil && !strings.Contains(string(log), "which another process may be using") {
+			return errors.New("no reopening has failed on the locked anchor directory")
 		}
 		return err
 	})
 
-	// The times only aim the fault at the reopening, which starts after 2.1 s.
-	time.Sleep(2700 * time.Millisecond)
 	meshtest.RequireNoError(t, os.Remove(filepath.Join(config.GetDataDirectory(mesh.Directory, 0), "MANIFEST")))
-	time.Sleep(3 * time.Second)
 	meshtest.RequireNoError(t, locked.Close())
 	meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t)))
 }

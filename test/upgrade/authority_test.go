@@ -11,7 +11,7 @@ import (
 func TestReleasedMeshRotatesItsAuthorityKey(t *testing.T) {
 	runOnFixtures(t, []string{"mesh"}, func(_ *testing.T, mesh *fixture) {
 		recoveryPath := mesh.getPath("keys", "recovery.pem")
-		mesh.StartNodes(allNodes...)
+		mesh.upgradeNodes(allNodes...)
 		generation := 3
 		if mesh.release == firstRelease {
 			mesh.RunCommand(exitSuccess, "authority", "enroll", "--recovery-key", recoveryPath)

@@ -72,6 +72,14 @@ func openFixture(t *testing.T, release, archivePath string) *fixture {
 	return &fixture{meshtest.OpenMesh(t, meshDirectory), t, directory, release}
 }
 
+// upgradeNodes follows the steps of the upgrade: it declares the anchors, starts the nodes, and signs the statement.
+func (f *fixture) upgradeNodes(ids ...topology.NodeID) {
+	f.t.Helper()
+	f.SetAnchorDirectory(f.getPath("anchors"), ids...)
+	meshtest.RequireNoError(f.t, f.Start(ids...))
+	f.Resume()
+}
+
 func (f *fixture) getPath(elements ...string) string {
 	return filepath.Join(f.directory, filepath.Join(elements...))
 }

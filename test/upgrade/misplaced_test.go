@@ -50,7 +50,7 @@ func TestReleasedStoreOfAnotherNodeIsRefusedAndStaysUsable(t *testing.T) {
 			mesh.requireStoreIsRefused(otherMeshDirectory, id, id, expectedText)
 		}
 
-		mesh.StartNodes(allNodes...)
+		mesh.upgradeNodes(allNodes...)
 		mesh.requireReleasedFacts()
 		mesh.requireConflictIsRefused()
 	})

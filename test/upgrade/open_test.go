@@ -85,7 +85,7 @@ func (f *fixture) requireConflictIsRefused() {
 
 func TestReleasedMeshOpensWhole(t *testing.T) {
 	runOnFixtures(t, []string{"mesh", "clean-stop", "interrupted-prune"}, func(t *testing.T, mesh *fixture) {
-		mesh.StartNodes(allNodes...)
+		mesh.upgradeNodes(allNodes...)
 		mesh.requireReleasedFacts()
 		mesh.requireNoSalvage()
 
@@ -111,7 +111,7 @@ func TestReleasedMeshOpensWhole(t *testing.T) {
 func TestReleasedAdminDirectoryRunsEveryCommand(t *testing.T) {
 	runOnFixtures(t, []string{"mesh"}, func(t *testing.T, mesh *fixture) {
 		mesh.RunCommand(exitSuccess, "identity", "renew")
-		mesh.StartNodes(allNodes...)
+		mesh.upgradeNodes(allNodes...)
 		mesh.RunCommand(exitSuccess, "status").RequireText("10 of 10 ready")
 		mesh.RunCommand(exitSuccess, "topology").RequireText("node-6 127.0.0.2:")
 		mesh.RunCommand(exitSuccess, "committee", "usd").RequireText("usd 1 7 6 4 active", "quarantined")

@@ -13,7 +13,7 @@ func TestReleasedPruneOfAWholeEpochIsCompacted(t *testing.T) {
 	runOnFixtures(t, []string{"pruned-epoch"}, func(t *testing.T, mesh *fixture) {
 		// The first start replays the released entries, and the second loads a snapshot.
 		for range 2 {
-			mesh.StartNodes(allNodes...)
+			mesh.upgradeNodes(allNodes...)
 			mesh.requireRounds("eur", eurRounds)
 			result := mesh.RequireReason(mesh.readCertificate("gbp", 0, "first"), certificate.ReasonSealed)
 			meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
@@ -42,7 +42,7 @@ func TestReleasedPruneOfAWholeEpochIsCompacted(t *testing.T) {
 func TestReleasedStoreThatWasKilledDuringAPruneKeepsTheOtherRounds(t *testing.T) {
 	runOnFixtures(t, []string{"interrupted-prune"}, func(_ *testing.T, mesh *fixture) {
 		for range 2 {
-			mesh.StartNodes(allNodes...)
+			mesh.upgradeNodes(allNodes...)
 			mesh.requireRounds("sek", roundRanges{firstUnpruned: 5, firstUnsealed: 5, count: 6})
 			mesh.KillNodes(allNodes...)
 		}

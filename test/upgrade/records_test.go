@@ -79,7 +79,7 @@ func TestReleasedLargeStoreHasEveryRecord(t *testing.T) {
 	runOnFixtures(t, []string{"large-store"}, func(t *testing.T, mesh *fixture) {
 		// The second start reads whatever the first one has migrated.
 		for range 2 {
-			mesh.StartNodes(0)
+			mesh.upgradeNodes(0)
 			mesh.requireNoSalvage()
 			mesh.requireRecords("jpy", 10, 16699, 1)
 			mesh.requireRecords("nok", 0, 1, 4)

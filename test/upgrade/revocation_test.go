@@ -16,8 +16,7 @@ import (
 func TestReleasedNodeRevocationCoversTheOldKeyAndNoReplacement(t *testing.T) {
 	const revoked topology.NodeID = 8
 	runOnFixtures(t, []string{"revoked-node"}, func(t *testing.T, mesh *fixture) {
-		meshtest.RequireNoError(t, mesh.Start(slices.DeleteFunc(slices.Clone(allNodes), func(id topology.NodeID) bool { return id == revoked })...))
-		meshtest.RequireNoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), meshtest.ListOwners(0)...))
+		mesh.upgradeNodes(slices.DeleteFunc(slices.Clone(allNodes), func(id topology.NodeID) bool { return id == revoked })...)
 
 		mesh.RunCommand(exitSuperseded, "node", "--id", revoked.String()).RequireText("the key of node-8 is revoked")
 

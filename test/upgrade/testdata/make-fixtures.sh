@@ -15,7 +15,7 @@
 #
 #   clean-stop         The same, after SIGTERM.
 #   interrupted-prune  The same, after SIGKILL during a prune.
-#   large-store        One node after SIGKILL, with an index and a snapshot of several parts.
+#   large-store        Only a884166, which introduced its index format. One node after SIGKILL, with an index and a snapshot of several parts.
 set -euo pipefail
 
 release=$1
@@ -31,6 +31,13 @@ cd "$work_directory"
 is_first_release() { [[ $release == bbf142f ]]; }
 
 run_qcmesh() { "$executable" --directory mesh "$@"; }
+
+apply_updates() {
+  case $release in
+  bbf142f | a884166) run_qcmesh registry apply "$@" ;;
+  *) run_qcmesh registry apply --yes "$@" ;;
+  esac
+}
 
 start_nodes() {
   for index in "$@"; do
@@ -49,7 +56,7 @@ wait_for_exit() {
 }
 
 kill_nodes() {
-  for index in "$@"; do kill -KILL "${process_ids[$index]}"; done
+  for index in "$@"; do kill -KILL "${process_ids[$index]}" 2>/dev/null || true; done # A revoked node may have exited.
   wait_for_exit "$@"
 }
 
@@ -101,10 +108,10 @@ add_and_retire_group() {
   run_qcmesh topology add --nodes 5
   start_nodes {10..14}
   run_qcmesh topology activate
-  create_committee chf 7 | run_qcmesh registry apply -
+  create_committee chf 7 | apply_updates -
   accept_rounds chf 0 5
   run_qcmesh topology drain 2
-  run_qcmesh registry apply - <<'END'
+  apply_updates - <<'END'
 {"seal": {"committee": "chf", "epoch": 1}}
 {"prune": {"committee": "chf", "epoch": 1}}
 END
@@ -137,11 +144,11 @@ mkdir certificates keys identities receipts
 run_qcmesh init --nodes 10 --base-port "$base_port"
 start_nodes {0..9}
 for committee in eur usd gbp; do create_committee "$committee" 7; done >registry.jsonl
-run_qcmesh registry apply registry.jsonl
+apply_updates registry.jsonl
 
 # eur: rounds 0 to 9 are pruned, 10 to 19 sealed, and 20 to 49 open.
 accept_rounds eur 0 29
-run_qcmesh registry apply - <<'END'
+apply_updates - <<'END'
 {"seal": {"committee": "eur", "epoch": 1, "throughRound": 19}}
 {"prune": {"committee": "eur", "epoch": 1, "throughRound": 9}}
 END
@@ -159,7 +166,7 @@ if ! is_first_release; then
 fi
 
 # gbp: gbp/0 and gbp/1 get a common parent after registration. Round 0 is never sent.
-run_qcmesh registry apply - <<'END'
+apply_updates - <<'END'
 {"lineage": {"id": "gbp/image"}}
 {"lineage": {"id": "gbp/0", "parents": ["gbp/image"]}}
 {"lineage": {"id": "gbp/1", "parents": ["gbp/image"]}}
@@ -196,7 +203,7 @@ cp --archive mesh mesh-copy
 start_nodes {0..9}
 for line in '{"seal": {"committee": "gbp", "epoch": 1}}' '{"prune": {"committee": "gbp", "epoch": 1}}' \
   '{"lineage": {"id": "gbp/2", "parents": ["gbp/image"]}}' '{"seal": {"committee": "usd", "epoch": 1, "throughRound": 0}}'; do
-  run_qcmesh registry apply - <<<"$line"
+  apply_updates - <<<"$line"
 done
 sleep 3 # The stores write the prune to their manifests in the background.
 kill_nodes {0..9}
@@ -217,18 +224,20 @@ write_archive clean-stop
 # A prune first writes a second index run. The delay after each replacement of a manifest
 # leaves the time to kill the node before it merges the two.
 start_from_copy
-create_committee sek 7 | run_qcmesh registry apply -
+create_committee sek 7 | apply_updates -
 accept_rounds sek 0 5
-run_qcmesh registry apply - <<<'{"seal": {"committee": "sek", "epoch": 1, "throughRound": 4}}'
+apply_updates - <<<'{"seal": {"committee": "sek", "epoch": 1, "throughRound": 4}}'
 sleep 3 # Any prune that the start resumed must finish first.
 for index in {0..9}; do
   strace --follow-forks --output=/dev/null --trace=/^rename --inject=/^rename:delay_exit=1s --attach="${process_ids[$index]}" &
   kill_during_prune "$index" &
 done
 sleep 1 # strace attaches.
-run_qcmesh registry apply - <<<'{"prune": {"committee": "sek", "epoch": 1, "throughRound": 4}}'
+apply_updates - <<<'{"prune": {"committee": "sek", "epoch": 1, "throughRound": 4}}'
 wait_for_exit {0..9}
 write_archive interrupted-prune
+
+if [[ $release != a884166 ]]; then exit; fi
 
 # One node has no peer that could hide a lost record, and its archive has each signature once.
 # A store writes a run after at most 16,384 records, and that run has two partitions. The lineage
@@ -243,10 +252,10 @@ start_nodes 0
   create_committee nok 7
   printf '{"lineage": {"id": "image/%0100d"}}\n' {0..3999}
 } >registry.jsonl
-run_qcmesh registry apply registry.jsonl
+apply_updates registry.jsonl
 accept_rounds nok 0 5
 accept_in_bulk 0 199
-run_qcmesh registry apply - <<'END'
+apply_updates - <<'END'
 {"seal": {"committee": "jpy", "epoch": 1, "throughRound": 9}}
 {"prune": {"committee": "jpy", "epoch": 1, "throughRound": 9}}
 END
