@@ -45,7 +45,7 @@ type damageLocator struct {
 // newDamageLocator must precede every change of a salvage. It returns nil if the manifest does not say what the store had.
 func (r *recovery) newDamageLocator() *damageLocator {
 	previous := r.manifest
-	if !previous.hasStoreID() || previous.origin != OriginFormatted || previous.version == formatVersion && r.journals.current == nil {
+	if !previous.hasStoreID() || previous.origin != OriginFormatted || previous.logVersion.hash != 0 && r.journals.current == nil {
 		return nil
 	}
 	// Without a clean shutdown a manifest of version 3 lacks the end of the log, so nothing may suggest a loss there.

@@ -156,7 +156,11 @@ func (j *journalFile) removeOtherJournals() error {
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name == j.getName() })
-	if err := j.directory.removeFiles(append(names, temporaryJournalName)); err != nil {
+	return j.removeFiles(append(names, temporaryJournalName))
+}
+
+func (j *journalFile) removeFiles(names []string) error {
+	if err := j.directory.removeFiles(names); err != nil {
 		return err
 	}
 	return j.directory.fs.SyncDirectory(j.directory.path)

@@ -174,7 +174,7 @@ func (s *journalSet) compareLog(loaded *manifest, filesEnd Position) {
 		}
 	}
 	switch {
-	case len(s.names) == 0 && loaded.version != 0 && loaded.version < formatVersion:
+	case len(s.names) == 0 && loaded.isDecoded() && loaded.logVersion.hash == 0:
 		s.findings = JournalUpgraded
 	case len(s.readable) == 0:
 		s.findings = JournalMissing
@@ -185,9 +185,9 @@ func (s *journalSet) compareLog(loaded *manifest, filesEnd Position) {
 		s.findings |= other.newest.findings & JournalMissing
 		switch {
 		case len(s.commits) > 0:
-		case loaded.version == 0:
+		case !loaded.isDecoded():
 			s.commits = other.listAllCommits()
-		case loaded.version == formatVersion:
+		case loaded.logVersion.hash != 0:
 			s.commits = other.listDamagedContinuation(loaded.logVersion)
 		}
 	}

@@ -101,6 +101,9 @@ func (m *manifest) advanceLog(version logVersion) {
 	m.logVersion, active.end = version, max(active.end, version.end)
 }
 
+// isDecoded is false for the manifest of a new or salvaged store.
+func (m *manifest) isDecoded() bool { return m.version != 0 }
+
 func (m *manifest) hasStoreID() bool { return m.version >= legacyJournalFormatVersion }
 
 func (m *manifest) getLogSize() (size Position) {

@@ -67,3 +67,15 @@ func TestLegacyStoreIsStaleOnceItsUpgradeHasCommitted(t *testing.T) {
 		}
 	}
 }
+
+// The caller finds that the store belongs to another node, and closes it without a Put.
+func TestStartWithoutACommitLeavesNoJournal(t *testing.T) {
+	for _, fixture := range legacyFixtures {
+		fileSystem, load := loadLegacyStore(t, fixture)
+		for _, image := range collectCrashImages(fileSystem, load, func() { load.runStore(t, fileSystem, 0) }) {
+			verifyImageWithFindings(t, image, OriginFormatted, JournalUpgraded)
+		}
+		require.Equal(t, "journals", len(fileSystem.listJournalNames()), 0)
+		requireLastingFindings(t, fileSystem, load.copyHistory(), JournalUpgraded)
+	}
+}

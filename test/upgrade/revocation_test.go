@@ -32,7 +32,7 @@ func TestReleasedNodeRevocationCoversTheOldKeyAndNoReplacement(t *testing.T) {
 			return err
 		})
 		meshtest.RequireEqual(t, "readiness of the revoked node", process.CheckReady(t.Context()) == nil, false)
-		mesh.RunCommand(exitNegative, "status").RequireText("qcmesh topology replace node-8")
+		mesh.RunCommand(exitSuccess, "status").RequireText("degraded", "qcmesh topology replace node-8")
 
 		mesh.KillNodes(revoked)
 		mesh.RunCommand(exitSuccess, "topology", "replace", revoked.String())
