@@ -131,8 +131,8 @@ func listCommits(frames []*frame) (commits []journaledCommit) {
 }
 
 // findContinuation returns the commits that follow the log of loaded, and whether they are all that
-// the journal has had. filesEnd is the end of the last written segment.
-func (j *foundJournal) findContinuation(loaded *manifest, filesEnd Position) (commits []journaledCommit, isComplete bool) {
+// the journal has had.
+func (j *foundJournal) findContinuation(loaded *manifest, files *listing) (commits []journaledCommit, isComplete bool) {
 	frames, isComplete := j.listFrames(loaded.logVersion, j.newest.version)
 	commits = listCommits(frames)
 	switch {
@@ -144,7 +144,7 @@ func (j *foundJournal) findContinuation(loaded *manifest, filesEnd Position) (co
 		return nil, false
 	}
 	// A segment gets only records that the journal has.
-	return commits, filesEnd <= alignToSector(j.newest.version.end)
+	return commits, files.getWrittenEnd(loaded.getActiveSegment().base) <= alignToSector(j.newest.version.end)
 }
 
 // listDamagedContinuation returns the remaining commits after version, if the journal has led through it.
@@ -165,9 +165,9 @@ func (j *foundJournal) listAllCommits() (commits []journaledCommit) {
 }
 
 // compareLog selects the journal that continues the log of loaded, which has no segment if the manifest is unreadable.
-func (s *journalSet) compareLog(loaded *manifest, filesEnd Position) {
+func (s *journalSet) compareLog(loaded *manifest, files *listing) {
 	for _, candidate := range s.readable {
-		if commits, isComplete := candidate.findContinuation(loaded, filesEnd); isComplete {
+		if commits, isComplete := candidate.findContinuation(loaded, files); isComplete {
 			s.current, s.commits = candidate, commits
 			s.compareOtherJournals()
 			return

@@ -3,6 +3,7 @@ package storage
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -27,7 +28,9 @@ func TestOpenWaitsForALateJournalWriteOfAKilledProcess(t *testing.T) {
 	var hasWriteEnded atomic.Bool
 	paths, err := filepath.Glob(filepath.Join(filepath.Dir(path), "*"+journalSuffix))
 	require.NoError(t, err)
-	go func() {
+	var unlocker sync.WaitGroup
+	defer unlocker.Wait()
+	unlocker.Go(func() {
 		// Open renames the journal before it takes the lock.
 		for _, err := os.Stat(paths[0]); err == nil; _, err = os.Stat(paths[0]) {
 			time.Sleep(time.Millisecond)
@@ -35,7 +38,7 @@ func TestOpenWaitsForALateJournalWriteOfAKilledProcess(t *testing.T) {
 		time.Sleep(50 * time.Millisecond) // A longer delay can only make the test stricter.
 		hasWriteEnded.Store(true)
 		_ = lockFile(lateWriter, syscall.LOCK_UN) // Open fails otherwise.
-	}()
+	})
 	store = openStore(t, directory, nil, &smallLimits)
 	defer store.closeStore()
 	require.Equal(t, "the late write has ended before Open", hasWriteEnded.Load(), true)

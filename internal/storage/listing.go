@@ -28,10 +28,10 @@ func (l *listing) containsStore() bool {
 	return l.hasManifest || l.hasCorruptionMarker || slices.ContainsFunc(l.segments, isWritten)
 }
 
-// getWrittenEnd returns the end of the last file of a written segment, or 0.
-func (l *listing) getWrittenEnd() (end Position) {
+// getWrittenEnd returns the highest end of the files of the written segments that start at or after base, or 0.
+func (l *listing) getWrittenEnd(base Position) (end Position) {
 	for _, found := range l.segments {
-		if isWritten(found) {
+		if isWritten(found) && found.base >= base {
 			end = max(end, found.end)
 		}
 	}

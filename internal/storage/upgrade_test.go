@@ -22,6 +22,11 @@ func loadLegacyStore(t *testing.T, fixture string) (*memoryFS, *workload) {
 		require.NoError(t, err)
 		fileSystem.setFile(filepath.Base(path), data)
 	}
+	if fixture == "version2" {
+		// That release extended a segment with zeros ahead of its records, so the file can overlap the later positions.
+		name := fileSystem.findNames(".log")[0]
+		fileSystem.setFile(name, setLength(fileSystem.getFile(name), 256<<10))
+	}
 	for round := range 50 {
 		load.puts = append(load.puts, put{Key{Space: 1, Round: uint64(round)}, bytes.Repeat([]byte{byte(round)}, 100+round*7)})
 	}
