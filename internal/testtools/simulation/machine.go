@@ -41,6 +41,8 @@ type machine struct {
 	// earlierProgress is the anchor.bin of an earlier release, and isEarlierRelease means that such a release wrote the store.
 	earlierProgress  []wire.Progress
 	isEarlierRelease bool
+	// needsStatement lasts from a start on a copied journal or an earlier release's store until a recovery has ended.
+	needsStatement bool
 	disruptionMarker uint64
 	// incarnation is the last that has recovered on the machine, or 0 after a rollback of the anchor directory.
 	// Only the operator knows it.
@@ -74,6 +76,7 @@ func (d *disk) openJournal() host.AnchorState {
 		finding = host.AnchorEarlierRelease
 	}
 	m.journal, m.isEarlierRelease = &journal{content: d.image, finding: finding}, false
+	m.needsStatement = m.needsStatement || finding == host.AnchorCopied || finding == host.AnchorEarlierRelease
 	return finding
 }
 

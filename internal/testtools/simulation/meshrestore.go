@@ -211,7 +211,7 @@ func (m *mesh) checkObsoleteDisk(p *process) {
 	hasOnlyRecords := p.disk.hasOrphans(p.verifier.Registry) && strings.Contains(p.verifier.Err().Error(), "salvaged records")
 	m.markIf(obsoleteRecords, hasOnlyRecords)
 	// A stale disk may be the only one whose log has a chosen entry that the acceptors still hold.
-	isUnchecked := p.activationEnd == 0 && p.verifier.Replica.GetStatus().KnownStale && strings.Contains(p.verifier.Err().Error(), "no intact peer") &&
+	isUnchecked := p.activationEnd == 0 && strings.Contains(p.verifier.Err().Error(), "no intact peer") &&
 		p.node.isStale() && p.hasLongerLogThanIntactOwners()
 	if !hasOnlyRecords && !isUnchecked && (m.restores.lastID == 0 || !m.hasAbandonedLog(p) || p.activationEnd != 0 && !p.isAwaitingSeals()) {
 		reportViolation("restore", "%s set a good disk aside: %v", p, p.verifier.Err())

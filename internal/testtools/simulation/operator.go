@@ -6,7 +6,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
 // operatorDelay bounds the time from a node's request for `qcmesh resume` to the command.
@@ -54,7 +53,7 @@ func (m *mesh) countVoters(group topology.GroupID) int {
 
 // deservesStatement reports whether no declaration covers p's anchor, its machine was not rolled back, and its node has no other.
 func (p *process) deservesStatement() bool {
-	isVouched := p.anchor.IsDeclared && (p.anchor.State == host.AnchorMatched || p.hasBeenActive)
+	isVouched := p.anchor.IsDeclared && !p.disk.machine.needsStatement
 	return !isVouched && p.disk.machine.incarnation == p.node.incarnation && len(p.node.disks) == 1
 }
 

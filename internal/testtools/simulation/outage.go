@@ -78,7 +78,7 @@ func (m *mesh) runOutage(group topology.GroupID, site int, disturb func(*mesh, [
 	m.isOperatorAbsent = true
 	disturb(m, running, drawElement(m.random, owners...))
 	next := m.moveToUnusedRound(accepted)
-	if !m.hasDeclaredAnchors && len(owners) == m.layout.Majority() {
+	if !m.hasDeclaredAnchors && len(owners) == m.layout.Majority() && m.layout.Replicas > 2 { // In a group of two, an active peer suffices.
 		m.requireRequestForResume(owners, next)
 	}
 	m.isOperatorAbsent = m.hasDeclaredAnchors

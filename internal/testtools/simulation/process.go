@@ -197,7 +197,7 @@ func (p *process) detectRecovery() {
 	activeCount := m.countOwners(n.group, func(owner *node) bool { return owner != n && owner.findVoter() != nil })
 	m.markIf(coldStart, n.isStale() && activeCount < m.layout.RecoveryQuorum())
 	m.markIf(twoActiveCopies, n.findVoter() != nil)
-	p.hasRecovered, p.disk.machine.incarnation = true, incarnation
+	p.hasRecovered, p.disk.machine.incarnation, p.disk.machine.needsStatement = true, incarnation, false
 	// A copy with a revoked key cannot supersede its replacement, whatever its incarnation.
 	if incarnation > n.incarnation || n.current == nil && (!p.hadDuplicate || p.disk.keyGeneration > n.incarnationKeyGeneration) {
 		if n.current == nil {
