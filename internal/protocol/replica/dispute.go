@@ -99,10 +99,12 @@ func (r *Replica) renewDisputes() {
 		return
 	}
 	for index, d := range r.disputes.entries {
-		if d.incarnation == last {
+		// A successor's disputes are from a crash between this write and that of its activation.
+		if d.incarnation == last || slices.Contains(r.lastActive.successors, d.incarnation) {
 			d.incarnation, r.disputes.unsaved = r.recovery.incarnation, append(r.disputes.unsaved, index)
 		}
 	}
+	r.saveDisputes()
 }
 
 func (r *Replica) addDispute(key disputeKey, sets []bitset.Set, incarnation quorum.Incarnation) {
@@ -123,7 +125,7 @@ func (r *Replica) sendDisputeRead(d *dispute) {
 		return
 	}
 	delete(t.byID, d.id)
-	d.id, d.version, d.nextRead = h.NewRequestID(), epoch.Version, h.Now.Add(disputeInterval)
+	d.id, d.version, d.nextRead = h.NewRecordRequestID(d.Key, d.digest, epoch.Version), epoch.Version, h.Now.Add(disputeInterval)
 	d.tally, d.refusing, d.marking = quorum.Tally{}, 0, 0
 	t.byID[d.id], t.queue = d, append(t.queue, d)
 	h.Broadcast(h.Group, 0, &wire.Read{Dependency: h.DependOn(d.version), ID: d.id, Key: d.Key})

@@ -78,7 +78,8 @@ type attempt struct {
 	fullyCompared      quorum.Slots
 	comparisonDeadline time.Time
 	// acceptors are the Paxos registers of the fenced peers.
-	acceptors []wire.AcceptorState
+	acceptors       []wire.AcceptorState
+	statementCopies [topology.MaxReplicas]statementCopy
 }
 
 // restartRecovery makes the node recover from step 1, as after a restart.
@@ -169,7 +170,7 @@ func (r *Replica) isAttemptObsolete() bool {
 			return true
 		case !a.fenced.Has(slot) && h.IsDue(a.fenceDeadline):
 			return true
-		case a.fenced.Has(slot) && !copied.Has(slot) && !r.sources[slot].isCopying:
+		case a.fenced.Has(slot) && !copied.Has(slot) && !r.sources[slot].isCopying && !a.statementCopies[slot].isRunning:
 			return true // the peer stopped or restarted during the copy
 		}
 	}

@@ -65,47 +65,51 @@ const (
 	kindRepairReply
 	kindStatements
 	kindStatementsReply
+	kindStatementScan
+	kindStatementScanReply
 )
 
 var constructors = [...]func() Message{
-	kindMerge:           construct[Merge],
-	kindMergeReply:      construct[MergeReply],
-	kindRead:            construct[Read],
-	kindReadReply:       construct[ReadReply],
-	kindReserve:         construct[Reserve],
-	kindReserveReply:    construct[ReserveReply],
-	kindFence:           construct[Fence],
-	kindFenceReply:      construct[FenceReply],
-	kindWitnessQuery:    construct[WitnessQuery],
-	kindWitnessReply:    construct[WitnessReply],
-	kindReport:          construct[Report],
-	kindSuperseded:      construct[Superseded],
-	kindScan:            construct[Scan],
-	kindScanReply:       construct[ScanReply],
-	kindFetch:           construct[Fetch],
-	kindFetchReply:      construct[FetchReply],
-	kindGossip:          construct[Gossip],
-	kindLogPull:         construct[LogPull],
-	kindLogEntries:      construct[LogEntries],
-	kindProofs:          construct[Proofs],
-	kindAddressBook:     construct[AddressBook],
-	kindProposal:        construct[Proposal],
-	kindProposalReply:   construct[ProposalReply],
-	kindSync:            construct[Sync],
-	kindSyncReply:       construct[SyncReply],
-	kindBarrier:         construct[Barrier],
-	kindBarrierReply:    construct[BarrierReply],
-	kindRelay:           construct[Relay],
-	kindRelayReply:      construct[RelayReply],
-	kindFork:            construct[Fork],
-	kindAddressProbe:    construct[AddressProbe],
-	kindAddressInUse:    construct[AddressInUse],
-	kindLinkChallenge:   construct[LinkChallenge],
-	kindLinkResponse:    construct[LinkResponse],
-	kindRepair:          construct[Repair],
-	kindRepairReply:     construct[RepairReply],
-	kindStatements:      construct[Statements],
-	kindStatementsReply: construct[StatementsReply],
+	kindMerge:              construct[Merge],
+	kindMergeReply:         construct[MergeReply],
+	kindRead:               construct[Read],
+	kindReadReply:          construct[ReadReply],
+	kindReserve:            construct[Reserve],
+	kindReserveReply:       construct[ReserveReply],
+	kindFence:              construct[Fence],
+	kindFenceReply:         construct[FenceReply],
+	kindWitnessQuery:       construct[WitnessQuery],
+	kindWitnessReply:       construct[WitnessReply],
+	kindReport:             construct[Report],
+	kindSuperseded:         construct[Superseded],
+	kindScan:               construct[Scan],
+	kindScanReply:          construct[ScanReply],
+	kindFetch:              construct[Fetch],
+	kindFetchReply:         construct[FetchReply],
+	kindGossip:             construct[Gossip],
+	kindLogPull:            construct[LogPull],
+	kindLogEntries:         construct[LogEntries],
+	kindProofs:             construct[Proofs],
+	kindAddressBook:        construct[AddressBook],
+	kindProposal:           construct[Proposal],
+	kindProposalReply:      construct[ProposalReply],
+	kindSync:               construct[Sync],
+	kindSyncReply:          construct[SyncReply],
+	kindBarrier:            construct[Barrier],
+	kindBarrierReply:       construct[BarrierReply],
+	kindRelay:              construct[Relay],
+	kindRelayReply:         construct[RelayReply],
+	kindFork:               construct[Fork],
+	kindAddressProbe:       construct[AddressProbe],
+	kindAddressInUse:       construct[AddressInUse],
+	kindLinkChallenge:      construct[LinkChallenge],
+	kindLinkResponse:       construct[LinkResponse],
+	kindRepair:             construct[Repair],
+	kindRepairReply:        construct[RepairReply],
+	kindStatements:         construct[Statements],
+	kindStatementsReply:    construct[StatementsReply],
+	kindStatementScan:      construct[StatementScan],
+	kindStatementScanReply: construct[StatementScanReply],
 }
 
 func construct[T any, P interface {
@@ -185,8 +189,8 @@ type Dependency struct{ Checkpoint registry.Checkpoint }
 // GetDependency implements Dependent.
 func (d *Dependency) GetDependency() *registry.Checkpoint { return &d.Checkpoint }
 
-// RequestID matches a reply to its request. Each start of a node begins at a
-// random value, so a reply to an earlier start matches nothing.
+// RequestID matches a reply to its request. It is pseudorandom,
+// so a reply to an earlier start matches nothing.
 type RequestID uint64
 
 // Code implements codec.Value.
