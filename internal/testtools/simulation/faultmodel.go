@@ -29,7 +29,7 @@ func (m *mesh) drawFaultBound(group topology.GroupID) (bound faultBound) {
 	case m.restores.isRolledBack, m.isRetired(group), !m.hasStarted():
 	case m.toleratesSilentOwner() && m.drawBool(0.35):
 		bound.silent, bound.stale = drawElement(m.random, owners...), drawElement(m.random, owners...)
-	case group != topology.RegistryGroup && int(group) < m.genesis.GroupCount && m.drawBool(0.2):
+	case group != topology.RegistryGroup && int(group) < m.genesis.GroupCount && m.drawBool(0.35):
 		// The simulator has no administrator's journal, from which a restore would replay a lost registry log.
 		bound.unbounded = owners
 	}
@@ -68,24 +68,30 @@ func (p *process) observeFence(message wire.Message) {
 }
 
 // revertSilently returns the silent owner to an image that has its anchor, under a false declaration or
-// statement, or to a snapshot of its memory without any signal.
+// statement, or to a snapshot of its memory without any signal. It may instead take that snapshot.
 func (g *faultGenerator) revertSilently(*process) {
-	n := g.bound.silent
-	switch p := n.findVoter(); {
+	n, snapshot := g.bound.silent, g.silentSnapshot
+	switch {
 	case n.hasCopy() || n.isDown:
-	case p != nil && p.isIdle() && g.drawBool(0.5):
-		snapshot := p.takeSnapshot()
-		p.schedule(g.drawDuration(min(g.maxFaultDuration, g.end-g.now)), func() {
-			if !n.hasCopy() && n.findVoter() == p {
-				g.mark(silentSnapshot)
-				snapshot.resumeProcess(resumption{})
-			}
-		})
+	case g.drawBool(0.2) && g.saveSilentOwner():
+	case snapshot != nil && snapshot.process.disk == n.disks[0] && g.drawBool(0.7):
+		g.mark(silentSnapshot)
+		snapshot.resumeProcess(resumption{})
 	default:
 		g.mark(falseDeclaration)
 		n.revertMachine(n.drawBackup())
 		g.scheduleStart(n)
 	}
+}
+
+// saveSilentOwner reports whether it could take a snapshot.
+func (g *faultGenerator) saveSilentOwner() bool {
+	p := g.bound.silent.findVoter()
+	if p == nil || !p.isIdle() {
+		return false
+	}
+	g.silentSnapshot = p.takeSnapshot()
+	return true
 }
 
 // revertMachine returns the machine and its anchor to content, although the declaration or the operator says otherwise.

@@ -22,6 +22,8 @@ type faultGenerator struct {
 	maxFaultDuration, maxDowntime time.Duration
 	// end is the simulated time at which the faults stop.
 	end time.Duration
+	// silentSnapshot is of the bound's silent owner, or nil.
+	silentSnapshot *processSnapshot
 }
 
 var faultKinds = []func(*faultGenerator, *process){
@@ -81,6 +83,7 @@ func startFaults(m *mesh, duration time.Duration) {
 	m.bound = m.drawFaultBound(g.targetGroup)
 	switch {
 	case m.bound.silent != nil:
+		g.saveSilentOwner()
 		g.mix = append(g.mix, (*faultGenerator).revertSilently, (*faultGenerator).revertSilently)
 	case m.bound.unbounded != nil:
 		g.mix = append(g.mix, (*faultGenerator).rollBackDisk, (*faultGenerator).eraseDisk)

@@ -42,7 +42,7 @@ type machine struct {
 	earlierProgress  []wire.Progress
 	isEarlierRelease bool
 	// needsStatement lasts from a start on a copied journal or an earlier release's store until a recovery has ended.
-	needsStatement bool
+	needsStatement   bool
 	disruptionMarker uint64
 	// incarnation is the last that has recovered on the machine, or 0 after a rollback of the anchor directory.
 	// Only the operator knows it.

@@ -132,7 +132,8 @@ func (m *mesh) endFaultsWithoutSite() {
 	for _, n := range running {
 		n.crash()
 	}
-	if slices.ContainsFunc(running, func(n *node) bool { return n.isStale() || n.incarnation == 0 || len(n.disks) > 1 }) || m.addressBook.Version > 1 {
+	if slices.ContainsFunc(running, func(n *node) bool { return n.isStale() || n == m.bound.silent || len(n.disks) > 1 }) ||
+		!m.hasStarted() || m.addressBook.Version > 1 {
 		return
 	}
 	m.repairEnvironment()

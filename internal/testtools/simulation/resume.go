@@ -13,6 +13,7 @@ type processSnapshot struct {
 	memory        *memoryImage
 	disk          image
 	journal       *journal
+	activationEnd storage.Position
 	relocationEnd storage.Position
 }
 
@@ -35,7 +36,8 @@ func (p *process) isIdle() bool {
 func (p *process) takeSnapshot() *processSnapshot {
 	p.mesh.logf("%s is saved in a snapshot", p)
 	return &processSnapshot{
-		process: p, memory: captureMemory(p.verifier), disk: p.disk.image, journal: p.store.journal, relocationEnd: p.store.relocationEnd,
+		process: p, memory: captureMemory(p.verifier), disk: p.disk.image, journal: p.store.journal, activationEnd: p.activationEnd,
+		relocationEnd: p.store.relocationEnd,
 	}
 }
 
@@ -54,9 +56,11 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 	p.disk.image, p.store.image, p.store.relocationEnd, p.store.journal = s.disk, s.disk, s.relocationEnd, s.journal
 	p.store.records, p.store.isSyncing, p.store.hasFailed = slices.Clip(s.disk.records), false, false
 	p.resumeCount++
+	p.activationEnd, p.hasRecovered, p.isExiting = s.activationEnd, true, false
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
-	if kind.hasSignal || !m.toleratesSilentOwner() || p.verifier.Vector[p.verifier.Slot] != p.node.incarnation {
-		p.node.current = nil
+	p.node.current = nil
+	if !kind.hasSignal && m.toleratesSilentOwner() && p.verifier.Vector[p.verifier.Slot] == p.node.incarnation {
+		p.node.current = p.disk
 	}
 	if kind.hasSignal {
 		machine.disruptionMarker++

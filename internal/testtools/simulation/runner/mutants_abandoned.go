@@ -21,7 +21,7 @@ func init() {
 			{"protocol/registrylog/placements.go", "\tl.unsavedPlacements = append(", "\tif len(record.placements) == 0 { return }\nl.unsavedPlacements = append("},
 		}},
 		mutant{"abandoned: orphans that a restart forgets", []edit{
-			{"protocol/registrylog/salvage.go", "h.Put(orphansKey, 0, s)", ""},
+			{"protocol/registrylog/salvage.go", "l.host.Put(orphansKey, 0, s)", ""},
 		}},
 		mutant{"abandoned: orphans copied to peers", []edit{
 			{"protocol/replica/copier.go", "if r.host.Err() == nil && !r.skipOrphan(slot, stored.Key)",

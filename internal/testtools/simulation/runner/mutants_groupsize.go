@@ -1,7 +1,7 @@
 package main
 
 func init() {
-	mutants = append(mutants, mutant{"unconfirmed votes for a client with an unchecked group size", []edit{
-		{"protocol/voter/confirm.go", "node <= assumed.Owner(", "node < assumed.Owner("},
+	mutants = append(mutants, mutant{"votes counted for another group size", []edit{
+		{"protocol/collector/count.go", "vote.Replicas != layout.Replicas || ", ""},
 	}})
 }

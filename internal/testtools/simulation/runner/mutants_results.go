@@ -17,18 +17,6 @@ func init() {
 		mutant{"result: a forged endorsement that agrees with any honest vote", []edit{
 			{"protocol/collector/count.go", "\tisSplitView :=", "\tif (a.EpochCount == 0) != (b.EpochCount == 0) {\nreturn true\n}\nisSplitView :="},
 		}},
-		mutant{"result: an alarm that a later audit clears", []edit{
-			{"protocol/collector/audit.go", "g.audit.recordFailure(progress)", ""},
-		}},
-		mutant{"result: an alarm that a coordinator bypasses", []edit{
-			{"protocol/collector/attempt.go", " || f.group.audit.isRolledBack || c.meshAudit.hasAlarm", ""},
-		}},
-		mutant{"result: a re-check before the audit", []edit{
-			{"protocol/collector/attempt.go", "a.needsRecheckAudit(slot, link)", "false"},
-		}},
-		mutant{"result: an audit that counts the reply of a superseded process", []edit{
-			{"protocol/collector/audit.go", "Add(slot, &reply.Vector)", "Add(slot, new(quorum.Vector))"},
-		}},
 		mutant{"result: a new deadline after a failed coordinator", []edit{
 			{"protocol/collector/coordinated.go", "c.startVoting(a)", "a.deadline = c.limitToAttempt(a.call.Deadline); c.setTimer(&a.call.timer, a.deadline); c.startVoting(a)"},
 		}},

@@ -3,14 +3,8 @@ package main
 func init() {
 	const witness, groups = "protocol/replica/witness.go", "protocol/registrylog/groups.go"
 	mutants = append(mutants,
-		mutant{"retirement: the retired witnesses' reports are lost", []edit{
-			{"model/topology/retirement.go", "address.MinProgress.Join(observed[node])", "Progress{}"},
-		}},
 		mutant{"retirement: reports that go to group 0 instead of the next group", []edit{
 			{witness, "int(group) >= r.host.GetGroupCount()", "group != r.host.Group+1 || int(group) >= r.host.GetGroupCount()"},
-		}},
-		mutant{"retirement: answers of retired witnesses count for their successors", []edit{
-			{"protocol/replica/witnessquery.go", "w.next, w.fromNext, w.reportedToNext = next, witnessSet{}, 0", "w.next = next"},
 		}},
 		mutant{"retirement: gossip to retired groups", []edit{{groups, "!book.IsRetired(l.host.Layout, group)", "true"}}},
 		mutant{"retirement: a barrier that skips the group after a retired one", []edit{

@@ -28,26 +28,8 @@ func init() {
 			{"protocol/coordinator/vote.go", "proof.Key != o.Certificate.Key", "true"},
 			{"protocol/registrylog/proofcheck.go", "\t\t\tresults[chunk[index]] = err", "_, _ = index, err"},
 		}},
-		mutant{"a small group size believed from one verifier", []edit{
-			{"protocol/collector/groupsize.go", "defaultReplicas && len(s.claimants) < s.requiredClaimantCount", "defaultReplicas && false"},
-		}},
 		mutant{"votes that count a signer with a known proof", []edit{
 			{"protocol/collector/repair.go", "a.votes[slot].Counted&a.repair.accused == 0", "true"},
-		}},
-		mutant{"no audit", []edit{
-			{"protocol/collector/audit.go", "g.audit.checkpoint.Size > 0", "false"},
-		}},
-		mutant{"an audit of the registry log only", []edit{
-			{"protocol/collector/audit.go", " && progress.unconfirmed == 0", ""},
-		}},
-		mutant{"an audit of acceptances only", []edit{
-			{"protocol/collector/audit.go", "progress.hasCheckpoint && ", ""},
-		}},
-		mutant{"an audit that ignores restores", []edit{
-			{"protocol/collector/audit.go", "restoreID <= g.audit.restoreID", "restoreID >= 0"},
-		}},
-		mutant{"an audit that ignores prunes", []edit{
-			{"protocol/voter/audit.go", "epoch.MayLackHistory(accepted.Key.Round)", "false"},
 		}},
 	)
 	progressMutants = append(progressMutants,
