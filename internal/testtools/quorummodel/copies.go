@@ -62,7 +62,7 @@ type copiesModel struct {
 	omitsFenceRule, omitsFenceCopy, omitsDurableDistrust bool
 	// trustsDiskBeforeRestore leaves a disk trusted when it learns of a restore that it has missed.
 	trustsDiskBeforeRestore bool
-	// ignoresUntrustedFences takes no fence from a disk with distrust.
+	// ignoresUntrustedFences takes no fence from a disk with distrust. It is safe, so a stale disk may erase its fences.
 	ignoresUntrustedFences bool
 	// forgetsReplacement lets a loss of data/ turn distrustReplaced into distrustStale.
 	forgetsReplacement bool

@@ -29,6 +29,7 @@ func ignoreUntrustedFences(m *copiesModel) { m.ignoresUntrustedFences = true }
 func TestCopiesAreSafe(t *testing.T) {
 	runSafeCases(t, newCopiesChecker, []safeCase[copiesModel]{
 		{"2/c1i4s1/only copies", small, newCopiesModel(2, 1, 4, 1, keepDisks)},
+		{"2/c2i4s0/no running copies", small, newCopiesModel(2, 2, 4, 0, stopOtherMachine)},
 		{"3/c2i3s1/any stale", large, newCopiesModel(3, 2, 3, 1)},
 		{"4/c1i3s0/fault model", small, newCopiesModel(4, 1, 3, 0, boundByFaultModel)},
 		{"4/c2i3s0/any stale", large, newCopiesModel(4, 2, 3, 0)},
@@ -53,6 +54,7 @@ func TestCopiesAreSafe(t *testing.T) {
 		{"6/c2i4s0/others stale", large, newCopiesModel(6, 2, 4, 0, keepCopyableDisks)},
 		{"6/c3i3s0/others stale", large, newCopiesModel(6, 3, 3, 0, keepCopyableDisks)},
 		{"6/c2i3s0/unvouched copies", large, newCopiesModel(6, 2, 3, 0, keepCopyableDisks, addUnvouchedCopies, boundByThreeStale)},
+		{"6/c2i3s0/unvouched copies that stop", large, newCopiesModel(6, 2, 3, 0, keepCopyableDisks, addUnvouchedCopies, stopOtherMachine)},
 		{"6/c3i4s0/after a restore", large, newCopiesModel(6, 3, 4, 0, keepCopyableDisks, followRestore)},
 		{"6/c2i2s0/only trusted fences/fault model", large, newCopiesModel(6, 2, 2, 0, ignoreUntrustedFences, boundByFaultModel)},
 		{"6/c2i4s0/only trusted fences/others stale", large, newCopiesModel(6, 2, 4, 0, ignoreUntrustedFences, keepCopyableDisks)},
@@ -68,10 +70,19 @@ func TestCopiesCounterexamples(t *testing.T) {
 			return canRecoverAsBuilt(groupSize, set)
 		}
 	}
+	acceptOneTrustedOwner := func(m *copiesModel) {
+		m.canRecover = func(groupSize int, set readSet) bool {
+			return canRecoverAsBuilt(groupSize, set) || set.trustedCount == 1 && set.replacedCount == 0
+		}
+	}
 	runUnsafeCases(t, newCopiesChecker, []unsafeCase[copiesModel]{
 		{
 			"2/running copies of both owners", newCopiesModel(2, 2, 2, 0, keepDisks, stopOtherMachine), func(m *copiesModel) { m.keepsRunning = true }, violationSecondDigest,
 			"0' recovers from 1; 0',1 accept X; 1' recovers from 0; 0,1' accept Y",
+		},
+		{
+			"2/one trusted owner suffices", newCopiesModel(2, 1, 2, 0, stopOtherMachine), acceptOneTrustedOwner, violationSecondDigest,
+			"0' recovers from 1; 0',1 accept X; 1 restarts known stale; 0 recovers from 1; 1 recovers from 0; 0,1 accept Y",
 		},
 		{
 			"5/no fence rule", newCopiesModel(5, 1, 2, 0, keepDisks, stopOtherMachine), func(m *copiesModel) { m.omitsFenceRule = true }, violationSecondDigest,

@@ -8,7 +8,7 @@
 //	journalModel     the comparison of a store with its journal
 //	trustModel       one node's trust through crashes, snapshots, statements and the upgrade
 //
-// A model's zero options are the rules as built, and each further option weakens one rule or exceeds the fault model.
+// A model's first fields bound the search. Each Boolean after them weakens one rule, and is false for the rules as built.
 // The recovery's counts are the product's own quorum.ReadSet. All other rules are restated here, so
 // these tests check the design, and package simulation checks the code.
 //

@@ -4,6 +4,7 @@ package quorummodel
 // Its invariant is the premise of the group models: a node that counts as trusted has every write that it acknowledged.
 //
 // Each commit is checkpointed at once, so a store matches a journal if both have the same last commit; journalModel covers the lag.
+// The model keeps one further journal, the oldest, where the product keeps all.
 // Declarations and statements are true. A statement says nothing about data/ alone, whose rollback the anchor must reveal.
 type trustModel struct {
 	// startsBeforeUpgrade begins with a store and an anchor.bin of an earlier release.
@@ -208,6 +209,9 @@ func (m *trustModel) compareAnchor(s *trustState) finding {
 		return anchor.journal.finding
 	case anchor.keptJournal.lastCommit == data.lastCommit:
 		anchor.journal, anchor.keptJournal = anchor.keptJournal, anchor.journal
+		if anchor.keptJournal.finding == findingStale {
+			return anchor.journal.finding // The node was never active on the other journal.
+		}
 		return max(anchor.journal.finding, findingNeedsStatement)
 	}
 	if anchor.keptJournal.lastCommit == noID {
