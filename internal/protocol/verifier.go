@@ -28,6 +28,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/coordinator"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/recovery"
 	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
 	"github.com/wilhaven/qcmesh/internal/protocol/replica"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
@@ -54,6 +55,7 @@ type Config struct {
 type Verifier struct {
 	*host.Host
 	Log         *registrylog.Log
+	Recovery    *recovery.Recovery
 	Replica     *replica.Replica
 	Coordinator *coordinator.Coordinator
 	Voter       *voter.Voter
@@ -85,24 +87,25 @@ func New(config Config, now time.Time) *Verifier {
 	v.links, v.handleMessage = make(map[host.Peer]*acceptedLink), v.handleVerifiedMessage
 	disk := v.loadOwnStore(config)
 	v.stopIfRevoked()
-	v.Replica = replica.New(v.Host, v.Log, disk, config.FingerprintKey)
+	v.Recovery = recovery.New(v.Host, v.Log, disk)
+	v.Replica = replica.New(v.Host, v.Log, v.Recovery, disk, config.FingerprintKey)
 	v.Coordinator = coordinator.New(v.Host, v.Log, v.Replica, config.Coordinator)
 	v.Voter = voter.New(v.Host, v.Log, v.Coordinator)
 	return v
 }
 
 // loadOwnStore loads the registry log, and stops the node unless the store is its own.
-func (v *Verifier) loadOwnStore(config Config) *replica.Disk {
-	var adoption *replica.Adoption
+func (v *Verifier) loadOwnStore(config Config) *recovery.Disk {
+	var adoption *recovery.Adoption
 	v.CheckFormat()
 	if !v.CheckIdentity() {
-		adoption = replica.BeginAdoption(v.Host, config.FingerprintKey)
+		adoption = recovery.BeginAdoption(v.Host, config.FingerprintKey)
 	}
 	v.Log = registrylog.New(v.Host, config.AddressBook, config.UnadoptedAddressBook)
 	if adoption != nil {
 		adoption.CheckRecords()
 	}
-	disk := replica.JudgeDisk(v.Host)
+	disk := recovery.JudgeDisk(v.Host)
 	v.SaveFormat()
 	v.SaveIdentity()
 	v.Log.FinishLoading(config.InheritedProofs)
@@ -113,7 +116,7 @@ func (v *Verifier) loadOwnStore(config Config) *replica.Disk {
 // StartBatch sets the time of the following events, which must all have arrived.
 func (v *Verifier) StartBatch(now time.Time) {
 	v.Now = now
-	v.Replica.CheckMachine()
+	v.Recovery.CheckMachine()
 }
 
 // HandleMessages is HandleMessage for each of messages, with the memory of the
@@ -172,6 +175,7 @@ func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
 	}
 	v.Coordinator.Handle(from, message)
 	v.Replica.Handle(from, message)
+	v.Recovery.Handle(from, message)
 	v.Log.Handle(from, message)
 }
 
@@ -184,6 +188,7 @@ func (v *Verifier) Flush() {
 		v.deferred = slices.DeleteFunc(v.deferred, func(d deferredMessage) bool { return v.IsDue(d.deadline) })
 		v.Log.Tick()
 		v.Replica.Tick()
+		v.Recovery.Tick()
 		v.Coordinator.Tick()
 		v.Voter.Tick()
 	}
@@ -196,6 +201,7 @@ func (v *Verifier) Flush() {
 		v.Coordinator.Flush()
 		if v.Err() == nil && !v.IsStopping() {
 			v.Replica.Flush() // starts the reads that the coordinator has just requested
+			v.Recovery.Flush()
 		}
 		isPending = v.DeliverLoopback(v.HandleMessages)
 	}
@@ -221,7 +227,7 @@ func (v *Verifier) resumeDeferred() {
 // GetNextTick returns when Flush must run if no event arrives first.
 func (v *Verifier) GetNextTick() time.Time {
 	switch {
-	case v.Replica.IsBusy() || v.Log.IsBusy():
+	case v.Recovery.IsBusy() || v.Log.IsBusy():
 		return v.lastTick.Add(busyTickInterval)
 	case v.Coordinator.IsBusy():
 		return v.lastTick.Add(requestTickInterval)

@@ -33,7 +33,7 @@ type repairState struct {
 }
 
 func (s *repairState) Code(c *codec.Coder) {
-	codeVersion(c, repairVersion)
+	codec.Version(c, repairVersion)
 	codec.Slice(c, &s.lost, func(lost *storage.Summary, c *codec.Coder) {
 		codec.Uint(c, &lost.Key.Space)
 		codec.Uint(c, &lost.Key.Round)
@@ -54,9 +54,6 @@ func (r *Replica) loadRepair() (end storage.Position, isComplete bool) {
 	h.Put(repairKey, 0, s)
 	return damage.End, true
 }
-
-// isDiskStale reports whether the disk is known to lack writes that it may have acknowledged.
-func (r *Replica) isDiskStale() bool { return r.state.KnownStale || len(r.repair.lost) > 0 }
 
 func (r *Replica) requestRepair() {
 	h, request := r.host, new(wire.Repair)
@@ -92,7 +89,7 @@ func (r *Replica) handleRepair(from host.Peer, slot int, m *wire.Repair) {
 func (r *Replica) handleRepairReply(m *wire.RepairReply) {
 	h, s := r.host, &r.repair
 	lostCount := len(s.lost)
-	if lostCount == 0 || r.recovery.isFencing {
+	if lostCount == 0 || r.recovery.IsFencing() {
 		return
 	}
 	s.lost = slices.DeleteFunc(s.lost, func(lost storage.Summary) bool { return r.repairRecord(lost, m.Records) })
@@ -102,7 +99,7 @@ func (r *Replica) handleRepairReply(m *wire.RepairReply) {
 	h.Put(repairKey, 0, s)
 	if len(s.lost) == 0 {
 		h.Logger.Info("repaired the damaged records with identical ones from peers")
-		r.startAttempt()
+		r.recovery.RepeatAttempt()
 	}
 }
 
@@ -141,7 +138,7 @@ func (r *Replica) endRepairWait() bool {
 		s.deadline = h.Now.Add(repairTimeout)
 	}
 	if s.isAbandoned = h.IsDue(s.deadline); s.isAbandoned {
-		clear(r.state.Cursors[:])
+		clear(r.cursors.copied[:])
 		clear(r.refill.startCursors[:])
 	}
 	return s.isAbandoned

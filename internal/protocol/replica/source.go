@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/pacing"
 	"github.com/wilhaven/qcmesh/internal/base/reuse"
@@ -11,21 +10,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
-
-// resolveCursor returns the position up to which this log equals the log that a
-// peer read to obtain cursor.
-func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {
-	boots := r.state.Boots
-	switch index := slices.IndexFunc(boots, func(boot wire.Cursor) bool { return boot.Boot == cursor.Boot }); index {
-	case -1:
-		return 0
-	case len(boots) - 1:
-		return cursor.Position
-	default:
-		// An old disk ends before the cursor, and later starts reuse the positions.
-		return min(cursor.Position, boots[index+1].Position)
-	}
-}
 
 func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
 	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() || m.Limit == 0 || m.Limit > maxScanCount {

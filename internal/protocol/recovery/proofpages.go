@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"time"
@@ -23,19 +23,19 @@ type fenceRequest struct {
 }
 
 // sendFence sends the Fence to slot if that is due. The resends slow down, so that their replies cannot fill a link.
-func (r *Replica) sendFence(slot int) {
-	h, a := r.host, &r.recovery
+func (r *Recovery) sendFence(slot int) {
+	h, a := r.host, &r.run
 	if request := &a.fences[slot]; h.IsDue(request.nextSend) {
 		request.resendInterval += recoveryResendInterval
 		request.nextSend = h.Now.Add(request.resendInterval)
 		h.Send(h.GetOwner(h.Group, slot), &wire.Fence{
-			Reserve: wire.Reserve{ID: a.id, Incarnation: a.incarnation}, ProofCursor: request.cursor, Copied: r.state.Cursors[slot],
+			Reserve: wire.Reserve{ID: a.id, Incarnation: a.incarnation}, ProofCursor: request.cursor, Copied: r.records.GetCursor(slot),
 		})
 	}
 }
 
 // buildProofPage returns a reply with the page that m asks for, or nil if its list is gone.
-func (r *Replica) buildProofPage(slot int, m *wire.Fence) *wire.FenceReply {
+func (r *Recovery) buildProofPage(slot int, m *wire.Fence) *wire.FenceReply {
 	h, list, start := r.host, &r.proofLists[slot], int(m.ProofCursor.Index)
 	if start == 0 && list.fenceID != m.ID {
 		*list = proofList{fenceID: m.ID, id: h.NewRequestID(), proofs: r.log.ListUnloggedProofs()}
@@ -43,7 +43,7 @@ func (r *Replica) buildProofPage(slot int, m *wire.Fence) *wire.FenceReply {
 	if start > 0 && list.id != m.ProofCursor.ListID || start > len(list.proofs) {
 		return nil
 	}
-	list.expiry = h.Now.Add(copyTimeout)
+	list.expiry = h.Now.Add(fenceTimeout)
 	end := min(start+min(max(start, minProofPageSize), maxProofPageSize), len(list.proofs))
 	return &wire.FenceReply{
 		Dependency: h.DependOn(0), ID: m.ID, Proofs: list.proofs[start:end],
@@ -52,21 +52,21 @@ func (r *Replica) buildProofPage(slot int, m *wire.Fence) *wire.FenceReply {
 }
 
 // joinProofPage joins the proofs of m if they are the next page, and reports whether that was the last.
-func (r *Replica) joinProofPage(slot int, m *wire.FenceReply) (isComplete bool) {
-	h, a := r.host, &r.recovery
+func (r *Recovery) joinProofPage(slot int, m *wire.FenceReply) (isComplete bool) {
+	h, a := r.host, &r.run
 	if expected := a.fences[slot].cursor; m.ProofCursor != expected && (m.ProofCursor.Index > 0 || expected.Index > 0) {
 		return false
 	}
 	r.log.JoinProofs(h.Layout.Owner(h.Group, slot), m.Proofs)
 	if m.HasMoreProofs {
 		a.fences[slot] = fenceRequest{cursor: wire.ProofCursor{ListID: m.ProofCursor.ListID, Index: m.ProofCursor.Index + uint32(len(m.Proofs))}}
-		a.fenceDeadline = h.Now.Add(copyTimeout)
+		a.fenceDeadline = h.Now.Add(fenceTimeout)
 		r.sendFence(slot)
 	}
 	return !m.HasMoreProofs
 }
 
-func (r *Replica) expireProofLists() {
+func (r *Recovery) expireProofLists() {
 	for slot := range r.host.Layout.Replicas {
 		if r.host.IsDue(r.proofLists[slot].expiry) {
 			r.proofLists[slot] = proofList{}

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"time"
@@ -21,7 +21,7 @@ type reporter struct {
 	reportCount int
 }
 
-func (r *Replica) getWitnessGroup() (group topology.GroupID, exists bool) {
+func (r *Recovery) getWitnessGroup() (group topology.GroupID, exists bool) {
 	group = r.findNextGroup()
 	if int(group) >= r.host.GetGroupCount() {
 		group = 0
@@ -31,7 +31,7 @@ func (r *Replica) getWitnessGroup() (group topology.GroupID, exists bool) {
 
 // getSpareWitnessGroup returns the group that this one witnesses, unless that is also its own witness. It gets
 // one copy of each report, so that a time without witnesses is remembered too.
-func (r *Replica) getSpareWitnessGroup() (group topology.GroupID, exists bool) {
+func (r *Recovery) getSpareWitnessGroup() (group topology.GroupID, exists bool) {
 	h, groupCount := r.host, r.host.GetGroupCount()
 	witnessGroup, _ := r.getWitnessGroup()
 	for distance := 1; distance < groupCount; distance++ {
@@ -42,20 +42,16 @@ func (r *Replica) getSpareWitnessGroup() (group topology.GroupID, exists bool) {
 	return 0, false
 }
 
-func (r *Replica) findNextGroup() topology.GroupID {
+func (r *Recovery) findNextGroup() topology.GroupID {
 	return r.log.GetAddressBook().FindNextGroup(r.host.Layout, r.host.Group)
 }
 
-func (r *Replica) sendReports() {
+func (r *Recovery) sendReports() {
 	h, reporter := r.host, &r.reporter
 	if !h.IsDue(reporter.nextReport) {
 		return
 	}
 	reporter.nextReport = h.Now.Add(reportInterval)
-	if r.hasUnsavedState {
-		r.hasUnsavedState = false
-		h.PutUnreported(stateKey, 0, &r.state)
-	}
 	r.sendResumeQueries()
 	witnessGroup, hasWitnesses := r.getWitnessGroup()
 	hasChanged := h.GetProgressEnd() != reporter.reportedEnd || witnessGroup != reporter.witnessGroup
@@ -65,7 +61,7 @@ func (r *Replica) sendReports() {
 	reporter.reportedEnd, reporter.nextRepeat = h.GetProgressEnd(), h.Now.Add(repeatInterval)
 	reporter.witnessGroup = witnessGroup
 	reporter.reportCount++
-	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.boot, Position: reporter.reportedEnd}, Base: r.base}
+	report := &wire.Report{Incarnation: h.Vector[h.Slot], End: wire.Cursor{Boot: r.records.GetBoot(), Position: reporter.reportedEnd}, Base: r.base}
 	// Each changed report goes to a majority of the witnesses, so that it outlasts a lost
 	// site. In a mesh of one group, which has no witnesses, it goes to every peer.
 	replicas, peerCount, witnessCount := h.Layout.Replicas, 1, 1
@@ -88,7 +84,7 @@ func (r *Replica) sendReports() {
 	}
 }
 
-func (r *Replica) handleReport(from host.Peer, m *wire.Report) {
+func (r *Recovery) handleReport(from host.Peer, m *wire.Report) {
 	h := r.host
 	progress := wire.Progress{Incarnation: m.Incarnation, Position: m.End.Position}
 	if kept := r.witness.received[from.Node]; progress.IsBefore(kept) || kept.IsLostBy(m.Incarnation, m.Base) {
@@ -107,7 +103,7 @@ func (r *Replica) handleReport(from host.Peer, m *wire.Report) {
 		// This node's vector comes from a disk that no recovery has checked.
 	case m.Incarnation < h.Vector[slot]:
 		h.Send(from, &wire.Superseded{Vector: *h.Vector})
-	case !r.sources[slot].isCopying:
-		r.startCopy(slot, m.End, h.Now.Add(antiEntropyDelay))
+	default:
+		r.records.StartAntiEntropy(slot, m.End)
 	}
 }

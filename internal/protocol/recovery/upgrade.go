@@ -1,25 +1,31 @@
-package replica
+package recovery
 
 import (
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const earlierStopsVersion = 1
+const earlierValueVersion = 1
 
 var (
-	earlierStateKey = storage.Key{Space: host.SpaceReplica}
-	earlierStopsKey = storage.Key{Space: host.SpaceReplica, Round: 4}
+	earlierStateKey  = storage.Key{Space: host.SpaceReplica}
+	earlierStartsKey = storage.Key{Space: host.SpaceReplica, Round: 8}
+	earlierStopsKey  = storage.Key{Space: host.SpaceReplica, Round: 4}
 )
 
 // earlierState is the state in the format of the releases that kept their anchor in anchor.bin.
 type earlierState struct {
 	state
 	observations []wire.Observation
+	boots        []wire.Cursor
+	cursors      [topology.MaxReplicas]wire.Cursor
 }
 
 func (s *earlierState) Code(c *codec.Coder) {
@@ -31,20 +37,37 @@ func (s *earlierState) Code(c *codec.Coder) {
 	c.Bool(&s.Recovering)
 	c.Bool(&s.KnownStale)
 	c.Bool(new(bool)) // The first release set it to disable a superseded disk.
-	s.codeCursors(c)
+	codec.Slice(c, &s.boots, (*wire.Cursor).Code)
+	for slot := range s.cursors {
+		s.cursors[slot].Code(c)
+	}
 }
 
 // earlierStops has the ends of the incarnations that ran on the disk, or whose writes a recovery has copied to it.
 type earlierStops []wire.Progress
 
 func (s *earlierStops) Code(c *codec.Coder) {
-	codeVersion(c, earlierStopsVersion)
+	codec.Version(c, earlierValueVersion)
 	var base wire.Progress // The anchor at a refill or restore.
 	base.Code(c)
 	codec.Slice(c, (*[]wire.Progress)(s), (*wire.Progress).Code)
 	if base.Incarnation != 0 {
 		*s = slices.Insert(*s, 0, base)
 	}
+}
+
+// earlierStarts has the incarnations that interrupted recoveries have chosen since incarnation was active.
+type earlierStarts struct {
+	incarnation quorum.Incarnation
+	successors  []quorum.Incarnation
+}
+
+func (s *earlierStarts) Code(c *codec.Coder) {
+	codec.Version(c, earlierValueVersion)
+	s.incarnation.Code(c)
+	new(registry.Checkpoint).Code(c)
+	codec.Uint(c, new(int))
+	codec.Slice(c, &s.successors, (*quorum.Incarnation).Code)
 }
 
 // upgradeState converts the state of an earlier release, if the store has one, and compares it with the values of anchor.bin.
@@ -62,19 +85,19 @@ func (d *Disk) upgradeState(h *host.Host, anchored []wire.Progress) {
 		}
 	}
 	s := &d.state
-	*s = earlier.state
+	*s, d.EarlierBoots, d.EarlierCursors = earlier.state, earlier.boots, earlier.cursors
 	// The first release's incarnations did not exceed the IDs of its restores.
 	s.OrderID = h.Registry.GetRestoreID(h.Group)
-	if d.wasActive = s.recordStop(h); !d.wasActive {
-		var interrupted storedLastActive
-		if h.Load(lastActiveKey, &interrupted) && interrupted.incarnation == s.Progress.Incarnation {
+	if d.WasActive = s.recordStop(h); !d.WasActive {
+		var interrupted earlierStarts
+		if h.Load(earlierStartsKey, &interrupted) && interrupted.incarnation == s.Progress.Incarnation {
 			s.Started = interrupted.successors
 		}
 		if !slices.Contains(s.Started, s.Reserved[h.Slot]) {
 			s.Started = append(s.Started, s.Reserved[h.Slot])
 		}
 	}
-	if index := slices.IndexFunc(stops, func(stop wire.Progress) bool { return stop.Incarnation == s.Progress.Incarnation }); index >= 0 && d.wasActive {
+	if index := slices.IndexFunc(stops, func(stop wire.Progress) bool { return stop.Incarnation == s.Progress.Incarnation }); index >= 0 && d.WasActive {
 		s.Progress = stops[index] // A start has failed after this write.
 	}
 	stops = append(stops, s.Progress)
