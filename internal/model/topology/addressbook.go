@@ -12,7 +12,7 @@ type Address struct {
 	Metrics string   `json:"metrics"`
 	Site    string   `json:"site,omitempty"`
 	Keys    KeyState `json:"keys,omitzero"`
-	// MinProgress is a report that an earlier release has signed into the book. Only the encoding keeps it.
+	// MinProgress is a retired witness's report, which earlier releases signed into the book. Only their upgrade uses it.
 	// A disk that is behind it is stale.
 	MinProgress Progress `json:"-"`
 }

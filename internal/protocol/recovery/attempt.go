@@ -216,8 +216,9 @@ func (r *Recovery) releaseAnchor() bool {
 
 func (r *Recovery) activate() {
 	h, s, a := r.host, &r.state, &r.run
+	peers := r.getCopied()
 	r.base = wire.Progress{Incarnation: a.incarnation}
-	if a.isColdStart && a.restoreID == 0 && r.getTrust() == quorum.Trusted {
+	if a.restoreID == 0 && r.getTrust() == quorum.Trusted {
 		r.base = s.Progress
 	}
 	r.recoverAcceptor()
@@ -230,5 +231,5 @@ func (r *Recovery) activate() {
 	// The node becomes active before this write is durable. That is safe because each of
 	// its replies waits for all earlier writes.
 	h.Active = h.Err() == nil
-	h.Logger.Info("recovered", "incarnation", uint64(a.incarnation), "peers", r.listOwners(h.Group, r.getCopied()))
+	h.Logger.Info("recovered", "incarnation", uint64(a.incarnation), "peers", r.listOwners(h.Group, peers))
 }

@@ -39,6 +39,14 @@ func (r *Recovery) getResumedPeers() quorum.Slots {
 	})
 }
 
+// getUncopyable returns the unvouched peers with registry entries that this node lacks, and takes from them only after a statement.
+func (r *Recovery) getUncopyable() quorum.Slots {
+	return r.selectAnswered(func(slot int) bool {
+		reply := r.run.reservations[slot]
+		return r.run.restoreID == 0 && reply.Trust == quorum.Unvouched && reply.Log.Checkpoint.Size > r.host.Registry.Size()
+	})
+}
+
 // getActivePeers returns the peers that are active and trusted.
 func (r *Recovery) getActivePeers() quorum.Slots {
 	return r.selectAnswered(func(slot int) bool {
@@ -86,7 +94,7 @@ func (r *Recovery) canRecoverFrom(peers quorum.Slots) bool {
 
 // choosePeerSet sets the peers to fence and copy, and reports whether it could.
 func (r *Recovery) choosePeerSet() bool {
-	a, reserved := &r.run, r.getReserved()
+	a, reserved := &r.run, r.getReserved()&^r.getUncopyable()
 	active := reserved & r.getActivePeers()
 	a.isColdStart = active.Count() < r.host.Layout.RecoveryQuorum()
 	switch intact := reserved &^ r.getKnownStale(); {
@@ -154,22 +162,14 @@ func (r *Recovery) getCopied() quorum.Slots {
 // The peers take none of those, and need none: outside a restore, a trusted disk of the peer set has each acknowledged write.
 // During a restore the node keeps its store, and waits for an approval of its log or for a fork.
 func (r *Recovery) rejectUncheckedLog() bool {
-	a := &r.run
-	if r.judgeAnchor() == quorum.Trusted || a.restoreID != 0 {
-		return false
-	}
-	var intactSize uint64
-	for slot := range a.peers.All() {
-		if r.judgeOwner(slot) == quorum.Trusted {
-			intactSize = max(intactSize, a.reservations[slot].Log.Checkpoint.Size)
-		}
-	}
-	switch {
-	case !r.log.HasUncheckedEntries(intactSize):
+	switch a := &r.run; {
+	case !r.hasUncheckedEntries(a.peers):
 		return false
 	case r.isRestoreUnsealed():
+	case a.isColdStart && r.judgeAnchor() == quorum.Unvouched:
+		// Without an active majority the peers cannot choose the entries again, so they may be real.
 	case a.followsUncheckedLogWait:
-		r.log.RejectUncheckedEntries(intactSize)
+		r.log.RejectUncheckedEntries(r.getTrustedLogSize(a.peers))
 	case a.uncheckedLogDeadline.IsZero():
 		a.uncheckedLogDeadline = r.host.Now.Add(uncheckedLogTimeout)
 	case r.host.IsDue(a.uncheckedLogDeadline):
@@ -178,4 +178,18 @@ func (r *Recovery) rejectUncheckedLog() bool {
 		a.followsUncheckedLogWait = true
 	}
 	return true
+}
+
+// hasUncheckedEntries reports whether this node's untrusted disk has registry entries that the trusted among peers lack, and no order covers them.
+func (r *Recovery) hasUncheckedEntries(peers quorum.Slots) bool {
+	return r.judgeAnchor() != quorum.Trusted && r.run.restoreID == 0 && r.log.HasUncheckedEntries(r.getTrustedLogSize(peers))
+}
+
+func (r *Recovery) getTrustedLogSize(peers quorum.Slots) (size uint64) {
+	for slot := range peers.All() {
+		if r.judgeOwner(slot) == quorum.Trusted {
+			size = max(size, r.run.reservations[slot].Log.Checkpoint.Size)
+		}
+	}
+	return size
 }

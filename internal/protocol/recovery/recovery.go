@@ -103,6 +103,7 @@ func (r *Recovery) Start(records Records, mayLackRecords bool) {
 		// This disk's restore order may have been abandoned. If the group has used it, so has a disk that is not stale.
 		s.RestoreID = 0
 	}
+	r.loadEarlierReports()
 	r.restartRecovery()
 }
 

@@ -49,12 +49,15 @@ func (r *Recovery) handleReserveReply(slot int, m *wire.ReserveReply) {
 		return // A peer set cannot grow: all its reservations must precede its fences.
 	}
 	// If the peer knows a higher incarnation, this makes the attempt obsolete.
-	r.joinGroupState(&m.State)
+	if r.joinGroupState(&m.State); m.ID != a.id {
+		return
+	}
 	a.hasPeerState = true
 	switch earlier := a.reservations[slot]; {
 	case m.State.Reserved[h.Slot] != a.incarnation:
 	case earlier == nil || m.Incarnation >= earlier.Incarnation:
 		a.reservations[slot] = m
+		r.checkLastIncarnation()
 	default:
 		// The peer's address may have returned to an older copy. The newer one would then never renew its reply.
 		r.startAttempt()
@@ -97,6 +100,9 @@ func (r *Recovery) handleFenceReply(slot int, m *wire.FenceReply) {
 		return
 	}
 	r.joinGroupState(&m.State)
+	if m.ID != a.id {
+		return
+	}
 	if m.Incarnation != a.reservations[slot].Incarnation {
 		// The peer restarted since step 2, perhaps from an old disk.
 		r.startAttempt()

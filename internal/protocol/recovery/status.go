@@ -56,8 +56,11 @@ func (r *Recovery) GetStatus() Status {
 // needsResume is false until the active peers have had time to answer.
 func (r *Recovery) needsResume() bool {
 	h, a, reserved := r.host, &r.run, r.getReserved()
-	return h.IsDue(a.startTime.Add(coldStartTimeout)) && a.restoreID == 0 && !r.canRecoverFrom(reserved) &&
-		r.countOwners(reserved, quorum.Trusted).IsSufficient(h.Layout)
+	if !h.IsDue(a.startTime.Add(coldStartTimeout)) || a.restoreID != 0 || !r.countOwners(reserved, quorum.Trusted).IsSufficient(h.Layout) {
+		return false
+	}
+	return !r.canRecoverFrom(reserved&^r.getUncopyable()) ||
+		a.isColdStart && r.judgeAnchor() == quorum.Unvouched && r.hasUncheckedEntries(reserved)
 }
 
 func (r *Recovery) describeChoice() string {

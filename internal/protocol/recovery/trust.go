@@ -110,13 +110,30 @@ func (r *Recovery) markStale(cause string, attributes ...any) {
 
 // markReplaced must precede this node's next fence, which would hide the one that has revealed the other disk.
 func (r *Recovery) markReplaced(cause string, attributes ...any) {
-	if !r.state.IsReplaced {
-		r.state.IsReplaced = true
-		r.markStale(cause, attributes...)
+	s := &r.state
+	if s.IsReplaced {
+		return
+	}
+	if r.judgeAnchor() == quorum.Unvouched {
+		s.markRolledBack(r.host.Slot)
+		defer r.startAttempt() // The attempt has joined fences.
+	}
+	s.IsReplaced = true
+	r.markStale(cause, attributes...)
+}
+
+// checkLastIncarnation marks an unvouched disk whose last incarnation has run in isolation. A real one has fenced a majority.
+func (r *Recovery) checkLastIncarnation() {
+	h, reservations := r.host, &r.run.reservations
+	unaware := r.selectAnswered(func(slot int) bool {
+		return reservations[slot].Active && reservations[slot].State.Fenced[h.Slot] < r.state.Progress.Incarnation
+	})
+	if unaware.Count() >= h.Layout.Majority() && r.judgeAnchor() == quorum.Unvouched {
+		r.markReplaced("its last incarnation is unknown to an active majority")
 	}
 }
 
-// checkReports marks the disk if a report shows that it lacks writes, or that it lacked them in a recovery that relied on it.
+// checkReports marks the disk if a report shows that it lacks writes, or that it lacked them while it was trusted.
 func (r *Recovery) checkReports() {
 	h, s := r.host, &r.state
 	switch latest := r.witness.getLatestReport(h.Slot); {
@@ -125,7 +142,7 @@ func (r *Recovery) checkReports() {
 		s.IsReplaced = r.isDiskNew()
 		r.markStale("it is behind a report", "report", latest)
 	case h.Active && r.witness.hasLostReport(h.Slot, r.run.incarnation, r.base):
-		r.markStale("a late report shows that it was behind when its group started", "start", r.base)
+		r.markStale("a late report shows that it was behind at its last recovery", "start", r.base)
 	}
 }
 

@@ -110,6 +110,24 @@ func (d *Disk) upgradeState(h *host.Host, anchored []wire.Progress) {
 	}
 }
 
+// loadEarlierReports lets the reports that an earlier release has stored count once more, in the start that upgrades their disk.
+func (r *Recovery) loadEarlierReports() {
+	h := r.host
+	var earlier earlierState
+	if !r.state.IsUpgrading || r.state.KnownStale || !h.Load(earlierStateKey, &earlier) {
+		return
+	}
+	for _, observation := range earlier.observations {
+		if observation.Node != h.ID {
+			r.witness.received[observation.Node] = observation.Progress
+		}
+	}
+	if nodes := r.log.GetAddressBook().Nodes; int(h.ID) < len(nodes) {
+		retired := nodes[h.ID].MinProgress
+		r.witness.addKnownReport(h.Slot, wire.Progress{Incarnation: quorum.Incarnation(retired.Incarnation), Position: storage.Position(retired.Position)})
+	}
+}
+
 // coversProgress is false for a backup that was booted in isolation: it lacks the incarnation, or left it at an earlier position.
 func (s *earlierStops) coversProgress(progress wire.Progress) bool {
 	return progress.Incarnation == 0 || slices.ContainsFunc(*s, func(end wire.Progress) bool {

@@ -78,8 +78,8 @@ type OwnerState struct {
 	// Active does not follow from the GroupState, because a recovering node learns its own fence from its peers.
 	Active bool
 	Trust  quorum.Trust
-	// Base is the progress of the disk from which Incarnation has started. If no recovery has
-	// relied on that disk, an active owner gives position 0 of Incarnation instead.
+	// Base is the progress of the disk from which Incarnation has started. If that disk was not
+	// trusted, an active owner gives position 0 of Incarnation instead.
 	Base Progress
 	// Started has the incarnations that a recovering owner's disk has chosen since Base.
 	Started []quorum.Incarnation
