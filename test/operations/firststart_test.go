@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -35,7 +37,12 @@ func TestFirstEpochWaitsForEveryNewGroup(t *testing.T) {
 	mesh, committee := createUndeclaredMesh(t, 12, 0), demo.NewCommittee(meshdirectory.DefaultMesh, "eur")
 	path := writeCommitteeFile(t, committee)
 	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(0)...))
-	mesh.RequireTimeoutText("group 1 must start", "registry", "apply", "--timeout", "8s", path)
+	meshtest.WaitUntil(t, func() error {
+		if output := mesh.RunCommand(exitError, "registry", "apply", "--timeout", "3s", path); !strings.Contains(output.Stderr, "group 1 must start") {
+			return fmt.Errorf("the command has not started group 0: %s", output.Stderr)
+		}
+		return nil
+	})
 	meshtest.RequireNoError(t, mesh.Start(mesh.ListOwners(1)...))
 	mesh.RunCommand(exitSuccess, "registry", "apply", path)
 	mesh.RequireReason(meshtest.SignFirst(committee, mesh.FindRound(committee, 1)), certificate.ReasonQuorumMet)
