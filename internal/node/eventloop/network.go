@@ -265,7 +265,7 @@ func (k *link) handleMessages(messages *wire.Queue) {
 		return
 	}
 	if isFirst {
-		v.Replica.HandleConnection(k.peer)
+		v.Recovery.HandleConnection(k.peer)
 	}
 	v.HandleMessages(k.peer, messages)
 }

@@ -24,13 +24,13 @@ type refillState struct {
 }
 
 func (s *refillState) Code(c *codec.Coder) {
-	codeVersion(c, refillVersion)
+	codec.Version(c, refillVersion)
 	s.finished.Code(c)
 }
 
 func (r *Replica) loadRefill(logEnd storage.Position) {
 	r.host.Load(refillKey, &r.refill)
-	r.refill.startCursors = r.state.Cursors
+	r.refill.startCursors = r.cursors.copied
 	if logEnd == 0 {
 		r.refill.sources = make([]wire.Cursor, r.host.Layout.Replicas)
 	}
@@ -73,7 +73,7 @@ func (r *Replica) hasJoinedSources(refill *wire.Refill) bool {
 		switch {
 		case source.Boot == 0:
 		case slot == r.host.Slot && r.resolveCursor(source) == source.Position:
-		case hasReached(r.state.Cursors[slot], source) || hasReached(r.refill.startCursors[slot], source):
+		case hasReached(r.cursors.copied[slot], source) || hasReached(r.refill.startCursors[slot], source):
 		default:
 			return false
 		}

@@ -1,0 +1,113 @@
+package recovery
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// Status describes a recovery to operators.
+type Status struct {
+	// WaitingFor is empty if the node is serving.
+	WaitingFor string
+	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish.
+	NeedsRestore bool
+	// NeedsResume is set if a registry.ResumeStatement for the owners that run would end the recovery.
+	NeedsResume bool
+	// IsUpgrading is set from the first start on a store of an earlier release until the node is active.
+	IsUpgrading bool
+	// Trust is quorum.Trusted in an active node.
+	Trust       quorum.Trust
+	Incarnation quorum.Incarnation
+	Boot        wire.BootID
+	KnownStale  bool
+	RestoreID   uint64
+}
+
+// GetStatus returns the current status.
+func (r *Recovery) GetStatus() Status {
+	status := Status{
+		Trust: r.getTrust(), IsUpgrading: r.state.IsUpgrading,
+		Incarnation: r.run.incarnation, Boot: r.records.GetBoot(), KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID,
+	}
+	switch {
+	case r.log.GetSplitView() != nil:
+		status.WaitingFor = "an operator, because of a " + r.log.GetSplitView().Error()
+	case !r.state.Recovering && r.isRestoreUnsealed():
+		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
+	case !r.state.Recovering:
+	case r.run.isFencing:
+		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
+	case r.needsRestore():
+		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
+	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
+		status.WaitingFor = "every owner, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
+	case r.needsResume():
+		status.WaitingFor, status.NeedsResume = r.describeChoice(), true
+	default:
+		status.WaitingFor = r.describeWait()
+	}
+	return status
+}
+
+// needsResume is false until the active peers have had time to answer.
+func (r *Recovery) needsResume() bool {
+	h, a, reserved := r.host, &r.run, r.getReserved()
+	return h.IsDue(a.startTime.Add(coldStartTimeout)) && a.restoreID == 0 && !r.canRecoverFrom(reserved) &&
+		r.countOwners(reserved, quorum.Trusted).IsSufficient(h.Layout)
+}
+
+func (r *Recovery) describeChoice() string {
+	return "`qcmesh resume` or `qcmesh restore`: nothing shows that the disks are current; " +
+		"run `qcmesh resume` if no machine was rolled back or copied, as after a power loss, a pause or an upgrade, and otherwise " + r.formatRestoreCommand()
+}
+
+func (r *Recovery) formatRestoreCommand() string {
+	return fmt.Sprintf("`qcmesh restore --group %d`", r.host.Group)
+}
+
+func (r *Recovery) describeLoss() string {
+	text := fmt.Sprintf("`qcmesh restore`: the disks of %s are new or known to be stale, so acknowledged records may be lost, and `qcmesh resume` cannot help; "+
+		"if those nodes' latest data and anchor directories still exist, start the nodes on them instead", r.listOwners(r.host.Group, r.findLoss().stale))
+	if missing := r.getOtherOwners() &^ r.selectAnswered(func(int) bool { return true }) &^ r.run.abandonedStale; missing != 0 {
+		text += "; a restore needs every owner (no answer from " + r.listOwners(r.host.Group, missing) + ")"
+	}
+	return text
+}
+
+// describeWait says what a recovery waits for if that is no command.
+func (r *Recovery) describeWait() string {
+	h, reserved := r.host, r.getReserved()
+	missing, isSufficient := r.getOtherOwners()&^reserved, r.canRecoverFrom(reserved)
+	isFirstStart := r.getTrust() == quorum.New && !r.hasHistory()
+	group, lacksGroup := r.findMissingFirstStartGroup()
+	switch {
+	case r.isReinstalled():
+		return "`qcmesh restore --all`: nodes beyond the address book have a registry log, and this node has none"
+	case isSufficient:
+		return "the last answers of its peers and witnesses"
+	case r.getResumedPeers() != 0:
+		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them"
+	case missing != 0 && (isFirstStart || r.run.restoreID != 0):
+		return fmt.Sprintf("an answer from every owner, which a first start or a restore needs (none from %s)%s", r.listOwners(h.Group, missing), r.describeAddress())
+	case missing != 0:
+		return fmt.Sprintf("%d trusted owners (%d found; no answer from %s)%s",
+			h.Layout.Majority(), r.countOwners(reserved, quorum.Unvouched).TrustedCount, r.listOwners(h.Group, missing), r.describeAddress())
+	case isFirstStart && lacksGroup:
+		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from %s)", group, r.listOwners(group, r.getUnansweredWitnesses(group)))
+	}
+	return "its peers to check their disks"
+}
+
+func (r *Recovery) listOwners(group topology.GroupID, slots quorum.Slots) string {
+	var names []string
+	for slot := range r.host.Layout.Replicas {
+		if slots.Has(slot) {
+			names = append(names, r.host.Layout.Owner(group, slot).String())
+		}
+	}
+	return strings.Join(names, ", ")
+}
