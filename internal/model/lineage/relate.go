@@ -19,9 +19,33 @@ const maxNamingEdgeCount = 4096
 //
 // The work is independent of the size of the graph, except for members that are
 // connected and have more origins than an originSet holds, none of them shared.
-// Relate traverses the ancestors of those members.
+// Relate traverses the ancestors of those members. StartRelate leaves that to its caller.
 func (g *Graph) Relate(members []Node) *Relations {
-	oldest := g.findOldestShared(members)
+	return g.nameRelations(members, g.findOldestShared(members))
+}
+
+func (g *Graph) findOldestShared(members []Node) oldestAncestors {
+	oldest, connected := g.findOldestInIndex(members)
+	if connected != 0 {
+		g.visitSharedAncestors(members, connected, math.MaxInt, oldest.addAncestor)
+	}
+	return oldest
+}
+
+// oldestAncestors maps sets of members to an ancestor that they share. Each
+// related pair is in a set that maps to its lowest-numbered shared ancestor.
+type oldestAncestors map[bitset.Set]Node
+
+func (o *oldestAncestors) addAncestor(ancestor Node, descendants bitset.Set) {
+	if *o == nil {
+		*o = make(oldestAncestors)
+	}
+	if known, found := (*o)[descendants]; !found || ancestor < known {
+		(*o)[descendants] = ancestor
+	}
+}
+
+func (g *Graph) nameRelations(members []Node, oldest oldestAncestors) *Relations {
 	if len(oldest) == 0 {
 		return &unrelated
 	}
@@ -37,18 +61,8 @@ func (g *Graph) Relate(members []Node) *Relations {
 	return relations
 }
 
-// findOldestShared maps sets of members to an ancestor that they share. Each
-// related pair is in a set that maps to its lowest-numbered shared ancestor.
-func (g *Graph) findOldestShared(members []Node) map[bitset.Set]Node {
-	var oldest map[bitset.Set]Node
-	addShared := func(ancestor Node, descendants bitset.Set) {
-		if oldest == nil {
-			oldest = make(map[bitset.Set]Node)
-		}
-		if known, found := oldest[descendants]; !found || ancestor < known {
-			oldest[descendants] = ancestor
-		}
-	}
+// findOldestInIndex also returns the members whose pairs need a traversal.
+func (g *Graph) findOldestInIndex(members []Node) (oldest oldestAncestors, connected bitset.Set) {
 	var undecided []bitset.Set // of pairs
 	for b := range members {
 		for a := range b {
@@ -56,16 +70,13 @@ func (g *Graph) findOldestShared(members []Node) map[bitset.Set]Node {
 			pair := bitset.Only(a) | bitset.Only(b)
 			switch shared := first.findShared(second); {
 			case shared != noNode:
-				addShared(shared, pair)
+				oldest.addAncestor(shared, pair)
 			case !first.isComparable(second) && !second.isComparable(first):
 				undecided = append(undecided, pair)
 			}
 		}
 	}
-	if connected := g.selectConnected(members, undecided); connected != 0 {
-		g.visitSharedAncestors(members, connected, math.MaxInt, addShared)
-	}
-	return oldest
+	return oldest, g.selectConnected(members, undecided)
 }
 
 // selectConnected returns the members of those pairs that have ancestors in one component.

@@ -49,6 +49,7 @@ type Epoch struct {
 	definition packedDefinition
 	logged     closedRounds
 	relations  *lineage.Relations // nil until resolved
+	resolution *Resolution        // the one that will set relations, or nil
 }
 
 // FindMember returns the index of the member with publicKey, or -1.

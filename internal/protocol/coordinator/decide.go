@@ -13,6 +13,9 @@ import (
 // decision. If a majority has replied but too few support it, decide starts another
 // attempt, which carries the conflicts that the other owners lack.
 func (c *Coordinator) decide(o *operation) {
+	if o.isLoading || c.awaitRelations(o, (*Coordinator).decide) {
+		return
+	}
 	a, majority := &o.attempt, c.host.Layout.Majority()
 	// The registry has changed the epoch since the attempt started, so the replies may rest
 	// on old facts. This also catches an owner whose log was ahead, because its reply is

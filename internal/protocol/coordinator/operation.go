@@ -32,7 +32,7 @@ type operation struct {
 	// isInFlight is set from the start of the signature check until a majority has replied
 	// or the vote is sent. A wait for registry entries or evidence also clears it.
 	isInFlight bool
-	// isLoading means that the operation waits for a read of the key's record.
+	// isLoading means that the operation waits for a read of the key's record, or for the relations of its epoch.
 	isLoading bool
 	// isUnrecorded means that the key is sealed, and that the quota allows no new record.
 	isUnrecorded bool
@@ -67,7 +67,12 @@ func (c *Coordinator) dispatchOperation(o *operation) {
 		}
 	}
 	o.index, c.dispatched = len(c.dispatched), append(c.dispatched, o)
+	c.beginOperation(o)
+}
+
+func (c *Coordinator) beginOperation(o *operation) {
 	switch {
+	case c.awaitRelations(o, (*Coordinator).beginOperation):
 	case o.VoteResponder != nil:
 		c.beginVoting(o)
 	case c.needsQuota(o):
@@ -154,6 +159,29 @@ func (c *Coordinator) loadRecordLater(o *operation, resume func(*operation, *rec
 	if !isQueued {
 		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
 	}
+}
+
+// awaitRelations reports whether the relations of o's epoch need a long traversal. It then calls resume after that, unless o ends first.
+func (c *Coordinator) awaitRelations(o *operation, resume func(*Coordinator, *operation)) (isWaiting bool) {
+	if c.replica.IsResolved(o.epoch) {
+		return false
+	}
+	if o.attempt.id == 0 {
+		o.attempt.id = c.host.NewRequestID()
+	}
+	id := o.attempt.id
+	o.isLoading = true
+	c.clearInFlight(o)
+	isQueued := c.replica.ResolveLater(o.epoch, func() {
+		if o.attempt.id == id {
+			o.isLoading = false
+			resume(c, o)
+		}
+	})
+	if !isQueued {
+		c.finish(o, c.buildHold(certificate.ReasonOverloaded))
+	}
+	return true
 }
 
 func (c *Coordinator) revisitOperations() {

@@ -149,7 +149,7 @@ func (r *Replica) handleDisputeReply(slot int, m *wire.ReadReply) {
 		return
 	}
 	epoch := h.FindEpoch(d.Key)
-	if epoch.Version != d.version || epoch.MayLackHistory(d.Round) || !d.tally.Add(slot, &m.Vector) {
+	if epoch.Version != d.version || epoch.MayLackHistory(d.Round) || !r.IsResolved(epoch) || !d.tally.Add(slot, &m.Vector) {
 		return
 	}
 	d.refusing &^= bitset.Only(slot)

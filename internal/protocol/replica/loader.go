@@ -36,8 +36,11 @@ func (r *Replica) decodeRecord(key storage.Key, value []byte) *record.Record {
 	return &r.scratch
 }
 
-// FindCachedRecord is loadRecord, but returns nil instead of waiting for the disk.
+// FindCachedRecord is loadRecord, but returns nil instead of waiting for the disk, or for the relations of the key's epoch.
 func (r *Replica) FindCachedRecord(key storage.Key) *record.Record {
+	if !r.IsResolved(r.host.FindEpoch(key)) {
+		return nil
+	}
 	if value, isCached := r.host.GetCached(key); isCached {
 		return r.decodeRecord(key, value)
 	}
@@ -45,7 +48,7 @@ func (r *Replica) FindCachedRecord(key storage.Key) *record.Record {
 }
 
 // LoadRecordLater calls done in a later event, with the record as it is then. It
-// never calls done if it returns false, or if the node fails first.
+// never calls done if it returns false, or if the node fails first. It may not if ResolveLater is at its limit.
 func (r *Replica) LoadRecordLater(key storage.Key, done func(*record.Record)) (isQueued bool) {
 	l := &r.loader
 	if len(l.queue) >= maxQueuedLoads {
@@ -80,6 +83,8 @@ func (r *Replica) startLoadBatch(batch []load) {
 		for _, loaded := range batch {
 			switch {
 			case h.Err() != nil:
+			case !r.IsResolved(h.FindEpoch(loaded.key)):
+				r.ResolveLater(h.FindEpoch(loaded.key), func() { r.loader.queue = append(r.loader.queue, loaded) })
 			case h.Store.MayHaveChanged(loaded.key, end):
 				r.finishChangedLoad(loaded)
 			default:
