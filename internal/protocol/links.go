@@ -56,7 +56,7 @@ func (v *Verifier) handleUnverifiedMessage(from host.Peer, encoded wire.Encoded)
 			v.Log.RecordUnverifiedGossip(gossip)
 		}
 		v.Log.HandleUnverified(from, message)
-		v.Replica.AnswerUnverified(from, message)
+		v.Recovery.AnswerUnverified(from, message)
 		link.holdMessage(encoded)
 	}
 	if from.Node != v.ID && v.IsDue(link.nextChallenge) {

@@ -16,6 +16,9 @@ import (
 // maxRetainedRecordCount bounds lastActiveState.signers. A mark whose dispute needs a further record remains listed.
 const maxRetainedRecordCount = 1 << 17
 
+// maxSuccessorCount bounds lastActiveState.successors. After more starts, a recovery renews no dispute.
+const maxSuccessorCount = 64
+
 const lastActiveVersion = 1
 
 var lastActiveKey = storage.Key{Space: host.SpaceReplica, Round: 8}
@@ -43,7 +46,7 @@ type storedLastActive struct {
 }
 
 func (s *storedLastActive) Code(c *codec.Coder) {
-	codeVersion(c, lastActiveVersion)
+	codec.Version(c, lastActiveVersion)
 	codec.Uint64(c, &s.incarnation)
 	s.checkpoint.Code(c)
 	codec.Uint(c, &s.evidenceCount)
@@ -68,9 +71,9 @@ func (r *Replica) captureLastActive() {
 // saveLastActive adds successor. Every start calls it, so one that follows a salvage erases the stored value.
 func (r *Replica) saveLastActive(successor quorum.Incarnation) {
 	active := &r.lastActive
-	active.successors = appendStarted(active.successors, successor)
+	active.successors = append(active.successors[max(0, len(active.successors)-maxSuccessorCount+1):], successor)
 	r.host.PutUnreported(lastActiveKey, 0, &storedLastActive{
-		incarnation: r.state.Progress.Incarnation, checkpoint: r.host.Registry.CheckpointAt(active.size),
+		incarnation: r.recovery.GetProgress().Incarnation, checkpoint: r.host.Registry.CheckpointAt(active.size),
 		evidenceCount: active.evidenceCount, successors: active.successors,
 	})
 }
@@ -78,9 +81,10 @@ func (r *Replica) saveLastActive(successor quorum.Incarnation) {
 // loadLastActive runs if an earlier process began the recovery. It ignores a value that the last start has not
 // written, as after a start of an earlier release.
 func (r *Replica) loadLastActive() {
-	h, s := r.host, &r.state
+	h, started := r.host, r.recovery.ListStarted()
 	var stored storedLastActive
-	if !h.Load(lastActiveKey, &stored) || stored.incarnation != s.Progress.Incarnation || !slices.Contains(stored.successors, s.Reserved[h.Slot]) {
+	if !h.Load(lastActiveKey, &stored) || stored.incarnation != r.recovery.GetProgress().Incarnation ||
+		len(started) == 0 || !slices.Contains(stored.successors, started[len(started)-1]) {
 		return
 	}
 	if size := stored.checkpoint.Size; size > 0 && size <= h.Registry.Size() && h.Registry.CheckpointAt(size) == stored.checkpoint {
@@ -90,9 +94,9 @@ func (r *Replica) loadLastActive() {
 	}
 }
 
-// hasOnlyOwnSuccessors reports whether each incarnation since the last active one began with all of that one's facts.
+// hasOnlyOwnSuccessors reports whether each incarnation that the disk has chosen since its last active one began with all of that one's facts.
 func (r *Replica) hasOnlyOwnSuccessors() bool {
-	return !r.state.IsReplaced && !slices.ContainsFunc(r.state.Started, func(started quorum.Incarnation) bool {
+	return !slices.ContainsFunc(r.recovery.ListStarted(), func(started quorum.Incarnation) bool {
 		return !slices.Contains(r.lastActive.successors, started)
 	})
 }
@@ -105,7 +109,7 @@ func (r *Replica) releaseLastActive() {
 // retainLastActiveSigners must run before a copy is joined into stored, the record at key.
 func (r *Replica) retainLastActiveSigners(key storage.Key, stored *record.Record) {
 	active := &r.lastActive
-	if active.size == 0 || len(stored.Sets) == 0 || len(active.signers) == maxRetainedRecordCount || r.host.Store.MayHaveChanged(key, r.state.Progress.Position) {
+	if active.size == 0 || len(stored.Sets) == 0 || len(active.signers) == maxRetainedRecordCount || r.host.Store.MayHaveChanged(key, r.recovery.GetProgress().Position) {
 		return
 	}
 	sets := slices.Clone(stored.Sets)

@@ -27,14 +27,14 @@ func (r *Replica) GetStatements() *statements.List { return r.statements }
 // startStatementCopy starts the copy from the peer at slot, whose start that answered the fence is boot.
 func (r *Replica) startStatementCopy(slot int, boot wire.BootID) {
 	request := wire.StatementScan{Boot: boot, Cursor: statements.GetFirstCursor(slot, r.host.Layout.Replicas)}
-	r.recovery.statementCopies[slot] = statementCopy{request: request, isRunning: true}
+	r.statementCopies[slot] = statementCopy{request: request, isRunning: true}
 }
 
 // driveStatementCopies sends the requests that are due, and abandons a peer that has stopped or restarted.
 func (r *Replica) driveStatementCopies() {
 	h := r.host
 	for slot := range h.Layout.Replicas {
-		s := &r.recovery.statementCopies[slot]
+		s := &r.statementCopies[slot]
 		if s.isRunning && s.sentAt.IsZero() && !h.IsBacklogged() {
 			s.sentAt, s.resendAt = h.Now, h.Now
 			s.request.ID, s.request.Limit = h.NewRequestID(), uint32(statementsPerRecord*s.window.getFetchCount())
@@ -60,7 +60,7 @@ func (r *Replica) handleStatementScan(from host.Peer, m *wire.StatementScan) {
 }
 
 func (r *Replica) handleStatementScanReply(slot int, m *wire.StatementScanReply) {
-	s := &r.recovery.statementCopies[slot]
+	s := &r.statementCopies[slot]
 	if r.host.Active || !s.isRunning || s.sentAt.IsZero() || m.ID != s.request.ID {
 		return
 	}

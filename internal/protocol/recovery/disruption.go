@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -33,7 +33,7 @@ type openQuery struct {
 
 // CheckMachine makes a process recover if it may have been resumed. It must run after a batch of
 // events has arrived and before any is handled, so that no later request sees the old state.
-func (r *Replica) CheckMachine() {
+func (r *Recovery) CheckMachine() {
 	h := r.host
 	if h.Err() != nil || h.IsStopping() {
 		return
@@ -46,16 +46,16 @@ func (r *Replica) CheckMachine() {
 
 // recoverAfterDisruption treats a possible resumption as a start from a disk that may be old.
 // Marking the disk as stale would turn a pause of a group's majority into a restore.
-func (r *Replica) recoverAfterDisruption() {
+func (r *Recovery) recoverAfterDisruption() {
 	h := r.host
 	h.Logger.Warn("recovering again, because the process was paused, migrated or resumed from a memory snapshot")
 	// A commit could overwrite a later frame. Without one, no reply describes the disk either.
 	h.SuspendCommits()
 	h.ReseedRandom()
 	r.isVouched = false
-	r.beginBoot(h.GetDurableEnd())
+	r.records.BeginBoot()
 	r.restartRecovery()
-	r.recovery.followsDisruption = true
+	r.run.followsDisruption = true
 	var hasLaterFrame bool
 	var err error
 	h.Environment.Offload(host.WorkDisk, func() { hasLaterFrame, err = h.Machine.HasLaterFrame() }, func() {
@@ -71,7 +71,7 @@ func (r *Replica) recoverAfterDisruption() {
 // HandleConnection must be called before the first message on a new connection. A resumed
 // process has lost its connections, so either end of a new one may have been resumed. This
 // node therefore tells the peer what it has observed, and asks its own witnesses.
-func (r *Replica) HandleConnection(peer host.Peer) {
+func (r *Recovery) HandleConnection(peer host.Peer) {
 	h := r.host
 	if _, hasReport := r.witness.received[peer.Node]; hasReport {
 		r.sendObservations(peer, 0)
@@ -86,14 +86,14 @@ func (r *Replica) HandleConnection(peer host.Peer) {
 
 // isAwaitingWitnesses reports whether this node's reports must wait for the answers of its
 // witnesses. A new report could overwrite the higher one that reveals a memory snapshot.
-func (r *Replica) isAwaitingWitnesses() bool {
+func (r *Recovery) isAwaitingWitnesses() bool {
 	d := &r.resume
 	return !r.host.IsDue(d.reconnectionDeadline) && d.reconnection.answered.Count() < r.host.Layout.Majority()
 }
 
 // sendResumeQueries repeats the open queries that can reveal a memory snapshot. It runs
 // once per reportInterval.
-func (r *Replica) sendResumeQueries() {
+func (r *Recovery) sendResumeQueries() {
 	h, d := r.host, &r.resume
 	if !h.Active {
 		return
@@ -111,7 +111,7 @@ func (r *Replica) sendResumeQueries() {
 // checkObservedProgress stops this active node if another node has a report from it that
 // is higher than any it remembers sending. The caller has added the reports of m.
 // A delayed m has only lower reports, so it cannot cause a false alarm.
-func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
+func (r *Recovery) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	h := r.host
 	if query := &r.resume.reconnection; m.ID == query.id {
 		query.answered |= bitset.Only(h.Layout.Slot(from.Node))
@@ -127,7 +127,7 @@ func (r *Replica) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 // resumed. Otherwise successor is another running copy of this node, which a restart of this
 // one would supersede. A majority of the owners has fenced this node for such a copy, so
 // any Majority() - 1 peers include one that shows the fence.
-func (r *Replica) confirmLostSuccessor(successor quorum.Incarnation, from host.Peer, m *wire.WitnessReply) bool {
+func (r *Recovery) confirmLostSuccessor(successor quorum.Incarnation, from host.Peer, m *wire.WitnessReply) bool {
 	h, d := r.host, &r.resume
 	if successor > d.successor {
 		d.successor, d.successorQuery = successor, openQuery{id: h.NewRequestID()}
@@ -140,10 +140,11 @@ func (r *Replica) confirmLostSuccessor(successor quorum.Incarnation, from host.P
 
 // stopResumed marks the disk as stale, because the writes since the resumption may
 // have moved its end beyond every report. They have also reused positions, so no peer's cursor is valid.
-func (r *Replica) stopResumed(cause string) {
+func (r *Recovery) stopResumed(cause string) {
 	h, s := r.host, &r.state
 	r.forwardReports(r.getOtherOwners()) // They may have been resumed too.
-	s.KnownStale, s.Boots, s.Reserved[h.Slot] = true, nil, r.getHighestIncarnation()
+	r.records.ForgetBoots(0)
+	s.KnownStale, s.Reserved[h.Slot] = true, r.getHighestIncarnation()
 	r.saveState()
 	h.FailWhenDurable(fmt.Errorf("%w: %s", host.ErrResumed, cause))
 }

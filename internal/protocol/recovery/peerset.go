@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"time"
@@ -7,13 +7,13 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 )
 
-func (r *Replica) getOtherOwners() quorum.Slots {
+func (r *Recovery) getOtherOwners() quorum.Slots {
 	return (bitset.Only(r.host.Layout.Replicas) - 1) &^ bitset.Only(r.host.Slot)
 }
 
 // selectAnswered returns the peers that hold the reservation, and for which isSelected is true.
-func (r *Replica) selectAnswered(isSelected func(slot int) bool) (selected quorum.Slots) {
-	for slot, reply := range r.recovery.reservations {
+func (r *Recovery) selectAnswered(isSelected func(slot int) bool) (selected quorum.Slots) {
+	for slot, reply := range r.run.reservations {
 		if reply != nil && isSelected(slot) {
 			selected |= bitset.Only(slot)
 		}
@@ -22,32 +22,32 @@ func (r *Replica) selectAnswered(isSelected func(slot int) bool) (selected quoru
 }
 
 // getReserved returns the peers whose reservations count: no fence, restore or report shows a later state of their nodes.
-func (r *Replica) getReserved() quorum.Slots {
+func (r *Recovery) getReserved() quorum.Slots {
 	floor := quorum.Incarnation(r.host.Registry.GetRestoreID(r.host.Group))
 	return r.selectAnswered(func(slot int) bool {
-		return r.recovery.reservations[slot].Incarnation >= max(r.state.Fenced[slot], floor)
+		return r.run.reservations[slot].Incarnation >= max(r.state.Fenced[slot], floor)
 	}) &^ r.getResumedPeers()
 }
 
 // getResumedPeers returns the peers whose reply is behind a report of the same or a later
 // incarnation. They may not have noticed their snapshots yet, and must not be copied. A peer
 // whose report merely overtook its reply leaves the set with its next reply.
-func (r *Replica) getResumedPeers() quorum.Slots {
+func (r *Recovery) getResumedPeers() quorum.Slots {
 	return r.selectAnswered(func(slot int) bool {
-		reply, report := r.recovery.reservations[slot], r.witness.getLatestReport(slot)
+		reply, report := r.run.reservations[slot], r.witness.getLatestReport(slot)
 		return report.Incarnation > reply.Incarnation || report.Incarnation == reply.Incarnation && report.Position > reply.ReportedEnd
 	})
 }
 
 // getActivePeers returns the peers that are active and trusted.
-func (r *Replica) getActivePeers() quorum.Slots {
+func (r *Recovery) getActivePeers() quorum.Slots {
 	return r.selectAnswered(func(slot int) bool {
-		return r.recovery.reservations[slot].Active && r.judgeOwner(slot) == quorum.Trusted
+		return r.run.reservations[slot].Active && r.judgeOwner(slot) == quorum.Trusted
 	})
 }
 
 // getKnownStale returns the owners whose disks are known to be stale, which may include this one.
-func (r *Replica) getKnownStale() quorum.Slots {
+func (r *Recovery) getKnownStale() quorum.Slots {
 	stale := r.getReserved() & r.selectAnswered(func(slot int) bool { return r.judgeOwner(slot).IsKnownStale() })
 	if r.isDiskStale() {
 		stale |= bitset.Only(r.host.Slot)
@@ -56,7 +56,7 @@ func (r *Replica) getKnownStale() quorum.Slots {
 }
 
 // countOwners counts this node and peers. It counts an unvouched disk as unvouchedTrust.
-func (r *Replica) countOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) (set quorum.ReadSet) {
+func (r *Recovery) countOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) (set quorum.ReadSet) {
 	active := r.getActivePeers()
 	for slot := range (peers | bitset.Only(r.host.Slot)).All() {
 		switch trust := r.judgeOwner(slot); {
@@ -72,9 +72,9 @@ func (r *Replica) countOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) (
 }
 
 // canRecoverFrom reports whether this disk and those of peers have every acknowledged write, or all that a restore can save.
-func (r *Replica) canRecoverFrom(peers quorum.Slots) bool {
+func (r *Recovery) canRecoverFrom(peers quorum.Slots) bool {
 	layout, set, hasAll := r.host.Layout, r.countOwners(peers, quorum.Unvouched), peers == r.getOtherOwners()
-	if r.recovery.restoreID != 0 && set.ActiveCount < layout.RecoveryQuorum() {
+	if r.run.restoreID != 0 && set.ActiveCount < layout.RecoveryQuorum() {
 		return hasAll
 	}
 	if r.isDiskNew() && r.getTrust() == quorum.Trusted && !hasAll {
@@ -85,8 +85,8 @@ func (r *Replica) canRecoverFrom(peers quorum.Slots) bool {
 }
 
 // choosePeerSet sets the peers to fence and copy, and reports whether it could.
-func (r *Replica) choosePeerSet() bool {
-	a, reserved := &r.recovery, r.getReserved()
+func (r *Recovery) choosePeerSet() bool {
+	a, reserved := &r.run, r.getReserved()
 	active := reserved & r.getActivePeers()
 	a.isColdStart = active.Count() < r.host.Layout.RecoveryQuorum()
 	switch intact := reserved &^ r.getKnownStale(); {
@@ -108,8 +108,8 @@ func (r *Replica) choosePeerSet() bool {
 
 // endAnswerWait reports whether a recovery whose reservations suffice has waited long enough for further answers. Those
 // protect against a false declaration. A stale node waits for its witnesses too, because its active peers may have been rolled back with it.
-func (r *Replica) endAnswerWait(reserved quorum.Slots) bool {
-	h, a := r.host, &r.recovery
+func (r *Recovery) endAnswerWait(reserved quorum.Slots) bool {
+	h, a := r.host, &r.run
 	if a.answerDeadline.IsZero() {
 		a.answerDeadline = h.Now.Add(coldStartTimeout)
 	}
@@ -126,8 +126,8 @@ func (r *Replica) endAnswerWait(reserved quorum.Slots) bool {
 
 // hasCopiedEnough reports whether the recovery may end. With an active majority, it need not wait for the slowest
 // copy. A cold start copies every peer, but waits only briefly for the comparison of a whole log that it does not need.
-func (r *Replica) hasCopiedEnough() bool {
-	h, a, copied := r.host, &r.recovery, r.getCopied()
+func (r *Recovery) hasCopiedEnough() bool {
+	h, a, copied := r.host, &r.run, r.getCopied()
 	switch {
 	case !r.canRecoverFrom(copied):
 		return false
@@ -140,10 +140,10 @@ func (r *Replica) hasCopiedEnough() bool {
 }
 
 // getCopied returns the fenced peers whose records have all been joined.
-func (r *Replica) getCopied() quorum.Slots {
+func (r *Recovery) getCopied() quorum.Slots {
 	var copied quorum.Slots
-	for slot := range r.recovery.fenced.All() {
-		if r.hasCopied(slot, r.recovery.ends[slot]) && r.recovery.statementCopies[slot].isComplete {
+	for slot := range r.run.fenced.All() {
+		if r.records.GetCopyState(slot) == CopyComplete {
 			copied |= bitset.Only(slot)
 		}
 	}
@@ -153,8 +153,8 @@ func (r *Replica) getCopied() quorum.Slots {
 // rejectUncheckedLog reports whether only this node's untrusted disk has some registry entries, and sets the store aside if that lasts.
 // The peers take none of those, and need none: outside a restore, a trusted disk of the peer set has each acknowledged write.
 // During a restore the node keeps its store, and waits for an approval of its log or for a fork.
-func (r *Replica) rejectUncheckedLog() bool {
-	a := &r.recovery
+func (r *Recovery) rejectUncheckedLog() bool {
+	a := &r.run
 	if r.judgeAnchor() == quorum.Trusted || a.restoreID != 0 {
 		return false
 	}

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -9,7 +9,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
-// Status describes a replica to operators.
+// Status describes a recovery to operators.
 type Status struct {
 	// WaitingFor is empty if the node is serving.
 	WaitingFor string
@@ -27,11 +27,11 @@ type Status struct {
 	RestoreID   uint64
 }
 
-// GetStatus returns the replica's current status.
-func (r *Replica) GetStatus() Status {
+// GetStatus returns the current status.
+func (r *Recovery) GetStatus() Status {
 	status := Status{
 		Trust: r.getTrust(), IsUpgrading: r.state.IsUpgrading,
-		Incarnation: r.recovery.incarnation, Boot: r.boot, KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID,
+		Incarnation: r.run.incarnation, Boot: r.records.GetBoot(), KnownStale: r.isDiskStale(), RestoreID: r.state.RestoreID,
 	}
 	switch {
 	case r.log.GetSplitView() != nil:
@@ -39,8 +39,8 @@ func (r *Replica) GetStatus() Status {
 	case !r.state.Recovering && r.isRestoreUnsealed():
 		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
 	case !r.state.Recovering:
-	case r.recovery.isFencing:
-		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.recovery.peers&^r.getCopied())
+	case r.run.isFencing:
+		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
 	case r.needsRestore():
 		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
 	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
@@ -54,32 +54,32 @@ func (r *Replica) GetStatus() Status {
 }
 
 // needsResume is false until the active peers have had time to answer.
-func (r *Replica) needsResume() bool {
-	h, a, reserved := r.host, &r.recovery, r.getReserved()
+func (r *Recovery) needsResume() bool {
+	h, a, reserved := r.host, &r.run, r.getReserved()
 	return h.IsDue(a.startTime.Add(coldStartTimeout)) && a.restoreID == 0 && !r.canRecoverFrom(reserved) &&
 		r.countOwners(reserved, quorum.Trusted).IsSufficient(h.Layout)
 }
 
-func (r *Replica) describeChoice() string {
+func (r *Recovery) describeChoice() string {
 	return "`qcmesh resume` or `qcmesh restore`: nothing shows that the disks are current; " +
 		"run `qcmesh resume` if no machine was rolled back or copied, as after a power loss, a pause or an upgrade, and otherwise " + r.formatRestoreCommand()
 }
 
-func (r *Replica) formatRestoreCommand() string {
+func (r *Recovery) formatRestoreCommand() string {
 	return fmt.Sprintf("`qcmesh restore --group %d`", r.host.Group)
 }
 
-func (r *Replica) describeLoss() string {
+func (r *Recovery) describeLoss() string {
 	text := fmt.Sprintf("`qcmesh restore`: the disks of %s are new or known to be stale, so acknowledged records may be lost, and `qcmesh resume` cannot help; "+
 		"if those nodes' latest data and anchor directories still exist, start the nodes on them instead", r.listOwners(r.host.Group, r.findLoss().stale))
-	if missing := r.getOtherOwners() &^ r.selectAnswered(func(int) bool { return true }) &^ r.recovery.abandonedStale; missing != 0 {
+	if missing := r.getOtherOwners() &^ r.selectAnswered(func(int) bool { return true }) &^ r.run.abandonedStale; missing != 0 {
 		text += "; a restore needs every owner (no answer from " + r.listOwners(r.host.Group, missing) + ")"
 	}
 	return text
 }
 
 // describeWait says what a recovery waits for if that is no command.
-func (r *Replica) describeWait() string {
+func (r *Recovery) describeWait() string {
 	h, reserved := r.host, r.getReserved()
 	missing, isSufficient := r.getOtherOwners()&^reserved, r.canRecoverFrom(reserved)
 	isFirstStart := r.getTrust() == quorum.New && !r.hasHistory()
@@ -91,7 +91,7 @@ func (r *Replica) describeWait() string {
 		return "the last answers of its peers and witnesses"
 	case r.getResumedPeers() != 0:
 		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them"
-	case missing != 0 && (isFirstStart || r.recovery.restoreID != 0):
+	case missing != 0 && (isFirstStart || r.run.restoreID != 0):
 		return fmt.Sprintf("an answer from every owner, which a first start or a restore needs (none from %s)%s", r.listOwners(h.Group, missing), r.describeAddress())
 	case missing != 0:
 		return fmt.Sprintf("%d trusted owners (%d found; no answer from %s)%s",
@@ -102,7 +102,7 @@ func (r *Replica) describeWait() string {
 	return "its peers to check their disks"
 }
 
-func (r *Replica) listOwners(group topology.GroupID, slots quorum.Slots) string {
+func (r *Recovery) listOwners(group topology.GroupID, slots quorum.Slots) string {
 	var names []string
 	for slot := range r.host.Layout.Replicas {
 		if slots.Has(slot) {

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"bytes"
@@ -11,8 +11,8 @@ import (
 // recordAcceptor keeps the Paxos register of the peer at slot for recoverAcceptor. The accepted value of
 // a known-stale disk does not count, because it may be that of a backup which was booted in isolation.
 // A trusted disk of the peer set has each chosen value, and a restore replays it from the archives.
-func (r *Replica) recordAcceptor(slot int, m *wire.FenceReply) {
-	a := &r.recovery
+func (r *Recovery) recordAcceptor(slot int, m *wire.FenceReply) {
+	a := &r.run
 	register := wire.AcceptorState{Index: m.Acceptor.Index, Promised: m.Acceptor.Promised}
 	if !r.judgeOwner(slot).IsKnownStale() {
 		register.Accepted, register.Value = m.Acceptor.Accepted, bytes.Clone(m.Acceptor.Value)
@@ -21,14 +21,14 @@ func (r *Replica) recordAcceptor(slot int, m *wire.FenceReply) {
 }
 
 // recoverAcceptor joins the peers' registers at the end of a recovery. Until then, a report may still show that this disk is stale.
-func (r *Replica) recoverAcceptor() {
+func (r *Recovery) recoverAcceptor() {
 	if r.state.KnownStale {
 		r.log.DiscardAcceptedValue()
 	}
-	for _, register := range r.recovery.acceptors {
+	for _, register := range r.run.acceptors {
 		// A silently reverted proposer can give one ballot two values. If this disk has one of them, the join keeps
 		// that. Otherwise it may have lost its vote for either, and a copy of the wrong one would outvote a chosen value.
-		if slices.ContainsFunc(r.recovery.acceptors, func(other wire.AcceptorState) bool { return register.ConflictsWith(&other) }) {
+		if slices.ContainsFunc(r.run.acceptors, func(other wire.AcceptorState) bool { return register.ConflictsWith(&other) }) {
 			register.Value = nil
 		}
 		if len(register.Value) == 0 && r.getTrust() == quorum.Trusted {

@@ -1,0 +1,41 @@
+package recovery
+
+import "time"
+
+// Recovery (attempt.go).
+const (
+	// recoveryResendInterval is short because peers that start together miss each other's first requests.
+	recoveryResendInterval = 100 * time.Millisecond
+	// coldStartTimeout bounds the wait for further owners and for witnesses, once the answers suffice.
+	coldStartTimeout = time.Second
+	// sparePeerTimeout replaces it if a majority of the peers is active. A further peer then only spares the slowest copy.
+	sparePeerTimeout = 250 * time.Millisecond
+	// maxStartedCount bounds state.Started. A peer's fence for an older start makes the disk count as replaced.
+	maxStartedCount = 4096
+	// addressProbeInterval exceeds a normal recovery, which then opens no connection
+	// to its own address.
+	addressProbeInterval = time.Second
+	// minProofPageSize and maxProofPageSize bound the proofs of a fence reply, about 240 bytes each.
+	// The pages double, so an attempt that ends early has transferred few.
+	minProofPageSize = 4
+	maxProofPageSize = 256
+	// fenceTimeout abandons a peer that has stopped or restarted since its reservation.
+	fenceTimeout = 3 * time.Second
+	// uncheckedLogTimeout lets the peers learn a registry entry that was chosen just before this node's disk became stale.
+	uncheckedLogTimeout = 2 * time.Second
+	// stopScanPageSize is the number of summaries that hasLoggedStopAfter reads at once.
+	stopScanPageSize = 4096
+)
+
+// Progress reports and witnesses (witness.go).
+const (
+	// reportInterval bounds the rollback that witnesses can miss.
+	reportInterval = 250 * time.Millisecond
+	// repeatInterval separates the repeats of an unchanged report, which repair a lost one.
+	// Each goes to one peer and one witness.
+	repeatInterval = time.Second
+	// reconnectionQueryTimeout bounds the wait for witnesses whose links are broken but not yet closed.
+	reconnectionQueryTimeout = time.Second
+	// maxKnownReportCount bounds the incarnations of one owner whose reports a node of its group remembers.
+	maxKnownReportCount = 8
+)
