@@ -65,29 +65,29 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 }
 
 func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
-	replica := v.Replica.GetStatus()
+	recovery := v.Recovery.GetStatus()
 	if err := v.Err(); errors.Is(err, host.ErrResumed) {
-		replica.WaitingFor, replica.NeedsResume = "a new recovery: "+err.Error(), false
+		recovery.WaitingFor, recovery.NeedsResume = "a new recovery: "+err.Error(), false
 	} else if err != nil {
-		replica.WaitingFor, replica.NeedsRestore, replica.NeedsResume = "a working disk: "+err.Error(), false, false
+		recovery.WaitingFor, recovery.NeedsRestore, recovery.NeedsResume = "a working disk: "+err.Error(), false, false
 	}
 	pendingCount, storedCount := v.Log.CountProofs()
 	return &qcmeshv1.GetStatusResponse{
 		NodeId:               v.ID.String(),
 		Ready:                v.Replica.IsServing(),
 		Checkpoint:           convertCheckpoint(v.Registry.Checkpoint()),
-		WaitingFor:           replica.WaitingFor,
+		WaitingFor:           recovery.WaitingFor,
 		Mesh:                 v.Genesis.Anchor.Mesh,
 		Group:                uint32(v.Group),
-		Incarnation:          uint64(replica.Incarnation),
-		BootId:               uint64(replica.Boot),
+		Incarnation:          uint64(recovery.Incarnation),
+		BootId:               uint64(recovery.Boot),
 		BootAgeMillis:        uint64(max(v.Now.Sub(v.StartTime).Milliseconds(), 0)),
 		UnixTimeMs:           uint64(v.Now.UnixMilli()),
-		NeedsRestore:         replica.NeedsRestore,
-		NeedsResume:          replica.NeedsResume,
-		DiskTrust:            replica.Trust.String(),
-		FromEarlierRelease:   replica.IsUpgrading,
-		KnownStale:           replica.KnownStale,
+		NeedsRestore:         recovery.NeedsRestore,
+		NeedsResume:          recovery.NeedsResume,
+		DiskTrust:            recovery.Trust.String(),
+		FromEarlierRelease:   recovery.IsUpgrading,
+		KnownStale:           recovery.KnownStale,
 		LogUnchecked:         v.Log.IsUnchecked(),
 		MinNextEpochId:       v.Log.GetMinNextEpochID(),
 		SplitView:            v.Log.GetSplitView() != nil,
@@ -97,7 +97,7 @@ func describeVerifier(v *protocol.Verifier) *qcmeshv1.GetStatusResponse {
 		Observations:         listObservations(v),
 		KeyRevocations:       listKeyRevocations(v),
 		AddressBookVersion:   v.Log.GetAddressBook().Version,
-		RestoreId:            max(replica.RestoreID, v.Registry.GetRestoreID(v.Group)),
+		RestoreId:            max(recovery.RestoreID, v.Registry.GetRestoreID(v.Group)),
 	}
 }
 
@@ -115,7 +115,7 @@ func listKeyRevocations(v *protocol.Verifier) []*qcmeshv1.KeyRevocation {
 
 func listObservations(v *protocol.Verifier) []*qcmeshv1.Observation {
 	var observations []*qcmeshv1.Observation
-	for _, observed := range v.Replica.ListObservations() {
+	for _, observed := range v.Recovery.ListObservations() {
 		observations = append(observations, &qcmeshv1.Observation{
 			NodeId: observed.Node.String(), Incarnation: uint64(observed.Progress.Incarnation), Position: uint64(observed.Progress.Position),
 		})

@@ -51,9 +51,9 @@ func (r *Replica) skipOrphan(slot int, key storage.Key) bool {
 func (r *Replica) rewindForOrphans() {
 	for slot, count := range r.skippedOrphans[:r.host.Layout.Replicas] {
 		if count != 0 && count <= r.host.Registry.EpochCount() {
-			r.sources[slot], r.state.Cursors[slot], r.skippedOrphans[slot] = source{}, wire.Cursor{}, 0
+			r.sources[slot], r.cursors.copied[slot], r.skippedOrphans[slot] = source{}, wire.Cursor{}, 0
 			r.refill.startCursors[slot] = wire.Cursor{}
-			r.saveState()
+			r.saveCursors()
 			r.host.PutUnreported(skippedOrphansKey, 0, &r.skippedOrphans)
 		}
 	}

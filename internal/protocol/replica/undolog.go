@@ -70,7 +70,7 @@ func (r *Replica) saveUndoLog() {
 			undo.logSize = h.Registry.Size()
 		}
 		h.PutUnreported(getUndoEntryKey(undo.entryCount), 0, &undoEntry{
-			incarnation: r.state.Progress.Incarnation, edgeCount: active.edgeCount, logSize: undo.logSize, seals: seals[:count], signers: undo.unsaved,
+			incarnation: r.recovery.GetProgress().Incarnation, edgeCount: active.edgeCount, logSize: undo.logSize, seals: seals[:count], signers: undo.unsaved,
 		})
 		seals, undo.unsaved = seals[count:], nil
 	}
@@ -85,7 +85,7 @@ func (r *Replica) loadUndoLog() {
 	var seals []registry.EarlierSeal
 	for undo.logSize = active.size; ; undo.entryCount++ {
 		var entry undoEntry
-		if !h.Load(getUndoEntryKey(undo.entryCount), &entry) || entry.incarnation != r.state.Progress.Incarnation {
+		if !h.Load(getUndoEntryKey(undo.entryCount), &entry) || entry.incarnation != r.recovery.GetProgress().Incarnation {
 			break
 		}
 		active.edgeCount, undo.logSize, seals = entry.edgeCount, entry.logSize, append(seals, entry.seals...)

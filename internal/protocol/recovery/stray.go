@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -29,7 +29,7 @@ func (c *addressCheck) postponeProbe(now time.Time) {
 func getAddressedPeer(from host.Peer) host.Peer { return host.Peer{Node: from.Node} }
 
 // describeAddress returns a suffix for the status of a node that lacks answers from its peers.
-func (r *Replica) describeAddress() string {
+func (r *Recovery) describeAddress() string {
 	if r.log.MayLackAddressBook() {
 		return "; a peer at an unknown address has a newer address book, so run `qcmesh topology activate`"
 	}
@@ -40,26 +40,26 @@ func (r *Replica) describeAddress() string {
 	return "; peers answer at " + nodes[r.host.ID].Peer + ", which must lead to this process"
 }
 
-func (r *Replica) probeOwnAddress() {
+func (r *Recovery) probeOwnAddress() {
 	h, check := r.host, &r.addressCheck
 	switch {
-	case !r.state.Recovering || r.recovery.isFencing || check.nextProbe.IsZero():
+	case !r.state.Recovering || r.run.isFencing || check.nextProbe.IsZero():
 		check.postponeProbe(h.Now)
 	case h.IsDue(check.nextProbe):
 		check.isProbing, check.nextProbe = true, h.Now.Add(addressProbeInterval)
-		h.SendToOwnAddress(&wire.AddressProbe{Boot: r.boot})
+		h.SendToOwnAddress(&wire.AddressProbe{Boot: r.records.GetBoot()})
 	}
 }
 
-func (r *Replica) handleAddressProbe(from host.Peer, m *wire.AddressProbe) {
-	if h := r.host; from.Node == h.ID && m.Boot != r.boot && h.Active {
+func (r *Recovery) handleAddressProbe(from host.Peer, m *wire.AddressProbe) {
+	if h := r.host; from.Node == h.ID && m.Boot != r.records.GetBoot() && h.Active {
 		h.Logger.Warn("another copy of this node has started at another address; it is told to exit")
 		h.Send(from, &wire.AddressInUse{AddressProbe: *m})
 	}
 }
 
-func (r *Replica) handleAddressInUse(from host.Peer, m *wire.AddressInUse) {
-	if h := r.host; from.Node == h.ID && m.Boot == r.boot && r.addressCheck.isProbing {
+func (r *Recovery) handleAddressInUse(from host.Peer, m *wire.AddressInUse) {
+	if h := r.host; from.Node == h.ID && m.Boot == r.records.GetBoot() && r.addressCheck.isProbing {
 		h.Fail(fmt.Errorf("another process is active at the address of %s in the address book: %w", h.ID, host.ErrSuperseded))
 	}
 }

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"cmp"
@@ -44,7 +44,7 @@ func (w *witnessState) hasLostReport(slot int, incarnation quorum.Incarnation, b
 }
 
 // ListObservations returns the highest report that each node has sent to this process, in the order of the nodes.
-func (r *Replica) ListObservations() (observations []wire.Observation) {
+func (r *Recovery) ListObservations() (observations []wire.Observation) {
 	for _, node := range slices.Sorted(maps.Keys(r.witness.received)) {
 		observations = append(observations, wire.Observation{Node: node, Progress: r.witness.received[node]})
 	}
@@ -59,7 +59,7 @@ type witnessAnswers struct {
 }
 
 // listAskedGroups returns the other groups that may have this group's reports, or that a first start must ask.
-func (r *Replica) listAskedGroups() []topology.GroupID {
+func (r *Recovery) listAskedGroups() []topology.GroupID {
 	h := r.host
 	witnessGroup, _ := r.getWitnessGroup()
 	groups := []topology.GroupID{witnessGroup}
@@ -79,29 +79,29 @@ func (r *Replica) listAskedGroups() []topology.GroupID {
 }
 
 // getUnansweredWitnesses returns the owners of group whose answers the recovery lacks.
-func (r *Replica) getUnansweredWitnesses(group topology.GroupID) quorum.Slots {
+func (r *Recovery) getUnansweredWitnesses(group topology.GroupID) quorum.Slots {
 	owners := bitset.Only(r.host.Layout.Replicas) - 1
 	if group == r.host.Group {
 		owners = r.getOtherOwners()
 	}
-	return owners &^ r.recovery.witnesses[group].all
+	return owners &^ r.run.witnesses[group].all
 }
 
-func (r *Replica) hasAllWitnessAnswers() bool {
+func (r *Recovery) hasAllWitnessAnswers() bool {
 	return !slices.ContainsFunc(r.listAskedGroups(), func(group topology.GroupID) bool { return r.getUnansweredWitnesses(group) != 0 })
 }
 
-func (r *Replica) queryWitnesses() {
+func (r *Recovery) queryWitnesses() {
 	for _, group := range r.listAskedGroups() {
 		asked := r.getUnansweredWitnesses(group)
 		if missing, isMissing := r.findMissingFirstStartGroup(); isMissing && missing == group && r.getTrust() == quorum.New {
-			asked = ^r.recovery.witnesses[group].intact // A new disk may have become active.
+			asked = ^r.run.witnesses[group].intact // A new disk may have become active.
 		}
-		r.host.Broadcast(group, ^asked, &wire.WitnessQuery{ID: r.recovery.queryID})
+		r.host.Broadcast(group, ^asked, &wire.WitnessQuery{ID: r.run.queryID})
 	}
 }
 
-func (r *Replica) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
+func (r *Recovery) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
 	if !m.Active {
 		from = getAddressedPeer(from)
 	}
@@ -109,7 +109,7 @@ func (r *Replica) handleWitnessQuery(from host.Peer, m *wire.WitnessQuery) {
 }
 
 // sendObservations returns the reports of a node's group to that node.
-func (r *Replica) sendObservations(to host.Peer, id wire.RequestID) {
+func (r *Recovery) sendObservations(to host.Peer, id wire.RequestID) {
 	h, group := r.host, r.host.Layout.Group(to.Node)
 	reply := &wire.WitnessReply{ID: id, HasHistory: r.hasLoggedHistory(group), MayLackHistory: r.state.KnownStale || r.isDiskNew()}
 	if group == h.Group {
@@ -125,7 +125,7 @@ func (r *Replica) sendObservations(to host.Peer, id wire.RequestID) {
 }
 
 // forwardReports shows each of peers its own reports, which its witnesses may be unable to do.
-func (r *Replica) forwardReports(peers quorum.Slots) {
+func (r *Recovery) forwardReports(peers quorum.Slots) {
 	h := r.host
 	for slot := range peers.All() {
 		peer, reply := h.GetOwner(h.Group, slot), new(wire.WitnessReply)
@@ -136,8 +136,8 @@ func (r *Replica) forwardReports(peers quorum.Slots) {
 	}
 }
 
-func (r *Replica) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
-	h, a := r.host, &r.recovery
+func (r *Recovery) handleWitnessReply(from host.Peer, m *wire.WitnessReply) {
+	h, a := r.host, &r.run
 	for _, observation := range m.Observations {
 		if h.Layout.Group(observation.Node) == h.Group {
 			r.witness.addKnownReport(h.Layout.Slot(observation.Node), observation.Progress)

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -6,17 +6,17 @@ import (
 )
 
 // hasLoggedHistory reports whether this node's registry log shows that the disks of group may have had content.
-func (r *Replica) hasLoggedHistory(group topology.GroupID) bool {
+func (r *Recovery) hasLoggedHistory(group topology.GroupID) bool {
 	state := r.host.Registry
 	return state.GetGroupUsage(group).EpochCount > 0 || group == topology.RegistryGroup && state.Size() > 0
 }
 
 // hasHistory reports whether any log that the recovery has heard of refutes a first start.
-func (r *Replica) hasHistory() bool { return r.recovery.hasHistory || r.hasLoggedHistory(r.host.Group) }
+func (r *Recovery) hasHistory() bool { return r.run.hasHistory || r.hasLoggedHistory(r.host.Group) }
 
 // checkFirstStart vouches for a new disk if its group had nothing to lose. Every owner must
 // answer, because any one may have the only log that says otherwise, or the only fence of an earlier disk.
-func (r *Replica) checkFirstStart() {
+func (r *Recovery) checkFirstStart() {
 	if r.getTrust() != quorum.New || r.hasHistory() || r.getReserved() != r.getOtherOwners() {
 		return
 	}
@@ -26,7 +26,7 @@ func (r *Replica) checkFirstStart() {
 }
 
 // listFirstStartGroups returns the other groups whose logs a first start must ask.
-func (r *Replica) listFirstStartGroups() []topology.GroupID {
+func (r *Recovery) listFirstStartGroups() []topology.GroupID {
 	h, book := r.host, r.log.GetAddressBook()
 	if h.Group != topology.RegistryGroup {
 		witnessGroup, _ := r.getWitnessGroup()
@@ -44,8 +44,8 @@ func (r *Replica) listFirstStartGroups() []topology.GroupID {
 }
 
 // findMissingFirstStartGroup returns a group of which neither all owners have answered, nor a majority with intact disks.
-func (r *Replica) findMissingFirstStartGroup() (group topology.GroupID, isMissing bool) {
-	layout, a := r.host.Layout, &r.recovery
+func (r *Recovery) findMissingFirstStartGroup() (group topology.GroupID, isMissing bool) {
+	layout, a := r.host.Layout, &r.run
 	for _, group := range r.listFirstStartGroups() {
 		if answers := a.witnesses[group]; !a.hasFirstStartStatement && answers.intact.Count() < layout.Majority() && answers.all.Count() < layout.Replicas {
 			return group, true

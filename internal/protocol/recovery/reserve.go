@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -8,7 +8,7 @@ import (
 )
 
 // raiseIncarnation stores incarnation in a vector's element if it is higher.
-func (r *Replica) raiseIncarnation(element *quorum.Incarnation, incarnation quorum.Incarnation) {
+func (r *Recovery) raiseIncarnation(element *quorum.Incarnation, incarnation quorum.Incarnation) {
 	if *element < incarnation {
 		*element = incarnation
 		r.saveState()
@@ -16,7 +16,7 @@ func (r *Replica) raiseIncarnation(element *quorum.Incarnation, incarnation quor
 }
 
 // handleReserve serves step 2 of the recovery of the peer at slot.
-func (r *Replica) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
+func (r *Recovery) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 	r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)
 	r.host.SendWhenDurable(getAddressedPeer(from), &wire.ReserveReply{
 		ID: m.ID, OwnerState: r.buildOwnerState(), State: r.state.GroupState,
@@ -24,16 +24,16 @@ func (r *Replica) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 	})
 }
 
-func (r *Replica) buildOwnerState() wire.OwnerState {
-	owner := wire.OwnerState{Incarnation: r.recovery.incarnation, Trust: r.getTrust(), Base: r.state.Progress, Started: r.state.Started}
+func (r *Recovery) buildOwnerState() wire.OwnerState {
+	owner := wire.OwnerState{Incarnation: r.run.incarnation, Trust: r.getTrust(), Base: r.state.Progress, Started: r.state.Started}
 	if r.host.Active {
 		owner.Active, owner.Base, owner.ReportedEnd = true, r.base, r.reporter.reportedEnd
 	}
 	return owner
 }
 
-func (r *Replica) handleReserveReply(slot int, m *wire.ReserveReply) {
-	h, a := r.host, &r.recovery
+func (r *Recovery) handleReserveReply(slot int, m *wire.ReserveReply) {
+	h, a := r.host, &r.run
 	if !r.state.Recovering || m.ID != a.id {
 		return
 	}
@@ -49,12 +49,15 @@ func (r *Replica) handleReserveReply(slot int, m *wire.ReserveReply) {
 		return // A peer set cannot grow: all its reservations must precede its fences.
 	}
 	// If the peer knows a higher incarnation, this makes the attempt obsolete.
-	r.joinGroupState(&m.State)
+	if r.joinGroupState(&m.State); m.ID != a.id {
+		return
+	}
 	a.hasPeerState = true
 	switch earlier := a.reservations[slot]; {
 	case m.State.Reserved[h.Slot] != a.incarnation:
 	case earlier == nil || m.Incarnation >= earlier.Incarnation:
 		a.reservations[slot] = m
+		r.checkLastIncarnation()
 	default:
 		// The peer's address may have returned to an older copy. The newer one would then never renew its reply.
 		r.startAttempt()
@@ -62,8 +65,8 @@ func (r *Replica) handleReserveReply(slot int, m *wire.ReserveReply) {
 }
 
 // renewReservations asks each peer at once whose report may just have overtaken its reply.
-func (r *Replica) renewReservations() {
-	h, a, overtaken := r.host, &r.recovery, r.getResumedPeers()
+func (r *Recovery) renewReservations() {
+	h, a, overtaken := r.host, &r.run, r.getResumedPeers()
 	if unasked := overtaken &^ a.overtaken; unasked != 0 {
 		h.Broadcast(h.Group, ^unasked, &wire.Reserve{ID: a.id, Incarnation: a.incarnation})
 	}
@@ -72,7 +75,7 @@ func (r *Replica) renewReservations() {
 
 // handleFence serves step 3 of the recovery of the peer at slot. Its reply has the state
 // that the peer must join, and the end of the log that it must copy.
-func (r *Replica) handleFence(from host.Peer, slot int, m *wire.Fence) {
+func (r *Recovery) handleFence(from host.Peer, slot int, m *wire.Fence) {
 	h := r.host
 	r.raiseIncarnation(&r.state.Fenced[slot], m.Incarnation)
 	reply := r.buildProofPage(slot, m)
@@ -84,38 +87,38 @@ func (r *Replica) handleFence(from host.Peer, slot int, m *wire.Fence) {
 		return
 	}
 	reply.Dependency, reply.OwnerState, reply.State = h.DependOn(h.Registry.Size()), r.buildOwnerState(), r.state.GroupState
-	reply.IsCursorVoid = m.Copied.Position > 0 && r.resolveCursor(m.Copied) == 0
+	reply.IsCursorVoid = r.records.IsCursorVoid(m.Copied)
 	reply.Acceptor, reply.AddressBook = r.log.GetAcceptorState(), r.log.GetSignedAddressBook()
-	reply.End = wire.Cursor{Boot: r.boot, Position: h.Store.GetEnd()}
+	reply.End = wire.Cursor{Boot: r.records.GetBoot(), Position: h.Store.GetEnd()}
 	reply.UnixMilli = uint64(h.Now.UnixMilli())
 	h.SendWhenDurable(from, reply)
 }
 
-func (r *Replica) handleFenceReply(slot int, m *wire.FenceReply) {
-	a := &r.recovery
+func (r *Recovery) handleFenceReply(slot int, m *wire.FenceReply) {
+	a := &r.run
 	if !r.state.Recovering || m.ID != a.id || !a.isFencing || !(a.peers &^ a.fenced).Has(slot) || !r.joinProofPage(slot, m) {
 		return
 	}
 	r.joinGroupState(&m.State)
+	if m.ID != a.id {
+		return
+	}
 	if m.Incarnation != a.reservations[slot].Incarnation {
 		// The peer restarted since step 2, perhaps from an old disk.
 		r.startAttempt()
 		return
 	}
 	a.reservations[slot].OwnerState = m.OwnerState
-	r.rechecks.clocks.recordSample(slot, m.UnixMilli, r.host.Now)
 	r.recordAcceptor(slot, m)
 	r.log.Handle(host.Peer{Node: r.host.Layout.Owner(r.host.Group, slot)}, &m.AddressBook)
 	a.fenced |= bitset.Only(slot)
 	if m.IsCursorVoid {
 		a.fullyCompared |= bitset.Only(slot)
 	}
-	a.ends[slot] = m.End
-	r.startCopy(slot, m.End, r.host.Now)
-	r.startStatementCopy(slot, m.End.Boot)
+	r.records.StartCopy(slot, m)
 }
 
-func (r *Replica) joinGroupState(other *wire.GroupState) {
+func (r *Recovery) joinGroupState(other *wire.GroupState) {
 	s := &r.state
 	if isForeignFence(other.Fenced[r.host.Slot], s.Progress, s.Started) {
 		r.markReplaced("a peer has fenced it for an incarnation that it did not start", "fence", other.Fenced[r.host.Slot])

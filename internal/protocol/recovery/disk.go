@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -14,8 +14,7 @@ const stateVersion = 1
 // Rounds 0, 1, 4, 5 and 16 of the space have values of earlier releases.
 var stateKey = storage.Key{Space: host.SpaceReplica, Round: 32}
 
-// state is a replica's stored metadata. It is in the same write-ahead log as the records,
-// so a rollback of the disk also rolls back the cursors, and the lost records are copied again.
+// state is what a Recovery stores.
 type state struct {
 	wire.GroupState
 	// Progress is the last incarnation that was active on this disk and, while
@@ -29,10 +28,6 @@ type state struct {
 	Started []quorum.Incarnation
 	// OrderID is the latest restore order that named a process on this disk.
 	OrderID uint64
-	// Boots has the log position at each start, oldest first.
-	Boots []wire.Cursor
-	// Cursors says, by slot, how much of each peer's log has been joined.
-	Cursors [topology.MaxReplicas]wire.Cursor
 }
 
 // distrust ends only with a completed recovery.
@@ -46,7 +41,7 @@ type distrust struct {
 }
 
 func (s *state) Code(c *codec.Coder) {
-	codeVersion(c, stateVersion)
+	codec.Version(c, stateVersion)
 	s.GroupState.Code(c)
 	s.Progress.Code(c)
 	for _, flag := range [...]*bool{&s.Recovering, &s.KnownStale, &s.IsReplaced, &s.NeedsStatement, &s.IsUpgrading, &s.WasDeclared} {
@@ -54,28 +49,16 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	codec.Slice(c, &s.Started, (*quorum.Incarnation).Code)
 	codec.Uint(c, &s.OrderID)
-	s.codeCursors(c)
-}
-
-func (s *state) codeCursors(c *codec.Coder) {
-	codec.Slice(c, &s.Boots, (*wire.Cursor).Code)
-	for slot := range s.Cursors {
-		s.Cursors[slot].Code(c)
-	}
-}
-
-func codeVersion(c *codec.Coder, expected uint8) {
-	version := expected
-	if codec.Uint(c, &version); version != expected {
-		c.Fail("the value has format version %d, this release reads version %d", version, expected)
-	}
 }
 
 // Disk is the result of JudgeDisk.
 type Disk struct {
 	state state
-	// wasActive means that no recovery has begun on the disk since it was last active.
-	wasActive bool
+	// WasActive means that no recovery has begun on the disk since it was last active.
+	WasActive bool
+	// EarlierBoots and EarlierCursors are those that an earlier release has kept in its state, if this start converts that.
+	EarlierBoots   []wire.Cursor
+	EarlierCursors [topology.MaxReplicas]wire.Cursor
 }
 
 // JudgeDisk stores where the last incarnation ended, and what the anchor says about the store. It must make the first write of
@@ -84,7 +67,8 @@ func JudgeDisk(h *host.Host) *Disk {
 	disk, anchor := new(Disk), h.Machine.GetAnchor()
 	s := &disk.state
 	if h.Load(stateKey, s) {
-		disk.wasActive = s.recordStop(h)
+		// A crash may have split the first commit of a start.
+		disk.WasActive = s.recordStop(h) || len(s.Started) == 0 && !s.IsUpgrading
 	} else {
 		disk.upgradeState(h, anchor.EarlierProgress)
 	}

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 import (
 	"fmt"
@@ -15,7 +15,7 @@ import (
 // A stopped process leaves its disk usable. Its restart can fence the other copy only if a
 // majority of the peers reaches it at the node's address. Those peers then cannot reach the
 // other copy, so two copies cannot keep superseding each other.
-func (r *Replica) handleSuperseded(from host.Peer, m *wire.Superseded) {
+func (r *Recovery) handleSuperseded(from host.Peer, m *wire.Superseded) {
 	switch h := r.host; {
 	case !h.Active || m.Vector[h.Slot] <= h.Vector[h.Slot]:
 	case m.IsUnchecked:
@@ -33,11 +33,11 @@ func (r *Replica) handleSuperseded(from host.Peer, m *wire.Superseded) {
 //
 // This node's disk is unchecked, so it only asks the peer to recover again. It asks only a
 // minority, and only while every owner runs and the others do not suffice, so that recovery can end.
-func (r *Replica) requestNewIncarnations() {
+func (r *Recovery) requestNewIncarnations() {
 	h := r.host
 	var fenced quorum.Slots
 	for slot := range r.getOtherOwners().All() {
-		reply := r.recovery.reservations[slot]
+		reply := r.run.reservations[slot]
 		if reply == nil {
 			return
 		}
