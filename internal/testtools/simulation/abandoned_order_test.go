@@ -17,10 +17,10 @@ func TestStaleDiskWithAnAbandonedRestoreOrderIsRefilled(t *testing.T) {
 		s.requireHold(s.nodes, accepted)
 
 		p := s.nodes[0].getProcess()
-		order := &registry.RestoreOrder{Restore: registry.Restore{ID: s.restores.chooseID()}, BootIDs: []uint64{uint64(p.verifier.Replica.GetStatus().Boot)}}
+		order := &registry.RestoreOrder{Restore: registry.Restore{ID: s.restores.chooseID()}, BootIDs: []uint64{uint64(p.verifier.Recovery.GetStatus().Boot)}}
 		partition := s.isolateNodes(s.nodes[0])
 		p.runEvent(func() {
-			if err := p.verifier.Replica.BeginRestore(meshAuthority.Sign(order)); err != nil {
+			if err := p.verifier.Recovery.BeginRestore(meshAuthority.Sign(order)); err != nil {
 				t.Error(err)
 			}
 		})

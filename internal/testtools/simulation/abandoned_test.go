@@ -200,12 +200,12 @@ func TestNodeDoesNotPullTheAbandonedLogThatItHasSetAside(t *testing.T) {
 func TestRestoreIDThatLeavesNoRoomIsRejected(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		p, restore := s.nodes[0].getProcess(), registry.Restore{ID: math.MaxUint64 - 1}
-		bootIDs := []uint64{uint64(p.verifier.Replica.GetStatus().Boot)}
+		bootIDs := []uint64{uint64(p.verifier.Recovery.GetStatus().Boot)}
 		p.runEvent(func() {
 			for _, order := range []*registry.RestoreOrder{
 				{Restore: restore, BootIDs: bootIDs}, {Restore: registry.Restore{ID: 1}, BootIDs: bootIDs, MinIncarnation: restore.ID},
 			} {
-				if p.verifier.Replica.BeginRestore(meshAuthority.Sign(order)) == nil {
+				if p.verifier.Recovery.BeginRestore(meshAuthority.Sign(order)) == nil {
 					reportViolation("restore", "%s obeyed the order %+v", p, order)
 				}
 			}

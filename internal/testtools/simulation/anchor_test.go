@@ -35,7 +35,7 @@ func (s *scenario) stopAndCollectDisks() (disks []disk) {
 func (s *scenario) requireKnownStale(nodes []*node) {
 	s.runFor(maxOutageDuration)
 	for _, n := range nodes {
-		if p := n.getProcess(); p.verifier.Active || !p.verifier.Replica.GetStatus().KnownStale {
+		if p := n.getProcess(); p.verifier.Active || !p.verifier.Recovery.GetStatus().KnownStale {
 			reportViolation("the anchor", "%s passed its anchor with a disk that lacks acknowledged writes", p)
 		}
 	}
@@ -240,7 +240,7 @@ func TestPowerLossAtAnyMomentLeavesNoDiskStale(t *testing.T) {
 				s.nodes[0].getProcess().submit(x)
 			}
 			for _, p := range listProcesses(s.nodes) {
-				if p.verifier.Replica.GetStatus().KnownStale {
+				if p.verifier.Recovery.GetStatus().KnownStale {
 					reportViolation("the anchor", "%s is known stale after a power loss", p)
 				}
 			}

@@ -50,8 +50,8 @@ func (s *scenario) expectOldKeysRejected(p *process) {
 		p.runEvent(func() {
 			results["address book"] = p.verifier.Log.InstallAddressBook(s.signBookAs(signer, topology.GetFirstVersion(len(signer.Chain))+9))
 			results["log approval"] = p.verifier.Log.Approve(signer.Sign(&registry.LogApproval{Checkpoint: p.verifier.Registry.Checkpoint()}))
-			order := registry.RestoreOrder{Restore: registry.Restore{ID: 1, Group: p.verifier.Group}, BootIDs: []uint64{uint64(p.verifier.Replica.GetStatus().Boot)}}
-			results["restore order"] = p.verifier.Replica.BeginRestore(signer.Sign(&order))
+			order := registry.RestoreOrder{Restore: registry.Restore{ID: 1, Group: p.verifier.Group}, BootIDs: []uint64{uint64(p.verifier.Recovery.GetStatus().Boot)}}
+			results["restore order"] = p.verifier.Recovery.BeginRestore(signer.Sign(&order))
 		})
 		for kind, err := range results {
 			if !errors.Is(err, authority.ErrSuperseded) {

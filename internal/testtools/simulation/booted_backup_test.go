@@ -89,7 +89,7 @@ func TestRehearsedRestoreOnOneDiskSetsNoStoreAside(t *testing.T) {
 				}
 				s.runFor(5 * longWait)
 				peer := s.getOwners(s.nodes[id].group)[1].getProcess()
-				if status := peer.verifier.Replica.GetStatus(); s.coverage[obsoleteDisk] || !strings.Contains(status.WaitingFor, "rehearsed") {
+				if status := peer.verifier.Recovery.GetStatus(); s.coverage[obsoleteDisk] || !strings.Contains(status.WaitingFor, "rehearsed") {
 					reportViolation("restore", "%s waits for %q, and a store was set aside: %t", peer, status.WaitingFor, s.coverage[obsoleteDisk])
 				}
 				s.nodes[id].restartFrom(emptyImage)

@@ -112,7 +112,7 @@ func TestRestoredColdStartAsksForNoSecondRestore(t *testing.T) {
 		s.runFor(shortWait)
 		owners[1].getProcess().reconnectToGroup()
 		s.runFor(longWait)
-		if status := owners[1].getProcess().verifier.Replica.GetStatus(); status.NeedsRestore {
+		if status := owners[1].getProcess().verifier.Recovery.GetStatus(); status.NeedsRestore {
 			reportViolation("restore", "the only empty node of a restored group waits for %s", status.WaitingFor)
 		}
 		s.network.removeFilter(others)

@@ -96,7 +96,7 @@ func (s *scenario) runSupersededMajority() {
 	s.network.removeFilter(answers)
 	s.runFor(10 * longWait)
 	for _, n := range s.nodes {
-		if status := n.getProcess().verifier.Replica.GetStatus(); status.NeedsRestore {
+		if status := n.getProcess().verifier.Recovery.GetStatus(); status.NeedsRestore {
 			reportViolation("restore", "%s waits for %s, although only one disk was lost", n.id, status.WaitingFor)
 		}
 	}

@@ -160,7 +160,7 @@ func (k *checker) checkSettled() error {
 			return fmt.Errorf("%s has two copies", n.id)
 		}
 		if p := n.findVoter(); p == nil || !p.verifier.Replica.IsServing() {
-			return fmt.Errorf("%s waits for %s", n.id, n.findProcess(0).verifier.Replica.GetStatus().WaitingFor)
+			return fmt.Errorf("%s waits for %s", n.id, n.findProcess(0).verifier.Recovery.GetStatus().WaitingFor)
 		}
 		if p := n.findVoter(); p.isPaused && p.isPauseLong {
 			return fmt.Errorf("%s has yet to recover from a pause", n.id)

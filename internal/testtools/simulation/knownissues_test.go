@@ -28,7 +28,7 @@ func TestKnownIssueUnattributedDamageForcesARestore(t *testing.T) {
 		}
 		s.startAllNodes()
 		s.runFor(10 * longWait)
-		expectKnownIssue(s.nodes[0].findProcess(0).verifier.Replica.GetStatus().NeedsRestore)
+		expectKnownIssue(s.nodes[0].findProcess(0).verifier.Recovery.GetStatus().NeedsRestore)
 		s.restoreGroup(0)
 	})
 }

@@ -124,7 +124,7 @@ func TestOldMachineCountsTogetherWithAnEmptyDisk(t *testing.T) {
 func TestMachineFromBeforeSeveralRestartsCountsToo(t *testing.T) {
 	runScenario(t, 3, 2, func(s *scenario) {
 		owners := s.getOwners(0)
-		fences := s.dropPackets(hasType[*wire.Fence], matchSender(owners[1]), func(p *packet) bool { return p.from.verifier.Replica.GetStatus().KnownStale })
+		fences := s.dropPackets(hasType[*wire.Fence], matchSender(owners[1]), func(p *packet) bool { return p.from.verifier.Recovery.GetStatus().KnownStale })
 		accepted := s.runUnreportedRollback(rollBackMachines, 0, func(backups, _ []image) {
 			owners[1].crash()
 			backups[1] = owners[1].current.image

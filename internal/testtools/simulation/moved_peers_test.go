@@ -24,7 +24,7 @@ func TestNodeWhosePeersHaveAllMovedAsksForTheAddressBook(t *testing.T) {
 		if actual := verifier.Log.GetAddressBook().Version; actual != version {
 			t.Errorf("an unverified link changed the address book version from %d to %d", version, actual)
 		}
-		if waitingFor := verifier.Replica.GetStatus().WaitingFor; !strings.Contains(waitingFor, "`qcmesh topology activate`") {
+		if waitingFor := verifier.Recovery.GetStatus().WaitingFor; !strings.Contains(waitingFor, "`qcmesh topology activate`") {
 			t.Errorf("WaitingFor is %q, expected the command that publishes the address book", waitingFor)
 		}
 		s.republishAddressBook(s.addressBook.Version)

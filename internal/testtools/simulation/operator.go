@@ -26,10 +26,10 @@ type operator struct {
 
 // observeStatus is the monitoring of p.
 func (m *mesh) observeStatus(p *process) {
-	if !p.verifier.Replica.IsBusy() || p.disk.isStray() {
+	if !p.verifier.Recovery.IsBusy() || p.disk.isStray() {
 		return
 	}
-	o, group, status := &m.operator, p.node.group, p.verifier.Replica.GetStatus()
+	o, group, status := &m.operator, p.node.group, p.verifier.Recovery.GetStatus()
 	if status.NeedsRestore && !o.hasAskedForRestore {
 		m.logf("%s waits for %s", p, status.WaitingFor)
 		o.hasAskedForRestore = true
@@ -63,7 +63,7 @@ func (m *mesh) resumeGroup(group topology.GroupID, isNamed func(*process) bool) 
 	var named []*process
 	for _, owner := range m.getOwners(group) {
 		if p := owner.findProcess(0); p != nil && !p.isPaused && isNamed(p) {
-			if status := p.verifier.Replica.GetStatus(); status.Trust == quorum.Unvouched {
+			if status := p.verifier.Recovery.GetStatus(); status.Trust == quorum.Unvouched {
 				named, statement.BootIDs = append(named, p), append(statement.BootIDs, uint64(status.Boot))
 			}
 		}
@@ -77,7 +77,7 @@ func (m *mesh) resumeGroup(group topology.GroupID, isNamed func(*process) bool) 
 	for _, p := range named {
 		p.schedule(m.drawDuration(m.maxNetworkDelay), func() {
 			// The node rejects the statement if a pause has changed its boot ID, and then asks again.
-			p.runEvent(func() { _ = p.verifier.Replica.Resume(signed) })
+			p.runEvent(func() { _ = p.verifier.Recovery.Resume(signed) })
 		})
 	}
 }

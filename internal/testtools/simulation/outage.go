@@ -96,7 +96,7 @@ func (m *mesh) requireRequestForResume(owners []*node, next submission) {
 		reportViolation("trust", "%s answered %s, although nothing vouches for an anchor of its quorum", c.decider, c.result.Verdict)
 	}
 	for _, n := range owners {
-		status := n.findProcess(0).verifier.Replica.GetStatus()
+		status := n.findProcess(0).verifier.Recovery.GetStatus()
 		namesCommands := strings.Contains(status.WaitingFor, "qcmesh resume") && strings.Contains(status.WaitingFor, "qcmesh restore")
 		if n.findVoter() == nil && (!status.NeedsResume || !namesCommands) {
 			reportViolation("progress", "%s has the status %+v, expected it to ask for resume or restore", n.id, status)
@@ -119,7 +119,7 @@ func (m *mesh) requireAcceptanceWithin(timeout time.Duration, owners []*node, ne
 func checkActive(nodes []*node) error {
 	for _, n := range nodes {
 		if n.findVoter() == nil {
-			return fmt.Errorf("%s waits for %s", n.id, n.findProcess(0).verifier.Replica.GetStatus().WaitingFor)
+			return fmt.Errorf("%s waits for %s", n.id, n.findProcess(0).verifier.Recovery.GetStatus().WaitingFor)
 		}
 	}
 	return nil

@@ -185,8 +185,8 @@ func TestEveryNodeRejectsDocumentsOfAnotherAuthority(t *testing.T) {
 			v := n.getProcess().verifier
 			var updateErr error
 			v.Log.ApplyUpdate(update, func(err error) { updateErr = err })
-			order := &registry.RestoreOrder{Restore: registry.Restore{ID: 1, Group: n.group}, BootIDs: []uint64{uint64(v.Replica.GetStatus().Boot)}}
-			for _, err := range []error{updateErr, v.Replica.BeginRestore(forger.Sign(order))} {
+			order := &registry.RestoreOrder{Restore: registry.Restore{ID: 1, Group: n.group}, BootIDs: []uint64{uint64(v.Recovery.GetStatus().Boot)}}
+			for _, err := range []error{updateErr, v.Recovery.BeginRestore(forger.Sign(order))} {
 				if !errors.Is(err, authority.ErrSignature) {
 					t.Errorf("%s returned %v, expected ErrSignature", n.id, err)
 				}
@@ -247,10 +247,10 @@ func TestKnownProofDoesNotValidateAnotherOfItsSigner(t *testing.T) {
 func TestRestoreOrderDoesNotApplyToLaterStart(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		n := s.nodes[0]
-		boot := n.getProcess().verifier.Replica.GetStatus().Boot
+		boot := n.getProcess().verifier.Recovery.GetStatus().Boot
 		order := meshAuthority.Sign(&registry.RestoreOrder{Restore: registry.Restore{ID: 1}, BootIDs: []uint64{uint64(boot)}})
 		n.restartProcess()
-		if err := n.getProcess().verifier.Replica.BeginRestore(order); err == nil {
+		if err := n.getProcess().verifier.Recovery.BeginRestore(order); err == nil {
 			t.Error("BeginRestore accepted an order for an earlier boot ID")
 		}
 	})

@@ -71,7 +71,7 @@ func TestRecordThatAMajorityHasLostStillNeedsARestore(t *testing.T) {
 			s.startAllNodes()
 			s.runFor(10 * longWait)
 			for _, n := range s.nodes {
-				if !n.getProcess().verifier.Replica.GetStatus().NeedsRestore {
+				if !n.getProcess().verifier.Recovery.GetStatus().NeedsRestore {
 					reportViolation("durability", "%s needs no restore, although an acknowledged mark is lost", n.id)
 				}
 			}

@@ -42,7 +42,7 @@ func (m *mesh) runRestore(group topology.GroupID) {
 			if owner.findVoter() != nil {
 				reportViolation("P5", "%s recovered although %d disks of its group are stale", owner.id, len(owners))
 			}
-			if status := owner.findProcess(0).verifier.Replica.GetStatus(); !status.NeedsRestore && !status.NeedsResume {
+			if status := owner.findProcess(0).verifier.Recovery.GetStatus(); !status.NeedsRestore && !status.NeedsResume {
 				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", owner.id, status.WaitingFor)
 			}
 		}
@@ -87,7 +87,7 @@ func (m *mesh) restoreIfAsked(owners []*node) {
 	m.runUntil(func() error {
 		isAsked = slices.ContainsFunc(owners, func(n *node) bool {
 			p := n.findProcess(0)
-			status := p.verifier.Replica.GetStatus()
+			status := p.verifier.Recovery.GetStatus()
 			return status.NeedsRestore || status.NeedsResume
 		})
 		if slices.ContainsFunc(owners, func(n *node) bool { return n.findProcess(0).isPaused || n.findProcess(0).isExiting }) {
@@ -130,14 +130,14 @@ func approveLogs(nodes ...*node) {
 func (m *mesh) orderRestore(restore registry.Restore) {
 	owners, order := m.getOwners(restore.Group), &registry.RestoreOrder{Restore: restore}
 	for _, owner := range owners {
-		order.BootIDs = append(order.BootIDs, uint64(owner.findProcess(0).verifier.Replica.GetStatus().Boot))
+		order.BootIDs = append(order.BootIDs, uint64(owner.findProcess(0).verifier.Recovery.GetStatus().Boot))
 	}
 	signed := meshAuthority.Sign(order)
 	for _, owner := range owners {
 		p := owner.findProcess(0)
 		m.restores.ordered[p.disk] = p
 		p.runEvent(func() {
-			if err := p.verifier.Replica.BeginRestore(signed); err != nil {
+			if err := p.verifier.Recovery.BeginRestore(signed); err != nil {
 				reportViolation("restore", "%s rejected the order: %v", p, err)
 			}
 		})

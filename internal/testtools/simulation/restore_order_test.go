@@ -15,8 +15,8 @@ func TestRestoreOrderNeedsANewIDAndRaisesTheIncarnation(t *testing.T) {
 		s.waitUntilSettled()
 		p, minIncarnation := s.getOwners(0)[0].getProcess(), restore.ID+registry.MinRestoreIDStep
 		sendOrder := func() (err error) {
-			order := &registry.RestoreOrder{Restore: restore, BootIDs: []uint64{uint64(p.verifier.Replica.GetStatus().Boot)}, MinIncarnation: minIncarnation}
-			p.runEvent(func() { err = p.verifier.Replica.BeginRestore(meshAuthority.Sign(order)) })
+			order := &registry.RestoreOrder{Restore: restore, BootIDs: []uint64{uint64(p.verifier.Recovery.GetStatus().Boot)}, MinIncarnation: minIncarnation}
+			p.runEvent(func() { err = p.verifier.Recovery.BeginRestore(meshAuthority.Sign(order)) })
 			return err
 		}
 		require.ErrorContains(t, sendOrder(), "expected one above the logged restore")
@@ -25,6 +25,6 @@ func TestRestoreOrderNeedsANewIDAndRaisesTheIncarnation(t *testing.T) {
 		require.NoError(t, sendOrder())
 		s.orderRestore(restore)
 		s.applyUpdate(&registry.Update{Restores: []registry.Restore{restore}})
-		require.Equal(t, "incarnation above the minimum", uint64(p.verifier.Replica.GetStatus().Incarnation) > minIncarnation, true)
+		require.Equal(t, "incarnation above the minimum", uint64(p.verifier.Recovery.GetStatus().Incarnation) > minIncarnation, true)
 	})
 }

@@ -78,8 +78,8 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 func (p *process) reconnectToGroup() {
 	for _, owner := range p.mesh.getOwners(p.node.group) {
 		if peer := owner.findProcess(0); peer != nil && owner != p.node {
-			peer.runEvent(func() { peer.verifier.Replica.HandleConnection(host.Peer{Node: p.node.id, Link: p.link}) })
-			p.runEvent(func() { p.verifier.Replica.HandleConnection(host.Peer{Node: owner.id}) })
+			peer.runEvent(func() { peer.verifier.Recovery.HandleConnection(host.Peer{Node: p.node.id, Link: p.link}) })
+			p.runEvent(func() { p.verifier.Recovery.HandleConnection(host.Peer{Node: owner.id}) })
 		}
 	}
 }

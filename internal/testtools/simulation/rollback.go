@@ -126,7 +126,7 @@ func (m *mesh) requireHold(stale []*node, accepted submission) {
 			if n.findVoter() != nil {
 				reportViolation("P5", "%s recovered although %d disks of its group are stale", n.id, len(stale))
 			}
-			if status := n.findProcess(0).verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore") {
+			if status := n.findProcess(0).verifier.Recovery.GetStatus(); !strings.Contains(status.WaitingFor, "qcmesh restore") {
 				return fmt.Errorf("%s waits for %q, expected it to ask for a restore", n.id, status.WaitingFor)
 			}
 		}

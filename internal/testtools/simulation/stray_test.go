@@ -27,12 +27,12 @@ func (s *scenario) expectUndisturbed(processes []*process, disturb func()) {
 	s.t.Helper()
 	var incarnations []uint64
 	for _, p := range processes {
-		incarnations = append(incarnations, uint64(p.verifier.Replica.GetStatus().Incarnation))
+		incarnations = append(incarnations, uint64(p.verifier.Recovery.GetStatus().Incarnation))
 	}
 	disturb()
 	s.runFor(5 * longWait)
 	for index, p := range processes {
-		if status := p.verifier.Replica.GetStatus(); !p.verifier.Replica.IsServing() || uint64(status.Incarnation) != incarnations[index] {
+		if status := p.verifier.Recovery.GetStatus(); !p.verifier.Replica.IsServing() || uint64(status.Incarnation) != incarnations[index] {
 			reportViolation("fencing", "%s has %+v and error %v, expected it to serve as incarnation %d", p, status, p.verifier.Err(), incarnations[index])
 		}
 	}
@@ -68,7 +68,7 @@ func TestStrayCopyDoesNotReplaceStoppedNode(t *testing.T) {
 		n.crash()
 		stray := n.startStray(image{})
 		s.runFor(3 * longWait)
-		if status := stray.verifier.Replica.GetStatus(); !strings.Contains(status.WaitingFor, n.address) {
+		if status := stray.verifier.Recovery.GetStatus(); !strings.Contains(status.WaitingFor, n.address) {
 			t.Errorf("the stray copy waits for %q, expected it to name the address %s", status.WaitingFor, n.address)
 		}
 	})

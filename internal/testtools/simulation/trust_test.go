@@ -50,7 +50,7 @@ func startNodes(nodes ...*node) {
 
 func (s *scenario) requireTrust(expected quorum.Trust, nodes ...*node) {
 	for _, p := range listProcesses(nodes) {
-		if actual := p.verifier.Replica.GetStatus().Trust; actual != expected {
+		if actual := p.verifier.Recovery.GetStatus().Trust; actual != expected {
 			reportViolation("trust", "%s is %s, expected %s", p, actual, expected)
 		}
 	}
@@ -272,14 +272,14 @@ func TestUndeclaredAnchorsHoldAfterAPowerLossAsAfterARollback(t *testing.T) {
 func (s *scenario) signStatement(isFirstStart bool) authority.Signed {
 	statement := &registry.ResumeStatement{IsFirstStart: isFirstStart}
 	for _, p := range listProcesses(s.getOwners(0)) {
-		statement.BootIDs = append(statement.BootIDs, uint64(p.verifier.Replica.GetStatus().Boot))
+		statement.BootIDs = append(statement.BootIDs, uint64(p.verifier.Recovery.GetStatus().Boot))
 	}
 	return meshAuthority.Sign(statement)
 }
 
 func (s *scenario) sendStatement(signed authority.Signed) {
 	for _, p := range listProcesses(s.getOwners(0)) {
-		p.runEvent(func() { _ = p.verifier.Replica.Resume(signed) })
+		p.runEvent(func() { _ = p.verifier.Recovery.Resume(signed) })
 	}
 }
 

@@ -84,7 +84,7 @@ func TestStoppedWitnessWithARehearsedRestoreBlocksNoColdStart(t *testing.T) {
 		s.runFor(25 * time.Second)
 		for _, n := range s.nodes[:5] {
 			if n.findVoter() == nil {
-				reportViolation("cold start", "%s waits for %s", n.id, n.getProcess().verifier.Replica.GetStatus().WaitingFor)
+				reportViolation("cold start", "%s waits for %s", n.id, n.getProcess().verifier.Recovery.GetStatus().WaitingFor)
 			}
 		}
 		witness.restartFrom(emptyImage)
@@ -115,7 +115,7 @@ func TestSecondRestoreWithEmptyMachines(t *testing.T) {
 				}
 				s.runFor(longWait)
 				for _, n := range s.nodes[:5] {
-					if status := n.getProcess().verifier.Replica.GetStatus(); !status.NeedsRestore {
+					if status := n.getProcess().verifier.Recovery.GetStatus(); !status.NeedsRestore {
 						reportViolation("restore", "%s waits for %q, expected it to ask for a restore", n.id, status.WaitingFor)
 					}
 				}

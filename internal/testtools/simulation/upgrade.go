@@ -50,7 +50,7 @@ func (s *earlierState) Code(c *codec.Coder) {
 
 // downgradeNode stops the active p, and leaves its store and its machine as an earlier release does. anchors are the values of anchor.bin.
 func (p *process) downgradeNode(anchors ...wire.Progress) {
-	earlier, d := earlierState{observations: p.verifier.Replica.ListObservations()}, p.disk
+	earlier, d := earlierState{observations: p.verifier.Recovery.ListObservations()}, p.disk
 	p.crash()
 	last := *d.findRecord(stateKey)
 	if err := codec.Decode(last.value, &earlier.statePrefix); err != nil {

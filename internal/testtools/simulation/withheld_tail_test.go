@@ -60,7 +60,7 @@ func (s *scenario) expectChosenLogEverywhere() {
 
 func (s *scenario) waitForRestoreRequest(n *node) {
 	s.runUntil(func() error {
-		if status := n.getProcess().verifier.Replica.GetStatus(); !status.NeedsRestore {
+		if status := n.getProcess().verifier.Recovery.GetStatus(); !status.NeedsRestore {
 			return fmt.Errorf("%s waits for %q, expected a restore", n.id, status.WaitingFor)
 		}
 		return nil
