@@ -68,7 +68,7 @@ func (s *server) GetAddressBook(ctx context.Context, _ *qcmeshv1.GetAddressBookR
 
 func (s *server) BeginRestore(ctx context.Context, request *qcmeshv1.BeginRestoreRequest) (*qcmeshv1.BeginRestoreResponse, error) {
 	response, err := changeDurably[qcmeshv1.BeginRestoreResponse](ctx, s, func(v *protocol.Verifier) error {
-		return v.Replica.BeginRestore(request.SignedOrder)
+		return v.Recovery.BeginRestore(request.SignedOrder)
 	})
 	if order := new(registry.RestoreOrder); err == nil && s.config.Genesis.Anchor.Open(request.SignedOrder, order) == nil {
 		// The admin directory's journal has the order too, so a failure here must not block the restore.
@@ -81,7 +81,7 @@ func (s *server) BeginRestore(ctx context.Context, request *qcmeshv1.BeginRestor
 
 func (s *server) Resume(ctx context.Context, request *qcmeshv1.ResumeRequest) (*qcmeshv1.ResumeResponse, error) {
 	return callWorkingLoop(ctx, s, func(v *protocol.Verifier, done func(*qcmeshv1.ResumeResponse, error)) {
-		done(new(qcmeshv1.ResumeResponse), markRejection(v.Replica.Resume(request.SignedStatement)))
+		done(new(qcmeshv1.ResumeResponse), markRejection(v.Recovery.Resume(request.SignedStatement)))
 	})
 }
 

@@ -62,7 +62,7 @@ func (s *server) ScanMarks(ctx context.Context, request *qcmeshv1.ScanMarksReque
 			return
 		}
 		v.RunWhenDurable(func() { // Marks from before a seal may not be durable yet.
-			end := wire.Cursor{Boot: v.Replica.GetStatus().Boot, Position: v.GetDurableEnd()}
+			end := wire.Cursor{Boot: v.Recovery.GetStatus().Boot, Position: v.GetDurableEnd()}
 			done(&markScan{v.ID, v.Store, end, v.Replica.GetAgeReferenceTime(), newSelector(v.Registry)}, nil)
 		})
 	})

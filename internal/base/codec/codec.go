@@ -114,6 +114,14 @@ func Uint[T Integer](c *Coder, value *T) {
 	*value, c.buffer = T(decoded), c.buffer[length:]
 }
 
+// Version codes the format version that starts a stored value, and fails on any other than expected.
+func Version(c *Coder, expected uint8) {
+	version := expected
+	if Uint(c, &version); version != expected {
+		c.Fail("the value has format version %d, this release reads version %d", version, expected)
+	}
+}
+
 // Uint64 codes an integer whose high bits are usually set, such as a hash.
 func Uint64[T ~uint64](c *Coder, value *T) {
 	if !c.decoding {

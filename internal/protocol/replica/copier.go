@@ -75,7 +75,7 @@ func hasReached(cursor, end wire.Cursor) bool {
 }
 
 func (r *Replica) hasCopied(slot int, end wire.Cursor) bool {
-	return hasReached(r.state.Cursors[slot], end)
+	return hasReached(r.cursors.copied[slot], end)
 }
 
 // startCopy starts, at startTime, to join a peer's log up to target.
@@ -87,7 +87,7 @@ func (r *Replica) startCopy(slot int, target wire.Cursor, startTime time.Time) {
 		// The peer has not restarted, so an interrupted copy can continue.
 		s.isCopying, s.startTime, s.target.Position = true, startTime, max(s.target.Position, target.Position)
 	default:
-		cursor := r.state.Cursors[slot]
+		cursor := r.cursors.copied[slot]
 		*s = source{isCopying: true, scanned: cursor, next: cursor, target: target, startTime: startTime}
 	}
 }
@@ -136,7 +136,7 @@ func (r *Replica) advanceScan(slot int, s *source) {
 		r.sendCopyRequest(slot, &s.scan)
 	case !s.hasOpenFetch() && len(s.unchecked) == 0:
 		s.isCopying, s.scanned, s.unchecked = false, s.next, nil
-		r.state.Cursors[slot], r.hasUnsavedState = s.scanned, true
+		r.cursors.copied[slot], r.cursors.isUnsaved = s.scanned, true
 	}
 }
 

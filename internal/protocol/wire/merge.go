@@ -31,6 +31,8 @@ type Merge struct {
 	// Unrecorded has at most one element, with the valid statements that the record may omit.
 	// It has the full key, because all compacted epochs share one ID.
 	Unrecorded []certificate.Certificate
+	// Unverified has at most one element, with the unchecked signatures of keys that the coordinator does not know.
+	Unverified []certificate.Certificate
 }
 
 func (*Merge) Kind() Kind { return kindMerge }
@@ -44,6 +46,7 @@ func (m *Merge) Code(c *codec.Coder) {
 	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)
 	c.String(&m.Client)
 	codec.Slice(c, &m.Unrecorded, codec.Certificate)
+	codec.Slice(c, &m.Unverified, codec.Certificate)
 }
 
 // PeekMergeKey returns the key of message, if it is a Merge. It validates nothing,
@@ -62,9 +65,9 @@ func PeekMergeKey(message Encoded) (key locator.Key, isMerge bool) {
 type MergeReply struct {
 	Dependency
 	ID RequestID
-	// RepeatCount is the number of IDs after ID that get the same reply.
-	RepeatCount uint8
-	Vector      quorum.Vector
+	// FurtherIDs are the other merges that get the same reply.
+	FurtherIDs []RequestID
+	Vector     quorum.Vector
 	// Endorsed also implies a mark for the merged digest.
 	Endorsed bool
 	// Conflicts has both statements of each member in conflict who has no logged evidence.
@@ -80,7 +83,7 @@ func (*MergeReply) Kind() Kind { return kindMergeReply }
 func (m *MergeReply) Code(c *codec.Coder) {
 	m.Checkpoint.Code(c)
 	m.ID.Code(c)
-	codec.Uint(c, &m.RepeatCount)
+	codec.Slice(c, &m.FurtherIDs, (*RequestID).Code)
 	m.Vector.Code(c)
 	c.Bool(&m.Endorsed)
 	codec.Slice(c, &m.Conflicts, (*record.StatementSet).Code)

@@ -6,7 +6,6 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
-	"github.com/wilhaven/qcmesh/internal/protocol/host"
 )
 
 // operatorDelay bounds the time from a node's request for `qcmesh resume` to the command.
@@ -27,10 +26,10 @@ type operator struct {
 
 // observeStatus is the monitoring of p.
 func (m *mesh) observeStatus(p *process) {
-	if !p.verifier.Replica.IsBusy() || p.disk.isStray() {
+	if !p.verifier.Recovery.IsBusy() || p.disk.isStray() {
 		return
 	}
-	o, group, status := &m.operator, p.node.group, p.verifier.Replica.GetStatus()
+	o, group, status := &m.operator, p.node.group, p.verifier.Recovery.GetStatus()
 	if status.NeedsRestore && !o.hasAskedForRestore {
 		m.logf("%s waits for %s", p, status.WaitingFor)
 		o.hasAskedForRestore = true
@@ -54,7 +53,7 @@ func (m *mesh) countVoters(group topology.GroupID) int {
 
 // deservesStatement reports whether no declaration covers p's anchor, its machine was not rolled back, and its node has no other.
 func (p *process) deservesStatement() bool {
-	isVouched := p.anchor.IsDeclared && (p.anchor.State == host.AnchorMatched || p.hasBeenActive)
+	isVouched := p.anchor.IsDeclared && !p.disk.machine.needsStatement
 	return !isVouched && p.disk.machine.incarnation == p.node.incarnation && len(p.node.disks) == 1
 }
 
@@ -64,7 +63,7 @@ func (m *mesh) resumeGroup(group topology.GroupID, isNamed func(*process) bool) 
 	var named []*process
 	for _, owner := range m.getOwners(group) {
 		if p := owner.findProcess(0); p != nil && !p.isPaused && isNamed(p) {
-			if status := p.verifier.Replica.GetStatus(); status.Trust == quorum.Unvouched {
+			if status := p.verifier.Recovery.GetStatus(); status.Trust == quorum.Unvouched {
 				named, statement.BootIDs = append(named, p), append(statement.BootIDs, uint64(status.Boot))
 			}
 		}
@@ -78,7 +77,7 @@ func (m *mesh) resumeGroup(group topology.GroupID, isNamed func(*process) bool) 
 	for _, p := range named {
 		p.schedule(m.drawDuration(m.maxNetworkDelay), func() {
 			// The node rejects the statement if a pause has changed its boot ID, and then asks again.
-			p.runEvent(func() { _ = p.verifier.Replica.Resume(signed) })
+			p.runEvent(func() { _ = p.verifier.Recovery.Resume(signed) })
 		})
 	}
 }

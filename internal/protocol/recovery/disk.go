@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+const stateVersion = 1
+
+// Rounds 0, 1, 4, 5 and 16 of the space have values of earlier releases.
+var stateKey = storage.Key{Space: host.SpaceReplica, Round: 32}
+
+// state is what a Recovery stores.
+type state struct {
+	wire.GroupState
+	// Progress is the last incarnation that was active on this disk and, while
+	// Recovering, the log position at which it stopped.
+	Progress   wire.Progress
+	Recovering bool
+	distrust
+	// WasDeclared means that the anchor was declared when the disk was last active.
+	WasDeclared bool
+	// Started has the incarnations that this disk has chosen since it was last active.
+	Started []quorum.Incarnation
+	// OrderID is the latest restore order that named a process on this disk.
+	OrderID uint64
+}
+
+// distrust ends only with a completed recovery.
+type distrust struct {
+	// IsReplaced implies KnownStale. See quorum.Trust.
+	KnownStale, IsReplaced bool
+	// NeedsStatement means that no declaration vouches for the disk.
+	NeedsStatement bool
+	// IsUpgrading means that an earlier release was the last to be active on the disk.
+	IsUpgrading bool
+}
+
+func (s *state) Code(c *codec.Coder) {
+	codec.Version(c, stateVersion)
+	s.GroupState.Code(c)
+	s.Progress.Code(c)
+	for _, flag := range [...]*bool{&s.Recovering, &s.KnownStale, &s.IsReplaced, &s.NeedsStatement, &s.IsUpgrading, &s.WasDeclared} {
+		c.Bool(flag)
+	}
+	codec.Slice(c, &s.Started, (*quorum.Incarnation).Code)
+	codec.Uint(c, &s.OrderID)
+}
+
+// Disk is the result of JudgeDisk.
+type Disk struct {
+	state state
+	// WasActive means that no recovery has begun on the disk since it was last active.
+	WasActive bool
+	// EarlierBoots and EarlierCursors are those that an earlier release has kept in its state, if this start converts that.
+	EarlierBoots   []wire.Cursor
+	EarlierCursors [topology.MaxReplicas]wire.Cursor
+}
+
+// JudgeDisk stores where the last incarnation ended, and what the anchor says about the store. It must make the first write of
+// a start: after a crash, any other would leave a longer log, which matches a new journal. An error stops the host.
+func JudgeDisk(h *host.Host) *Disk {
+	disk, anchor := new(Disk), h.Machine.GetAnchor()
+	s := &disk.state
+	if h.Load(stateKey, s) {
+		// A crash may have split the first commit of a start.
+		disk.WasActive = s.recordStop(h) || len(s.Started) == 0 && !s.IsUpgrading
+	} else {
+		disk.upgradeState(h, anchor.EarlierProgress)
+	}
+	s.joinInterimStates(h)
+	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted; {
+	case anchor.State == host.AnchorMismatched:
+		h.Logger.Warn("the disk is stale: the data directory does not match the journal", "disk", s.Progress)
+		s.markRolledBack(h.Slot)
+	case anchor.State == host.AnchorMissing && !isNew:
+		h.Logger.Warn("the disk is stale: the anchor directory has no journal", "disk", s.Progress)
+		s.markRolledBack(h.Slot)
+		s.IsReplaced = true
+	case anchor.State == host.AnchorCopied || !anchor.IsDeclared || !s.WasDeclared:
+		s.NeedsStatement = true
+	}
+	h.PutUnreported(stateKey, 0, s)
+	return disk
+}
+
+// recordStop keeps the first end of an incarnation, because a start that fails also extends the log.
+func (s *state) recordStop(h *host.Host) (wasActive bool) {
+	if s.Recovering {
+		return false
+	}
+	s.Recovering, s.Progress.Position = true, h.GetDurableEnd()
+	if damage := h.Store.GetDamage(); damage != nil {
+		s.Progress.Position = damage.End
+	}
+	return true
+}
+
+// joinInterimStates takes the fences and reservations that the node has acknowledged on other data directories.
+// Its own fences there stay foreign, because they may hide an earlier one that is.
+func (s *state) joinInterimStates(h *host.Host) {
+	values, isComplete := h.Machine.ListInterimValues(stateKey)
+	for _, value := range values {
+		var interim state
+		h.Decode(stateKey, value, &interim)
+		interim.Fenced[h.Slot] = 0
+		s.Fenced.Join(&interim.Fenced)
+		s.Reserved.Join(&interim.Reserved)
+	}
+	s.KnownStale = s.KnownStale || !isComplete
+}
+
+// markRolledBack also forgets the fences of the other owners, as an older backup would have. This one may have
+// been booted in isolation, and its fences would then make each intact disk of the group count as replaced.
+func (s *state) markRolledBack(ownSlot int) {
+	var fenced quorum.Vector
+	fenced[ownSlot] = s.Fenced[ownSlot]
+	s.KnownStale, s.Fenced = true, fenced
+}
