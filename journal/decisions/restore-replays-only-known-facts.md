@@ -43,3 +43,8 @@ that would seal every epoch of the mesh. It cannot ignore them either, because t
 The plan was for owners to reject such an ID. But the order's file precedes the order, and every later restore exceeds its ID, so one rejection would have blocked all reruns.
 Owners also cannot see an ID that only the journal has kept. The command instead compares its clock with the nodes' before it writes anything.
 An ID that is already ahead is still continued, and two such restores can still be out of order.
+
+## Half of a group of six
+
+A plain `restore` selected the groups in which a majority asks for one. If three machines of six are lost, the other three stay active and never ask, so the command found nothing to do
+while `status` advised it. It now counts the owners without which no majority is left. A review of each use of `Majority` found that; no ported test did, because those have groups of five.

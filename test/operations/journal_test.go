@@ -54,7 +54,7 @@ const (
 func (l *lostEpoch) rollBack(scope rollbackScope) {
 	l.t.Helper()
 	owners := meshtest.ListOwners(0)
-	l.mesh.KillNodes(owners...)
+	l.mesh.StopNodes(owners...)
 	for _, id := range owners {
 		directories := []string{config.GetDataDirectory(l.mesh.Directory, id)}
 		if scope == wholeMachine {

@@ -70,10 +70,10 @@ func getReceivedDirectory(mesh *meshtest.Mesh, id topology.NodeID) string {
 	return mesh.LoadNode(id).GetReceivedUpdatesDirectory()
 }
 
-// removeReceivedFiles kills the registry owners, and deletes the updates and proofs that they keep outside data/.
+// removeReceivedFiles stops the registry owners, and deletes the updates and proofs that they keep outside data/.
 func removeReceivedFiles(t *testing.T, mesh *meshtest.Mesh) {
 	t.Helper()
-	mesh.KillNodes(mesh.ListOwners(0)...)
+	mesh.StopNodes(mesh.ListOwners(0)...)
 	for _, id := range mesh.ListOwners(0) {
 		meshtest.RequireNoError(t, os.RemoveAll(getReceivedDirectory(mesh, id)))
 	}

@@ -329,10 +329,10 @@ func TestRerunOfARestoreNeedsNoConfirmationForItsOwnReplay(t *testing.T) {
 	rollBack()
 	waitForAnswers(t, mesh)
 	interruptRestore(t, mesh, "Sealing", admin.RestoreOptions{AllGroups: true})
-	mesh.KillNodes(nodes...)
+	mesh.StopNodes(nodes...)
 	removeReceivedMatches(t, mesh, "*", nodes[1:]...) // Only the receiver of the replay has saved it.
 	rollBack()
 	waitForAnswers(t, mesh)
-	mesh.RunCommand(exitSuccess, "restore", "--all")
+	mesh.RunCommand(exitSuccess, "restore", "--all").RequireText("replayed 2 updates") // The epoch, and the facts of the unsent seal.
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }

@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -76,4 +78,28 @@ func TestRestoreSelectsAGroupThatAsksWhileItWaits(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "restored groups", result.Groups, []topology.GroupID{0, 1})
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 1)
+}
+
+// The other half stays active, and so never asks for a restore.
+func TestRestoreSelectsAGroupThatHasLostHalfOfItsMachines(t *testing.T) {
+	t.Parallel()
+	for _, group := range []topology.GroupID{0, 1} {
+		t.Run(fmt.Sprint("group ", group), func(t *testing.T) {
+			t.Parallel()
+			mesh := meshtest.StartMesh(t, 12)
+			committee, lost := mesh.RegisterCommittee("eur"), mesh.ListOwners(group)[:3]
+			accepted := meshtest.SignFirst(committee, mesh.FindRound(committee, group))
+			mesh.RequireReason(accepted, certificate.ReasonQuorumMet)
+			mesh.KillNodes(lost...)
+			removeDataDirectories(t, mesh, lost...)
+			for _, id := range lost {
+				meshtest.RequireNoError(t, os.RemoveAll(mesh.GetAnchorDirectory(id)))
+			}
+			meshtest.RequireNoError(t, mesh.Start(lost...))
+			waitForRecoveryState(t, mesh, "qcmesh restore", lost...)
+			mesh.RunCommand(exitSuccess, "restore").RequireText(fmt.Sprintf("Restored groups [%d]", group))
+			meshtest.RequireEqual(t, "possibly accepted digests", mesh.RequireReason(accepted, certificate.ReasonSealed).PossiblyAcceptedDigests, []certificate.Digest{accepted.HeadDigest})
+			requireSealedUntilNextEpoch(t, mesh, committee, accepted.Round, group)
+		})
+	}
 }

@@ -121,7 +121,7 @@ func (o *orderRecord) checkResumable(state *registry.State, now time.Time) error
 func (a *Admin) checkNotRestarted(order *orderRecord, statuses []statusReply) error {
 	for _, group := range a.listGroups() {
 		restarted := order.listPossiblyRestarted(a.listOwners(group), statuses, time.Now())
-		if !slices.Contains(order.Plan.Groups, group) && len(restarted) >= a.layout.Majority() {
+		if !slices.Contains(order.Plan.Groups, group) && len(restarted) >= a.layout.BlockingCount() {
 			return fmt.Errorf("the interrupted restore %d of groups %v has stored its seal, but %v of group %d have restarted since, or did not answer", order.ID, order.Plan.Groups, restarted, group)
 		}
 	}

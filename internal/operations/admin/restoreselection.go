@@ -17,7 +17,7 @@ const participantTimeout = 5 * time.Second
 
 var (
 	errNoAnswer     = errors.New("does not answer")
-	errNoGroupWaits = errors.New("no running group waits for a restore with a majority of its owners; start all owners of the restored groups, " +
+	errNoGroupWaits = errors.New("no running group waits for a restore with at least half of its owners; start all owners of the restored groups, " +
 		"or name the groups with --group or --all, since nodes cannot detect every rollback that includes their anchor directories")
 	// errSelectionChanged makes a restore that has changed nothing yet begin again.
 	errSelectionChanged = errors.New("more groups wait for a restore")
@@ -26,13 +26,18 @@ var (
 )
 
 func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
+	return a.listGroupsWithCount(statuses, a.layout.Majority(), matches)
+}
+
+// listGroupsWithCount returns the groups in which at least minCount owners match.
+func (a *Admin) listGroupsWithCount(statuses []statusReply, minCount int, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
 	counts := map[topology.GroupID]int{}
 	for _, status := range statuses {
 		if matches(status.response) {
 			counts[a.layout.Group(status.node)]++
 		}
 	}
-	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < a.layout.Majority() })
+	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < minCount })
 }
 
 // selectRestoreGroups returns the groups that options name, and those that nothing but a restore can reactivate.
@@ -46,9 +51,9 @@ func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptio
 			return nil, fmt.Errorf("group %d is retired, so it has nothing to restore", group)
 		}
 	}
-	// A minority's reports may be outdated, and without that minority the group still decides.
+	// The requests of fewer owners may be outdated, and without those owners the group still decides.
 	// Counting known-stale disks would also select a group that is refilling from intact peers.
-	selected := slices.Concat(options.Groups, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetNeedsRestore))
+	selected := slices.Concat(options.Groups, a.listGroupsWithCount(statuses, a.layout.BlockingCount(), (*qcmeshv1.GetStatusResponse).GetNeedsRestore))
 	orders, err := a.readUnfinishedOrders()
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func (m *Mesh) BackUpMachines(ids ...topology.NodeID) (rollBack func()) {
 }
 
 // BackUpDisks stops the nodes, copies their data and makes them ready again. The
-// returned function kills them and starts them from the copies, without waiting.
+// returned function stops them and starts them from the copies, without waiting.
 func (m *Mesh) BackUpDisks(ids ...topology.NodeID) (rollBack func()) {
 	m.t.Helper()
 	return m.backUp(ids, func(id topology.NodeID) []string { return []string{config.GetDataDirectory(m.Directory, id)} })
@@ -79,7 +79,7 @@ func (m *Mesh) backUp(ids []topology.NodeID, listDirectories func(topology.NodeI
 	m.StartNodes(ids...)
 	return func() {
 		m.t.Helper()
-		m.KillNodes(ids...)
+		m.StopNodes(ids...) // Without a checkpoint, the journal would complete a backup that it has continued before.
 		for directory, backup := range backups {
 			RequireNoError(m.t, meshdirectory.ReplaceDirectory(directory, backup))
 		}
