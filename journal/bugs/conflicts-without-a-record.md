@@ -10,9 +10,11 @@
 
 **Second fix.** A restart emptied the cache. Each owner now saves the statements for pruned keys and of outsiders in a ring of 8,192 certificates before it replies, and reads the ring at its start.
 
+**Later.** [The list of statements](../decisions/statement-list.md) replaced the cache and the ring, and exports got signatures.
+
 **What cannot be fixed.** Evidence is two signatures. A prune exists to delete the first, and nothing but the signer's key can make it again. A hash per key would show that there is a conflict, but not who signed
 the other digest, and no verifier could check it. Keeping one record per key is the same as not pruning. Moving the last pruned records into the ring would pass
-`open/conflict_with_pruned_statement.py`, but cover only 8,192 of the millions of records that a daily prune deletes at a busy group. Submitting the first certificate again does give evidence.
+a test of one key, but cover only 8,192 of the millions of records that a daily prune deletes at a busy group. Submitting the first certificate again does give evidence.
 The cache must be bounded too, because any signer can sign unlimited rounds of a sealed epoch. Holding such certificates instead would stall the bulk re-checks after a restore.
 The second statement never counts on its key.
 

@@ -6,7 +6,9 @@
 
 **Cause.** `findOutsiders` checks only the signatures of signers in the owner's own log, and a registration has no barrier.
 
-**Open.** No fix was built. Two designs were rejected on paper. Keeping the statements of unknown keys lets anyone's fresh keys cost signature checks and evict registered signers' statements.
+**At first** two designs were rejected on paper. Keeping the statements of unknown keys lets anyone's fresh keys cost signature checks and evict registered signers' statements.
 A barrier would make every registration fail while any group is cut off.
 
-**Test.** The script is an expected failure, and passes with `CONTROL=1`.
+**Fix.** The first, without its two faults: such statements stay unchecked until their key is registered, and have a capacity of their own in [the list of statements](../decisions/statement-list.md).
+
+**Test.** `TestConflictOfASignerThatALaggingGroupDoesNotKnowBecomesEvidence`.

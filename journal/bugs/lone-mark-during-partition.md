@@ -1,4 +1,4 @@
-# A lone mark is listed while two other owners are unreachable (open)
+# A lone mark is listed while two other owners are unreachable (a limit)
 
 **Found by** a tester of the core, which is a model, and by a checker of random histories.
 
@@ -14,4 +14,4 @@ acceptance would take two commits in sequence, and direct votes, the default, wo
 
 **Narrowed.** A refusal waits 500 ms instead of 100 for a slow owner. A dispute no longer ends after 10 minutes or at a restart, so the mark becomes void when A or B returns.
 
-**Test.** `open/lone_mark_listed_during_partition.py`, expected to fail.
+**Test.** `TestDigestIsListedWhileNoMajorityCanRuleItOut` runs both histories.

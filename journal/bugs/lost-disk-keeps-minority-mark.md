@@ -1,4 +1,4 @@
-# Lost disks make a lagging owner's mark permanent (open)
+# Lost disks make a lagging owner's mark permanent (a limit)
 
 **Found by** a checker of random histories, on real processes and a saturated machine. One listing lasted into the final reads.
 
@@ -19,4 +19,4 @@ After the loss, all five disks are the same in both histories, except for the ma
 **Narrowed.** The same listing also arose [without a lost disk](interrupted-recovery-keeps-mark.md), which is fixed. The code is still conservative for a stale disk that has the refusing fact:
 that disk may be from a resumed memory snapshot, whose other continuation endorsed the certificate.
 
-**Test.** `TestKnownIssueLostDiskKeepsAMinorityMark`, expected to fail.
+**Test.** `TestDigestIsListedWhileNoMajorityCanRuleItOut` runs both histories.

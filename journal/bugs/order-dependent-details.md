@@ -28,5 +28,5 @@ for a number that decides nothing, since the refusal is `SEALED` with any weight
 
 **Cost.** The first read of a record takes a second round trip, and rewrites the record at each owner. Stored values have format 3, and the peer protocol is `qcmesh-peer/6`.
 
-**Tests.** `TestDefaultStripeCountIsThatOfReleasedLogs`, `TestMarkOfAReadOutlivesItsOwner`, `evidence/mark_client_differs_between_reads.py`. `open/compacted_epoch_weight_differs.py` is expected to fail.
-So is `TestKnownIssueEarlierEndorserChangesTheTimeOfAMark`, in which the first read cannot reach the earliest endorser.
+**Tests.** `TestDefaultStripeCountIsThatOfReleasedLogs`, `TestMarkOfAReadOutlivesItsOwner`, `evidence/mark_client_differs_between_reads.py`. The two limits are in
+`TestGroupThatIsCutOffRefusesACompactedEpochAndLaterAgreesOnTheWeight` and `TestTimeOfAMarkOnlyMovesToAnEarlierEndorsement`.

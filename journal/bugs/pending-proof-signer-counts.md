@@ -1,6 +1,6 @@
 # A group that is cut off from a pending proof counts its signer (impossible)
 
-**Found by** a tester, a model, with `open/pending_proof_signer_counts.py`.
+**Found by** a tester, a model. `TestProofThatCannotLeaveItsGroupIsNeverReportedAsStored` has the scenario.
 
 **Symptom.** Group 1 had proofs for 5 s while a partition separated it from group 0, which accepted a certificate that counted those signers.
 

@@ -9,7 +9,7 @@
 **Fix.** An active owner sends its ring, oldest first, to each new incarnation of a peer, and to all peers after its own start. It uses the messages that move statements between groups, so no format changes.
 The receiver compares and saves them. They overwrite entries only for a minute after it has recovered on a stale disk or with an empty ring, because an owner that was down for long would otherwise replace its peers' latest statements with old ones.
 
-**Open.** Readiness does not wait for the copy. A statement is still lost if all owners that have it lose their disks before their copies end (`TestKnownIssueRefillsOutrunTheCopyOfStatements`).
+**Later.** Readiness did not wait for that copy, so fast refills still lost statements. A recovery now [copies them](../decisions/statement-list.md) (`TestRefillsCannotOutrunTheCopyOfStatements`).
 Closing that needs the ring in the fence's reply, which changes the peer protocol and lengthens each recovery. That was not attempted.
 
 **Cost.** After a restart, each pair of the restarted owner and a peer exchanges up to 8,192 certificates in both directions, which are read on the event loop, at most 64 at a time.

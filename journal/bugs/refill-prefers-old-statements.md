@@ -6,6 +6,6 @@
 
 **Cause.** An owner with a full ring discards copies, so it keeps its old entries. A refilled owner appends all peers' rings in the order of arrival, and entries have no age.
 
-**Open.** No fix was attempted. It needs an order of entries across owners, which changes the disk format and the peer protocol. Without the copy, these refills lose every such statement.
+**Fix.** Entries have a first-seen time, and joins do not depend on their order: see [the list of statements](../decisions/statement-list.md).
 
-**Test.** `open/refill_prefers_old_statements.py`.
+**Test.** `TestRefillKeepsTheNewestStatements`.

@@ -73,3 +73,9 @@ The lineage has 30 levels with two parents per node, and there is one 11-member 
 
 The last shape of the benchmark. Members that are connected, have eight or more origins each and share none of the lowest eight are still traversed, on the event loop.
 Deciding whether two sets are disjoint has no small exact summary, so the remedy would be a traversal in time slices, with requests that wait for it.
+
+## The remaining traversal
+
+The last shape still took 37 ms per committee on the event loop. A traversal of over 4,096 edges now runs on another goroutine, one at a time, while that epoch's requests, merges and copies wait.
+Time slices on the loop were the alternative, but need a resumable form of three loops, and their own scratch arrays. Edges never change, so the goroutine shares them, and rebuilds the nodes' lists in one pass.
+That pass makes its cost linear in the whole graph. Latencies were not measured again. `TestLongTraversalDelaysOnlyItsOwnCommittee` holds the traversal, and requires another committee's verdict.

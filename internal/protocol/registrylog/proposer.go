@@ -137,7 +137,7 @@ func (l *Log) endPhase1() {
 	if !isDecided && !l.isRestorePending() {
 		if valid.Count() == h.Layout.Replicas {
 			h.Logger.Error("a reverted proposer has left two values for one registry entry, and either may have been chosen; "+
-				"unless a node has that entry, run `qcmesh restore --all`", "index", h.Registry.Size())
+				"unless a node has that entry, run `qcmesh restore --group 0`", "index", h.Registry.Size())
 		}
 		return
 	}

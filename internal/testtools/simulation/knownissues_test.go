@@ -3,7 +3,6 @@ package simulation
 import (
 	"testing"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -61,22 +60,5 @@ func TestKnownIssueNodeAdmitsARevokedKeyUntilTheBookArrives(t *testing.T) {
 		p.runEvent(func() { expectKnownIssue(p.verifier.AdmitPeer(host.Peer{Node: 4}, 0)) })
 		s.network.removeFilter(partition)
 		s.nodes[4].replaceKeys(true)
-	})
-}
-
-func TestKnownIssueEarlierEndorserChangesTheTimeOfAMark(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		clockBase := s.nodes[0].getProcess().clockBase.Add(4 * maxClockOffset)
-		for _, n := range s.nodes {
-			n.getProcess().clockBase = clockBase
-		}
-		s.runFor(10 * longWait) // The owners learn each other's clocks.
-		partition := s.isolateNodes(s.nodes[4])
-		s.expectVerdict(s.nodes[4].getProcess().submit(certificateX), certificate.VerdictHold)
-		s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictAccept)
-		first := s.readMarks(s.nodes[0])
-		s.network.removeFilter(partition)
-		s.runFor(5 * longWait)
-		expectKnownIssue(s.readMarks(s.nodes[0])[0].UnixMilli != first[0].UnixMilli)
 	})
 }

@@ -173,15 +173,3 @@ func TestInterruptedRecoveryVoidsNoAcceptance(t *testing.T) {
 		}
 	}
 }
-
-// Owners 3 and 4 have the mark, and 0 and 1 refuse it. Owner 2 could have endorsed it before it lost its disk.
-func TestKnownIssueLostDiskKeepsAMinorityMark(t *testing.T) {
-	runScenario(t, 5, 1, func(s *scenario) {
-		late := s.lagBehindQuarantine(s.nodes[3:]...)
-		s.endorseAt(late, s.nodes[3:]...)
-		s.nodes[2].restartFrom(emptyImage)
-		s.repairMesh()
-		s.runFor(10 * longWait)
-		expectKnownIssue(hasMark(s.checker.loadDurableRecord(s.nodes[0].current, late.key), late.digest))
-	})
-}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -107,28 +108,55 @@ func TestRestartedAcceptorKeepsItsOwnValueOfOneBallot(t *testing.T) {
 	})
 }
 
+// splitBallot has node-0 propose one value to the nodes before firstEnd, and after a silent revert
+// another to nodes 4 and 5. No node learns an entry. Only phase 2 of those two proposals is delivered.
+func (s *scenario) splitBallot(firstEnd int) {
+	proposer := s.nodes[0]
+	s.prepareBallot(proposer)
+	s.runFor(longWait)
+	snapshot := s.takeIdleSnapshots(proposer)[0]
+	s.dropPackets(hasType[*wire.Report])
+	s.dropPackets(hasType[*wire.ProposalReply])
+	s.dropPackets(hasType[*wire.Proposal], func(p *packet) bool { return !isPhase2(p) })
+	for index, excluded := range [][]*node{s.nodes[firstEnd:], s.nodes[1:4]} {
+		snapshot.resumeProcess(resumption{})
+		lostProposals := s.dropPackets(isPhase2, matchReceiver(excluded...))
+		s.proposeValue(proposer.getProcess(), fmt.Sprint("value-", index))
+		s.network.removeFilter(lostProposals)
+	}
+	s.dropPackets(isPhase2)
+}
+
+// growsAfterRecovery reports whether the registry log grows once node-3, which has just restarted, is active.
+func (s *scenario) growsAfterRecovery() bool {
+	size := s.checker.log.Size()
+	s.waitForRecovery(s.nodes[3])
+	s.nodes[0].restartProcess()
+	s.network.removeFilters()
+	s.runFor(10 * longWait)
+	return s.checker.log.Size() > size
+}
+
 func TestRestoreEndsTheWaitBetweenTwoValuesOfOneBallot(t *testing.T) {
 	runScenario(t, 6, 1, func(s *scenario) {
-		proposer, voter := s.nodes[0], s.nodes[3]
-		s.prepareBallot(proposer)
-		s.runFor(longWait)
-		snapshot, backup, size := s.takeIdleSnapshots(proposer)[0], voter.current.image, s.checker.log.Size()
-		s.dropPackets(hasType[*wire.Report])
-		s.dropPackets(hasType[*wire.ProposalReply])
-		s.dropPackets(hasType[*wire.Proposal], func(p *packet) bool { return !isPhase2(p) })
-		for index, name := range []string{"first", "second"} {
-			snapshot.resumeProcess(resumption{})
-			lostProposals := s.dropPackets(isPhase2, func(p *packet) bool { return matchReceiver(s.nodes[4:]...)(p) == (index == 0) })
-			s.proposeValue(proposer.getProcess(), name)
-			s.network.removeFilter(lostProposals)
+		backup := s.nodes[3].current.image
+		s.splitBallot(4)
+		if s.nodes[3].restartFrom(backup); s.growsAfterRecovery() {
+			s.t.Fatal("the registry log has grown, although either value may have been chosen")
 		}
-		s.dropPackets(isPhase2)
-		voter.restartFrom(backup)
-		s.waitForRecovery(voter)
-		proposer.restartProcess()
-		s.network.removeFilters()
-		s.runFor(10 * longWait)
-		s.expectLogSize(voter, size)
 		s.restoreGroup(0)
+	})
+}
+
+// Without a declaration, the acceptor cannot know that it has lost no vote.
+func TestTrustedAcceptorWithNeitherValueOfOneBallotCausesNoWait(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.splitBallot(3)
+		s.nodes[3].restartProcess()
+		if hasGrown := s.growsAfterRecovery(); hasGrown != s.hasDeclaredAnchors {
+			s.t.Fatalf("the registry log has grown: %t, expected %t", hasGrown, s.hasDeclaredAnchors)
+		} else if !hasGrown {
+			s.restoreGroup(0)
+		}
 	})
 }

@@ -11,5 +11,13 @@ func init() {
 		mutant{"statements: a forged signature replaces an authentic one", []edit{
 			{"protocol/statements/table.go", "saved.HeadDigest[:], signature.Signature[:]", "saved.HeadDigest[:]"},
 		}},
+		mutant{"void: a dispute on a seal that an interrupted recovery has copied", []edit{
+			{"protocol/replica/undolog.go", "StartSealTracking(seals...)", "StartSealTracking(seals[:0]...)"},
+		}},
+	)
+	progressMutants = append(progressMutants,
+		mutant{"void: an interrupted recovery that forgets what it has overwritten", []edit{
+			{"protocol/replica/undolog.go", "!isLogChanged && len(undo.unsaved) == 0", "true"},
+		}},
 	)
 }
