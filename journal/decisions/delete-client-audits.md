@@ -23,3 +23,9 @@ The `receipt verify` of e26886b accepts a new receipt with four of six votes.
 The collector used to count nodes that claimed a size. Node certificates state it, except those of the first release, so only its default of five is still taken from a lookup reply.
 That leaves one liar that claims five for a larger, unrenewed mesh. Each vote therefore carries its owner's group size, and counts only if the collector assumes the same
 (`TestFalseGroupSizeDoesNotMakeThreeOfSixVotesAVerdict`). `TestOnlyFourEqualVotesOfSixAreAVerdict` runs all 729 combinations of endorsing, refusing and silent owners.
+
+## Request IDs
+
+A review of the design, by a model, found that only the request ID ties a vote to its certificate. A client or forwarder that returns to a memory snapshot repeats its IDs and its TLS state,
+so it could count delayed endorsements of one digest for another. Echoing the digest in each vote would cost 32 bytes per vote, and miss coordinated responses and other signatures.
+Instead, half of the ID is now a keyed hash of the certificate (`TestRevertedCollectorCountsNoVoteOnAnotherCertificate`).

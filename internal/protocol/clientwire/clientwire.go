@@ -26,6 +26,9 @@ const (
 // MaxRequestBytes is the size limit of a request, in every protocol.
 const MaxRequestBytes = 64 << 10
 
+// RequestID matches a reply to its request on one connection.
+type RequestID uint64
+
 // Load tells a client how its open requests compare with its share of the verifier.
 type Load uint8
 

@@ -64,9 +64,9 @@ type Collector struct {
 	endpointLinks map[linkAddress]*Link
 	lookups       lookupState
 	// attempts has the open attempts, and byID indexes them.
-	attempts []*attempt
-	byID     map[clientwire.RequestID]*attempt
-	lastID   clientwire.RequestID
+	attempts   []*attempt
+	byID       map[clientwire.RequestID]*attempt
+	requestIDs requestIDSource
 	// verifiedProofs spares the calls that share a new equivocator a second check.
 	verifiedProofs map[certificate.Evidence]struct{}
 	finished       []*Call
@@ -85,7 +85,7 @@ type Collector struct {
 func New(config Config) *Collector {
 	return &Collector{
 		Config:         config,
-		lastID:         clientwire.DrawFirstRequestID(config.Random),
+		requestIDs:     newRequestIDSource(config.Random),
 		groups:         make(map[topology.GroupID]*group),
 		endpointLinks:  make(map[linkAddress]*Link),
 		byID:           make(map[clientwire.RequestID]*attempt),
@@ -97,11 +97,6 @@ func New(config Config) *Collector {
 func (c *Collector) SetTime(now time.Time) { c.now = now }
 
 func (c *Collector) isDue(deadline time.Time) bool { return !c.now.Before(deadline) }
-
-func (c *Collector) newRequestID() clientwire.RequestID {
-	c.lastID++
-	return c.lastID
-}
 
 // Start begins call.
 func (c *Collector) Start(call *Call) {

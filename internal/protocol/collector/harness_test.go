@@ -151,7 +151,7 @@ func (h *harness) startCallInEpoch(epoch uint64, retries bool, timeout time.Dura
 	call := new(testCall)
 	call.Call = Call{
 		Certificate: &certificate.Certificate{
-			Key: certificate.Key{Committee: "payments", Epoch: epoch, Round: uint64(h.lastID)}, Signatures: make([]certificate.Signature, 1),
+			Key: certificate.Key{Committee: "payments", Epoch: epoch, Round: uint64(h.requestIDs.count)}, Signatures: make([]certificate.Signature, 1),
 		},
 		Deadline: h.now.Add(timeout), Retries: retries,
 		Done: func(*certificate.Result, error) {

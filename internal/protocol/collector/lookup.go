@@ -128,7 +128,7 @@ func (c *Collector) awaitLookup(call *Call) {
 }
 
 func (c *Collector) startLookup(l *lookup, links []*Link) {
-	l.timer.owner, l.request.ID, l.failure = l, c.newRequestID(), outcome{err: context.DeadlineExceeded}
+	l.timer.owner, l.request.ID, l.failure = l, c.requestIDs.issueID(), outcome{err: context.DeadlineExceeded}
 	l.unanswered, l.asked, l.startedAt, l.initialCallCount = links, slices.Clone(links), c.now, len(l.calls)
 	c.lookups.open = append(c.lookups.open, l)
 	c.setTimer(&l.timer, c.now.Add(lookupHedgeDelay))
