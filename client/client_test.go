@@ -94,7 +94,7 @@ func TestConnectObeysItsContextDuringAnotherRefresh(t *testing.T) {
 }
 
 func TestClientOfRunningMesh(t *testing.T) {
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	committee := mesh.RegisterCommittee("payments")
 	directory := meshdirectory.GetClientDirectory(mesh.Directory)
 	opened, endpoints := mesh.OpenClient()

@@ -49,7 +49,7 @@ func waitForRead(t *testing.T, conn *grpc.ClientConn, procedure string, request,
 
 func TestAllMethodsWorkWithAPausedAndAKilledVerifier(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	committee := mesh.RegisterCommittee("eur")
 	mesh.GetProcess(0).Pause()
 	mesh.KillNodes(1)
@@ -85,7 +85,7 @@ func TestAllMethodsWorkWithAPausedAndAKilledVerifier(t *testing.T) {
 	})
 	var topology qcmeshv1.GetTopologyResponse
 	waitForRead(t, conn, qcmeshv1connect.VerifierServiceGetTopologyProcedure, new(qcmeshv1.GetTopologyRequest), &topology)
-	meshtest.RequireEqual(t, "node count", len(topology.Nodes), 5)
+	meshtest.RequireEqual(t, "node count", len(topology.Nodes), 6)
 	var verifier qcmeshv1.GetStatusResponse
 	waitForRead(t, conn, qcmeshv1connect.VerifierServiceGetStatusProcedure, new(qcmeshv1.GetStatusRequest), &verifier)
 	meshtest.RequireEqual(t, "ready", verifier.Ready, true)
@@ -93,7 +93,7 @@ func TestAllMethodsWorkWithAPausedAndAKilledVerifier(t *testing.T) {
 
 func TestStreamAnswersEveryRequestAfterItIsClosed(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	committee := mesh.RegisterCommittee("eur")
 	conn := dialGateway(t, startGateway(t, mesh))
 	// A busy machine may cause holds, so streams are repeated until one has none.
@@ -139,7 +139,7 @@ func sendAndCloseStream(t *testing.T, conn *grpc.ClientConn, committee *demo.Com
 
 func TestErrorsEqualThoseOfAVerifier(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	config, err := client.LoadConfig(meshdirectory.GetClientDirectory(mesh.Directory))
 	meshtest.RequireNoError(t, err)
 	verifier := &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS, DisableKeepAlives: true}}
@@ -168,7 +168,7 @@ func TestErrorsEqualThoseOfAVerifier(t *testing.T) {
 
 func TestVerifyHoldsUntilTheMeshReturns(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
 	conn := dialGateway(t, startGateway(t, mesh))
 	unregistered := *signed
@@ -176,19 +176,19 @@ func TestVerifyHoldsUntilTheMeshReturns(t *testing.T) {
 	waitForReason(t, conn, &unregistered, qcmeshv1.Reason_REASON_UNKNOWN_COMMITTEE)
 	mesh.KillNodes(0, 1, 2)
 	waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_NO_MAJORITY)
-	mesh.KillNodes(3, 4)
+	mesh.KillNodes(3, 4, 5)
 	if hold := waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_NO_MAJORITY); hold.RetryAfterMs == 0 {
 		t.Errorf("hold is %v, expected a retryAfterMs", hold)
 	}
 	err := conn.Invoke(t.Context(), qcmeshv1connect.VerifierServiceGetStatusProcedure, new(qcmeshv1.GetStatusRequest), new(qcmeshv1.GetStatusResponse))
 	meshtest.RequireEqual(t, "code of GetStatus", status.Code(err), codes.Unavailable)
-	mesh.StartNodes(0, 1, 2, 3, 4)
+	mesh.StartNodes(mesh.ListOwners(0)...)
 	waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_QUORUM_MET)
 }
 
 func TestRevokedIdentityIsPermissionDenied(t *testing.T) {
 	t.Parallel()
-	mesh, directory := meshtest.StartMesh(t, 5), t.TempDir()
+	mesh, directory := meshtest.StartMesh(t, 6), t.TempDir()
 	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
 	mesh.RunCommand(0, "identity", "issue", "bank-7/payments", "--output", directory)
 	conn := dialGateway(t, meshtest.StartGateway(t, directory, "127.0.0.1:0", "--trust-local-users"))
@@ -206,7 +206,7 @@ func TestRevokedIdentityIsPermissionDenied(t *testing.T) {
 
 func TestReadsOutliveTheConfiguredVerifier(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	_, endpoints := mesh.OpenClient()
 	config, err := json.Marshal(client.Config{Endpoints: endpoints[:1]})
 	meshtest.RequireNoError(t, err)

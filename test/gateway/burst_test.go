@@ -59,7 +59,7 @@ func TestBurstGetsVerdictsAndCausesNoHoldForAnotherCaller(t *testing.T) {
 		pauseCount, acceptancesPerPause = 12, 512
 		pauseDuration                   = 200 * time.Millisecond
 	)
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	committee, gateway := mesh.RegisterCommittee("eur"), startGateway(t, mesh)
 	bursting, other, otherSigned := dialGateway(t, gateway), dialGateway(t, gateway), meshtest.SignFirst(committee, requestsPerStream)
 	var certificates []*qcmeshv1.Certificate

@@ -15,7 +15,7 @@ import (
 
 func TestWatchEvidenceOutlastsVerifiersAndEndsOnShutdown(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	committee, gateway := mesh.RegisterCommittee("eur"), startGateway(t, mesh)
 	httpClient, protocols := newHTTPClient(gateway), new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
@@ -24,7 +24,7 @@ func TestWatchEvidenceOutlastsVerifiersAndEndsOnShutdown(t *testing.T) {
 	stream, err := service.WatchEvidence(meshtest.NewContext(t), new(qcmeshv1.WatchEvidenceRequest))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireEqual(t, "first Receive", stream.Receive(), true)
-	for _, node := range meshtest.ListOwners(0) {
+	for _, node := range mesh.ListOwners(0) {
 		mesh.KillNodes(node)
 		mesh.StartNodes(node)
 	}

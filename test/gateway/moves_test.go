@@ -11,13 +11,13 @@ import (
 
 func TestGatewayFindsMovedNodesInItsNewConfig(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	signed := meshtest.SignFirst(mesh.RegisterCommittee("usd"), 1)
 	gateway := startGateway(t, mesh)
 	conn := dialGateway(t, gateway)
 	waitForReason(t, conn, signed, qcmeshv1.Reason_REASON_QUORUM_MET)
 	meshtest.RequireNoError(t, gateway.Process.Signal(syscall.SIGSTOP))
-	for _, node := range meshtest.ListOwners(0) {
+	for _, node := range mesh.ListOwners(0) {
 		mesh.KillNodes(node)
 		mesh.RunCommand(0, "topology", "replace", node.String(), "--host", "127.0.0.2")
 		mesh.StartNodes(node)

@@ -30,8 +30,8 @@ func dialServers(t *testing.T, mesh *meshtest.Mesh) map[string]*grpc.ClientConn 
 
 func TestHealthFollowsReadiness(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
-	mesh.KillNodes(0, 1, 2, 3, 4)
+	mesh := meshtest.StartMesh(t, 6)
+	mesh.KillNodes(mesh.ListOwners(0)...)
 	meshtest.RequireNoError(t, mesh.Start(0)) // alone, it cannot become ready
 	var watches []healthv1.Health_WatchClient
 	for name, conn := range dialServers(t, mesh) {
@@ -55,7 +55,7 @@ func TestHealthFollowsReadiness(t *testing.T) {
 		}
 	}
 	requireUpdates(healthv1.HealthCheckResponse_NOT_SERVING)
-	mesh.StartNodes(1, 2, 3, 4)
+	mesh.StartNodes(1, 2, 3, 4, 5)
 	requireUpdates(healthv1.HealthCheckResponse_SERVING)
 }
 
@@ -65,7 +65,7 @@ func TestReflectionDescribesEveryListedService(t *testing.T) {
 		"gateway":  {"qcmesh.v1.VerifierService", "grpc.health.v1.Health"},
 		"verifier": {"qcmesh.v1.VerifierService", "grpc.health.v1.Health", "qcmesh.v1.AdminService"},
 	}
-	for server, conn := range dialServers(t, meshtest.StartMesh(t, 5)) {
+	for server, conn := range dialServers(t, meshtest.StartMesh(t, 6)) {
 		stream, err := reflectionv1.NewServerReflectionClient(conn).ServerReflectionInfo(meshtest.NewContext(t))
 		meshtest.RequireNoError(t, err)
 		sendRequest := func(request *reflectionv1.ServerReflectionRequest) *reflectionv1.ServerReflectionResponse {
@@ -90,7 +90,7 @@ func TestReflectionDescribesEveryListedService(t *testing.T) {
 
 func TestHealthWatchNamesAnUnknownServiceAndFailsAtShutdown(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, 6)
 	gateway := startGateway(t, mesh)
 	conns := dialServers(t, mesh)
 	conns["gateway"] = dialGateway(t, gateway)
@@ -113,18 +113,15 @@ func TestHealthWatchNamesAnUnknownServiceAndFailsAtShutdown(t *testing.T) {
 
 func TestGatewayIsServingWhileAnyGroupHasAMajority(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 10)
-	health := healthv1.NewHealthClient(dialGateway(t, startGateway(t, mesh)))
-	checkHealth := func(expected healthv1.HealthCheckResponse_ServingStatus) error {
-		response, err := health.Check(meshtest.NewContext(t), new(healthv1.HealthCheckRequest))
-		if err == nil && response.Status != expected {
-			return fmt.Errorf("health is %v, expected %v", response.Status, expected)
-		}
-		return err
+	for _, replicas := range []int{5, 6} {
+		mesh := meshtest.StartMesh(t, 2*replicas)
+		conn := dialGateway(t, startGateway(t, mesh))
+		waitForHealth(t, conn, healthv1.HealthCheckResponse_SERVING)
+		mesh.KillNodes(append(mesh.ListOwners(0)[:3], mesh.ListOwners(1)[:2]...)...)
+		waitForHealth(t, conn, healthv1.HealthCheckResponse_SERVING)
+		mesh.KillNodes(mesh.ListOwners(1)[2]) // In groups of six, half of each group is still ready.
+		response, err := healthv1.NewHealthClient(conn).Check(meshtest.NewContext(t), new(healthv1.HealthCheckRequest))
+		meshtest.RequireNoError(t, err)
+		meshtest.RequireEqual(t, "health", response.Status, healthv1.HealthCheckResponse_NOT_SERVING)
 	}
-	meshtest.WaitUntil(t, func() error { return checkHealth(healthv1.HealthCheckResponse_SERVING) })
-	mesh.KillNodes(0, 1, 2, 5, 6)
-	meshtest.WaitUntil(t, func() error { return checkHealth(healthv1.HealthCheckResponse_SERVING) })
-	mesh.KillNodes(7) // four verifiers are still ready
-	meshtest.RequireNoError(t, checkHealth(healthv1.HealthCheckResponse_NOT_SERVING))
 }

@@ -17,7 +17,7 @@ import (
 
 func TestWatchEndsWithUnavailableAtTheExpiryOfItsCertificate(t *testing.T) {
 	const maxMargin = 2 * time.Second
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, replicas)
 	_, endpoints := mesh.OpenClient()
 	var identity *credentials.Credentials
 	meshtest.WaitUntil(t, func() (err error) {

@@ -36,7 +36,7 @@ var floods = []struct {
 }{
 	{"GoClient", floodWithGoClient},
 	{"Streams", func(ctx context.Context, f *flooder) { floodStreams(ctx, f, 0, true) }},
-	{"ForwardedStreams", func(ctx context.Context, f *flooder) { floodStreams(ctx, f, 5, true) }},
+	{"ForwardedStreams", func(ctx context.Context, f *flooder) { floodStreams(ctx, f, replicas, true) }},
 	{"UnreadStreams", func(ctx context.Context, f *flooder) { floodStreams(ctx, f, 0, false) }},
 	{"JSON", func(ctx context.Context, f *flooder) {
 		floodCalls(ctx, f, "identity", func(index int) []byte {
@@ -232,7 +232,7 @@ func floodFrames(ctx context.Context, f *flooder, protocol string, getMessage fu
 		frame := clientwire.Append(new(codec.Coder), nil, getMessage(index))
 		frames = append(binary.LittleEndian.AppendUint32(frames, uint32(len(frame))), frame...)
 	}
-	repeatInParallel(ctx, 5*32, func(index int) {
-		withConnection(ctx, f, f.Addresses[index%5].API, protocol, func(conn net.Conn) { writeRepeatedly(conn, frames) })
+	repeatInParallel(ctx, replicas*32, func(index int) {
+		withConnection(ctx, f, f.Addresses[index%replicas].API, protocol, func(conn net.Conn) { writeRepeatedly(conn, frames) })
 	})
 }

@@ -14,7 +14,7 @@ import (
 const maxHoldLatency = 2 * time.Second
 
 func TestHoldWithoutAMajorityIsTimely(t *testing.T) {
-	mesh := meshtest.StartMesh(t, 10)
+	mesh := meshtest.StartMesh(t, 2*replicas)
 	committee := mesh.RegisterCommittee("eur")
 	accepted := meshtest.SignFirst(committee, mesh.FindRound(committee, 0))
 	mesh.RequireReason(accepted, certificate.ReasonQuorumMet)

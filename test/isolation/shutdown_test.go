@@ -25,7 +25,7 @@ import (
 )
 
 func TestSIGTERMSendsGoAwayAndFinishesOpenCalls(t *testing.T) {
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, replicas)
 	committee := mesh.RegisterCommittee("shutdown")
 	verifier, endpoints := mesh.OpenClient()
 	waitForAcceptance(t, verifier, endpoints[0], meshtest.SignFirst(committee, 1), 7)

@@ -65,8 +65,14 @@ func requestReceipt(t *testing.T, mesh *meshtest.Mesh, verifier *client.Client, 
 
 func TestGoClientGetsReceiptsInBothModesWithTwoOwnersDown(t *testing.T) {
 	t.Parallel()
+	for _, replicas := range []int{5, 6} {
+		t.Run(fmt.Sprint(replicas, " owners"), func(t *testing.T) { checkReceiptsWithTwoOwnersDown(t, replicas) })
+	}
+}
+
+func checkReceiptsWithTwoOwnersDown(t *testing.T, replicas int) {
 	const roundCount = 300
-	mesh := meshtest.StartMesh(t, 5)
+	mesh := meshtest.StartMesh(t, replicas)
 	committee := mesh.RegisterCommittee("eur")
 	mesh.GetProcess(0).Pause()
 	defer mesh.KillNodes(0)
@@ -119,7 +125,7 @@ func invokeStream(t *testing.T, conn *grpc.ClientConn, message *qcmeshv1.Certifi
 
 func TestOwnersOtherVerifiersAndTheGatewayReturnReceiptsOverGRPC(t *testing.T) {
 	t.Parallel()
-	mesh := meshtest.StartMesh(t, 10)
+	mesh := meshtest.StartMesh(t, 12)
 	committee, config := mesh.RegisterCommittee("eur"), loadClientConfig(t, mesh)
 	signed := meshtest.SignFirst(committee, mesh.FindRound(committee, 1))
 	gateway := meshtest.StartGateway(t, meshdirectory.GetClientDirectory(mesh.Directory), "unix:"+meshtest.NewSocketPath(t))
