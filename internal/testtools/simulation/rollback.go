@@ -106,6 +106,10 @@ func (m *mesh) runRollback(group topology.GroupID, nodes []*node, replace func(*
 		n.crash()
 	}
 	for index, n := range nodes {
+		if n.current != nil { // The backups of its group have lacked nothing.
+			n.start()
+			continue
+		}
 		returned := n.getMachine()
 		if returned.incarnation == 0 { // The anchor was rolled back too.
 			returned = latest[index].machine

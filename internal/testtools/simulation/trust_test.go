@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -271,14 +272,14 @@ func TestUndeclaredAnchorsHoldAfterAPowerLossAsAfterARollback(t *testing.T) {
 
 func (s *scenario) signStatement(isFirstStart bool) authority.Signed {
 	statement := &registry.ResumeStatement{IsFirstStart: isFirstStart}
-	for _, p := range listProcesses(s.getOwners(0)) {
+	for _, p := range listProcesses(s.listRunningOwners(0)) {
 		statement.BootIDs = append(statement.BootIDs, uint64(p.verifier.Recovery.GetStatus().Boot))
 	}
 	return meshAuthority.Sign(statement)
 }
 
 func (s *scenario) sendStatement(signed authority.Signed) {
-	for _, p := range listProcesses(s.getOwners(0)) {
+	for _, p := range listProcesses(s.listRunningOwners(0)) {
 		p.runEvent(func() { _ = p.verifier.Recovery.Resume(signed) })
 	}
 }
@@ -418,5 +419,87 @@ func TestUnvouchedDiskWithTheLongestLogIsNotSetAside(t *testing.T) {
 		rollBackData(s.nodes[2:3], []image{backup})
 		s.network.removeFilter(entries)
 		s.waitUntilSettled()
+	})
+}
+
+// Four owners are thought lost, and the group is restored on new machines. The originals boot while the owners that know of that are down.
+func TestOriginalsThatMissedARestoreStartNoQuorum(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		owners := s.getOwners(1)
+		for _, n := range owners[:4] {
+			n.startSubstitute(emptyImage)
+		}
+		s.runFor(longWait)
+		s.restoreGroup(1)
+		s.waitUntilSettled()
+		s.dropPackets(hasType[*wire.Report])
+		s.acceptInNewEpoch(1)
+		s.crashAllNodes()
+		for _, n := range owners[:4] {
+			n.returnOriginal()
+		}
+		startNodes(slices.Concat(s.getOwners(0), owners[:4])...)
+		s.runFor(maxOutageDuration)
+		s.requireTrust(quorum.Replaced, owners[:4]...)
+		s.restoreGroup(1)
+	})
+}
+
+func (s *scenario) listRunningOwners(group topology.GroupID) []*node {
+	return slices.DeleteFunc(slices.Clone(s.getOwners(group)), func(n *node) bool { return n.getProcess() == nil })
+}
+
+// The group holds after a rollback, and the operator then declares the directories that were rolled back.
+func TestDeclarationVouchesOnlyFromTheNextRecoveryOn(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		backups := collectImages(s.nodes)
+		s.acceptAt(s.nodes...)
+		for _, n := range s.nodes {
+			n.replaceDisk(backups[n.id])
+		}
+		s.hasDeclaredAnchors = true
+		s.startAllNodes()
+		s.requireNoSecondDigest(s.nodes...)
+		s.restoreGroup(0)
+	})
+}
+
+// A and B recover on empty data directories, and accept X. Their earlier data directories then return.
+func TestRecoveryLeavesNoJournalOfAnEarlierDataDirectory(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		earlier := collectImages(s.nodes[:2])
+		for _, n := range s.nodes[:2] {
+			earlier[n.id] = n.current.image
+			rollBackData([]*node{n}, []image{emptyImage})
+			s.waitForRecovery(n)
+		}
+		s.acceptAt(s.nodes[:4]...)
+		s.crashAllNodes()
+		rollBackData(s.nodes[:2], earlier)
+		s.requireKnownStale(s.nodes[:2])
+	})
+}
+
+// B answers A's fence while it runs on a wrong data directory. The right one then returns.
+func TestFenceOutlastsTheReturnOfTheRightDataDirectory(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		a, b := s.nodes[0], s.nodes[1]
+		backup := b.current.image
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		s.crashAllNodes()
+		latest := b.current.image
+		fences := s.dropPackets(hasType[*wire.Fence], matchSender(b))
+		rollBackData([]*node{b}, []image{backup})
+		startNodes(s.selectNodes(0, 2, 3)...)
+		s.nodes[4].replaceData(s.nodes[4].backups[len(s.nodes[4].backups)-2])
+		s.nodes[4].start()
+		s.waitForRecovery(a)
+		s.crashAllNodes()
+		s.network.removeFilter(fences)
+		rollBackData([]*node{b}, []image{latest})
+		if fence := b.getProcess().verifier.Vector[0]; fence < a.incarnation {
+			reportViolation("fencing", "%s has the fence %d for %s, expected %d", b.id, fence, a.id, a.incarnation)
+		}
 	})
 }

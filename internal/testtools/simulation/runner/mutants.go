@@ -8,10 +8,7 @@ type mutant struct {
 
 var mutants = []mutant{
 	{"no recovery", []edit{
-		{"protocol/replica/replica.go", "r.driveRecovery()", "r.activate()"},
-	}},
-	{"recovery from a majority that includes the node itself", []edit{
-		{"model/topology/topology.go", "RecoveryQuorum() int { return", "RecoveryQuorum() int { return -1 +"},
+		{"protocol/recovery/recovery.go", "r.driveRecovery()", "r.activate()"},
 	}},
 	{"barrier and Paxos answered during recovery", []edit{
 		{"protocol/registrylog/log.go", "return l.host.Active && ", "return "},
@@ -20,7 +17,7 @@ var mutants = []mutant{
 		{"model/quorum/quorum.go", "t.incarnations[slot] >= t.fenced[slot]", "true"},
 	}},
 	{"acceptor states joined by highest promise", []edit{
-		{"protocol/replica/acceptor.go", "r.log.JoinAcceptorState(&register)", "r.log.AdoptHighestPromise(&register)"},
+		{"protocol/recovery/acceptor.go", "r.log.JoinAcceptorState(&register)", "r.log.AdoptHighestPromise(&register)"},
 		{"protocol/registrylog/acceptor.go", "func (l *Log) handleProposal(", `
 func (l *Log) AdoptHighestPromise(other *wire.AcceptorState) {
 	if state := l.advanceAcceptor(); other.Index == state.Index && state.Promised.IsBefore(other.Promised) {
@@ -35,7 +32,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/registrylog/proposer.go", ", Incarnation: h.Vector[h.Slot]", ""},
 	}},
 	{"copying from a superseded peer that still runs", []edit{
-		{"protocol/replica/recovery.go", "s.Fenced[slot] > a.reservations[slot].Incarnation", "false && s.Fenced[slot] > 0"},
+		{"protocol/recovery/attempt.go", "s.Fenced[slot] > a.reservations[slot].Incarnation", "false && s.Fenced[slot] > 0"},
 	}},
 	{"a copied vote acknowledged below the promise", []edit{
 		{"protocol/registrylog/proposer.go", "m.State.Promised != request.Ballot", "m.State.Promised != request.Ballot && m.State.Accepted != request.Ballot"},
@@ -51,7 +48,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/registrylog/proposer.go", "p.prepared = wire.Ballot{}", ""},
 	}},
 	{"no check that a peer's incarnation is unchanged since the reservation", []edit{
-		{"protocol/replica/reserve.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
+		{"protocol/recovery/reserve.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
 	}},
 	{"no barrier", []edit{
 		{"protocol/registrylog/barrier.go", "range pending.Groups", "range pending.Groups[:0]"},
@@ -78,17 +75,17 @@ func (l *Log) handleProposal(`},
 	for _, id := range m.FurtherIDs {`},
 	}},
 	{"fencing at the reservation", []edit{
-		{"protocol/replica/reserve.go", "r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)",
+		{"protocol/recovery/reserve.go", "r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation)",
 			"r.raiseIncarnation(&r.state.Reserved[slot], m.Incarnation); r.raiseIncarnation(&r.state.Fenced[slot], m.Incarnation)"},
 	}},
 	{"a refusal on conflicts that a minority holds", []edit{
 		{"protocol/coordinator/decide.go", "used&^conflicting == 0", "used&^conflicting == 0 || true"},
 	}},
 	{"cursors that survive a peer's rollback", []edit{
-		{"protocol/replica/source.go", "min(cursor.Position, boots[index+1].Position)", "cursor.Position"},
+		{"protocol/replica/cursors.go", "min(cursor.Position, boots[index+1].Position)", "cursor.Position"},
 	}},
 	{"cursors that survive corruption", []edit{
-		{"protocol/replica/replica.go", "clear(s.Cursors[:])", ""},
+		{"protocol/replica/replica.go", "r.cursors = cursorState{}", "r.cursors.boots = nil"},
 	}},
 	{"a copy that ignores relocated records", []edit{
 		{"protocol/replica/copier.go", "max(s.target.Position, header.RelocationEnd)", "s.target.Position + 0"},
@@ -114,17 +111,14 @@ func (l *Log) handleProposal(`},
 	{"a copy that resumes after the records of its second open fetch", []edit{
 		{"protocol/replica/copier.go", "for _, request := range s.fetches {", "for _, request := range s.fetches[:1] {"},
 	}},
-	{"recovery from half of an even group", []edit{
-		{"model/topology/topology.go", "RecoveryQuorum() int { return l.Majority()", "RecoveryQuorum() int { return l.BlockingCount()"},
-	}},
 	{"pruning before the barrier", []edit{
 		{"model/registry/listing.go", "row.closure.Value().stored.pruned; pruned", "row.closure.Value().logged.pruned; pruned"},
 		{"model/registry/apply.go", "next.stored.pruned != row.closure.Value().stored.pruned", "next.logged.pruned != row.closure.Value().logged.pruned"},
 	}},
 	{"no witnesses", []edit{
-		{"protocol/replica/witness.go", ", group != r.host.Group", ", false"},
+		{"protocol/recovery/witness.go", "for offset := range witnessCount {", "for offset := range witnessCount * 0 {"},
 	}},
 	{"serving before a restore's seals", []edit{
-		{"protocol/replica/replica.go", " && !r.isRestoreUnsealed()", ""},
+		{"protocol/recovery/recovery.go", " && !r.isRestoreUnsealed()", ""},
 	}},
 }

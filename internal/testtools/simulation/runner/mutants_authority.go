@@ -3,7 +3,7 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"a rotation that restore orders ignore", []edit{
-			{"protocol/replica/restore.go", "r.log.GetAuthorityChain()", "nil"},
+			{"protocol/recovery/restore.go", "r.log.GetAuthorityChain()", "nil"},
 		}},
 		mutant{"a rotation that only the log enforces", []edit{
 			{"protocol/registrylog/authority.go", "len(logged) > len(l.addressBook.chain)", "true"},

@@ -9,7 +9,7 @@ func init() {
 			{"protocol/registrylog/promises.go", "return s.selectAmongConflicting(layout, valid, highest.Accepted)", "return highest.Value, true"},
 		}},
 		mutant{"ballots: a recovery that copies either of two values", []edit{
-			{"protocol/replica/acceptor.go", "register.Value = nil", ""},
+			{"protocol/recovery/acceptor.go", "register.Value = nil", ""},
 		}},
 		mutant{"silent revert: request IDs that repeat", []edit{
 			{"protocol/host/requestid.go", "s.input)), 1)", "s.input[:8])), 1)"},

@@ -9,7 +9,7 @@ func init() {
 			{"protocol/registrylog/acceptor.go", "isPhase2 && state.Promised == m.Ballot", "false"},
 		}},
 		mutant{"a recovery that ignores unlogged proofs", []edit{
-			{"protocol/replica/proofpages.go", "r.log.ListUnloggedProofs()", "nil"},
+			{"protocol/recovery/proofpages.go", "r.log.ListUnloggedProofs()", "nil"},
 		}},
 		mutant{"an owner that ignores its own unlogged proofs", []edit{
 			{"protocol/replica/merge.go", "unlogged := r.log.GetUnlogged(epoch)", "unlogged := m.Unlogged"},

@@ -1,7 +1,7 @@
 package main
 
 func init() {
-	const witness, groups = "protocol/replica/witness.go", "protocol/registrylog/groups.go"
+	const witness, groups = "protocol/recovery/witness.go", "protocol/registrylog/groups.go"
 	mutants = append(mutants,
 		mutant{"retirement: reports that go to group 0 instead of the next group", []edit{
 			{witness, "int(group) >= r.host.GetGroupCount()", "group != r.host.Group+1 || int(group) >= r.host.GetGroupCount()"},

@@ -9,7 +9,7 @@ func init() {
 			{"protocol/revocation.go", "!keys.IsRevoked(v.keyGeneration)", "true"},
 		}},
 		mutant{"a recovery that ignores revoked keys", []edit{
-			{"protocol/replica/reserve.go", "r.log.GetSignedAddressBook()", "wire.AddressBook{}"},
+			{"protocol/recovery/reserve.go", "r.log.GetSignedAddressBook()", "wire.AddressBook{}"},
 		}},
 		mutant{"a vote that announces no revocation", []edit{
 			{"protocol/voter/voter.go", "open.voter.announceRevocations(open.session)", ""},

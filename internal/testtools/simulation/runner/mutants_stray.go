@@ -7,20 +7,20 @@ func init() {
 		mutant{"messages from a copy at any address", []edit{trustEveryLink}},
 		mutant{"reservations for a copy at any address", []edit{
 			trustEveryLink,
-			{"protocol/replica/reserve.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
+			{"protocol/recovery/reserve.go", "getAddressedPeer(from), &wire.ReserveReply", "from, &wire.ReserveReply"},
 		}},
 		mutant{"witness replies for a copy at any address", []edit{
 			trustEveryLink,
-			{"protocol/replica/witnessquery.go", "from = getAddressedPeer(from)", ""},
+			{"protocol/recovery/witnessquery.go", "from = getAddressedPeer(from)", ""},
 		}},
 		mutant{"a recovering node that supersedes its peers", []edit{
-			{"protocol/replica/witness.go", "case !h.Active:", "case false:"},
+			{"protocol/recovery/witness.go", "case !h.Active:", "case false:"},
 		}},
 		mutant{"a recovering node that restarts a majority", []edit{
-			{"protocol/replica/fenced.go", "fenced.Count() < h.Layout.Majority() && ", ""},
+			{"protocol/recovery/fenced.go", "fenced.Count() < h.Layout.Majority() && ", ""},
 		}},
 		mutant{"incarnations that a restore does not raise", []edit{
-			{"protocol/replica/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
+			{"protocol/recovery/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
 		}},
 		mutant{"a split view on a recovering node's log", []edit{
 			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},

@@ -24,13 +24,13 @@ func init() {
 			{"model/lineage/edgeprefix.go", "int(next) <= edgeCount", "true"},
 		}},
 		mutant{"void: a dispute of an abandoned disk", []edit{
-			{"protocol/replica/dispute.go", "r.state.KnownStale || !r.hasOnlyOwnSuccessors()", "false"},
+			{"protocol/replica/dispute.go", "r.recovery.IsKnownStale() || !r.hasOnlyOwnSuccessors()", "false"},
 		}},
 		mutant{"void: a dispute on the facts of an interrupted recovery", []edit{
 			{"protocol/replica/lastactive.go", "newLastActiveState(size, stored.evidenceCount)", "newLastActiveState(h.Registry.Size(), stored.evidenceCount)"},
 		}},
 		mutant{"void: a dispute after a salvage during a recovery", []edit{
-			{"protocol/replica/replica.go", "} else if h.Store.GetOrigin() == storage.OriginFormatted {", "} else {"},
+			{"protocol/replica/replica.go", "case h.Store.GetOrigin() != storage.OriginFormatted:", "case h.Store.GetOrigin() != storage.OriginFormatted && disk.WasActive:"},
 		}},
 	)
 }

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// reinstallNodes starts nodes on the formatted stores of an installation, once their earlier messages have arrived.
+func (s *scenario) reinstallNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.replaceMachine(image{}, machine{})
+	}
+	s.runFor(longWait)
+	startNodes(nodes...)
+}
+
+func (s *scenario) requireNoFirstStart(nodes ...*node) {
+	s.runFor(maxOutageDuration)
+	for _, n := range nodes {
+		if n.findVoter() != nil {
+			reportViolation("P5", "%s is active on a new disk, although its group has had an epoch", n.id)
+		}
+	}
+}
+
+func TestFirstStartNeedsEveryOwner(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.decideAll(certificateX)
+		s.crashAllNodes()
+		s.reinstallNodes(s.nodes[:5]...)
+		s.runFor(longWait)
+		s.sendStatement(s.signStatement(true))
+		s.requireNoFirstStart(s.nodes[:5]...)
+		s.nodes[5].start()
+		s.requireNoFirstStart(s.nodes...)
+		approveLogs(s.nodes[5])
+		s.restoreGroup(0)
+	})
+}
+
+// No node that keeps running has a report, so only the registry log of group 0 shows that the groups are not new.
+func TestReinstalledGroupAndItsWitnessesMakeNoFirstStart(t *testing.T) {
+	runScenario(t, 3, 3, func(s *scenario) {
+		s.decideAll(s.moveToGroup(certificateX, 1))
+		s.crashAllNodes()
+		reinstalled := slices.Concat(s.getOwners(1), s.getOwners(2))
+		s.reinstallNodes(reinstalled...)
+		s.requireNoFirstStart(reinstalled...)
+		s.dropPackets(hasType[*wire.LogEntries])
+		s.startAllNodes()
+		s.requireNoFirstStart(reinstalled...)
+		s.stopFaults()
+		s.runUntil(s.checker.checkLogsEqual)
+		s.restoreMesh()
+	})
+}
+
+func TestFirstStartIsUnattendedWithUndeclaredAnchors(t *testing.T) {
+	t.Parallel()
+	for name, isWitnessGroupDown := range map[string]bool{"all groups run": false, "a statement replaces the other group": true} {
+		s := &scenario{newMesh(meshConfig{replicas: 6, groupCount: 2, hasUndeclaredAnchors: true}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+		s.isOperatorAbsent = true
+		if err := catchViolation(func() {
+			if isWitnessGroupDown {
+				s.isolateNodes(s.getOwners(1)...)
+				s.requireNoFirstStart(s.nodes...)
+				s.sendStatement(s.signStatement(true))
+			}
+			s.runUntilTimeout(maxOutageDuration, func() error { return checkActive(s.getOwners(topology.RegistryGroup)) })
+		}); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
