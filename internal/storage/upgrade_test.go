@@ -22,6 +22,11 @@ func loadLegacyStore(t *testing.T, fixture string) (*memoryFS, *workload) {
 		require.NoError(t, err)
 		fileSystem.setFile(filepath.Base(path), data)
 	}
+	if fixture == "version2" {
+		// That release extended a segment with zeros ahead of its records, so the file can overlap the later positions.
+		name := fileSystem.findNames(".log")[0]
+		fileSystem.setFile(name, setLength(fileSystem.getFile(name), 256<<10))
+	}
 	for round := range 50 {
 		load.puts = append(load.puts, put{Key{Space: 1, Round: uint64(round)}, bytes.Repeat([]byte{byte(round)}, 100+round*7)})
 	}
@@ -65,5 +70,17 @@ func TestLegacyStoreIsStaleOnceItsUpgradeHasCommitted(t *testing.T) {
 			requireLastingFindings(t, combineDirectories(legacy, fileSystem), expected, JournalMismatched)
 			store.closeStore()
 		}
+	}
+}
+
+// The caller finds that the store belongs to another node, and closes it without a Put.
+func TestStartWithoutACommitLeavesNoJournal(t *testing.T) {
+	for _, fixture := range legacyFixtures {
+		fileSystem, load := loadLegacyStore(t, fixture)
+		for _, image := range collectCrashImages(fileSystem, load, func() { load.runStore(t, fileSystem, 0) }) {
+			verifyImageWithFindings(t, image, OriginFormatted, JournalUpgraded)
+		}
+		require.Equal(t, "journals", len(fileSystem.listJournalNames()), 0)
+		requireLastingFindings(t, fileSystem, load.copyHistory(), JournalUpgraded)
 	}
 }
