@@ -149,7 +149,7 @@ func TestEntryAfterAnAbandonedTailCostsNoRecord(t *testing.T) {
 		s.applyUpdate(s.orderRestores(2))
 		s.waitForRecovery(s.nodes...)
 		for _, kept := range disks[0].records {
-			if kept.Key.Space < host.FirstMetadataSpace && survivor.current.image.findRecord(kept.Key) == nil {
+			if kept.Key.Space < host.FirstMetadataSpace && survivor.current.findRecord(kept.Key) == nil {
 				reportViolation("storage", "%s has lost its record %v", survivor.id, kept.Key)
 			}
 		}
