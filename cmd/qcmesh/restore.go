@@ -34,7 +34,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 	flags.BoolVar(&options.AllGroups, "all", false, "restore every group, as required after a rollback of the whole mesh")
 	flags.StringSliceVar(&replacedTexts, "replaced", nil, "`nodes` that are down and whose disks will never be used again")
 	flags.StringSliceVar(&stoppedTexts, "confirm-stopped", nil, "state that the old machines of these replaced `nodes` are off")
-	flags.StringSliceVar(&logTexts, "confirm-log", nil, "state that the stale disks and received-updates/ of these `nodes` have this mesh's registry log, and not a rehearsal's")
+	flags.StringSliceVar(&logTexts, "confirm-log", nil, "state that the untrusted disks and received-updates/ of these `nodes` have this mesh's registry log, and not a rehearsal's")
 	flags.StringArrayVar(&evidencePaths, "evidence", nil, "import the proofs in this `file` from \"evidence export\"; may be repeated")
 	flags.BoolVar(&options.DryRun, "dry-run", false, "check the preconditions, print the effect and change nothing in the mesh")
 	isConfirmed := flags.BoolP("yes", "y", false, "do not ask for confirmation on a terminal")

@@ -1,4 +1,4 @@
-# A registry entry defeats the restore that an unconfirmed tail needs (open)
+# A registry entry defeats the restore that an unconfirmed tail needs
 
 **Found** by a tester, a model, with `open/entry_after_tail_blocks_restore.py`. It has the faults of [the wrong remedy](tail-remedy-drops-acceptance.md), and group 0 logs one entry before the operator acts.
 Group 1 then has a split view, `restore --all` times out, and the remedy for a split view erases the only copy of an acceptance.
@@ -9,3 +9,5 @@ Group 1 then has a split view, `restore --all` times out, and the remedy for a s
 without it the abandoned entries spread to the whole group, and pending evidence is reported as stored.
 
 The same tester found that the upgrade steps still advised emptying that node. They now refer to its status.
+
+**Fixed later** by [withholding the tail](../decisions/withheld-log-tail.md).

@@ -1,4 +1,4 @@
-# One disk from an interrupted rehearsal stops an intact group (open)
+# One disk from an interrupted rehearsal stops an intact group
 
 **Found by** a tester (a model).
 
@@ -11,3 +11,5 @@ The intact nodes then reported a memory snapshot, marked their disks stale, and 
 But after a real rollback that nothing else shows, such a disk is the only witness, and its input is the same. The group would then go on voting, so the change traded a second digest for an outage.
 
 **Tests.** `open/killed_rehearsal_stops_intact_group.py` and `open/killed_rehearsal_stops_witnessed_group.py`, expected to fail.
+
+**Gone** with the stored reports. Test: `TestDiskOfAnInterruptedRehearsalStopsNoOtherNode`.

@@ -15,3 +15,5 @@ and its outage would keep an equivocator pending. `evidence watch` makes such a 
 **Cost.** One journal file for each command that finds new proofs. Commands read those files.
 
 **Tests.** `TestJournalKeepsProofsThroughARollbackOfWholeMachines`.
+
+**Changed later:** [a restore replays only what is known to be real](../decisions/restore-replays-only-known-facts.md).

@@ -19,3 +19,5 @@ A [later fix](rehearsed-update-file-becomes-real.md) extends the rule to updates
 **Cost.** A restore downloads the archives twice. It needs `--confirm-log` if most of group 0's machines were rolled back whole, no intact disk is left, and this copy of `admin/` never saw a later update.
 
 **Tests.** `TestRestoreReplaysNoRehearsalsReceivedUpdates`, `TestRestoreReplaysConfirmedReceivedUpdates`.
+
+**Changed later:** [a restore replays only what is known to be real](../decisions/restore-replays-only-known-facts.md).

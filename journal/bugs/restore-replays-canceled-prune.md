@@ -14,3 +14,5 @@ The second restore seals the epoch either way, so no key gets a second digest.
 **Not a bug.** A restore also replays a suspension that was journaled and never sent, but its last update ends that.
 
 **Tests.** `TestKnownIssueRestoreReplaysAPruneThatALostRestoreCanceled`, `TestRestoreEndsASuspensionThatItReplays`.
+
+**Changed later:** [a restore replays only what is known to be real](../decisions/restore-replays-only-known-facts.md).
