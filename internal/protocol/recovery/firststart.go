@@ -14,6 +14,14 @@ func (r *Recovery) hasLoggedHistory(group topology.GroupID) bool {
 // hasHistory reports whether any log that the recovery has heard of refutes a first start.
 func (r *Recovery) hasHistory() bool { return r.run.hasHistory || r.hasLoggedHistory(r.host.Group) }
 
+// isOwnerNew reports whether this node, or a recovering peer that has answered the attempt, has a disk that was never active.
+func (r *Recovery) isOwnerNew(slot int) bool {
+	if slot == r.host.Slot {
+		return r.isDiskNew()
+	}
+	return r.run.reservations[slot].Base.Incarnation == 0
+}
+
 // checkFirstStart vouches for a new disk if its group had nothing to lose. Every owner must
 // answer, because any one may have the only log that says otherwise, or the only fence of an earlier disk.
 func (r *Recovery) checkFirstStart() {

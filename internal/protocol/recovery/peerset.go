@@ -65,11 +65,14 @@ func (r *Recovery) getKnownStale() quorum.Slots {
 
 // countOwners counts this node and peers. It counts an unvouched disk as unvouchedTrust.
 func (r *Recovery) countOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) (set quorum.ReadSet) {
-	active := r.getActivePeers()
+	active, hasAll := r.getActivePeers(), peers == r.getOtherOwners()
 	for slot := range (peers | bitset.Only(r.host.Slot)).All() {
 		switch trust := r.judgeOwner(slot); {
 		case active.Has(slot):
 			set.AddActive()
+		case trust == quorum.Trusted && !hasAll && r.isOwnerNew(slot):
+			// A first start fences at every owner, so that any one disk can refute a second.
+			set.Add(quorum.New)
 		case trust == quorum.Unvouched:
 			set.Add(unvouchedTrust)
 		default:
@@ -81,13 +84,9 @@ func (r *Recovery) countOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) 
 
 // canRecoverFrom reports whether this disk and those of peers have every acknowledged write, or all that a restore can save.
 func (r *Recovery) canRecoverFrom(peers quorum.Slots) bool {
-	layout, set, hasAll := r.host.Layout, r.countOwners(peers, quorum.Unvouched), peers == r.getOtherOwners()
+	layout, set := r.host.Layout, r.countOwners(peers, quorum.Unvouched)
 	if r.run.restoreID != 0 && set.ActiveCount < layout.RecoveryQuorum() {
-		return hasAll
-	}
-	if r.isDiskNew() && r.getTrust() == quorum.Trusted && !hasAll {
-		// A first start fences at every owner, so that any one disk can refute a second.
-		set.TrustedCount, set.OriginalCount = set.TrustedCount-1, set.OriginalCount-1
+		return peers == r.getOtherOwners()
 	}
 	return set.IsSufficient(layout)
 }
