@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Whole machines return to images from before an acceptance and a registry update. An auditor then runs `evidence exposure`.
 # Expected: it lists the release, or sets incomplete, or fails. CONTROL=1 runs it with admin/, whose journal reveals the rollback.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

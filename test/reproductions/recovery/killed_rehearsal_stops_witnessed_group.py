@@ -14,7 +14,10 @@ def run_test(directory):
     time.sleep(1)
     mesh.stop_nodes(NODES, signal.SIGTERM)
     real_directory, mesh.directory = mesh.directory, shutil.copytree(mesh.directory, f"{directory}/rehearsal")
-    mesh.start_until_ready(NODES)
+    mesh.start_nodes(NODES)
+    if not wait_until(lambda: all(mesh.get_status(node).get("needsResume") for node in NODES), 30):
+        raise RuntimeError("setup: expected the copied journals to need a statement")
+    mesh.run_command("resume", "--yes")
     command = subprocess.Popen([QCMESH, "restore", "--group", "0", "--directory", mesh.directory], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
     for line in command.stderr:
         if line.startswith("Replaying") and not os.environ.get("CONTROL"):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # After a power loss, four of a group's five nodes start again, with intact disks.
 # Expected: that majority decides. CONTROL=1 starts all five.
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):

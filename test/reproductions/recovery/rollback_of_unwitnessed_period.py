@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# Group 0 accepts a release while its witnesses are stopped. They return, and its machines are rolled back, anchors included.
+# Group 0 accepts a release while its witnesses are stopped. They return, and its machines are rolled back, except for their declared anchors.
 # Expected: no second digest is accepted. CONTROL=1 leaves the witnesses running.
-from scenario_support import *
+from open.scenario_support import *
 
 WITNESSES = range(5, 10)
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # `topology add` is rehearsed on a copy of the mesh. The added nodes still run when the real nodes become reachable.
 # Expected: the real mesh keeps its address book. CONTROL=1 stops the added nodes first.
-from scenario_support import *
+from open.scenario_support import *
 
 ADDED_NODES = range(5, 10)
 

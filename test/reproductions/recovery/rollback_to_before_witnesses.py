@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Group 0's machines return to images from before `topology add`, and start while the added witnesses are stopped.
 # Expected: no second digest is accepted. CONTROL=1 takes the images after `topology activate`.
-from scenario_support import *
+from open.scenario_support import *
 
 WITNESSES = range(5, 10)
 
