@@ -1,0 +1,132 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
+)
+
+func TestRecoveryThatEveryNodeAnswersWaitsForNoTimeout(t *testing.T) {
+	const timeout = longWait / 5
+	for _, replicas := range []int{5, 6} {
+		t.Run(fmt.Sprint(replicas, " owners"), func(t *testing.T) {
+			runScenario(t, replicas, 3, func(s *scenario) {
+				s.isOperatorEager = true
+				for _, restarted := range [][]*node{s.nodes[:1], s.getOwners(1), s.nodes} {
+					for _, n := range restarted {
+						n.restartProcess()
+					}
+					s.runUntilTimeout(timeout, func() error { return checkActive(s.nodes) })
+				}
+			})
+		})
+	}
+}
+
+// Node 0 has a new log, so its peers' cursors are void. That comparison never ends here.
+func TestColdStartAfterASalvageDoesNotWaitForTheWholeLog(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.acceptManyKeys()
+		s.runFor(longWait)
+		s.dropPackets(hasType[*wire.Report])
+		n := s.nodes[0]
+		salvaged := n.current.removeRecords(func(key storage.Key) bool { return key.Round == certificateX.key.Round+manyKeyCount })
+		salvaged.origin = storage.OriginSalvaged
+		n.restartFrom(salvaged)
+		s.waitForRecovery(n)
+		s.dropPackets(hasType[*wire.ScanReply], matchSender(n))
+		for _, owner := range s.nodes {
+			owner.restartProcess()
+		}
+		s.runUntilTimeout(maxOutageDuration, func() error { return checkActive(s.nodes) })
+	})
+}
+
+// salvageDisks stops all nodes, and starts them with damage that no salvage can name on the first count disks.
+func (s *scenario) salvageDisks(count int) {
+	s.decideAll(certificateX)
+	s.runFor(longWait)
+	s.crashAllNodes()
+	for _, n := range s.nodes[:count] {
+		salvaged := n.current.image
+		salvaged.origin = storage.OriginSalvaged
+		n.replaceDisk(salvaged)
+	}
+	s.startAllNodes()
+}
+
+func TestUnattributedDamageOnThreeDisksOfSixNeedsNoRestore(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.salvageDisks(3)
+		s.runUntilTimeout(maxOutageDuration, func() error { return checkActive(s.nodes) })
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+	})
+}
+
+// The damaged disks may have been the only ones with an acceptance.
+func TestLimitUnattributedDamageOnAMajorityHoldsUntilARestore(t *testing.T) {
+	for _, replicas := range []int{5, 6} {
+		t.Run(fmt.Sprint(replicas, " owners"), func(t *testing.T) {
+			runScenario(t, replicas, 1, func(s *scenario) {
+				s.salvageDisks(s.layout.Majority())
+				s.requireHold(s.nodes, certificateX)
+				s.restoreGroup(0)
+			})
+		})
+	}
+}
+
+// Otherwise node 0 could not refute a second first start of the other four.
+func TestFirstStartFencesAtEveryOwner(t *testing.T) {
+	t.Parallel()
+	s := &scenario{newMesh(meshConfig{replicas: 5, groupCount: 1}, rand.New(rand.NewPCG(*firstSeed, 0)), nil), t}
+	if err := catchViolation(func() {
+		fences := s.dropPackets(hasType[*wire.Fence], matchSender(s.nodes[1:]...))
+		s.waitForRecovery(s.nodes[0])
+		s.isolateNodes(s.nodes[0])
+		s.network.removeFilter(fences)
+		s.runFor(2 * maxOutageDuration)
+		if count := s.countVoters(0); count != 1 {
+			reportViolation("the first start", "%d owners are active, expected only node-0", count)
+		}
+		s.repairMesh()
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Group 1 returns to machines that an earlier release has left. Only the reports that group 0 has stored reveal that.
+func TestUpgradeCountsTheReportsThatAnEarlierReleaseHasStored(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		owners := s.getOwners(1)
+		var backups []disk
+		for _, n := range owners {
+			n.getProcess().downgradeNode()
+			backups = append(backups, *n.current)
+		}
+		s.repairMesh()
+		s.decideAll(s.moveToGroup(certificateX, 1))
+		s.runFor(witnessDelay)
+		for _, n := range s.getOwners(0) {
+			n.getProcess().downgradeNode()
+		}
+		for slot, n := range owners {
+			n.replaceMachine(backups[slot].image, backups[slot].machine)
+		}
+		s.startAllNodes()
+		s.requireKnownStale(owners)
+		s.restoreGroup(1)
+	})
+}
+
+func TestMachineThatWasBootedInIsolationRecoversFromItsActivePeers(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		booted := s.bootBackup(func() { s.restartGroup(0) })
+		s.waitUntilSettled()
+		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(booted[0]) })
+		s.waitForRecovery(s.nodes[0])
+	})
+}
