@@ -1,28 +1,34 @@
-// Package storage is a key-value log: a checksummed, segmented write-ahead log with group commit
-// that holds the only copy of each value, and an index from keys to log positions.
+// Package storage is a key-value log: a journal that makes each group commit durable with one sync,
+// checksummed segments that are its checkpoints and hold the only lasting copy of each value, and an
+// index from keys to log positions.
 //
 // The index has two parts. The newest entries are in memory, in log order (recentIndex). All
-// entries before the checkpoint are in immutable files sorted by key (run), which a background
-// goroutine merges. Open replays the log from the checkpoint.
+// entries before the index checkpoint are in immutable files sorted by key (run), which a background
+// goroutine merges. Open replays the log from the index checkpoint.
 //
 // # Files
 //
-//	MANIFEST       format version, store ID, origin, checkpoint, pruned ranges, and the list of files
+// The data directory has:
+//
+//	MANIFEST       format version, store ID, log version, origin, index checkpoint, pruned ranges, and the list of files
 //	BASE-SALT.log  a segment: the log from position BASE
 //	SALT.run       a run
-//	SALT.journal   the newest small commits; removed by Close
 //	CORRUPT        an empty marker that makes the next Open salvage
+//
+// The journal directory has RANDOM.journal, which is renamed by Open, Close and each checkpoint. A
+// journal that does not match the log stays beside a new one until ReleaseJournal.
 //
 // Integers are little-endian and checksums are CRC-32C. A block is a payload followed by its
 // checksum XOR a hash of the file's random salt and the block's offset, so it verifies nowhere else.
-// The upper half of a salt is the store ID.
+// In the data directory, the upper half of a salt is the store ID. A segment has its predecessor's
+// salt, unless Open has started it.
 //
 // A power loss can destroy every 4,096-byte sector that is being written. So no write, in a commit or
 // in Open, touches a sector that has the only copy of a durable record.
 //
 // # Segments
 //
-// A segment is a sequence of batches. A batch is the records of one sync, padded with 0xA7 to a
+// A segment is a sequence of batches. A batch is the records of one checkpoint, padded with 0xA7 to a
 // multiple of 4,096 bytes, so that no batch shares a sector with an earlier one. A record is a
 // 32-byte header block followed by the value:
 //
@@ -33,13 +39,21 @@
 //
 // # Journal
 //
-// A small commit writes one frame, which is a block padded with zeros to whole sectors:
+// The first two sectors each have the header, a block with salt 0 that never changes. Each field is 8 bytes.
 //
-//	position (8) | segment salt (8) | length (4) | records | checksum (4)
+//	"qcmeshjl" | version | salt | owner length | owner | zeros
 //
-// Frames follow one another from offset 0, and their records continue the active segment without
-// padding. The commit that finds no room writes the records of all frames and its own as one batch.
-// The next frame is then at offset 0 again. Open ignores the frames before the end of the segment.
+// A commit is one write of a frame: two copies of a block, each padded with zeros to whole sectors. The
+// offset in both checksums is that of the first copy. A frame without a valid copy was not reported durable.
+//
+//	length | sequence | previous version | version | base version |
+//	segment salt | findings | birth time | file size | records
+//
+// A log version is the end of the log and a hash that is chained over all frames. The base is the version
+// in the manifest when the frame was written. Frames go wherever no frame after the base is, so Open
+// searches every sector for the highest sequence number, and follows the previous versions from there.
+// The log matches if that reaches the manifest's version no later than the base. Open, Close and
+// ReleaseJournal each write a frame without records.
 //
 // # Runs
 //
@@ -58,11 +72,16 @@
 // 8-byte integer, and a list starts with its length. Every version keeps the magic, the version
 // field and the checksum where they are.
 //
-//	"qcmeshkv" | version | store ID | journal salt | journal size (0 without a journal) |
-//	origin | checkpoint | prune pending |
+//	"qcmeshkv" | version | store ID | log end | log hash |
+//	origin | index checkpoint | prune pending |
 //	list of segments (base | end | salt | list of holes (start | end)) |
 //	list of runs (salt | entry count | space count) |
 //	list of pruned ranges (first space + 2^32 * number of further spaces | round)
+//
+// Version 3 has the salt and the size (0 after Close) of SALT.journal in place of the log version. That
+// journal is in the data directory, and has only small commits, once each:
+//
+//	position (8) | segment salt (8) | length (4) | records | checksum (4)
 //
 // Version 2 lacks the three fields after the version, has one space per pruned range, and pads batches
 // to 512 bytes. Open keeps its segments as they are, and starts a new one.

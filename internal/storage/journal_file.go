@@ -83,11 +83,19 @@ func (j *journalFile) rename() error {
 		return err
 	}
 	j.names.Store(&[2]string{oldName, newName})
-	if err := j.directory.fs.Rename(j.directory.getPath(oldName), j.directory.getPath(newName)); err != nil {
-		return err
+	err := j.directory.fs.Rename(j.directory.getPath(oldName), j.directory.getPath(newName))
+	if err == nil {
+		j.names.Store(&[2]string{newName, newName})
+		err = j.directory.fs.SyncDirectory(j.directory.path)
 	}
-	j.names.Store(&[2]string{newName, newName})
-	return j.directory.fs.SyncDirectory(j.directory.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return j.newUnlinkError()
+	}
+	return err
+}
+
+func (j *journalFile) newUnlinkError() error {
+	return fmt.Errorf("%w: %s was deleted, moved or replaced", errJournalChanged, j.directory.getPath(j.getName()))
 }
 
 // findName returns errJournalChanged unless isFound holds for a name of the file.
@@ -100,7 +108,7 @@ func (j *journalFile) findName(isFound func(name string) (bool, error)) error {
 			}
 		}
 		if j.names.Load() == names {
-			return fmt.Errorf("%w: %s was deleted, moved or replaced", errJournalChanged, j.directory.getPath(names[0]))
+			return j.newUnlinkError()
 		}
 	}
 }

@@ -185,6 +185,8 @@ func decodeJournal(content []byte) (*journalContent, error) {
 			if journal.newest == nil || found.sequence > journal.newest.sequence {
 				journal.newest = found
 			}
+			// Only this copy is skipped, because a later frame may have overwritten the other.
+			offset += (found.location.end-found.location.start)/copyCount - sectorSize
 		}
 	}
 	return journal, nil

@@ -207,6 +207,24 @@ func TestBusyJournalGrowsUpToItsLimit(t *testing.T) {
 	}
 }
 
+func TestStoreStartsAndCommitsOnAFullJournalVolume(t *testing.T) {
+	fileSystem, load, thresholds := &gatedFS{memoryFS: formatMemoryFS(t, 1)}, newWorkload(1, 30), smallLimits
+	thresholds.minJournalWrapInterval = time.Hour
+	fileSystem.setHook(func(operation, name string) error {
+		if operation == "create" && isInJournalDirectory(name) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for range 2 {
+		store := openStore(t, "store", fileSystem, &thresholds)
+		load.writeSingleCommits(store, 50)
+		store.closeStore()
+	}
+	require.Equal(t, "size of the journal", int64(len(fileSystem.getFile(fileSystem.listJournalNames()[0]))), smallLimits.initialJournalSize)
+	verifyCrashImage(t, crashImage{"nothing", fileSystem.memoryFS, load.copyHistory()}, OriginFormatted)
+}
+
 func TestIdleStoreWritesACheckpoint(t *testing.T) {
 	fileSystem, load, thresholds := formatMemoryFS(t, 1), newWorkload(1, 30), smallLimits
 	thresholds.monitorInterval = testInterval
