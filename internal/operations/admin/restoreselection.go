@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
+// participantTimeout is how long a restore waits for nodes that may still be starting.
+const participantTimeout = 5 * time.Second
+
 var (
-	errNoGroupWaits = errors.New("no running group waits for a restore with a majority of its owners; start all owners of the restored groups, " +
+	errNoAnswer     = errors.New("does not answer")
+	errNoGroupWaits = errors.New("no running group waits for a restore with at least half of its owners; start all owners of the restored groups, " +
 		"or name the groups with --group or --all, since nodes cannot detect every rollback that includes their anchor directories")
 	// errSelectionChanged makes a restore that has changed nothing yet begin again.
 	errSelectionChanged = errors.New("more groups wait for a restore")
@@ -21,13 +26,18 @@ var (
 )
 
 func (a *Admin) listGroupsWithMajority(statuses []statusReply, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
+	return a.listGroupsWithCount(statuses, a.layout.Majority(), matches)
+}
+
+// listGroupsWithCount returns the groups in which at least minCount owners match.
+func (a *Admin) listGroupsWithCount(statuses []statusReply, minCount int, matches func(*qcmeshv1.GetStatusResponse) bool) []topology.GroupID {
 	counts := map[topology.GroupID]int{}
 	for _, status := range statuses {
 		if matches(status.response) {
 			counts[a.layout.Group(status.node)]++
 		}
 	}
-	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < a.layout.Majority() })
+	return slices.DeleteFunc(a.listGroups(), func(group topology.GroupID) bool { return counts[group] < minCount })
 }
 
 // selectRestoreGroups returns the groups that options name, and those that nothing but a restore can reactivate.
@@ -41,9 +51,9 @@ func (a *Admin) selectRestoreGroups(statuses []statusReply, options RestoreOptio
 			return nil, fmt.Errorf("group %d is retired, so it has nothing to restore", group)
 		}
 	}
-	// A minority's reports may be outdated, and without that minority the group still decides.
+	// The requests of fewer owners may be outdated, and without those owners the group still decides.
 	// Counting known-stale disks would also select a group that is refilling from intact peers.
-	selected := slices.Concat(options.Groups, a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetNeedsRestore))
+	selected := slices.Concat(options.Groups, a.listGroupsWithCount(statuses, a.layout.BlockingCount(), (*qcmeshv1.GetStatusResponse).GetNeedsRestore))
 	orders, err := a.readUnfinishedOrders()
 	if err != nil {
 		return nil, err
@@ -112,9 +122,9 @@ func (a *Admin) checkRestoreParticipants(statuses []statusReply, groups []topolo
 		case errors.Is(status.err, errRetired):
 			return fmt.Errorf("the admin directory is out of date: it does not know that group %d is retired; %s", group, meshdirectory.StaleAdminAdvice)
 		case slices.Contains(groups, group):
-			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s does not answer: %w", group, status.node, status.err)
+			return fmt.Errorf("every owner of group %d must run, with an empty disk if necessary, but %s %w: %w", group, status.node, errNoAnswer, status.err)
 		case slices.Contains(groups, topology.RegistryGroup) && !slices.Contains(replaced, status.node):
-			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %[1]s if its disk will never be used again: %w", status.node, status.err)
+			return fmt.Errorf("%s may hold the longest registry log; start it, or pass --replaced %s if its disk will never be used again; it %w: %w", status.node, status.node, errNoAnswer, status.err)
 		}
 	}
 	return nil
