@@ -14,7 +14,7 @@ def run_test(work_directory):
     mesh.start_until_ready(ALL_NODES)
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(ALL_NODES, signal.SIGTERM)
-    for name in ("nodes", "admin"):
+    for name in ("nodes", "anchors", "admin"):
         replace_tree(f"{mesh.directory}/{name}", f"{work_directory}/images/{name}")
     mesh.start_until_ready(ALL_NODES)
     for name, epoch in (("usd", 1), ("eur", 2)):
@@ -34,9 +34,10 @@ def run_test(work_directory):
 
     decide_round(1, 1)  # The gateway has loaded all current placements by now.
     mesh.stop_nodes(ALL_NODES)
-    for name in ("nodes", "admin"):
+    for name in ("nodes", "anchors", "admin"):
         replace_tree(f"{work_directory}/images/{name}", f"{mesh.directory}/{name}")
-    mesh.start_until_ready(ALL_NODES)
+    mesh.start_nodes(ALL_NODES)
+    require_condition(lambda: all(mesh.get_status(node).get("waitingFor") for node in ALL_NODES), "the nodes to listen")
     mesh.run_command("restore", "--all", "--yes")
     mesh.apply_registry([build_epoch_line("eur", 2, signers, stripeCount=2)])
     wait_for_registry(mesh, ALL_NODES)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # node-3 and node-4 voted for a gateway once, and have each restarted 33 times since. The gateway's last verdict is from the other three.
 # After that verdict node-0 restarts 33 times, and node-1 and node-2 once. No disk is ever stale.
-# Expected (docs/rollbacks.md, Go clients): no hold, which needs 32 restarts of each of three owners since the last verdict. CONTROL=1 restarts node-0 once.
+# Expected: no hold. CONTROL=1 restarts node-0 once.
 from clients.client_support import Gateway
 from open.scenario_support import *
 
@@ -32,8 +32,8 @@ def run_test(work_directory):
     mesh.stop_nodes([3, 4], signal.SIGTERM)
     responses = [gateway.verify_certificate(sign_certificate("eur", 1, 5, "first", signers[:7])) for _ in range(3)]
     print(describe_response(responses[-1]))
-    if responses[-1].get("reason") == "REASON_ROLLBACK_DETECTED":
-        return "the gateway reports a rollback of a group whose disks were never stale"
+    if responses[-1].get("verdict") != ACCEPT:
+        return "the gateway holds at a group whose disks were never stale"
 
 
 run_scenario(run_test)
