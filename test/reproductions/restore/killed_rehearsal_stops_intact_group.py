@@ -15,14 +15,8 @@ def run_test(directory):
     mesh.stop_nodes(NODES, signal.SIGTERM)
     real_directory, mesh.directory = mesh.directory, shutil.copytree(mesh.directory, f"{directory}/rehearsal")
     mesh.start_nodes(NODES)
-<<<<<<<< HEAD:test/reproductions/recovery/killed_rehearsal_stops_intact_group.py
-    if not wait_until(lambda: all(mesh.get_status(node).get("needsResume") for node in NODES), 30):
-        raise RuntimeError("setup: expected the copied journals to need a statement")
-    mesh.run_command("resume", "--yes")
-========
     mesh.run_command("resume", "--yes")
     mesh.wait_until_ready(NODES)
->>>>>>>> 4316fc815ca1a68a6657cbcd54e5cf86562ed687:test/reproductions/restore/killed_rehearsal_stops_intact_group.py
     command = subprocess.Popen([QCMESH, "restore", "--all", "--directory", mesh.directory], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
     for line in command.stderr:
         if line.startswith("Replaying") and not os.environ.get("CONTROL"):
