@@ -148,7 +148,7 @@ func (o *Observer) checkTransfers(owners []statusReply, logSize uint64) error {
 	mayRecover := len(listAnswering(owners)) >= o.layout.Majority()
 	for _, owner := range owners {
 		status := owner.response
-		mayServe := status.GetReady() || mayRecover && !status.NeedsRestore && !status.SplitView
+		mayServe := owner.err == nil && (status.Ready || mayRecover && !status.NeedsRestore && !status.SplitView)
 		if mayServe && (status.HasPendingTransfer || status.Checkpoint.GetSize() < logSize) {
 			return fmt.Errorf("%s has not sent its statements for pruned keys to their new groups", owner.node)
 		}
