@@ -73,6 +73,9 @@ func (r *Recovery) countOwners(peers quorum.Slots, unvouchedTrust quorum.Trust) 
 		case trust == quorum.Trusted && !hasAll && r.isOwnerNew(slot):
 			// A first start fences at every owner, so that any one disk can refute a second.
 			set.Add(quorum.New)
+		case trust == quorum.Unvouched && unvouchedTrust != quorum.Trusted && r.hasAcceptedValue(slot):
+			// The recovery omits that value, although it may be chosen, so the owner must not count.
+			set.Add(quorum.Replaced)
 		case trust == quorum.Unvouched:
 			set.Add(unvouchedTrust)
 		default:

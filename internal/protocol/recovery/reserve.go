@@ -26,6 +26,7 @@ func (r *Recovery) handleReserve(from host.Peer, slot int, m *wire.Reserve) {
 
 func (r *Recovery) buildOwnerState() wire.OwnerState {
 	owner := wire.OwnerState{Incarnation: r.run.incarnation, Trust: r.getTrust(), Base: r.state.Progress, Started: r.state.Started}
+	owner.HasAcceptedValue = r.hasAcceptedValue(r.host.Slot)
 	if r.host.Active {
 		owner.Active, owner.Base, owner.ReportedEnd = true, r.base, r.reporter.reportedEnd
 	}

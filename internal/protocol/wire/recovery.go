@@ -85,6 +85,8 @@ type OwnerState struct {
 	Started []quorum.Incarnation
 	// ReportedEnd is the position in an active owner's last Report.
 	ReportedEnd locator.Position
+	// HasAcceptedValue means that its Paxos register has a value which is not in its registry log.
+	HasAcceptedValue bool
 }
 
 func (s *OwnerState) Code(c *codec.Coder) {
@@ -94,6 +96,7 @@ func (s *OwnerState) Code(c *codec.Coder) {
 	s.Base.Code(c)
 	codec.Slice(c, &s.Started, (*quorum.Incarnation).Code)
 	codec.Uint(c, &s.ReportedEnd)
+	c.Bool(&s.HasAcceptedValue)
 }
 
 // Reserve asks a peer to remember an incarnation without fencing older ones.

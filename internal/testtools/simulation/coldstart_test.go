@@ -130,3 +130,59 @@ func TestMachineThatWasBootedInIsolationRecoversFromItsActivePeers(t *testing.T)
 		s.waitForRecovery(s.nodes[0])
 	})
 }
+
+// acceptValueAtFirstNode leaves an entry in the register of node 0 alone. A machine from a rehearsal can have the same disk.
+func (s *scenario) acceptValueAtFirstNode() {
+	n := s.nodes[0]
+	s.prepareBallot(n)
+	s.runFor(longWait)
+	proposals := s.dropPackets(hasType[*wire.Proposal], matchReceiver(s.nodes[1:]...))
+	s.proposeValue(n.getProcess(), "rehearsed")
+	s.runFor(shortWait)
+	if register := n.getProcess().verifier.Log.GetAcceptorState(); !register.HasValue() {
+		s.t.Fatal("node-0 has no accepted value, so the scenario did not reach its situation")
+	}
+	n.crash()
+	s.runFor(shortWait)
+	s.network.removeFilter(proposals)
+}
+
+func TestAcceptedValueOfAnUnvouchedDiskBecomesNoEntry(t *testing.T) {
+	for name, restartedCount := range map[string]int{"beside an active majority": 1, "in a cold start": 3} {
+		t.Run(name, func(t *testing.T) {
+			runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+				s.acceptValueAtFirstNode()
+				expectedSize := s.checker.log.Size()
+				s.isOperatorAbsent = true
+				for _, n := range s.nodes[:restartedCount] {
+					n.restartProcess()
+				}
+				s.waitForRecovery(s.nodes...)
+				s.runFor(maxOutageDuration)
+				if size := s.checker.log.Size(); size != expectedSize {
+					reportViolation("restore", "the registry log has %d entries, expected %d", size, expectedSize)
+				}
+			})
+		})
+	}
+}
+
+// The value may be chosen, with its other holders silent, stale and down.
+func TestUnvouchedDiskWithAnAcceptedValueCountsOnlyAfterAStatement(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		s.acceptValueAtFirstNode()
+		s.isOperatorAbsent = true
+		s.nodes[5].crash()
+		for _, n := range s.nodes[:2] {
+			n.restartProcess()
+		}
+		s.runFor(maxOutageDuration)
+		for _, p := range listProcesses(s.nodes[:2]) {
+			if status := p.verifier.Recovery.GetStatus(); !status.NeedsResume {
+				reportViolation("trust", "%s waits for %q, expected it to ask for a statement", p, status.WaitingFor)
+			}
+		}
+		s.isOperatorAbsent = false
+		s.waitForRecovery(s.nodes[:5]...)
+	})
+}
