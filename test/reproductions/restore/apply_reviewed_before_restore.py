@@ -2,7 +2,7 @@
 # Machines and admin/ return to a backup from before epoch 2. `registry apply` of epoch 2 waits at its question about a late parent while
 # `restore --all` runs, and the operator then answers. Expected: no second digest without --assume-unused-epochs. CONTROL=1 starts it after the restore.
 import pty
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -16,18 +16,18 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers, epoch=2)
     replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    wait_after_rollback(mesh, NODES)
     if IS_CONTROL:
-        mesh.run_command("restore", "--all")
+        run_restore_with_confirmation(mesh, "--all")
     controller, terminal = pty.openpty()
     command = subprocess.Popen([QCMESH, "registry", "apply", path, "--directory", mesh.directory], stdin=terminal, stdout=terminal, stderr=terminal)
     print(os.read(controller, 4096).decode())
     time.sleep(2)
     if not IS_CONTROL:
-        mesh.run_command("restore", "--all")
+        run_restore_with_confirmation(mesh, "--all")
     os.write(controller, b"y\n")
     print("exit status", command.wait(), os.read(controller, 4096).decode())
     return check_second_digest(mesh, signers, epoch=2)
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

@@ -10,7 +10,7 @@ def run_test(work_directory):
     command = [QCMESH, "evidence", "exposure", "--signer", signers[0].id, "--directory", f"{work_directory}/auditor"]
     mesh.stop_nodes(NODES, signal.SIGTERM)
     real_directory, mesh.directory = mesh.directory, shutil.copytree(mesh.directory, f"{work_directory}/backup")
-    mesh.start_until_ready(NODES)
+    mesh.start_with_resume(NODES)
     if not IS_CONTROL:
         mesh.run_command("restore", "--all")
     subprocess.run(command, capture_output=True)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # All machines of two groups, and admin/, return to images from before an acceptance in group 1 and a registry update that an auditor has seen.
 # The operator restores group 0 only. Expected: the auditor's list stays incomplete. CONTROL=1 omits that restore.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 ALL_NODES = range(10)
 
@@ -30,7 +30,7 @@ def run_test(work_directory):
     fetch_exposure("auditor before the rollback", auditor_directory)
     restart_from_machines(mesh, ALL_NODES, "image")
     replace_tree(f"{work_directory}/admin-image", f"{mesh.directory}/admin")
-    mesh.wait_until_ready(ALL_NODES)
+    wait_after_rollback(mesh, ALL_NODES)
     fetch_exposure("auditor after the rollback", auditor_directory)
     if not IS_CONTROL:
         mesh.run_command("restore", "--group", 0, "--yes")
@@ -39,4 +39,4 @@ def run_test(work_directory):
         return "the auditor's exposure omits an accepted release, with incomplete=false"
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test, FALSE_RESUME_ONLY)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Whole machines and admin/ return to a backup from before epoch 2. After `restore --all`, the operator confirms epoch 2 with --yes.
 # Expected: no second digest is accepted in epoch 2. CONTROL=1 keeps the current admin/.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -13,10 +13,10 @@ def run_test(work_directory):
     if not IS_CONTROL:
         replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
-    mesh.run_command("restore", "--all")
+    wait_after_rollback(mesh, NODES)
+    run_restore_with_confirmation(mesh, "--all")
     mesh.run_command("registry", "apply", "--yes", "-", input_text=json.dumps(build_epoch_line("eur", 2, signers)), must_succeed=False)
     return check_second_digest(mesh, signers, epoch=2)
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

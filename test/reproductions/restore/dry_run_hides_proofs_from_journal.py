@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Three signers are quarantined, and another copy of admin/ changes the registry. This copy runs `restore --all --dry-run`, `status` and `evidence list`.
 # Whole machines then return to images from before the proofs. Expected: the signers do not count after `restore --all`. CONTROL=1 omits the dry run.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -14,9 +14,9 @@ def run_test(work_directory):
     for arguments in [["restore", "--all", "--dry-run"]] * (not IS_CONTROL) + [["status"], ["evidence", "list"]]:
         mesh.run_command(*arguments)
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
-    mesh.run_command("restore", "--all")
+    wait_after_rollback(mesh, NODES)
+    run_restore_with_confirmation(mesh, "--all")
     return check_quarantine(mesh, signers)
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

@@ -20,7 +20,7 @@ def run_restore(directory):
         time.sleep(0.5)
         mesh.stop_nodes(NODES, signal.SIGTERM)
     real_directory, mesh.directory = mesh.directory, f"{directory}/rehearsal"
-    mesh.start_until_ready(NODES)
+    mesh.start_with_resume(NODES)
     mesh.register_committee("test", 1, test_signers := create_signers("test"))
     time.sleep(1)
     mesh.stop_nodes(NODES, signal.SIGTERM)

@@ -15,7 +15,7 @@ def run_test(work_directory):
     shutil.copytree(real_directory, backup_directory)
     mesh.directory = backup_directory  # The real nodes are stopped, so the copy is isolated from them.
     if not IS_CONTROL:
-        mesh.start_until_ready(nodes)
+        mesh.start_with_resume(nodes)
         mesh.run_command("restore", "--all")
         mesh.stop_nodes(nodes, signal.SIGTERM)
     mesh.directory = real_directory

@@ -2,7 +2,7 @@
 # Copy A of admin/ registers committee "gbp", which accepts a release. Whole machines return to earlier images, and the standby copy B restores the mesh
 # and registers "gbp" again at the unused epoch. Copy A, whose journal has the erased epoch, then runs `evidence exposure` for a member.
 # Expected: exit status 3, because the release is lost and the journal shows it. CONTROL=1 merges the journals before the restore.
-from harness import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -18,11 +18,12 @@ def run_test(work_directory):
     mesh.stop_nodes(nodes)
     shutil.rmtree(f"{mesh.directory}/nodes")
     shutil.copytree(f"{work_directory}/images", f"{mesh.directory}/nodes")
-    mesh.start_until_ready(nodes)
+    mesh.start_nodes(nodes)
+    wait_after_rollback(mesh, nodes)
     if os.environ.get("CONTROL") == "1":
         shutil.copytree(f"{mesh.directory}/admin/journal", f"{work_directory}/standby/admin/journal", dirs_exist_ok=True)
     first_copy, mesh.directory = mesh.directory, f"{work_directory}/standby"
-    unused_epoch = int(json.loads(mesh.run_command("restore", "--all", "--json").stdout)["unusedEpoch"])
+    unused_epoch = int(json.loads(run_restore_with_confirmation(mesh, "--all", "--json").stdout)["unusedEpoch"])
     mesh.register_committee("gbp", unused_epoch, signers)
     mesh.directory = first_copy
     result = mesh.run_command("evidence", "exposure", "--signer", signers[0].id, must_succeed=False)
@@ -31,4 +32,4 @@ def run_test(work_directory):
         return f"`evidence exposure` exited {result.returncode} without the accepted release, expected 3"
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

@@ -35,7 +35,7 @@ def run_restore(directory):
         shutil.copytree(f"{directory}/images/node-{node}", f"{mesh.directory}/nodes/node-{node}")
     if os.environ.get("IS_LATE", "1") == "1":
         mesh.start_nodes(set(NODES) - set(NEWER))
-        mesh.wait_until_ready(range(5), 5)
+        mesh.wait_until_ready(range(5), 5)  # On undeclared anchors, this runs a false `resume`.
         mesh.start_nodes(NEWER)
     else:
         mesh.start_nodes(NODES)
@@ -52,4 +52,4 @@ def run_restore(directory):
     return lost_count and f"{lost_count} of 3 acceptances on the newer backup are lost"
 
 
-run_scenario(run_restore)
+run_with_both_anchor_settings(run_restore)

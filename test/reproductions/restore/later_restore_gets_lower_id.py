@@ -3,22 +3,26 @@
 # backed up. Once those 15 s have passed, everything returns to the first backup and is restored. Two nodes then start from the second backup of data/.
 # Expected: they set their stores aside and refill (docs/failures.md: "A backup from before a restore ... may start again later"). CONTROL=1 keeps the clock correct.
 from capacity.process_clock import set_clock_offset
-from open.scenario_support import *
+from storage.anchor_support import *
 
 CLOCK_OFFSET_SECONDS = 15
 RETURNING_NODES = NODES[-int(os.environ.get("RETURNING_COUNT", 2)):]
 
 
-def restore_mesh(mesh, signers, clock_offset_seconds=0):
+def restore_with_clock_offset(mesh, clock_offset_seconds):
     for process in mesh.processes.values():  # The command cannot read the clock for its order before the nodes answer.
         process.send_signal(signal.SIGSTOP)
     command = subprocess.Popen([QCMESH, "restore", "--all", "--json", "--directory", mesh.directory], stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
     time.sleep(0.05)
-    if clock_offset_seconds:
-        set_clock_offset(command, clock_offset_seconds)
+    set_clock_offset(command, clock_offset_seconds)
     for process in mesh.processes.values():
         process.send_signal(signal.SIGCONT)
-    epoch = int(json.loads(command.communicate()[0]).get("unusedEpoch", time.time() * 1e6))
+    return command.communicate()[0]
+
+
+def restore_mesh(mesh, signers, clock_offset_seconds=0):
+    output = restore_with_clock_offset(mesh, clock_offset_seconds) if clock_offset_seconds else run_restore_with_confirmation(mesh, "--all", "--json").stdout
+    epoch = int(json.loads(output)["unusedEpoch"])
     print(f"unusedEpoch is {epoch / 1e6 - time.time():.1f} s ahead of the clock")
     mesh.apply_registry([build_epoch_line("eur", epoch, signers)])
     accept_first_digest(mesh, signers, epoch=epoch)
@@ -36,7 +40,7 @@ def run_test(work_directory):
     time.sleep(max(0, end_time - time.monotonic()))
     replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    wait_after_rollback(mesh, NODES)
     epoch = restore_mesh(mesh, signers)
     mesh.stop_nodes(RETURNING_NODES)
     mesh.restore_snapshot(RETURNING_NODES, "erased")
@@ -53,4 +57,4 @@ def run_test(work_directory):
     return check_second_digest(mesh, signers, epoch=epoch) or (None if is_ready else "nodes with a backup from before the last restore never become ready")
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

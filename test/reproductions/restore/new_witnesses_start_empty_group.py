@@ -34,4 +34,4 @@ def run_reinstallation(directory):
     return not response.get("historyIncomplete") and f"the lost key is not sealed: {describe_response(response)}"
 
 
-run_scenario(run_reinstallation)
+run_with_both_anchor_settings(run_reinstallation)

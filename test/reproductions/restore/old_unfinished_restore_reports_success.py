@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # A restore is killed after its seal is stored. The mesh is ready, so nobody repeats it, and epoch 2 goes into use. Later all machines
-# return to images, which no node can notice. With clients blocked, the operator runs `restore`, and `restore --all` if that tells them to.
+# return to images. With clients blocked, the operator runs `restore`, and `restore --all` if that tells them to.
 # Expected: the plain run fails, so epoch 2 is sealed and accepts no second digest. CONTROL=1 lets the first restore finish.
-from harness import *
+from storage.anchor_support import *
 
 
 def check_second_digest(work_directory):
@@ -28,7 +28,8 @@ def check_second_digest(work_directory):
     mesh.stop_nodes(nodes)
     shutil.rmtree(f"{mesh.directory}/nodes")
     shutil.copytree(f"{work_directory}/images", f"{mesh.directory}/nodes")
-    mesh.start_until_ready(nodes)
+    mesh.start_nodes(nodes)
+    wait_after_rollback(mesh, nodes)
     result = mesh.run_command("restore", must_succeed=False)
     print("restore: exit status", result.returncode, result.stdout, result.stderr)
     if result.returncode != 0:
@@ -38,4 +39,4 @@ def check_second_digest(work_directory):
     return "restore exited with status 0, and two digests were accepted for one key" if response.get("verdict") == ACCEPT else None
 
 
-run_scenario(check_second_digest)
+run_rollback_variants(check_second_digest)

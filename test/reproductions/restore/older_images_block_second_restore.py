@@ -30,4 +30,4 @@ def run_restore(directory):
     return result.returncode != 0 and f"restore exits with status {result.returncode}: {result.stderr.strip().splitlines()[-1]}"
 
 
-run_scenario(run_restore)
+run_with_both_anchor_settings(run_restore)

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 # Two machines and admin/ return to a backup. The other three disks are newer, and each has a flipped bit in the entry of a later epoch. `restore --all` follows.
 # Expected: a release that is accepted after the restore stays accepted when another epoch is registered. CONTROL=1 keeps admin/, whose journal has the lost epochs.
-import contextlib, os, sys
-sys.path.insert(0, f"{os.environ['HARNESS_DIRECTORY']}/leads")
-from rollback_support import *
+from storage.anchor_support import *
 
 NODES, DAMAGED_NODES = range(5), range(5 - int(os.environ.get("DAMAGED_COUNT", 3)), 5)
 
@@ -33,7 +31,7 @@ def run_test(work_directory):
     mesh.restore_snapshot(DAMAGED_NODES, "newer")
     mesh.start_nodes(NODES)
     wait_until(lambda: all("nodeId" in mesh.get_status(node) for node in NODES), 30)
-    mesh.run_command("restore", "--all")
+    run_restore_with_confirmation(mesh, "--all")
     mesh.register_committee("eur", 2, signers)
     certificate = sign_certificate("eur", 2, 1, "first", signers[:7])
     mesh.require_verdict(0, certificate, ACCEPT)
@@ -49,4 +47,4 @@ def run_test(work_directory):
         return f"nodes {set_aside_nodes} set their stores aside, and an accepted certificate gets {describe_response(response)}"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -1,20 +1,17 @@
 #!/usr/bin/env python3
 # The anchors are on a volume of their own, as docs/rollbacks.md advises. A group is restored twice within minutes, and loses power just after the second restore.
 # Expected (DUR-02): it starts without a command. CONTROL=1 kills the nodes without the power loss. CONTROL=2 omits the first restore.
-from open.scenario_support import *
+from storage.anchor_support import *
 from reports.volume import Volume
 
 CONTROL = os.environ.get("CONTROL")
 
 
 def run_test(work_directory):
-    volume = Volume(f"{work_directory}/anchors.img", f"{work_directory}/anchors", size_mib=32)
+    volume = Volume(f"{work_directory}/anchors.img", f"{work_directory}/anchors", size_mib=64)
     mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("eur")
     try:
-        for node in NODES:
-            path = f"{mesh.directory}/nodes/node-{node}/config.json"
-            config = json.load(open(path)) | {"anchorPath": f"{volume.mount_point}/node-{node}.bin"}
-            json.dump(config, open(path, "w"))
+        set_anchor_directory(mesh, NODES, volume.mount_point)
         mesh.start_until_ready(NODES)
         mesh.register_committee("eur", 1, signers)
         if CONTROL != "2":
@@ -38,6 +35,7 @@ def run_test(work_directory):
         mesh.start_nodes(NODES)
         if not mesh.wait_until_ready(NODES, 15):
             return f"after a power loss with intact disks, node-0 waits for {mesh.get_status(0).get('waitingFor')}"
+        return check_refusal(mesh, signers, epoch=epoch)
     finally:
         mesh.stop_nodes(NODES)
         volume.unmount_image()

@@ -26,14 +26,18 @@ def run_test(work_directory):
     with open(update_path, "w") as file:
         file.write("\n".join(json.dumps({"lineage": line}) for line in [{"id": PARENT}] + [{"id": signer.id, "parents": [PARENT]} for signer in signers]))
 
+    def get_archive_directory(node):
+        parent = mesh.get_anchor_directory(node) if harness.QCMESH == current_release else f"{mesh.directory}/nodes/node-{node}"
+        return f"{parent}/received-updates"
+
     def list_rehearsed_files(node):
-        paths = glob.glob(f"{mesh.directory}/nodes/node-{node}/received-updates/*.*")
+        paths = glob.glob(f"{get_archive_directory(node)}/*.*")
         return sorted(path.rsplit(".", 1)[1] for path in paths if PARENT.encode() in open(path, "rb").read())
 
     harness.QCMESH = first_release if MODE == "first_release" else current_release
     for attempt in range(10):
         mesh.directory = shutil.copytree(real_directory, f"{work_directory}/rehearsal-{attempt}")
-        mesh.start_until_ready(NODES)
+        mesh.start_with_resume(NODES)
         command = subprocess.Popen([harness.QCMESH, "registry", "apply", update_path, "--directory", mesh.directory] + ([] if MODE == "first_release" else ["--yes"]))
         while command.poll() is None and not (MODE == "killed" and any(map(list_rehearsed_files, NODES))):
             time.sleep(0.0005)
@@ -47,16 +51,17 @@ def run_test(work_directory):
             break
     else:
         raise RuntimeError("setup: no node has the rehearsal's update")
-    rehearsed_archive, mesh.directory = f"{mesh.directory}/nodes/node-{holders[0]}/received-updates", real_directory
+    rehearsed_archive, mesh.directory = get_archive_directory(holders[0]), real_directory
 
     harness.QCMESH = first_release if MODE == "upgrade" else current_release
-    mesh.start_until_ready(NODES)
+    mesh.start_with_resume(NODES)
     accept_first_digest(mesh, signers)
+    real_archive = get_archive_directory(holders[0])
     time.sleep(1)
     mesh.stop_nodes(NODES, signal.SIGTERM)
     harness.QCMESH = current_release
     mesh.restore_snapshot(NODES, "backup")
-    replace_tree(rehearsed_archive, f"{mesh.directory}/nodes/node-{holders[0]}/received-updates")
+    replace_tree(rehearsed_archive, real_archive)
     mesh.start_nodes(NODES)
     wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in NODES), 10)
     result = mesh.run_command("restore", "--all", must_succeed=False)
@@ -67,6 +72,7 @@ def run_test(work_directory):
         return None
     mesh.apply_registry([build_epoch_line("eur", 2, signers)], must_succeed=False)
     response = mesh.decide_certificate(0, sign_certificate("eur", 2, 1, "head", signers))
+    mesh.stop_nodes(NODES, signal.SIGTERM)  # Only a checkpoint copies the newest commits to data/.
     parents = [path for path in glob.glob(f"{mesh.get_data_directory((holders[0] + 1) % 5)}/*") if os.path.isfile(path) and PARENT.encode() in open(path, "rb").read()]
     if parents:
         return f"the rehearsal's parent is in the real registry; a certificate of the next epoch with 11 signers gets {describe_response(response)}"

@@ -34,19 +34,20 @@ def run_test(directory):
     def count_names(pattern):
         return sum(open(path, "rb").read().count(PARENT.encode()) for path in glob.glob(pattern) if "RESERVE" not in path)
 
-    base_count = len(glob.glob(f"{directory}/rehearsal/nodes/node-4/received-updates/*"))
+    base_count = len(glob.glob(f"{directory}/rehearsal/anchors/node-4/received-updates/*"))
     for attempt in range(40):
         mesh.directory = shutil.copytree(f"{directory}/rehearsal", f"{directory}/rehearsal-{attempt}")
-        mesh.start_until_ready(NODES)
+        mesh.start_with_resume(NODES)
         command = subprocess.Popen([QCMESH, "registry", "apply", "--yes", update_path, "--directory", mesh.directory], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         if IS_CONTROL or os.environ.get("AFTER_EXIT"):
             command.wait()
-        while command.poll() is None and not glob.glob(f"{mesh.directory}/nodes/node-4/received-updates/*")[base_count:]:
+        while command.poll() is None and not glob.glob(f"{mesh.directory}/anchors/node-4/received-updates/*")[base_count:]:
             time.sleep(0.0005)
         time.sleep(1 if IS_CONTROL else 0)
         mesh.stop_nodes(NODES)
         command.kill()
         command.wait()
+        mesh.checkpoint_nodes(NODES)
         # One copy of the update has 12 names. A node that has learned the entry has a second one.
         counts = {node: count_names(f"{mesh.get_data_directory(node)}/*") for node in NODES}
         print(f"rehearsal {attempt}: {counts}")

@@ -36,4 +36,4 @@ def run_test(work_directory):
     return response.get("reason") != "REASON_SEALED" and f"usd/1 gets {describe_response(response)}, expected REASON_SEALED"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

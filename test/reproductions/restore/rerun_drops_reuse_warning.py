@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Whole machines are rolled back, and an outdated copy of admin/ registers epoch 2 again, which accepts a second digest (a known issue). `restore --all` from the
+# Whole machines are rolled back, a false `resume` follows, and an outdated copy of admin/ registers epoch 2 again, which accepts a second digest. `restore --all` from the
 # current copy is killed after its seal, and a plain `restore` finishes it. Expected: a run names epoch 2 as registered twice, so that the operator reconciles it.
 # CONTROL=1 omits the kill. RERUN_ARGUMENTS=--all repeats the same command.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -12,7 +12,7 @@ def run_test(work_directory):
     mesh.apply_registry([build_epoch_line("eur", 2, signers)])
     accept_first_digest(mesh, signers, epoch=2)
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    wait_after_rollback(mesh, NODES)
     run_in_directory(f"{work_directory}/other", "registry", "apply", "--yes", "-", lines=[{"lineage": {"id": "spare"}}, build_epoch_line("eur", 2, signers)])
     print(check_second_digest(mesh, signers, epoch=2))
     errors = ""
@@ -36,4 +36,4 @@ def run_test(work_directory):
         return "no run says that eur/2, which accepted two digests, was registered twice"
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test, FALSE_RESUME_ONLY)

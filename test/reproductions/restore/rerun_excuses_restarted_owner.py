@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # `restore --group 2` is killed after its seal, while one owner of group 1 is down. That owner returns. It and two others are cut off, accept a
-# certificate, and return to images, which no node can notice. The operator runs `restore`, and `restore --all` if that fails.
+# certificate, and return to images. The operator runs `restore`, and `restore --all` if that fails.
 # Expected (admin-directory.md: the run fails "once a majority of another group has restarted"): no second digest. CONTROL=1 keeps that owner running during the first restore.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 ALL_NODES, ROLLED_BACK, RESTORED = range(15), [5, 6, 7], range(10, 15)
 
@@ -35,7 +35,7 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers, node=ROLLED_BACK[0])
     restart_from_machines(mesh, ROLLED_BACK, "image")
     mesh.isolate_nodes([])
-    require_condition(lambda: mesh.wait_until_ready(ALL_NODES), "ready nodes")
+    wait_after_rollback(mesh, ROLLED_BACK)
     result = mesh.run_command("restore", must_succeed=False)
     print("restore: exit status", result.returncode, result.stdout, result.stderr)
     if result.returncode != 0:
@@ -43,4 +43,4 @@ def run_test(work_directory):
     return check_second_digest(mesh, signers, node=ROLLED_BACK[0])
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

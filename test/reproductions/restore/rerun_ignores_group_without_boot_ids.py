@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # `restore --group 3` is killed after its seal, while groups 1 and 2 are down. Group 2 returns, and accepts a certificate while its witnesses are down.
-# Its machines then return to images, which no node can notice. The operator runs `restore`, and `restore --all` if that fails.
+# Its machines then return to images. The operator runs `restore`, and `restore --all` if that fails.
 # Expected: the plain run fails, so no second digest is accepted. CONTROL=1 keeps all groups running during the first restore.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 ALL_NODES, PREVIOUS_NODES, OWNERS, WITNESSES = range(20), range(5, 10), range(10, 15), range(15, 20)
 
@@ -33,7 +33,8 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers, node=OWNERS[0])
     restart_from_machines(mesh, OWNERS, "image")
     mesh.start_nodes([*PREVIOUS_NODES, *WITNESSES])
-    require_condition(lambda: mesh.wait_until_ready(ALL_NODES), "ready nodes")
+    mesh.resume_groups("--group", "1,3")
+    wait_after_rollback(mesh, OWNERS)
     result = mesh.run_command("restore", must_succeed=False)
     print("restore: exit status", result.returncode, result.stdout, result.stderr)
     if result.returncode != 0:
@@ -41,4 +42,4 @@ def run_test(work_directory):
     return check_second_digest(mesh, signers, node=OWNERS[0])
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

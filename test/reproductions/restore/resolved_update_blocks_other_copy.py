@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 # A rollback of whole machines loses an update of copy A, and copy B gives its ID another key. The operator resolves that in B, as B's error says.
 # Expected: "the next `registry apply` from that copy lifts the block for all" (docs/admin-directory.md). CONTROL=1 resolves it in A.
-import re
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -16,7 +15,7 @@ def run_test(work_directory):
 
     apply_line(first_copy, {"lineage": {"id": "spare", "publicKey": Signer("a").public_key}})
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    wait_after_rollback(mesh, NODES)
     epoch = int(json.loads(run_in_directory(second_copy, "restore", "--all", "--json").stdout)["unusedEpoch"])
     apply_line(second_copy, {"lineage": {"id": "spare", "publicKey": Signer("b").public_key}})
     errors = {directory: apply_line(directory, build_epoch_line("eur", epoch, signers)).stderr for directory in (first_copy, second_copy)}
@@ -28,4 +27,4 @@ def run_test(work_directory):
         return f"the other copy is still blocked: {result.stderr.strip()[-120:]}"
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test, FALSE_RESUME_ONLY)

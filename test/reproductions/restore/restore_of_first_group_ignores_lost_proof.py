@@ -2,7 +2,7 @@
 # After the last backup, group 1 accepts a certificate and evidence is stored. Group 0 returns to the backup of data/, and group 1 to that of its machines.
 # The operator runs the plain `restore` that `status` asks for, and `restore --all` if that fails.
 # Expected: the proof that every log has lost shows the rollback of group 1, which accepts no second digest. CONTROL=1 loses a registry update too.
-from harness import *
+from storage.anchor_support import *
 
 
 def check_second_digest(work_directory):
@@ -34,7 +34,7 @@ def check_second_digest(work_directory):
     mesh.start_nodes(nodes)
     if not wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in range(5)), 30):
         raise RuntimeError("setup: group 0 does not wait for a restore")
-    mesh.wait_until_ready(range(5, 10), 15)
+    wait_after_rollback(mesh, range(5, 10))
     result = mesh.run_command("restore", must_succeed=False)
     print("restore: exit status", result.returncode, result.stdout, result.stderr)
     if result.returncode != 0:
@@ -44,4 +44,4 @@ def check_second_digest(work_directory):
     return "two digests were accepted for one key" if response.get("verdict") == ACCEPT else None
 
 
-run_scenario(check_second_digest)
+run_rollback_variants(check_second_digest)

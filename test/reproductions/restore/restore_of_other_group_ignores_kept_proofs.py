@@ -2,7 +2,7 @@
 # Evidence is stored after the last backup. All machines return from that backup, except node-0, of which only data/ does; group 1 starts empty.
 # The operator runs the plain `restore` that `status` asks for, and `restore --all` if that fails.
 # Expected: node-0 has the proofs in received-updates/, so the quarantined signers do not count. CONTROL=1 runs `restore --all` at once.
-from harness import *
+from storage.anchor_support import *
 
 
 def check_evidence_survives(work_directory):
@@ -26,7 +26,7 @@ def check_evidence_survives(work_directory):
     mesh.start_nodes(nodes)
     if not wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in range(5, 10)), 30):
         raise RuntimeError("setup: group 1 does not wait for a restore")
-    mesh.wait_until_ready(range(5), 15)
+    wait_after_rollback(mesh, range(5))
     if os.environ.get("CONTROL") or mesh.run_command("restore", must_succeed=False).returncode != 0:
         mesh.run_command("restore", "--all")
     mesh.register_committee("eur", 2, signers)
@@ -34,4 +34,4 @@ def check_evidence_survives(work_directory):
     return None if response.get("verdict") == REFUSE else f"quarantined signers count again: {describe_response(response)}"
 
 
-run_scenario(check_evidence_survives)
+run_rollback_variants(check_evidence_survives)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A rollback is repaired with `restore --all`, and a group is added. Later, admin/journal/ is lost and group 0 alone is restored.
 # Expected: the restore succeeds, and epochs can be registered. CONTROL=1 keeps the journal.
-from harness import *
+from storage.anchor_support import *
 
 
 def check_no_false_alarm(work_directory):
@@ -14,7 +14,7 @@ def check_no_false_alarm(work_directory):
     mesh.restore_snapshot(nodes, "backup")
     mesh.start_nodes(nodes)
     wait_until(lambda: all("bootId" in mesh.get_status(node) for node in nodes), 30)
-    mesh.run_command("restore", "--all")
+    run_restore_with_confirmation(mesh, "--all")
     mesh.run_command("topology", "add", "--nodes", 5)
     mesh.load_endpoints()
     mesh.start_until_ready(range(5, 10))
@@ -22,7 +22,7 @@ def check_no_false_alarm(work_directory):
     if not os.environ.get("CONTROL"):
         shutil.rmtree(f"{mesh.directory}/admin/journal")
     mesh.register_committee("eur", 3, signers)
-    for result in (mesh.run_command("restore", "--group", 0, must_succeed=False), mesh.register_committee("eur", 4, signers, must_succeed=False)):
+    for result in (run_restore_with_confirmation(mesh, "--group", 0, must_succeed=False), mesh.register_committee("eur", 4, signers, must_succeed=False)):
         if result.returncode != 0:
             return f"exit status {result.returncode}: {result.stderr.splitlines()[-1]}"
 

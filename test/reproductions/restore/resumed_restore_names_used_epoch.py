@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A restore fails after its seal. Machines and admin/ are backed up, the rerun names an epoch, and it goes into use. Within the hour everything returns
 # to that backup, and a plain `restore` runs. Expected: no second digest in the epoch that it names. CONTROL=1 passes --all.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -12,16 +12,16 @@ def run_test(work_directory):
     replace_tree(f"{mesh.directory}/admin", f"{work_directory}/admin")
 
     def restore_and_register(*arguments):
-        epoch = int(json.loads(mesh.run_command("restore", "--json", *arguments).stdout)["unusedEpoch"])
+        epoch = int(json.loads(run_restore_with_confirmation(mesh, "--json", *arguments).stdout)["unusedEpoch"])
         mesh.run_command("registry", "apply", "-", input_text=json.dumps(build_epoch_line("eur", epoch, signers)))
         return epoch
 
     accept_first_digest(mesh, signers, epoch=(epoch := restore_and_register()))
     replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    wait_after_rollback(mesh, NODES)
     restore_and_register(*["--all"] * IS_CONTROL)
     return check_second_digest(mesh, signers, epoch=epoch)
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A second copy of admin/ is in use, and the first copy retires group 1. data/ is then rolled back, and the first copy runs `restore --all`.
 # Expected: the second copy's next registry change succeeds, as every group was restored. CONTROL=1 omits the retirement.
-from harness import *
+from storage.anchor_support import *
 
 
 def check_second_copy(work_directory):
@@ -28,7 +28,7 @@ def check_second_copy(work_directory):
     mesh.start_nodes(nodes)
     if not wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in nodes), 30):
         raise RuntimeError("setup: the mesh does not wait for a restore")
-    mesh.run_command("restore", "--all")
+    run_restore_with_confirmation(mesh, "--all")
     run_in_copy("status")
     if run_in_copy("registry", "apply", "-", input_text='{"lineage": {"id": "second"}}'):
         return "after `restore --all`, the second copy reports a rollback and demands another `restore --all`"

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
 # Whole machines and admin/ return from one backup, older than epoch 2; three nodes of group 0 start without data/ and anchor.
-# The operator runs the plain `restore` that `status` asks for, and registers the next epoch, which is 2 again.
+# The operator runs the plain `restore` that `status` asks for, or `restore --all` if that fails, and registers the next epoch, which is 2 again.
 # Expected: that needs --yes. CONTROL=1 runs `restore --all`.
-import glob
-
-from harness import *
+from storage.anchor_support import *
 
 
 def check_epoch_reuse(work_directory):
@@ -17,17 +15,17 @@ def check_epoch_reuse(work_directory):
     mesh.register_committee("eur", 2, signers)
     mesh.require_verdict(0, sign_certificate("eur", 2, 1, "A", signers[:7]), ACCEPT)
     mesh.stop_nodes(nodes)
-    shutil.rmtree(mesh.directory)
-    shutil.copytree(f"{work_directory}/backup", mesh.directory)
+    for name in ("admin", "nodes"):
+        replace_tree(f"{work_directory}/backup/{name}", f"{mesh.directory}/{name}")
     for node in range(3):
-        mesh.replace_data(node, None)
-        for path in glob.glob(f"{mesh.directory}/nodes/node-{node}/anchor.bin*"):
-            os.remove(path)
+        shutil.rmtree(mesh.get_data_directory(node))
+        shutil.rmtree(mesh.get_anchor_directory(node))
     mesh.start_nodes(nodes)
     if not wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in range(5)), 30):
         raise RuntimeError("setup: group 0 does not wait for a restore")
-    mesh.wait_until_ready(range(5, 10), 15)
-    print(mesh.run_command("restore", *(["--all"] if os.environ.get("CONTROL") else [])).stdout)
+    wait_after_rollback(mesh, range(5, 10))
+    if IS_CONTROL or run_restore_with_confirmation(mesh, must_succeed=False).returncode:
+        run_restore_with_confirmation(mesh, "--all")
     line = {"committee": {"name": "eur", "epoch": 2, "threshold": 7, "members": [signer.id for signer in signers]}}
     result = mesh.run_command("registry", "apply", "-", input_text=json.dumps(line), must_succeed=False)
     print("registration of epoch 2, without --yes: exit status", result.returncode)
@@ -35,4 +33,4 @@ def check_epoch_reuse(work_directory):
     return "two digests were accepted for one key" if response.get("verdict") == ACCEPT else None
 
 
-run_scenario(check_epoch_reuse)
+run_rollback_variants(check_epoch_reuse)

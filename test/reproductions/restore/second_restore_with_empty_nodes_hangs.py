@@ -40,4 +40,4 @@ def run_restore(directory):
     return not response.get("possiblyAcceptedDigests") and f"the backup's acceptance is lost: {describe_response(response)}"
 
 
-run_scenario(run_restore)
+run_with_both_anchor_settings(run_restore)

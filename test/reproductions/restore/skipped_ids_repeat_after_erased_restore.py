@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 # As restore/orphans_set_active_stores_aside.py, but the backup is from after one restore, and the rollback erases a second one.
 # Expected: a release that is accepted after the last restore stays accepted when another epoch is registered. CONTROL=1 omits the first restore.
-import contextlib, os, sys
-sys.path.insert(0, f"{os.environ['HARNESS_DIRECTORY']}/leads")
-from rollback_support import *
+from storage.anchor_support import *
 
 NODES, DAMAGED_NODES = range(5), range(5 - int(os.environ.get("DAMAGED_COUNT", 3)), 5)
 
@@ -13,13 +11,13 @@ def run_test(work_directory):
     mesh.start_until_ready(NODES)
     mesh.register_committee("eur", 1, signers)
     if not IS_CONTROL:
-        mesh.run_command("restore", "--all")
+        run_restore_with_confirmation(mesh, "--all")
     mesh.stop_nodes(NODES, signal.SIGTERM)
     save_machines(mesh, NODES, "backup")
     replace_tree(f"{mesh.directory}/admin", f"{work_directory}/admin-backup")
     mesh.start_until_ready(NODES)
     mesh.register_committee("usd", 1, usd_signers)
-    mesh.run_command("restore", "--all")
+    run_restore_with_confirmation(mesh, "--all")
     gbp_signers = create_signers("gbp")
     mesh.register_committee("gbp", 1, gbp_signers)
     mesh.require_verdict(0, sign_certificate("gbp", 1, 1, "lost", gbp_signers[:7]), ACCEPT)
@@ -35,7 +33,7 @@ def run_test(work_directory):
     mesh.restore_snapshot(DAMAGED_NODES, "newer")
     mesh.start_nodes(NODES)
     wait_until(lambda: all("nodeId" in mesh.get_status(node) for node in NODES), 30)
-    mesh.run_command("restore", "--all")
+    run_restore_with_confirmation(mesh, "--all")
     mesh.register_committee("eur", 2, signers)
     certificate = sign_certificate("eur", 2, 1, "first", signers[:7])
     mesh.require_verdict(0, certificate, ACCEPT)
@@ -52,4 +50,4 @@ def run_test(work_directory):
         return f"nodes {set_aside_nodes} set their stores aside, and an accepted certificate gets {describe_response(response)}"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

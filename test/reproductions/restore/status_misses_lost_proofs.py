@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# The journal has three proofs. Whole machines return to images from after the last registry update, but before those proofs.
+# The journal has three proofs. Whole machines return to images from after the last registry update, but before those proofs. A false `resume` follows.
 # Expected: `status` and `evidence list` warn of the rollback (docs/admin-directory.md, "Journal"). CONTROL=1 also loses a registry update.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -13,7 +13,7 @@ def run_test(work_directory):
     mesh.run_command("status")
     require_condition(lambda: glob.glob(f"{mesh.directory}/admin/journal/*.proofs"), "proofs in the journal")
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    wait_after_rollback(mesh, NODES)
     silent_commands = []
     for arguments in (["status"], ["evidence", "list"], ["evidence", "export", "--output", f"{work_directory}/evidence.json"], ["committee"]):
         result = mesh.run_command(*arguments, must_succeed=False)
@@ -24,4 +24,4 @@ def run_test(work_directory):
         return f"no rollback warning from {silent_commands}"
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test, FALSE_RESUME_ONLY)

@@ -54,15 +54,11 @@ def run_test(work_directory):
     for node in OWNERS[3:]:
         mesh.replace_data(node, None)
     mesh.start_nodes(ALL_NODES)
+    require_condition(lambda: mesh.wait_until_held(ALL_NODES), "the request for a statement")
+    print(mesh.resume_groups("--timeout", "10s", must_succeed=False).stderr)
     if not mesh.wait_until_ready(ALL_NODES, 8):
         print(advice := mesh.get_status(SURVIVOR).get("waitingFor", ""))
-        if "empty this node's" in advice:
-            mesh.stop_nodes([SURVIVOR])
-            mesh.replace_data(SURVIVOR, None)
-            mesh.start_nodes([SURVIVOR])
-            require_condition(lambda: all(mesh.get_status(node).get("needsRestore") for node in OWNERS), "a restore request")
-            mesh.run_command("restore")
-        elif match := re.search(r"`qcmesh (restore[^`]*)`", advice):
+        if match := re.search(r"`qcmesh (restore[^`]*)`", advice):
             mesh.run_command(*match[1].split())
         else:
             raise RuntimeError("setup: the status names no remedy")

@@ -8,7 +8,7 @@ from open.scenario_support import *
 def run_test(work_directory):
     mesh, signers = start_mesh(work_directory)
     save_stopped_machines(mesh, NODES, "image")
-    blocked_paths = [] if IS_CONTROL else glob.glob(f"{mesh.directory}/nodes/*/received-updates")
+    blocked_paths = [] if IS_CONTROL else [f"{mesh.get_anchor_directory(node)}/received-updates" for node in NODES]
     for path in blocked_paths:
         subprocess.run(["mount", "--bind", "--read-only", path, path], check=True)
     accept_first_digest(mesh, signers)

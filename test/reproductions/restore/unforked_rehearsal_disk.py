@@ -21,7 +21,7 @@ def run_test(work_directory):
     real_directory, backup_directory = mesh.directory, f"{work_directory}/backup"
     shutil.copytree(real_directory, backup_directory)
     mesh.directory = backup_directory  # The real nodes are stopped, so the copy is isolated from them.
-    mesh.start_until_ready(nodes)
+    mesh.start_with_resume(nodes)
     if MODE == "restore":
         mesh.run_command("restore", "--all")
     else:

@@ -2,8 +2,7 @@
 # Under the release a884166, three signers are quarantined and the registry changes afterwards. After the upgrade the administrator runs
 # `status`, `record` and `evidence list`, which copy the log's proofs to the journal. Whole machines then return to images from before the proofs.
 # Expected: the signers do not count after `restore --all`. CONTROL=1 omits the registry change.
-import harness
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -19,14 +18,14 @@ def run_test(work_directory):
     mesh.run_command("status")
     mesh.stop_nodes(NODES, signal.SIGTERM)
     harness.QCMESH = QCMESH
-    mesh.start_until_ready(NODES)
+    mesh.start_with_resume(NODES)
     for arguments in (["status"], ["evidence", "list"], ["record", "eur", 1, 1]):
         print(arguments, mesh.run_command(*arguments, must_succeed=False).returncode)
     print("proof files in the journal:", len(glob.glob(f"{mesh.directory}/admin/journal/*.proofs")))
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    wait_after_rollback(mesh, NODES)
     mesh.run_command("restore", "--all")
     return check_quarantine(mesh, signers)
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test, ROLLBACK_VARIANTS[1:])  # The images have no declaration.

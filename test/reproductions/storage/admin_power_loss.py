@@ -28,7 +28,8 @@ def run_test(work_directory):
             shutil.copytree(f"{mesh.directory}/nodes/node-{node}", f"{machines}/nodes/node-{node}")
             mesh.processes[node] = subprocess.Popen([QCMESH, "node", "--directory", machines, "--id", f"node-{node}"], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
         mesh.load_endpoints()
-        mesh.wait_until_ready(nodes)
+        if not mesh.wait_until_ready(nodes):
+            raise RuntimeError(f"setup: nodes {list(nodes)} are not ready; {mesh.describe_nodes(nodes)}")
     def copy_certificates():
         for node in mesh.processes:
             for name in ("ca.pem", "cert.pem"):

@@ -3,8 +3,7 @@
 # MODE=restored (default): the test boot rehearses `restore --all` and registers the next epoch. MODE=nine: a live snapshot is booted nine times.
 # MODE=released: the backup was made and booted twice by RELEASED_QCMESH, before the upgrade.
 # Expected: the anchors reveal the rollback. CONTROL=1 boots the backup twice with the current release, without a restore.
-import harness
-from open.scenario_support import *
+from storage.anchor_support import *
 
 MODE = os.environ.get("MODE", "restored")
 
@@ -36,7 +35,7 @@ def run_test(work_directory):
         harness.QCMESH = QCMESH
     epoch = 2 if MODE == "restored" else 1
     for _ in range(2 if IS_CONTROL else {"restored": 1, "nine": 9, "released": 2}[MODE]):
-        mesh.start_until_ready(NODES)
+        mesh.start_with_resume(NODES)
         if MODE == "restored":
             if not IS_CONTROL:
                 mesh.run_command("restore", "--all", "--yes")
@@ -45,18 +44,16 @@ def run_test(work_directory):
         mesh.stop_nodes(NODES, signal.SIGTERM)
     mesh.directory, harness.QCMESH = real_directory, QCMESH
     if MODE != "nine":
-        mesh.start_until_ready(NODES)
+        (mesh.start_with_resume if MODE == "released" else mesh.start_until_ready)(NODES)
         if MODE == "restored":
             mesh.apply_registry([build_epoch_line("eur", epoch, signers)])
         accept_first_digest(mesh, signers, epoch=epoch)
         mesh.stop_nodes(NODES, signal.SIGTERM)
+    mesh.create_snapshot(NODES, "latest")
     for node in NODES:
         mesh.replace_data(node, f"{backup_directory}/nodes/node-{node}/data")
     mesh.start_nodes(NODES)
-    response = mesh.decide_certificate(0, sign_second_digest(signers, epoch=epoch), 8)
-    print(describe_response(response))
-    if response.get("verdict") == ACCEPT:
-        return f"two digests were accepted for eur/{epoch}/1, although every anchor was intact"
+    return check_hold(mesh, signers, epoch=epoch) or check_return_of_latest_data(mesh, signers, "latest", epoch)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

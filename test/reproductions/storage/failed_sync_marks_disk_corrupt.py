@@ -3,7 +3,7 @@
 # Expected: no acknowledged byte is damaged, so the group decides again within seconds. Needs root and /dev/fuse.
 # CONTROL=1 fills the file systems instead of the pool, so that write fails instead of fdatasync.
 import contextlib, os, shutil, subprocess, sys, time
-from harness import *
+from storage.anchor_support import *
 
 sys.path.insert(0, os.path.dirname(os.path.realpath(__file__)))
 from faulty_volume import FaultyVolume
@@ -14,26 +14,14 @@ THIN_NODES = range(3)
 def fill_volume(volume):
     if os.environ.get("CONTROL") != "1":
         volume.is_pool_full.value = True
-        return
-    with open(f"{volume.mount_point}/filler", "wb") as file:
-        offset, size = 0, 64 << 20
-        while size >= 4096:
-            try:
-                os.posix_fallocate(file.fileno(), offset, size)
-                offset += size
-            except OSError:
-                size //= 2
+    else:
+        fill_free_space(volume.mount_point)
 
 
 def free_volume(volume):
     volume.is_pool_full.value = False
     with contextlib.suppress(FileNotFoundError):
         os.unlink(f"{volume.mount_point}/filler")
-
-
-def read_log(mesh, node, text):
-    with open(f"{mesh.directory}/node-{node}.log") as log:
-        return [line.strip() for line in log if text in line]
 
 
 def run_test(work_directory):
@@ -54,16 +42,16 @@ def run_test(work_directory):
         for attempt in range(1, 4):
             for volume in volumes:
                 fill_volume(volume)
-            if not wait_until(lambda: all(len(read_log(mesh, node, "storage failed")) >= attempt for node in THIN_NODES), 30):
+            if not wait_until(lambda: all(len(read_log_lines(mesh, node, "storage failed")) >= attempt for node in THIN_NODES), 30):
                 raise RuntimeError("setup: the nodes have not all failed")
             for volume in volumes:
                 free_volume(volume)
             start_time = time.monotonic()
             is_ready = mesh.wait_until_ready(range(5), 60)
-            corrupt_nodes = [node for node in THIN_NODES if read_log(mesh, node, "was corrupt") or os.path.exists(f"{mesh.get_data_directory(node)}/CORRUPT")]
+            corrupt_nodes = [node for node in THIN_NODES if read_log_lines(mesh, node, "was corrupt") or os.path.exists(f"{mesh.get_data_directory(node)}/CORRUPT")]
             print(f"attempt {attempt}: ready={is_ready} after {time.monotonic() - start_time:.0f} s; marked corrupt: {corrupt_nodes}")
             if corrupt_nodes or not is_ready:
-                print(*read_log(mesh, 0, "ERROR")[:2], sep="\n")
+                print(*read_log_lines(mesh, 0, "ERROR")[:2], sep="\n")
                 waiting = {mesh.get_status(node).get("waitingFor", "an answer to GetStatus")[:80] for node in THIN_NODES}
                 return f"after a failed sync, nodes {corrupt_nodes} declared their disks corrupt; ready={is_ready}, waiting for {sorted(waiting)}"
 

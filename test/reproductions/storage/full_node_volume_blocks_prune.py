@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-# Each node's whole directory is on its own volume, as in the default layout. Another file fills every volume, and the operator prunes. Needs root.
+# Each node's whole directory is on its own volume, with its undeclared anchor. Another file fills every volume, and the operator prunes. Needs root.
 # Expected: the prune is stored (docs/failures.md, "Full disk"). CONTROL=1 leaves the space free. HAS_LOAD=1 sends releases on the full disks.
 from open.scenario_support import *
 
 
 def run_test(work_directory):
-    mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("eur")
+    mesh, signers = Mesh(f"{work_directory}/mesh", is_declared=False), create_signers("eur")
     save_machines(mesh, NODES, "initial")
     volumes = [f"{mesh.directory}/nodes/node-{node}" for node in NODES]
     for node, volume in zip(NODES, volumes):

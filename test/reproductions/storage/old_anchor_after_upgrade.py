@@ -1,28 +1,32 @@
 #!/usr/bin/env python3
-# The anchors are on the root volume, and data/ on its own. The root volumes are imaged under a884166, the group restarts once, and is upgraded.
-# The root volumes then return to their images, with every data/ intact, and this release starts.
-# Expected (DUR-08): a node whose anchor is behind starts. CONTROL=1 omits the restart before the upgrade.
-import harness
-from open.scenario_support import *
+# data/ is on its own volume. The root volumes are imaged under a884166, the group restarts once, is upgraded, and accepts a release. The root volumes then return
+# to their images, with every data/ intact. Expected: a declared journal survives, so `resume` suffices. An undeclared one is lost, so the group needs a restore.
+# CONTROL=1 omits the restart before the upgrade.
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
-    current_binary = harness.QCMESH
     harness.QCMESH = build_release(work_directory, "a884166")
-    mesh = Mesh(f"{work_directory}/mesh")
+    mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("eur")
     mesh.start_until_ready(NODES)
     mesh.stop_nodes(NODES, signal.SIGTERM)
     save_machines(mesh, NODES, "image")
-    for binary in [harness.QCMESH] * (not IS_CONTROL) + [current_binary]:
-        harness.QCMESH = binary
+    if not IS_CONTROL:
         mesh.start_until_ready(NODES)
         mesh.stop_nodes(NODES, signal.SIGTERM)
+    upgrade_nodes(mesh, NODES)
+    mesh.start_with_resume(NODES)
+    mesh.register_committee("eur", 1, signers)
+    accept_first_digest(mesh, signers)
+    mesh.stop_nodes(NODES, signal.SIGTERM)
     mesh.create_snapshot(NODES, "intact")
     roll_back_machines(mesh, NODES, "image")
     mesh.restore_snapshot(NODES, "intact")
+    if mesh.is_declared:
+        mesh.start_with_resume(NODES)
+        return check_refusal(mesh, signers)
     mesh.start_nodes(NODES)
-    if not mesh.wait_until_ready(NODES, 10):
-        return f"with intact disks and old anchors, node-0 waits for {mesh.get_status(0).get('waitingFor')}"
+    return check_hold(mesh, signers) or check_restore(mesh, signers)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

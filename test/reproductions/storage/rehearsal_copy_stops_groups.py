@@ -10,6 +10,7 @@ ip link set lo up
 for start in 1 2 3; do
   pids=
   for node in 0 1 2 3 4 5 6 7 8 9; do "$0" node --directory "$1" --id node-$node 2>>"$1/rehearsal.log" & pids="$pids $!"; done
+  "$0" resume --yes --directory "$1"
   for attempt in $(seq 200); do [ "$(grep -c '"recovered"' "$1/rehearsal.log")" -ge $((start * 10)) ] && break; sleep 0.1; done
   sleep 5; kill $pids; wait
 done 2>/dev/null
@@ -24,7 +25,7 @@ def run_test(work_directory):
     mesh.register_committee("eur", 1, signers)
     certificates = [sign_certificate("eur", 1, mesh.find_round("eur", 1, group), "release", signers[:7]) for group in (0, 1)]
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    shutil.copytree(f"{mesh.directory}/nodes", f"{copy_directory}/nodes", ignore=shutil.ignore_patterns("anchor.bin"))
+    shutil.copytree(mesh.directory, copy_directory)
     mesh.start_until_ready(NODES)
     if os.environ.get("CONTROL") != "1":
         subprocess.run(["unshare", "--net", "sh", "-c", REHEARSAL, QCMESH, copy_directory], check=True)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # Snapshots data/ during a prune, gets one acceptance, kills the nodes and rolls back data/ only. Each anchor stays locked for 2 s of the next start.
-# Expected: the intact anchors reveal the rollback, so the group holds. CONTROL=1 leaves the anchors unlocked.
+# Expected: the journals complete the snapshots, or the group holds for a restore. CONTROL=1 leaves the anchors unlocked.
 import fcntl, os, shutil, signal, struct, threading, time
-from harness import *
+from storage.anchor_support import *
 
 NODES, PRUNE_PENDING_OFFSET = range(3), 56
 
@@ -52,19 +52,22 @@ def run_test(work_directory):
     mesh.require_verdict(0, first, ACCEPT)
     mesh.stop_nodes(NODES)
 
-    mesh.restore_snapshot(NODES, "backup")
-    anchors = [] if os.environ.get("CONTROL") == "1" else [open(f"{mesh.directory}/nodes/node-{node}/anchor.bin", "rb") for node in NODES]
+    for node in NODES:
+        replace_tree(f"{mesh.directory}/backup-{node}", mesh.get_data_directory(node))
+    anchors = [] if os.environ.get("CONTROL") == "1" else [os.open(mesh.get_anchor_directory(node), os.O_RDONLY) for node in NODES]
     for anchor in anchors:
-        fcntl.flock(anchor, fcntl.LOCK_EX)  # The mapping of a killed process can keep this lock, for which a start waits up to 3 s.
+        fcntl.flock(anchor, fcntl.LOCK_EX)  # A killed process can keep this lock for a moment.
     mesh.start_nodes(range(5))
     time.sleep(2)
     for anchor in anchors:
-        anchor.close()
+        os.close(anchor)
     response = mesh.decide_certificate(0, second, 8)
     print(f"second digest: {describe_response(response)}")
     prune.join()
     if response.get("verdict") == ACCEPT:
         return "a second digest was accepted after a rollback of data/ only, with all anchors intact"
+    if response.get("verdict") != REFUSE and not mesh.wait_until_held(NODES):
+        return f"the group neither decides nor asks for a restore: {mesh.describe_nodes(range(5))}"
 
 
 run_scenario(run_test)

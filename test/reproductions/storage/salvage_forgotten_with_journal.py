@@ -3,7 +3,7 @@
 # Expected: at most one disk is ever stale, so the group refuses a second digest for the key.
 # CONTROL=1 leaves the journals intact.
 import glob, hashlib, os, signal, time
-from harness import *
+from storage.anchor_support import *
 
 DIGEST = hashlib.sha256(b"first").digest()
 
@@ -34,9 +34,8 @@ def run_test(work_directory):
         mesh.start_until_ready([node])
         mesh.stop_nodes([node])
         if os.environ.get("CONTROL") != "1":
-            for path in glob.glob(f"{mesh.get_data_directory(node)}/*.journal"):
-                with open(path, "r+b") as file:
-                    file.write(bytes(os.path.getsize(path)))
+            with open(path := get_journal_path(mesh, node), "r+b") as file:
+                file.write(bytes(os.path.getsize(path)))
         mesh.start_until_ready([node])
         time.sleep(2)
         if not mesh.wait_until_ready(range(5)):

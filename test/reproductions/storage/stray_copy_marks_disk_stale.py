@@ -11,10 +11,11 @@ COPY_PORT_OFFSET = 100
 
 
 def copy_node(mesh, node, copy_directory):
-    """Copies the node's directory like a machine snapshot, and moves the copy's listeners to other ports."""
+    """Copies the node and anchor directories like a machine snapshot, and moves the copy's listeners to other ports."""
     destination = f"{copy_directory}/nodes/node-{node}"
     mesh.processes[node].send_signal(signal.SIGSTOP)
     shutil.copytree(f"{mesh.directory}/nodes/node-{node}", destination)
+    shutil.copytree(mesh.get_anchor_directory(node), mesh.get_anchor_directory(node, copy_directory))
     mesh.processes[node].send_signal(signal.SIGCONT)
     with open(f"{destination}/config.json") as file:
         config = json.load(file)
@@ -77,7 +78,7 @@ def run_test(work_directory):
     stopped_nodes = []
     for node in range(10):
         with open(f"{mesh.directory}/node-{node}.log") as log:
-            lines = [line.strip() for line in log if "resumed from a memory snapshot" in line]
+            lines = [line.strip() for line in log if "resumed from a memory snapshot" in line or "the disk is stale" in line]
         if lines:
             stopped_nodes.append(node)
             print(f"node-{node}: {lines[0]}")

@@ -1,41 +1,35 @@
 #!/usr/bin/env python3
-# The anchor of node-0 is on its own volume. While the mesh is stopped, the anchor's sector becomes unreadable. Needs root and /dev/fuse.
-# Expected: a node with a damaged anchor starts and writes it again. CONTROL=1 overwrites the anchor with zeros instead.
-import json, os, signal, sys
-from harness import *
-
-sys.path.insert(0, os.path.dirname(os.path.realpath(__file__)))
-from faulty_volume import FaultyVolume
-
-
-def run_on_volume(mesh, volume):
-    anchor, config_path = f"{volume.mount_point}/node-0.bin", f"{mesh.directory}/nodes/node-0/config.json"
-    with open(config_path) as file:
-        config = json.load(file)
-    with open(config_path, "w") as file:
-        json.dump({**config, "anchorPath": anchor}, file)
-    mesh.start_until_ready(range(5))
-    mesh.stop_nodes(range(5), signal.SIGTERM)
-    if os.environ.get("CONTROL") == "1":
-        with open(anchor, "r+b") as file:
-            file.write(bytes(os.path.getsize(anchor)))
-    else:
-        volume.add_bad_sector(anchor, 0)
-    volume.remount_volume()
-    mesh.start_nodes(range(5))
-    if not mesh.wait_until_ready(range(5), 20):
-        with open(f"{mesh.directory}/node-0.log") as log:
-            print(log.readlines()[-1].strip())
-        return f"node-0 has not started after 20 s, and node-1 waits for {mesh.get_status(1).get('waitingFor')}"
+# All six nodes are killed just after an acceptance, and one sector of each journal becomes unreadable: a copy of the header, or of a commit with that acceptance.
+# Expected (docs/storage.md): nothing is lost, and the group starts with no command. Needs root and /dev/fuse. CONTROL=1 zeroes the sectors instead.
+from storage.faulty_volume import SECTOR_SIZE, FaultyVolume
+from storage.journal_support import *
 
 
 def run_test(work_directory):
-    mesh = Mesh(f"{work_directory}/mesh")
-    with FaultyVolume(f"{work_directory}/volume.img", f"{work_directory}/anchors", size=64 << 20) as volume:
-        try:
-            return run_on_volume(mesh, volume)
-        finally:
-            mesh.close_mesh()
+    with contextlib.ExitStack() as stack:
+        volume = stack.enter_context(FaultyVolume(f"{work_directory}/anchors.img", f"{work_directory}/anchors", os.environ.get("FILE_SYSTEM", "ext4")))
+        mesh, signers = create_mesh_on_volumes(work_directory, volume)
+        stack.callback(mesh.close_mesh)
+        load = Load(mesh, signers)
+        for round_number, (is_header, copy_index) in enumerate(itertools.product((True, False), (0, 1)), 1):
+            certificate = sign_certificate("eur", 1, round_number, "first", signers[:7])
+            for node in OWNERS:
+                mesh.require_verdict(node, certificate, ACCEPT)
+            load.accepted_rounds.append(round_number)
+            mesh.stop_nodes(OWNERS)
+            volume.repair_sectors()
+            for node in OWNERS:
+                with open(path := get_journal_path(mesh, node), "r+b") as file:
+                    content, signature = file.read(), base64.b64decode(certificate["signatures"][0]["signature"])
+                    offset = copy_index * SECTOR_SIZE if is_header else (content.index, content.rindex)[copy_index](signature)
+                    if IS_CONTROL:
+                        os.pwrite(file.fileno(), bytes(SECTOR_SIZE), offset - offset % SECTOR_SIZE)
+                if not IS_CONTROL:
+                    volume.add_bad_sector(path, offset)
+            volume.remount_volume()
+            mesh.start_nodes(OWNERS)
+            if violation := load.check_acceptances():
+                return f"with copy {copy_index} of {'the header' if is_header else 'the commit'} unreadable, {violation}"
 
 
 run_scenario(run_test)

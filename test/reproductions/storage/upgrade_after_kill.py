@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # The earlier release is killed at a random moment of its start, and this release starts next. No power is lost.
-# Expected (DUR-02): no intact disk is known stale. CONTROL=1 kills it only once it is ready.
+# Expected (DUR-02): no intact disk is known stale, so `resume` suffices. CONTROL=1 kills it only once it is ready.
 import harness
 from open.scenario_support import *
 
@@ -30,7 +30,11 @@ def run_test(work_directory):
         mesh.stop_nodes(NODES, signal.SIGTERM if os.environ.get("STOP") == "term" else signal.SIGKILL)
         harness.QCMESH = current_binary
         mesh.start_nodes(NODES)
-        require_condition(lambda: all((status := mesh.get_status(node)).get("ready") or status.get("needsRestore") for node in NODES), "the upgrade")
+        if not mesh.wait_until_held(NODES):
+            raise RuntimeError(f"the upgraded nodes ask for no statement: {mesh.describe_nodes(NODES)}")
+        if (result := mesh.resume_groups(must_succeed=False)).returncode:
+            return f"`resume` fails on intact disks: {result.stderr.strip()}"
+        require_condition(lambda: mesh.wait_until_ready(NODES), "the upgrade")
         stale_counts.append(sum("disk is stale" in read_log(node) for node in NODES))
         mesh.stop_nodes(NODES)
     print("stale disks per trial:", "".join(map(str, stale_counts)))

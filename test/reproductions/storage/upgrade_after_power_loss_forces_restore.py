@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 # A group of a884166 is restarted, accepts a certificate and loses power. It then starts with this release, on intact disks.
-# Expected (DUR-02, DUR-08): it starts without a command. CONTROL=1 kills the nodes without the power loss.
+# Expected (DUR-02, DUR-08): it needs only the upgrade's `resume`. CONTROL=1 kills the nodes without the power loss.
 # RELEASE=d04990d restores the group instead of restarting it. STOP=term stops the nodes cleanly before the power loss.
-import harness
-from open.scenario_support import *
+from storage.anchor_support import *
 from reports.volume import Volume
 
 RELEASE, STOP_SIGNAL = os.environ.get("RELEASE", "a884166"), signal.SIGTERM if os.environ.get("STOP") == "term" else signal.SIGKILL
@@ -42,8 +41,10 @@ def run_test(work_directory):
             volume.mount_image()
         harness.QCMESH = current_binary
         mesh.start_nodes(NODES)
+        mesh.resume_groups(must_succeed=False)
         if not mesh.wait_until_ready(NODES, 10):
             return f"after a power loss with intact disks, node-0 waits for {mesh.get_status(0).get('waitingFor')}"
+        return check_refusal(mesh, signers, epoch=epoch)
     finally:
         mesh.stop_nodes(NODES)
         volume.unmount_image()

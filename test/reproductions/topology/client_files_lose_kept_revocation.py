@@ -37,9 +37,11 @@ def run_test(work_directory):
         run_verbose(operator, "topology", "replace", "node-4", "--host", "127.0.0.9")
         mesh.endpoints = json.load(open(f"{operator}/client/config.json"))["endpoints"]
         mesh.start_nodes([4], None if not replace_tree(f"{operator}/nodes/node-4", f"{mesh.directory}/nodes/node-4") else None)
+        if not mesh.is_declared:
+            run_verbose(operator, "resume", "--yes", "--timeout", "10s")
         print("ready after the replacement:", mesh.wait_until_ready(NODES))
     if "node-4" not in kept or "node-4" not in issued:
         return f"node-0 and node-1 report the revocation of node-4, but client/ has {kept!r} and the new identity has {issued!r}"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

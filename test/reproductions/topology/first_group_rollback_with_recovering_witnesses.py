@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 # The whole mesh stops. The added witnesses start again, and cannot recover without group 0, whose machines then start from images that predate `topology add`.
-# Expected: group 0 accepts no second digest. CONTROL=1 takes the images after `topology activate`.
-import os, sys
-sys.path.insert(0, f"{os.environ['HARNESS_DIRECTORY']}/open")
-from scenario_support import *
+# Expected: group 0 holds. CONTROL=1 takes the images after `topology activate`.
+from storage.anchor_support import *
 
 WITNESSES = range(5, 10)
 
@@ -24,7 +22,7 @@ def run_test(work_directory):
     wait_until(lambda: all("nodeId" in mesh.get_status(node) for node in WITNESSES), 30)
     restart_from_machines(mesh, NODES, "image")
     time.sleep(5)  # lets the witnesses reconnect
-    return check_second_digest(mesh, signers)
+    return check_hold(mesh, signers, is_known_stale=mesh.is_declared)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

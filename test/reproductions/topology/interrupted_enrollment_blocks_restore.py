@@ -9,7 +9,7 @@ def check_restore_possible(work_directory):
     key_arguments = ["--recovery-key", f"{work_directory}/recovery.pem"]
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
-    pattern = f"{mesh.directory}/nodes/*/received-updates/*.update"
+    pattern = f"{mesh.directory}/anchors/*/received-updates/*.update"
     file_count, checkpoint = len(glob.glob(pattern)), mesh.get_status(0)["checkpoint"]
     with subprocess.Popen([QCMESH, "authority", "enroll", *key_arguments, "--directory", mesh.directory]) as enrollment:
         while not os.environ.get("CONTROL") and enrollment.poll() is None:
@@ -18,6 +18,8 @@ def check_restore_possible(work_directory):
                 time.sleep(2)
                 enrollment.kill()
                 break
+    if enrollment.returncode == 0 and not os.environ.get("CONTROL"):
+        raise RuntimeError("setup: the enrollment finished before the kill")
     if mesh.get_status(0)["checkpoint"] == checkpoint:
         raise RuntimeError("setup: the log lacks the enrollment")
     mesh.stop_nodes(range(5))

@@ -12,10 +12,11 @@ def check_enrollment(work_directory):
     mesh.start_until_ready(nodes)
     mesh.stop_nodes(nodes, signal.SIGTERM)
     harness.QCMESH = QCMESH
-    mesh.start_until_ready(nodes)
+    mesh.start_with_resume(nodes)
     key_arguments = ["--recovery-key", f"{work_directory}/recovery.pem"]
     command = subprocess.Popen([QCMESH, "authority", "enroll", *key_arguments, "--directory", mesh.directory], stdout=subprocess.DEVNULL)
-    while not glob.glob(f"{mesh.directory}/nodes/*/received-updates/*.entry") and command.poll() is None:
+    patterns = [f"{mesh.get_anchor_directory(node)}/received-updates/*.entry" for node in nodes]
+    while not any(map(glob.glob, patterns)) and command.poll() is None:
         pass
     command.kill()
     if command.wait() == 0:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Group 1 is retired and switched off. After a power loss node-4 is dead, so node-0 to node-3 run but are not ready. A backup of admin/
+# Group 1 is retired and switched off. After a power loss node-4 is dead, so node-0 to node-3 run, and are not ready unless their anchors are declared. A backup of admin/
 # from before the retirement rotates the authority key with --discard-address-book, and replaces node-4.
 # Expected (docs/keys.md: "Retires a drained group without records: keeps it retired"): group 0 decides again.
 # CONTROL=1 lets node-4 run during the rotation. EARLY_BACKUP=1 takes the backup before group 1 is added. REPAIR=1 then tries five new machines.
@@ -40,6 +40,9 @@ def run_test(work_directory):
     mesh.stop_nodes([4])
     replace_node(4)
     mesh.start_nodes([4])
+    wait_for_answers(mesh, NODES)
+    if not mesh.is_declared:
+        run_verbose(backup, "resume", "--yes")
     response = mesh.decide_certificate(0, sign_certificate("eur", 1, 1, "first", signers[:7]), 20)
     if response.get("verdict") == ACCEPT:
         return None
@@ -57,4 +60,4 @@ def run_test(work_directory):
     return f"all five nodes run, and the accepted release gets {describe_response(response)}"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

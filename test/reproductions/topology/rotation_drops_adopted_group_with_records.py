@@ -2,6 +2,7 @@
 # admin/ adopts and activates group 1, which then accepts a certificate. Group 0's machines return to images from before the addition while group 1 is stopped.
 # The journal of admin/ shows the rollback. The key is rotated with --discard-address-book before the restore, as docs/keys.md advises after a theft.
 # Expected (docs/keys.md): a group that may have records stays, and the restore keeps its record.
+from storage.anchor_support import *
 from topology.revoke_support import *
 
 
@@ -22,7 +23,8 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers, round_number, 2)
     mesh.stop_nodes(range(10))
     roll_back_machines(mesh, NODES, "image")
-    mesh.start_until_ready(NODES)
+    mesh.start_nodes(NODES)
+    wait_after_rollback(mesh, NODES)
     print(run_verbose(mesh.directory, "authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s").stderr[:300])
     mesh.start_nodes(added)
     time.sleep(4)
@@ -42,4 +44,4 @@ def run_test(work_directory):
         return f"`restore --all` exited {result.returncode}, and the second digest gets {describe_response(response)}"
 
 
-run_scenario(run_test)
+run_rollback_variants(run_test)

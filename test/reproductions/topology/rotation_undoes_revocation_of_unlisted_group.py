@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1. node-9 is revoked while group 0 is stopped, so node-5 to node-8 and client/ have the revocation.
-# Group 1 stops, group 0 starts (it needs group 1 as witnesses, so it is not ready), and the backup rotates the key with --discard-address-book.
+# Group 1 stops, group 0 starts (and is not ready unless its anchors are declared), and the backup rotates the key with --discard-address-book.
 # Expected (docs/keys.md): the command changes nothing, because an activated group has no running majority, or keeps the revocation of client/.
 # CONTROL=1 lets node-5 to node-8 run during the rotation. CONTROL=late takes the backup after the activation.
 from topology.revoke_support import *
@@ -41,10 +41,12 @@ def run_test(work_directory):
         mesh.stop_nodes(range(9), signal.SIGTERM)
         mesh.start_nodes(range(9))
     mesh.start_nodes([9])
+    if not mesh.is_declared:
+        run_verbose(operator, "resume", "--yes", "--timeout", "10s")
     is_ready = mesh.wait_until_ready([9], 10)
     describe_nodes(mesh, range(10))
     if is_ready:
         return f"the revoked key of node-9 is active again, and client/ has {read_revoked_nodes(operator + '/client')!r}"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

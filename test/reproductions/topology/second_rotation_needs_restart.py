@@ -25,9 +25,11 @@ def run_test(work_directory):
     if IS_CONTROL:
         mesh.stop_nodes([0, 1])
         mesh.start_nodes([0, 1])
+    if not mesh.is_declared:
+        run_verbose(operator, "resume", "--yes")
     if not mesh.wait_until_ready(NODES, 30):
         describe_nodes(mesh, NODES)
         return f"the rotation exited {result.returncode}, and the nodes do not become ready although none reports a revocation"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# In a mesh without anchorPath, node-4 is replaced while no node runs, and becomes active. Later node-0 gets an anchorPath, and node-4 loses its data/.
+# node-4 is replaced while no node runs, and becomes active. Later node-0 gets a new anchorDirectory, and node-4 loses its data/.
 # Expected (docs/failures.md, Backups): an empty disk is refilled with no command. CONTROL=1 replaces node-4 while the others run.
-from open.scenario_support import *
+from storage.anchor_support import *
 
 
 def run_test(work_directory):
@@ -11,7 +11,7 @@ def run_test(work_directory):
     mesh.start_until_ready(set(NODES) - set(mesh.processes))
     accept_first_digest(mesh, signers)
     mesh.stop_nodes([0], signal.SIGTERM)
-    edit_config(f"{mesh.directory}/nodes/node-0/config.json", lambda config: config.update(anchorPath=f"{work_directory}/anchor-0.bin"))
+    set_anchor_directory(mesh, [0], f"{work_directory}/anchor-volume")
     mesh.start_until_ready([0])
     mesh.stop_nodes([4])
     mesh.replace_data(4, None)
@@ -20,4 +20,4 @@ def run_test(work_directory):
         return f"node-4, which has been active, waits for {mesh.get_status(4).get('waitingFor')}"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

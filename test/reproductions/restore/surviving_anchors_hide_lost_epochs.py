@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-# Nodes keep their anchors on a volume outside the snapshots (anchorPath). The machines and admin/ return from a backup older than epoch 2.
-# Expected: restore reports mayLackEpochs, and epoch 2 is not registered again without --yes. CONTROL=1 sets no anchorPath.
-# VARIANT=restart sets none either: data/ is rolled back, received-updates/ is lost, and the nodes start twice before the restore.
-# VARIANT=empty sets none either: the machines return from their images, and their data/ volumes are empty.
-from harness import *
+# The machines and admin/ return from a backup older than epoch 2. Declared anchors, on a volume outside the snapshots, survive that.
+# Expected: epoch 2 is not registered again without --assume-unused-epochs.
+# VARIANT=restart: only data/ is rolled back, received-updates/ is lost, and the nodes start twice before the restore.
+# VARIANT=empty: the machines return from their images, and their data/ volumes are empty.
+from storage.anchor_support import *
 
-IS_CONTROL, IS_RESTART = os.environ.get("CONTROL") == "1", os.environ.get("VARIANT") == "restart"
+IS_RESTART = os.environ.get("VARIANT") == "restart"
 
 
 def start_until_answering(mesh):
@@ -17,13 +17,6 @@ def start_until_answering(mesh):
 
 def check_epoch_reuse(work_directory):
     mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("eur")
-    os.mkdir(f"{work_directory}/anchors")
-    for node in [] if IS_CONTROL or os.environ.get("VARIANT") else range(5):
-        path = f"{mesh.directory}/nodes/node-{node}/config.json"
-        with open(path) as file:
-            config = json.load(file)
-        with open(path, "w") as file:
-            json.dump(config | {"anchorPath": f"{work_directory}/anchors/node-{node}.bin"}, file)
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(range(5), signal.SIGTERM)
@@ -35,17 +28,18 @@ def check_epoch_reuse(work_directory):
     for name in ["admin"] + ([f"nodes/node-{node}/data" for node in range(5)] if IS_RESTART else ["nodes"]):
         shutil.rmtree(f"{mesh.directory}/{name}")
         shutil.copytree(f"{work_directory}/backup/{name}", f"{mesh.directory}/{name}")
-    if os.environ.get("VARIANT") == "empty" and not IS_CONTROL:
+    if os.environ.get("VARIANT") == "empty":
         for node in range(5):
             mesh.replace_data(node, None)
     if IS_RESTART:
         for node in range(5):
-            shutil.rmtree(f"{mesh.directory}/nodes/node-{node}/received-updates")
-        if not IS_CONTROL:
-            start_until_answering(mesh)
-            mesh.stop_nodes(range(5), signal.SIGTERM)
+            shutil.rmtree(f"{mesh.get_anchor_directory(node)}/received-updates")
+        start_until_answering(mesh)
+        mesh.stop_nodes(range(5), signal.SIGTERM)
     start_until_answering(mesh)
-    print("mayLackEpochs:", json.loads(mesh.run_command("restore", "--all", "--json").stdout).get("mayLackEpochs"))
+    if not os.environ.get("VARIANT"):
+        wait_after_rollback(mesh, range(5))
+    print("mayLackEpochs:", json.loads(run_restore_with_confirmation(mesh, "--all", "--json").stdout).get("mayLackEpochs"))
     line = {"committee": {"name": "eur", "epoch": 2, "threshold": 7, "members": [signer.id for signer in signers]}}
     result = mesh.run_command("registry", "apply", "-", input_text=json.dumps(line), must_succeed=False)
     print("registration of epoch 2, without --yes: exit status", result.returncode)
@@ -54,4 +48,4 @@ def check_epoch_reuse(work_directory):
     return "two digests were accepted for one key" if response.get("verdict") == ACCEPT else None
 
 
-run_scenario(check_epoch_reuse)
+run_rollback_variants(check_epoch_reuse)
