@@ -109,7 +109,8 @@ func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) er
 		}
 	}()
 	if hasLaterState && !kind.isUndone {
-		if err := i.rollBackAdminDirectory(); err != nil {
+		var err error
+		if options, err = i.rollBackAdminDirectory(groups); err != nil {
 			return err
 		}
 	}
@@ -120,7 +121,7 @@ func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) er
 	holdStart := time.Since(i.start)
 	requests := startTask(ctx, func(ctx context.Context) error { return i.sendWithListings(ctx, i.getStage().SendAudit) })
 	if !kind.revertsAnchors { // That equals a power loss, so only the operator can select the groups.
-		i.report.addViolation(RuleProgress, i.waitUntilRestoreIsRequested(ctx, targets, groups))
+		i.report.addViolation(RuleProgress, i.waitUntilRestoreIsRequested(ctx, targets, groups, options))
 	}
 	err := errors.Join(loadgen.SleepUntil(ctx, time.Now().Add(holdDuration)), i.inspectProcesses())
 	for _, n := range targets {
@@ -134,8 +135,12 @@ func (i *injector) rollBackAndRestore(ctx context.Context, kind rollbackKind) er
 	} else if err == nil {
 		err = i.restoreGroups(ctx, groups, options)
 	}
+	if err != nil {
+		_ = requests.awaitResult(0) // It can only report its cancellation.
+		return err
+	}
 	<-requests.done // Every request ends at its own deadline.
-	return errors.Join(err, requests.awaitResult(0))
+	return requests.awaitResult(0)
 }
 
 func newRollbackAction(kind rollbackKind, rules processRules) faultAction {
@@ -168,14 +173,14 @@ func undoRollback(i *injector, n *node) error {
 
 // waitUntilRestoreIsRequested returns once `qcmesh restore` would select exactly
 // groups, or a target has recovered, which inspectProcesses reports.
-func (i *injector) waitUntilRestoreIsRequested(ctx context.Context, targets []*node, groups []topology.GroupID) error {
+func (i *injector) waitUntilRestoreIsRequested(ctx context.Context, targets []*node, groups []topology.GroupID, options []string) error {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	return retryUntilSuccess(ctx, func() error {
 		if slices.ContainsFunc(targets, func(n *node) bool { return n.getMachine().process.wasReady.Load() }) {
 			return nil
 		}
-		output, err := i.runCommand(ctx, "", append(i.listRestoreArguments(), "--dry-run", "--json")...)
+		output, err := i.runCommand(ctx, "", slices.Concat(i.listRestoreArguments(), options, []string{"--dry-run", "--json"})...)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,9 @@ package chaos
 
 import (
 	"path/filepath"
+	"slices"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 )
 
@@ -16,13 +18,19 @@ func (i *injector) backUpAdminDirectory() error {
 	return replaceDirectory(i.getAdminBackupDirectory(), meshdirectory.GetAdminDirectory(i.directory))
 }
 
-// rollBackAdminDirectory returns admin/ to the time of the nodes' snapshots, in half of the calls.
-func (i *injector) rollBackAdminDirectory() error {
+// rollBackAdminDirectory returns admin/ to the time of the nodes' snapshots, in half of the calls. It returns
+// the options that a restore of groups then needs, because only stale nodes may have the later updates.
+func (i *injector) rollBackAdminDirectory(groups []topology.GroupID) (options []string, err error) {
 	if i.complicationRandom.IntN(2) > 0 {
-		return nil
+		return nil, nil
 	}
 	i.report.Situations[situationOldAdminRestore]++
-	return replaceDirectory(meshdirectory.GetAdminDirectory(i.directory), i.getAdminBackupDirectory())
+	if slices.Contains(groups, topology.RegistryGroup) {
+		for _, n := range i.getOwners(topology.RegistryGroup) {
+			options = append(options, "--confirm-log", n.id.String())
+		}
+	}
+	return options, replaceDirectory(meshdirectory.GetAdminDirectory(i.directory), i.getAdminBackupDirectory())
 }
 
 // startLatestStray starts a stray copy on the disk that the rollback is about to replace, in a quarter of the calls.
