@@ -9,6 +9,7 @@ Decisions:
 
 - [Signals of stock hypervisors](decisions/hypervisor-signals.md)
 - [The time and client of a mark](decisions/mark-audit-fields.md)
+- [A recovery counts trusted owners](decisions/trusted-owners.md)
 - [Recovery, copying and witnesses](decisions/recovery.md)
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)

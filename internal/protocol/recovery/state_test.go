@@ -39,3 +39,25 @@ func TestEarlierStateFormatNeverChanges(t *testing.T) {
 		t.Errorf("encoding is %s, expected %s", actual, expected)
 	}
 }
+
+func TestStateFormatChangesOnlyWithItsVersion(t *testing.T) {
+	sample := state{
+		GroupState: wire.GroupState{Fenced: quorum.Vector{1}, Reserved: quorum.Vector{2}, RestoreID: 3},
+		Progress:   wire.Progress{Incarnation: 4, Position: 5},
+		Recovering: true, distrust: distrust{IsReplaced: true, IsUpgrading: true},
+		Started: []quorum.Incarnation{6}, OrderID: 7,
+	}
+	expected := strings.Join([]string{
+		"01",                     // version
+		"01", "0100000000000000", // Fenced
+		"01", "0200000000000000", // Reserved
+		"03",                     // RestoreID
+		"0400000000000000", "05", // Progress
+		"01", "00", "01", "00", "01", "00", // Recovering, KnownStale, IsReplaced, NeedsStatement, IsUpgrading, WasDeclared
+		"01", "0600000000000000", // Started
+		"07", // OrderID
+	}, "")
+	if actual := hex.EncodeToString(codec.Append(nil, &sample)); actual != expected {
+		t.Errorf("encoding is %s, expected %s", actual, expected)
+	}
+}
