@@ -76,10 +76,10 @@ func JudgeDisk(h *host.Host) *Disk {
 	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted; {
 	case anchor.State == host.AnchorMismatched:
 		h.Logger.Warn("the disk is stale: the data directory does not match the journal", "disk", s.Progress)
-		s.markRolledBack(h.Slot)
+		s.markRolledBack()
 	case anchor.State == host.AnchorMissing && !isNew:
 		h.Logger.Warn("the disk is stale: the anchor directory has no journal", "disk", s.Progress)
-		s.markRolledBack(h.Slot)
+		s.markRolledBack()
 		s.IsReplaced = true
 	case anchor.State == host.AnchorCopied || !anchor.IsDeclared || !s.WasDeclared:
 		s.NeedsStatement = true
@@ -114,10 +114,6 @@ func (s *state) joinInterimStates(h *host.Host) {
 	s.KnownStale = s.KnownStale || !isComplete
 }
 
-// markRolledBack also forgets the fences of the other owners, as an older backup would have. This one may have
-// been booted in isolation, and its fences would then make each intact disk of the group count as replaced.
-func (s *state) markRolledBack(ownSlot int) {
-	var fenced quorum.Vector
-	fenced[ownSlot] = s.Fenced[ownSlot]
-	s.KnownStale, s.Fenced = true, fenced
-}
+// markRolledBack also forgets the disk's fences, as an older backup would have. This one may have been booted in
+// isolation, and its fences would then make each intact disk of the group, this node's included, count as replaced.
+func (s *state) markRolledBack() { s.KnownStale, s.Fenced = true, quorum.Vector{} }

@@ -115,7 +115,7 @@ func (r *Recovery) markReplaced(cause string, attributes ...any) {
 		return
 	}
 	if r.judgeAnchor() == quorum.Unvouched {
-		s.markRolledBack(r.host.Slot)
+		s.markRolledBack()
 		defer r.startAttempt() // The attempt has joined fences.
 	}
 	s.IsReplaced = true

@@ -105,7 +105,7 @@ func (d *Disk) upgradeState(h *host.Host, anchored []wire.Progress) {
 		s.Reserved[h.Slot] = max(s.Reserved[h.Slot], progress.Incarnation)
 		if s.Progress.IsBefore(progress) || !stops.coversProgress(progress) && !hasLoggedStopAfter(h, progress) {
 			h.Logger.Warn("the disk is stale: it has not passed a value of anchor.bin", "disk", s.Progress, "anchor", progress)
-			s.markRolledBack(h.Slot)
+			s.markRolledBack()
 		}
 	}
 }

@@ -87,6 +87,25 @@ func TestAnchorsRevealRollbackToATestedBackup(t *testing.T) {
 	}
 }
 
+// The copy has fenced each node for incarnations that the real disks have not started.
+func TestLatestDataReturnsAfterAStartOnATestedBackup(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		real := s.testBackup(func() {}, func() { s.restartGroupRepeatedly(3) })
+		for _, n := range s.nodes {
+			n.replaceMachine(n.disks[0].image, real[n.id].machine)
+		}
+		s.startAllNodes()
+		s.requireKnownStale(s.nodes)
+		for _, n := range s.nodes {
+			n.replaceData(real[n.id].image)
+			n.incarnation = real[n.id].machine.incarnation
+		}
+		s.startAllNodes()
+		s.waitForRecovery(s.nodes...)
+		s.decideAll(certificateX)
+	})
+}
+
 // Each stale log grows beyond the real one, and each start writes a journal that matches it.
 func TestInterruptedStartsDoNotHideARollback(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
