@@ -19,7 +19,7 @@
 ## Updates that the journal lacks
 
 The old rule let a majority of archives, or an empty journal, vouch for an update. No count can: a rehearsal writes the same files as the real mesh.
-Now each such update needs `--confirm-log`, unless a checked log has it or it only adds parents. A confirmation later in a stale log no longer vouches for the entries before it.
+Now each such update needs `--confirm-log`, unless a checked log has it or it only adds parents and [a majority has it](ported-restore-and-storage-reproductions.md#bugs-found). A confirmation later in a stale log no longer vouches for the entries before it.
 
 The price is one flag for an administrator whose journal is old. Eight existing tests and `test/sequences` needed it.
 

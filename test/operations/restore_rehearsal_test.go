@@ -295,6 +295,51 @@ func TestRestoreWithAnEmptyJournalAsksForTheLogOfEveryStaleDisk(t *testing.T) {
 	mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonSealed)
 }
 
+// declareLateParent makes all members of committee clones, in the mesh's second update.
+func declareLateParent(t *testing.T, mesh *meshtest.Mesh, committee *demo.Committee) {
+	t.Helper()
+	clones := &registry.Update{Lineage: []registry.Declaration{{ID: "image"}}}
+	for index := range committee.Keys {
+		clones.Lineage = append(clones.Lineage, registry.Declaration{ID: committee.GetMemberID(index), Parents: []string{"image"}})
+	}
+	mesh.ApplyUpdate(clones)
+	waitForReceivedItems(t, mesh, 2)
+}
+
+// A parent is permanent, and a rehearsal's would make every certificate of the real signers fail.
+func TestRestoreAsksForALateParentThatOnlyAMinorityHas(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"archive", "stale disk"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			mesh, nodes := meshtest.StartMesh(t, 5), meshtest.ListOwners(0)
+			committee := mesh.RegisterCommittee("eur")
+			oldCopy := copyAdminDirectory(t, mesh)
+			declareLateParent(t, mesh, committee)
+			startStaleDisks := mesh.BackUpDisks(nodes...)
+			startStaleDisks()
+			mesh.StopNodes(nodes...)
+			removeDataDirectories(t, mesh, nodes[1:]...)
+			removeReceivedMatches(t, mesh, "*", nodes[1:]...)
+			removeSource := func() { removeReceivedMatches(t, mesh, "*", 0) }
+			removeOther := func() { removeDataDirectories(t, mesh, 0) }
+			if source == "stale disk" {
+				removeSource, removeOther = removeOther, removeSource
+			}
+			removeOther()
+			meshtest.RequireNoError(t, mesh.Start(nodes...))
+			waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+			meshtest.RunCommand(t, exitError, "--directory", oldCopy, "restore", "--all").RequireText("--confirm-log node-0")
+
+			mesh.StopNodes(0)
+			removeSource()
+			meshtest.RequireNoError(t, mesh.Start(0))
+			waitForRecoveryState(t, mesh, "qcmesh restore", nodes...)
+			meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all")
+		})
+	}
+}
+
 func TestRestoreNeedsNoConfirmationForALateParent(t *testing.T) {
 	t.Parallel()
 	for _, source := range []string{"archives", "stale disks"} {
@@ -303,12 +348,7 @@ func TestRestoreNeedsNoConfirmationForALateParent(t *testing.T) {
 			mesh := meshtest.StartMesh(t, 5)
 			committee := mesh.RegisterCommittee("eur")
 			oldCopy, rollBack := copyAdminDirectory(t, mesh), mesh.BackUpDisks(meshtest.ListOwners(0)...)
-			clones := &registry.Update{Lineage: []registry.Declaration{{ID: "image"}}}
-			for index := range committee.Keys {
-				clones.Lineage = append(clones.Lineage, registry.Declaration{ID: committee.GetMemberID(index), Parents: []string{"image"}})
-			}
-			mesh.ApplyUpdate(clones)
-			waitForReceivedItems(t, mesh, 2)
+			declareLateParent(t, mesh, committee)
 			if source == "archives" {
 				rollBack()
 				waitForAnswers(t, mesh)

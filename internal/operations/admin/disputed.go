@@ -36,8 +36,8 @@ type archivedUpdate struct {
 	// holders has the slots of the owners with any file of it, and loggers those whose logs have held it.
 	holders, loggers bitset.Set
 	// logSize is the size of the shortest log that may have it.
-	logSize      uint64
-	isSuperseded bool
+	logSize                       uint64
+	isSuperseded, onlyAddsParents bool
 }
 
 // checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in options.ConfirmedLogs.
@@ -57,7 +57,8 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 	}
 	for hash, update := range s.updates {
 		isConfirmed := slices.ContainsFunc(s.listOwners(update.holders), func(owner topology.NodeID) bool { return slices.Contains(options.ConfirmedLogs, owner) })
-		if isIgnored := update.isSuperseded && update.loggers.Count() < a.layout.Majority(); isIgnored || isConfirmed || index.updateNames[hash] != "" {
+		isIgnored := update.isSuperseded && update.loggers.Count() < a.layout.Majority()
+		if isIgnored || !a.needsConfirmation(update.onlyAddsParents, update.holders.Count()) || isConfirmed || index.updateNames[hash] != "" {
 			delete(s.updates, hash)
 			usesConfirmation = usesConfirmation || isConfirmed
 		}
@@ -77,12 +78,21 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 	return usesConfirmation, s.checkUndisputed()
 }
 
-// needsConfirmation reports whether a rehearsal's update could harm the mesh. A new parent only lowers weights, and no replay
-// repeats a restore. Commands also send updates without facts, to wait for a barrier or to announce a key.
-func needsConfirmation(update registry.Update) bool {
+// needsConfirmation reports whether an update with facts, which holderCount registry owners have, needs the operator's word.
+// A new parent only lowers weights. But it is permanent, so it needs a majority, which every chosen update once had.
+func (a *Admin) needsConfirmation(onlyAddsParents bool, holderCount int) bool {
+	return !onlyAddsParents || holderCount < a.layout.Majority()
+}
+
+// hasFacts is false for the updates that commands send to wait for a barrier or to announce a key. No replay repeats a restore.
+func hasFacts(update registry.Update) bool {
 	update.Restores = nil
-	update.Lineage = slices.DeleteFunc(slices.Clone(update.Lineage), func(declaration registry.Declaration) bool { return !declaration.HasPublicKey() })
 	return !bytes.Equal(codec.Append(nil, &update), codec.Append(nil, new(registry.Update)))
+}
+
+func onlyAddsParents(update registry.Update) bool {
+	update.Lineage = slices.DeleteFunc(slices.Clone(update.Lineage), func(declaration registry.Declaration) bool { return !declaration.HasPublicKey() })
+	return !hasFacts(update)
 }
 
 // addPage ignores damaged files, which collectReceivedFiles reports.
@@ -107,13 +117,13 @@ func (s *archiveSurvey) addPage(owner topology.NodeID, page *qcmeshv1.ListReceiv
 	return nil
 }
 
-// findUpdate returns nil unless signed needs a confirmation.
+// findUpdate returns nil unless signed has facts that the journal lacks.
 func (s *archiveSurvey) findUpdate(signed authority.Signed) *archivedUpdate {
 	hash := hashUpdate(signed)
 	if s.updates[hash] == nil && s.index.updateNames[hash] == "" {
 		var update registry.Update
-		if s.admin.mesh.Genesis.Anchor.Open(signed, &update) == nil && needsConfirmation(update) {
-			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.hasCurrentSignature(signed)}
+		if s.admin.mesh.Genesis.Anchor.Open(signed, &update) == nil && hasFacts(update) {
+			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.hasCurrentSignature(signed), onlyAddsParents: onlyAddsParents(update)}
 		}
 	}
 	return s.updates[hash]

@@ -135,9 +135,21 @@ func (p *logApprover) countUnknownUpdates(ctx context.Context, statuses []status
 			return 0, err
 		}
 		var update registry.Update
-		if p.admin.mesh.Genesis.Anchor.Open(signed, &update) != nil || needsConfirmation(update) {
+		if p.admin.mesh.Genesis.Anchor.Open(signed, &update) != nil ||
+			hasFacts(update) && p.admin.needsConfirmation(onlyAddsParents(update), p.countHolders(statuses, reader, logged.LogSize)) {
 			count++
 		}
 	}
 	return count, nil
+}
+
+// countHolders counts the registry owners whose log has the first logSize entries of reader's.
+func (p *logApprover) countHolders(statuses []statusReply, reader *logReader, logSize uint64) (count int) {
+	for _, status := range statuses {
+		checkpoint := status.response.Checkpoint
+		if p.admin.layout.Group(status.node) == topology.RegistryGroup && checkpoint.GetSize() >= logSize && containsCheckpoint(reader.state, checkpoint) {
+			count++
+		}
+	}
+	return count
 }
