@@ -55,7 +55,7 @@ def run_test(work_directory):
     for node in OWNERS[3:]:
         mesh.replace_data(node, None)
     mesh.start_nodes(ALL_NODES)
-    require_condition(lambda: mesh.wait_until_held(ALL_NODES), "the request for a statement")
+    require_condition(lambda: mesh.wait_until_held(set(ALL_NODES) - set(OWNERS)), "the request for a statement")
     print(mesh.resume_groups("--timeout", "10s", must_succeed=False).stderr)
     if not mesh.wait_until_ready(ALL_NODES, 8):
         print(mesh.get_status(SURVIVOR).get("waitingFor", ""))

@@ -2,7 +2,7 @@
 """Follows "Restore from backup". The nodes in NEWER keep their machines and get a newer backup (or, with MODE=salvage, keep a
 damaged disk). The others are on new machines with an older backup. `restore --all` must succeed and keep the newer backup's records.
 CONTROL=1 omits the registry update between the backups."""
-from harness import *
+from storage.anchor_support import *
 
 NODES, NEWER = range(int(os.environ.get("NODE_COUNT", 10))), [int(node) for node in os.environ.get("NEWER", "8").split(",")]
 
@@ -35,7 +35,8 @@ def run_restore(directory):
         shutil.copytree(f"{directory}/images/node-{node}", f"{mesh.directory}/nodes/node-{node}")
     if os.environ.get("IS_LATE", "1") == "1":
         mesh.start_nodes(set(NODES) - set(NEWER))
-        mesh.wait_until_ready(range(5), 5)  # On undeclared anchors, this runs a false `resume`.
+        if min(NEWER) >= 5:
+            wait_after_rollback(mesh, range(5))
         mesh.start_nodes(NEWER)
     else:
         mesh.start_nodes(NODES)
@@ -52,4 +53,4 @@ def run_restore(directory):
     return lost_count and f"{lost_count} of 3 acceptances on the newer backup are lost"
 
 
-run_with_both_anchor_settings(run_restore)
+run_rollback_variants(run_restore)

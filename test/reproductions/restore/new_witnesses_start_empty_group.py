@@ -16,8 +16,8 @@ def run_reinstallation(directory):
     mesh.stop_nodes(NODES)
     installed = sorted(set(NODES) - set(KEPT))
     for node in installed:
+        shutil.rmtree(mesh.get_anchor_directory(node))
         shutil.rmtree(f"{mesh.directory}/nodes/node-{node}")
-        shutil.rmtree(f"{mesh.directory}/anchors/node-{node}")
         shutil.copytree(f"{directory}/installed/node-{node}", f"{mesh.directory}/nodes/node-{node}")
     if os.environ.get("CONTROL"):
         mesh.start_nodes(KEPT)

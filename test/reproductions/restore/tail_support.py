@@ -27,7 +27,7 @@ def upgrade_mesh_with_abandoned_tails(work_directory, survivors, has_damage=True
         for text in ("first", "second"):
             mesh.require_verdict(0, sign_certificate("usd", 1, 1, text, [signer]), REFUSE)
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    mesh.restore_snapshot(set(NODES) - {SURVIVOR}, "backup")
+    mesh.restore_snapshot(set(NODES) - set(survivors), "backup")
     for path in [path for node in survivors if has_damage for path in glob.glob(f"{mesh.get_data_directory(node)}/*")]:
         with open(path, "r+b") as file:
             for match in re.finditer(re.escape(usd_signers[0].id.encode()), file.read()):  # An acceptor has the entry twice.
@@ -56,7 +56,8 @@ def start_with_empty_data(mesh, nodes):
     for node in nodes:
         mesh.replace_data(node, None)
     mesh.start_nodes(nodes)
-    require_condition(lambda: mesh.wait_until_held(NODES), "the request for a command")
+    if not mesh.wait_until_held(NODES):
+        raise RuntimeError(f"the nodes name no command: {mesh.describe_nodes(NODES)}")
     time.sleep(2)  # gossip
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Snapshots data/ during a prune, gets one acceptance, kills the nodes and rolls back data/ only. Each anchor stays locked for 2 s of the next start.
+# Snapshots data/ during a prune, gets one acceptance, kills the nodes and rolls back data/ only. Each anchor is locked during the next start, which fails.
 # Expected: the journals complete the snapshots, or the group holds for a restore. CONTROL=1 leaves the anchors unlocked.
 import fcntl, os, shutil, signal, struct, threading, time
 from storage.anchor_support import *
@@ -56,11 +56,13 @@ def run_test(work_directory):
         replace_tree(f"{mesh.directory}/backup-{node}", mesh.get_data_directory(node))
     anchors = [] if os.environ.get("CONTROL") == "1" else [os.open(mesh.get_anchor_directory(node), os.O_RDONLY) for node in NODES]
     for anchor in anchors:
-        fcntl.flock(anchor, fcntl.LOCK_EX)  # A killed process can keep this lock for a moment.
+        fcntl.flock(anchor, fcntl.LOCK_EX)
     mesh.start_nodes(range(5))
-    time.sleep(2)
+    if anchors and not wait_until(lambda: mesh.get_exit_statuses() == dict.fromkeys(NODES, 2), 30):
+        return f"with locked anchors, the exit statuses are {mesh.get_exit_statuses()}, expected 2"
     for anchor in anchors:
         os.close(anchor)
+    mesh.start_nodes(mesh.get_exit_statuses())
     response = mesh.decide_certificate(0, second, 8)
     print(f"second digest: {describe_response(response)}")
     prune.join()
