@@ -188,6 +188,7 @@ func TestNodeDoesNotPullTheAbandonedLogThatItHasSetAside(t *testing.T) {
 			return p.from.node != untold && len(p.message.(*wire.LogEntries).Entries) > 0 && s.coverage[obsoleteDisk]
 		})
 		untold.restartFrom(abandoned[untold.id])
+		approveLogs(untold)
 		told.restartFrom(abandoned[told.id])
 		startCount := len(s.processes)
 		s.runFor(10 * time.Second)

@@ -34,6 +34,7 @@ func TestFirstStartNeedsEveryOwner(t *testing.T) {
 		s.reinstallNodes(s.nodes[:5]...)
 		s.runFor(longWait)
 		s.sendStatement(s.signStatement(true))
+		s.sendStatement(s.signStatement(false))
 		s.requireNoFirstStart(s.nodes[:5]...)
 		s.nodes[5].start()
 		s.requireNoFirstStart(s.nodes...)

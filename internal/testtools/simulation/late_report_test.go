@@ -191,3 +191,22 @@ func TestPlainRestartNeverAsksForARestore(t *testing.T) {
 		}
 	})
 }
+
+// A's replies show three stale disks of five, but B and C have recovered before D lost its own.
+func TestRepliesFromDifferentTimesAskForNoRestore(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		a, d, backups := s.nodes[0], s.nodes[3], collectImages(s.nodes)
+		s.decideAll(certificateX)
+		s.runFor(longWait)
+		s.dropPackets(hasType[*wire.Report], matchReceiver(a))
+		s.dropPackets(hasType[*wire.ReserveReply], matchReceiver(a), func(p *packet) bool { return p.from.verifier.Active })
+		a.restartProcess()
+		rollBackData(s.nodes[1:3], backups[1:3])
+		s.waitForRecovery(s.nodes[1:3]...)
+		s.dropPackets(hasType[*wire.Fence], matchSender(d))
+		rollBackData(s.nodes[3:4], backups[3:4])
+		if s.runFor(2 * longWait); s.hasAskedForRestore {
+			reportViolation("restore", "a node asked for a restore, although at most two disks were stale at a time")
+		}
+	})
+}

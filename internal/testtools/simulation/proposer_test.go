@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
@@ -79,6 +80,7 @@ func TestRecoveryCopiesPromiseFromShorterLog(t *testing.T) {
 func TestPreemptedBallotProposesNoSecondValue(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+		s.requireOneValuePerBallot()
 		s.expectVerdict(a.getProcess().submit(certificateX), certificate.VerdictAccept)
 		s.prepareBallot(a)
 		// A and B accept A's value. C, which has promised its own ballot, rejects it.
@@ -102,5 +104,20 @@ func TestPreemptedBallotProposesNoSecondValue(t *testing.T) {
 		s.isolateNodes(c)
 		s.releasePackets(rejection)
 		s.runFor(longWait)
+	})
+}
+
+// requireOneValuePerBallot observes all later proposals. Acceptors reject a second value, but that covers only one silent proposer.
+func (s *scenario) requireOneValuePerBallot() {
+	var proposals []*wire.Proposal
+	s.dropPackets(isPhase2, func(p *packet) bool {
+		sent := p.message.(*wire.Proposal)
+		for _, earlier := range proposals {
+			if earlier.Checkpoint == sent.Checkpoint && earlier.Ballot == sent.Ballot && !bytes.Equal(earlier.Value, sent.Value) {
+				reportViolation("log agreement", "%s proposed a second value with the ballot %+v", p.from, sent.Ballot)
+			}
+		}
+		proposals = append(proposals, sent)
+		return false
 	})
 }

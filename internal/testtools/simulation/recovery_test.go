@@ -272,8 +272,8 @@ func TestCopyIncludesRecordsOfUnknownEpoch(t *testing.T) {
 
 		partition := s.dropPackets(hasType[*wire.LogEntries], matchSender(s.getOwners(0)...))
 		a.restartFrom(a.salvageImage(host.SpaceRegistryLog))
-		b.restartProcess()
-		s.waitForRecovery(a, b)
+		s.waitForRecovery(a)
+		s.restartSequentially(b)
 		s.network.removeFilter(lag)
 		s.network.removeFilter(partition)
 

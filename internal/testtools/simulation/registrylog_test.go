@@ -49,6 +49,7 @@ func TestTwoCopiesOfProposerUseDifferentBallots(t *testing.T) {
 		s.dropPackets(hasType[*wire.Superseded])
 		first, second := a.getProcess(), a.duplicate(a.current.image)
 		s.waitForRecovery(a)
+		s.requireOneValuePerBallot()
 		phase2 := s.holdPackets(isPhase2)
 		s.proposeValue(first, "first")
 		s.proposeValue(second, "second")

@@ -136,6 +136,7 @@ func TestIncarnationsThatRestoreAbandonedSupersedeNobody(t *testing.T) {
 				s.applyUpdate(s.orderRestores(1))
 				s.waitUntilSettled()
 				s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
+				s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { revertMachines(s.nodes[:1], abandoned) })
 			})
 		})
 	}
@@ -153,6 +154,7 @@ func TestRecoveringNodeSupersedesNobody(t *testing.T) {
 		s.waitUntilSettled()
 		s.dropPackets(hasType[*wire.WitnessReply])
 		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(abandoned[0]) })
+		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { revertMachines(s.nodes[:1], abandoned) })
 		s.applyUpdate(s.orderRestores(1))
 	})
 }

@@ -121,7 +121,7 @@ func TestImagesOfTwoOwnersStartNoQuorumWithTheOwnersThatMissedAnAcceptance(t *te
 
 // A is silent and B is stale, so three trusted owners of four can all lack X.
 func TestThreeTrustedOwnersOfSixNeedTwoFurtherOnes(t *testing.T) {
-	for name, isFifthReplaced := range map[string]bool{"four owners": false, "and a replaced one": true} {
+	for name, isFifthReplaced := range map[string]bool{"four owners": false, "and one without a journal": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 6, 1, func(s *scenario) {
 				backups := collectImages(s.nodes)
@@ -130,7 +130,8 @@ func TestThreeTrustedOwnersOfSixNeedTwoFurtherOnes(t *testing.T) {
 				s.nodes[0].revertMachine(backups[0])
 				s.nodes[1].replaceData(backups[1])
 				if isFifthReplaced {
-					s.nodes[2].restartFrom(emptyImage)
+					s.nodes[2].replaceMachine(backups[2], machine{})
+					s.nodes[2].start()
 				}
 				startNodes(s.selectNodes(0, 1, 4, 5)...)
 				s.requireNoSecondDigest(s.nodes...)
@@ -390,7 +391,7 @@ func TestRecoveryMessagesWaitForTheDisk(t *testing.T) {
 		n, peer := s.nodes[0], s.nodes[1].getProcess()
 		requireSilence := func(sender *process, matches predicate) {
 			sent := s.holdPackets(matchSender(sender.node), matches)
-			if s.runFor(shortWait); len(sent.held) > 0 {
+			if s.runFor(longWait / 4); len(sent.held) > 0 {
 				reportViolation("fencing", "%s sent %T while its sync was blocked", sender, sent.held[0].message)
 			}
 			s.network.removeFilter(sent)

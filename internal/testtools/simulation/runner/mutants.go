@@ -47,8 +47,9 @@ func (l *Log) handleProposal(`},
 	{"a ballot reused after a rejection", []edit{
 		{"protocol/registrylog/proposer.go", "p.prepared = wire.Ballot{}", ""},
 	}},
-	{"no check that a peer's incarnation is unchanged since the reservation", []edit{
+	{"no check that a peer is unchanged since the reservation", []edit{
 		{"protocol/recovery/reserve.go", "m.Incarnation != a.reservations[slot].Incarnation", "false"},
+		{"protocol/recovery/reserve.go", "a.reservations[slot].OwnerState = m.OwnerState", ""},
 	}},
 	{"no barrier", []edit{
 		{"protocol/registrylog/barrier.go", "range pending.Groups", "range pending.Groups[:0]"},

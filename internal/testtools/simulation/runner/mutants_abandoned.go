@@ -11,9 +11,6 @@ func init() {
 		mutant{"abandoned: entries behind a filled gap stay on the disk", []edit{
 			{"protocol/registrylog/successor.go", "h.Put(key, 0, &erasedEntry)", ""},
 		}},
-		mutant{"abandoned: an entry of format 1 replayed after a later restore", []edit{
-			{"protocol/registrylog/successor.go", "return isOlder", "return isOlder && false"},
-		}},
 		mutant{"abandoned: a log that was set aside is pulled again", []edit{
 			{"protocol/registrylog/pull.go", " || l.lacksRequiredRestore(m)", ""},
 		}},
@@ -46,4 +43,7 @@ func init() {
 			{"protocol/registrylog/log.go", "l.adoptProofs(inherited)", ""},
 		}},
 	)
+	progressMutants = append(progressMutants, mutant{"abandoned: an entry of format 1 replayed after a later restore", []edit{
+		{"protocol/registrylog/successor.go", "return isOlder", "return isOlder && false"},
+	}})
 }

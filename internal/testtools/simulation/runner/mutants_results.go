@@ -23,6 +23,7 @@ func init() {
 		mutant{"result: a group size taken from the configuration", []edit{
 			{"protocol/collector/groupsize.go", "return int(s.confirmed.Load())", "return cmp.Or(s.configured, int(s.confirmed.Load()))"},
 			{"protocol/collector/groupsize.go", "case replicas != cmp.Or(s.configured, replicas):", "case false:"},
+			{"protocol/collector/count.go", "vote.Replicas != layout.Replicas || ", ""},
 		}},
 		mutant{"result: a reported group size that outranks the certified one", []edit{
 			{"protocol/collector/groupsize.go", "s.isCertified = true", "s.isCertified = false"},

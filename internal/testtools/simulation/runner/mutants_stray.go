@@ -21,6 +21,7 @@ func init() {
 		}},
 		mutant{"incarnations that a restore does not raise", []edit{
 			{"protocol/recovery/restore.go", "return quorum.Incarnation(max(", "return 0 * quorum.Incarnation(max("},
+			{"protocol/recovery/peerset.go", "max(r.state.Fenced[slot], floor)", "max(r.state.Fenced[slot], 0*floor)"},
 		}},
 		mutant{"a split view on a recovering node's log", []edit{
 			{"protocol/registrylog/fork.go", "case m.RestoreID == ownRestoreID && m.Active:", "case m.RestoreID == ownRestoreID:"},

@@ -55,7 +55,8 @@ func buildSimulator(outputDirectory string, edits []edit) (string, error) {
 		return "", err
 	}
 	binary := filepath.Join(outputDirectory, "simulation.test")
-	build := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binary, filepath.Join(sourceDirectory, "testtools", "simulation"))
+	build := exec.Command("go", "test", "-c", "-vet=off", "-gcflags=./...=-dwarf=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", binary, filepath.Join(sourceDirectory, "testtools", "simulation"))
+	build.Dir = sourceDirectory
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go test -c: %w\n%s", err, output)
 	}
