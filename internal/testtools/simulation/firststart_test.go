@@ -77,3 +77,21 @@ func TestFirstStartIsUnattendedWithUndeclaredAnchors(t *testing.T) {
 		}
 	}
 }
+
+// The registry group is installed again while the other group is down.
+func TestResumeMakesNoFirstStart(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		s.decideAll(s.moveToGroup(certificateX, 0))
+		s.crashAllNodes()
+		owners := s.getOwners(0)
+		s.reinstallNodes(owners...)
+		s.runFor(longWait)
+		s.sendStatement(s.signStatement(false))
+		s.requireNoFirstStart(owners...)
+		s.startAllNodes()
+		s.requireNoFirstStart(owners...)
+		approveLogs(s.getOwners(1)...)
+		s.runUntil(s.checker.checkLogsEqual)
+		s.restoreMesh()
+	})
+}

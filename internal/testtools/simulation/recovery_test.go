@@ -70,9 +70,8 @@ func TestRecoveryDoesNotWaitForSlowestCopy(t *testing.T) {
 }
 
 func (s *scenario) expectStillRecovering(n *node) {
-	s.t.Helper()
 	if s.runFor(longWait); n.getProcess().verifier.Active {
-		s.t.Fatalf("%s is active, expected it to wait for more peers", n.id)
+		reportViolation("P5", "%s is active, expected it to wait for more peers", n.id)
 	}
 }
 
