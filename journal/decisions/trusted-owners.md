@@ -63,7 +63,8 @@ Nothing is stored, so a restart of the witnesses or of the owners ends the detec
 
 ## Waits
 
-The 1 s for further owners and witnesses starts when the answers suffice, not at the start: machines that boot over minutes would otherwise never get it. No later attempt waits
+The 1 s for further owners and witnesses starts when the answers suffice, not at the start: machines that boot over minutes would otherwise never get it. The first version started it again whenever the answers ceased to suffice. Under load each report of an active peer overtakes its last reply, so a node never rejoined while a site was down.
+One of 2,500 schedules in groups of five showed it (`TestRestartWhileASiteIsDownEndsUnderLoad`). No later attempt waits
 for an owner that has missed it. A cold start copies every trusted or unvouched owner that has answered, however long that takes, because a slow copy may be from the only intact disk. The exception is a peer whose
 log must be compared from its start. It gets 1 s if the others suffice.
 

@@ -56,7 +56,7 @@ type attempt struct {
 	nextSend time.Time
 
 	reservations [topology.MaxReplicas]*wire.ReserveReply
-	// answerDeadline is set when the reservations suffice.
+	// answerDeadline is set when the reservations first suffice. It stays, because each report that overtakes a reply interrupts that.
 	answerDeadline time.Time
 	// overtaken has the peers that renewReservations has asked.
 	overtaken quorum.Slots

@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"time"
-
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 )
@@ -110,7 +108,6 @@ func (r *Recovery) choosePeerSet() bool {
 	case r.canRecoverFrom(reserved):
 		a.peers = reserved
 	default:
-		a.answerDeadline = time.Time{}
 		return false
 	}
 	return r.endAnswerWait(reserved)

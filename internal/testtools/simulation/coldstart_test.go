@@ -186,3 +186,23 @@ func TestUnvouchedDiskWithAnAcceptedValueCountsOnlyAfterAStatement(t *testing.T)
 		s.waitForRecovery(s.nodes[:5]...)
 	})
 }
+
+// The active peers store each request, so their reports keep overtaking their replies.
+func TestRestartWhileASiteIsDownEndsUnderLoad(t *testing.T) {
+	for _, replicas := range []int{5, 6} {
+		t.Run(fmt.Sprint(replicas, " owners"), func(t *testing.T) {
+			runScenario(t, replicas, 1, func(s *scenario) {
+				s.isOperatorEager = true
+				running, next := s.stopSite(0), certificateX
+				running[0].restartProcess()
+				for deadline := s.now + maxOutageDuration; running[0].findVoter() == nil; s.runFor(shortWait) {
+					if s.now > deadline {
+						reportViolation("progress", "%v", checkActive(running))
+					}
+					next.key.Round++
+					running[1].getProcess().submit(next)
+				}
+			})
+		})
+	}
+}
