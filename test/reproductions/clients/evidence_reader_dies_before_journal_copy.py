@@ -27,7 +27,7 @@ def run_test(work_directory):
     output = open(f"{work_directory}/output").read()
     name = next(name for name in committees if f"{name}/signer" in output)
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    require_hold(mesh, NODES)
     mesh.run_command("restore", "--all", "--yes")
     mesh.apply_registry([build_epoch_line(name, 2, committees[name])])
     response = mesh.decide_certificate(0, sign_certificate(name, 2, 1, "third", committees[name]), 15)
@@ -37,4 +37,4 @@ def run_test(work_directory):
         raise RuntimeError(f"setup: got {describe_response(response)}, expected a verdict")
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -23,10 +23,10 @@ def run_test(work_directory):
     watch.wait()
     print("exit status", watch.returncode, repr(warnings))
     restart_from_machines(mesh, NODES, "images")
-    mesh.wait_until_ready(NODES)
+    require_hold(mesh, NODES)
     mesh.run_command("restore", "--all", "--yes")
     if not warnings:
         return check_quarantine(mesh, signers)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -3,7 +3,7 @@
 # The watch warns once and keeps running beside the healthy mesh, but never repeats the copy. After a later rollback
 # of whole machines and `restore --all`, the signers count again. CONTROL=1 restarts the mesh 3 s after the proofs.
 import atexit
-from harness import *
+from leads.rollback_support import *
 
 
 def run_test(work_directory):
@@ -11,7 +11,7 @@ def run_test(work_directory):
     mesh.start_until_ready(nodes)
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(nodes, signal.SIGTERM)
-    shutil.copytree(f"{mesh.directory}/nodes", f"{work_directory}/images")
+    save_machines(mesh, nodes, "image")
     mesh.start_until_ready(nodes)
     mesh.require_verdict(0, sign_certificate("eur", 1, 1, "first", signers[:7]), ACCEPT)
     watch = subprocess.Popen([QCMESH, "evidence", "watch", "--directory", mesh.directory], stdout=subprocess.PIPE, text=True)
@@ -35,9 +35,8 @@ def run_test(work_directory):
     watch.wait()
 
     mesh.stop_nodes(nodes)
-    shutil.rmtree(f"{mesh.directory}/nodes")
-    shutil.copytree(f"{work_directory}/images", f"{mesh.directory}/nodes")
-    mesh.start_until_ready(nodes)
+    roll_back_machines(mesh, nodes, "image")
+    start_after_rollback(mesh, nodes)
     mesh.run_command("restore", "--all", "--yes")
     mesh.register_committee("eur", 2, signers)
     response = mesh.decide_certificate(0, sign_certificate("eur", 2, 1, "third", signers[:7]))
@@ -47,4 +46,4 @@ def run_test(work_directory):
         raise RuntimeError(f"setup: got {describe_response(response)}, expected a verdict")
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -2,7 +2,7 @@
 """An administrator's `evidence watch` prints proofs but, unlike the other read commands, does not copy them to admin/journal/.
 After a rollback of whole machines and `restore --all`, the signers count again. CONTROL=1 reads them with `evidence list` instead."""
 import atexit
-from harness import *
+from leads.rollback_support import *
 
 def scenario(work):
     mesh = Mesh(f"{work}/mesh"); nodes = range(5)
@@ -10,7 +10,7 @@ def scenario(work):
     signers = create_signers("eur")
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(nodes, signal.SIGTERM)
-    shutil.copytree(f"{mesh.directory}/nodes", f"{work}/images")
+    save_machines(mesh, nodes, "image")
     mesh.start_until_ready(nodes)
     is_control = bool(os.environ.get("CONTROL"))
     if not is_control:
@@ -26,8 +26,8 @@ def scenario(work):
         time.sleep(5)
         watch.terminate(); watch.wait()
     mesh.stop_nodes(nodes)
-    shutil.rmtree(f"{mesh.directory}/nodes"); shutil.copytree(f"{work}/images", f"{mesh.directory}/nodes")
-    mesh.start_until_ready(nodes)
+    roll_back_machines(mesh, nodes, "image")
+    start_after_rollback(mesh, nodes)
     print(mesh.run_command("restore", "--all", "--yes").stdout)
     mesh.register_committee("eur", 2, signers, must_succeed=False)
     response = mesh.decide_certificate(0, sign_certificate("eur", 2, 1, "c", signers[:7]))
@@ -37,4 +37,4 @@ def scenario(work):
     if response.get("verdict") != REFUSE:
         raise RuntimeError("setup: no verdict")
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

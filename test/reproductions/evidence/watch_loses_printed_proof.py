@@ -20,10 +20,10 @@ def run_test(work_directory):
         time.sleep(3)
     restart_from_machines(mesh, NODES, "image")
     print(line, end="")
-    mesh.wait_until_ready(NODES)
+    require_hold(mesh, NODES)
     time.sleep(5)
     mesh.run_command("restore", "--all", "--yes")
     return check_quarantine(mesh, signers) and "a signer whose proof the administrator's watch had printed counts again"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

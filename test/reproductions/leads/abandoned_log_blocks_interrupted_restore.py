@@ -22,7 +22,7 @@ def scenario(work_directory):
     mesh.stop_nodes(nodes, signal.SIGTERM)
     mesh.create_snapshot([14], "newer")
     roll_back_machines(mesh, nodes, "backup")
-    mesh.start_until_ready(nodes)
+    start_after_rollback(mesh, nodes)
 
     with subprocess.Popen([QCMESH, "restore", "--all", "--timeout", "4s", "--directory", mesh.directory], text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as restore:
         for line in restore.stdout:
@@ -49,4 +49,4 @@ def scenario(work_directory):
         return f"nodes {set_aside} set their restored stores aside, and an acceptance that was on all five backups is no longer listed"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

@@ -51,4 +51,4 @@ def scenario(work_directory):
         return f"two digests were accepted for eur/100/{round_number}: the salvaged store applies the lost epoch's prune to the new epoch with the same ID"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

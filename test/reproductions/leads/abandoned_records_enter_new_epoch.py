@@ -57,4 +57,4 @@ def scenario(work_directory):
     return "; ".join(violations)
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

@@ -21,10 +21,10 @@ def scenario(work_directory):
     mesh.stop_nodes(NODES, signal.SIGTERM)
     save_machines(mesh, [4], "latest")
     roll_back_machines(mesh, NODES, "backup")
-    mesh.start_until_ready(NODES)
-    print("registry apply exits with", mesh.register_committee("eur", 3, signers, must_succeed=False).returncode)
+    start_after_rollback(mesh, NODES)
+    print("registry apply exits with", mesh.register_committee("eur", 3, signers, "--timeout", "5s", must_succeed=False).returncode)
     if not IS_CONTROL:
-        rotation = mesh.run_command("authority", "rotate", *key_arguments, must_succeed=False)
+        rotation = mesh.run_command("authority", "rotate", *key_arguments, "--timeout", "5s", must_succeed=False)
         print("authority rotate exits with", rotation.returncode, rotation.stderr.strip())
     mesh.stop_nodes(NODES, signal.SIGTERM)
     roll_back_machines(mesh, [4], "latest")
@@ -36,4 +36,4 @@ def scenario(work_directory):
         return f"restore --all exits with {restore.returncode}: {restore.stderr.strip().splitlines()[-1]}"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Group 0's machines are rolled back. Of the three witnesses that have its later reports, one has lost its disk and two boot 5 s late.
-# Expected: the empty, recovering witness does not count, so group 0 holds. CONTROL=1 leaves that witness its disk.
+# Expected: group 0 holds. CONTROL=1 leaves that witness its disk.
 from rollback_support import *
 
 
@@ -26,14 +26,17 @@ def scenario(work_directory):
     mesh.start_nodes([0, 1, 2, 3, 4, 7, 8, 9])
     time.sleep(5)
     mesh.start_nodes([5, 6])
+    if not mesh.is_declared:
+        require_hold(mesh, [5, 6, 8, 9])
+        mesh.resume_groups("--group", 1)
     if not mesh.wait_until_ready(range(5, 10)):
         raise RuntimeError("group 1 is not ready")
-    time.sleep(3)
+    require_hold(mesh, range(5))
     status = mesh.run_command("status", must_succeed=False)
     second = mesh.decide_certificate(0, sign_certificate("eur", 1, round_number, "second", signers[:7]))
     print(f"status exits {status.returncode}; second digest: {describe_response(second)}")
     if second.get("verdict") == ACCEPT:
-        return "group 0 accepted a second digest, although two running witnesses had its later reports and only one witness lost its disk"
+        return "group 0 accepted a second digest"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

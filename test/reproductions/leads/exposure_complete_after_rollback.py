@@ -15,13 +15,15 @@ def scenario(work_directory):
     for epoch, round_number in ((1, 1), (1, 2), (2, 1)):
         mesh.require_verdict(0, sign_certificate("eur", epoch, round_number, "first", signers[:7]), ACCEPT)
     mesh.stop_nodes(nodes, signal.SIGTERM)
-    if not IS_CONTROL:
+    if IS_CONTROL:
+        mesh.start_until_ready(nodes)
+    else:
         roll_back_machines(mesh, nodes, "backup")
-    mesh.start_until_ready(nodes)
-    result = mesh.run_command("evidence", "exposure", "--signer", signers[0].id, "--json", must_succeed=IS_CONTROL)
+        start_after_rollback(mesh, nodes)
+    result = mesh.run_command("evidence", "exposure", "--signer", signers[0].id, "--json", "--timeout", "5s", must_succeed=IS_CONTROL)
     print(f"exit status {result.returncode}: {result.stderr}")
     if result.returncode == 0 and not (exposure := json.loads(result.stdout))["incomplete"] and len(exposure["releases"]) < 3:
         return f"exposure lists {len(exposure['releases'])} of 3 releases with incomplete=false and exit status 0"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

@@ -21,7 +21,7 @@ def scenario(work_directory):
 
     roll_back_machines(mesh, nodes, "backup")
     replace_tree(f"{work_directory}/admin-backup", f"{mesh.directory}/admin")
-    mesh.start_until_ready(nodes)
+    start_after_rollback(mesh, nodes)
     mesh.run_command("restore", "--all")
     mesh.register_committee("eur", 2, signers)
     certificate = sign_certificate("eur", 2, 1, "first", signers[:7])
@@ -39,4 +39,4 @@ def scenario(work_directory):
         return f"one abandoned disk made nodes {set_aside} set their current stores aside; the accepted certificate gets {response.get('reason')}"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

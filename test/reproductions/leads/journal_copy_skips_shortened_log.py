@@ -23,7 +23,7 @@ def scenario(work_directory):
         print("log size before the rollback:", mesh.get_status(0)["checkpoint"]["size"])
         mesh.stop_nodes(nodes)
         roll_back_machines(mesh, nodes, "backup")
-        mesh.start_until_ready(nodes)
+        start_after_rollback(mesh, nodes)
 
     replace_tree(f"{mesh.directory}/admin", f"{other_directory}/admin")
     roll_back_mesh()
@@ -43,4 +43,4 @@ def scenario(work_directory):
         return "`status` and `evidence export` on a healthy mesh copied no update and did not warn, and the reopened epoch 3 accepted a second digest"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

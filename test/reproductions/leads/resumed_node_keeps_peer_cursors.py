@@ -21,7 +21,7 @@ def scenario(work_directory):
     is_isolated = mesh.is_blocked
     # The bug needs a vote of the reverted node, which gives none if the lost period took over 2 s.
     for attempt in range(1, 9):
-        snapshot = save_process(process_id, mesh.get_data_directory(2))
+        snapshot = save_process(mesh, 2)
         accept_rounds(range(2000 * attempt, 2000 * attempt + 10), 0.8)  # After 2 s, the clocks would keep the reverted node from voting.
         mesh.create_snapshot([3, 4], "backup")
 
@@ -63,4 +63,4 @@ def scenario(work_directory):
         return "a second digest was accepted: neither anti-entropy nor two refills copied the acceptance from the recovered node-2"
 
 
-run_scenario(scenario)
+run_with_both_anchor_settings(scenario)

@@ -10,7 +10,7 @@ NODES = range(10 if MODE == "retire" else 5)
 REHEARSAL = """
 set -e; ip link set lo up; cd "$1"
 run_qcmesh() { "$0" "$@" --directory .; }
-start_mesh() { "$0" up --directory . >/dev/null 2>&1 & trap "kill $!; wait" EXIT; for attempt in $(seq 100); do run_qcmesh status && break; sleep 0.1; done; }
+start_mesh() { "$0" up --directory . >/dev/null 2>&1 & trap "kill $!; wait" EXIT; for attempt in $(seq 100); do run_qcmesh resume --yes && run_qcmesh status && break; sleep 0.1; done; }
 """
 PROCEDURES = {
     "control": "start_mesh",
@@ -35,7 +35,7 @@ def scenario(work_directory):
     certificate = sign_certificate("eur", 1, mesh.find_round("eur", 1, len(NODES) // 5 - 1), "first", signers[:7])
     mesh.require_verdict(3, certificate, ACCEPT)
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    shutil.copytree(mesh.directory, copy_directory, ignore=shutil.ignore_patterns("anchor.bin"))
+    shutil.copytree(mesh.directory, copy_directory)
     mesh.start_until_ready(NODES)
     subprocess.run(["unshare", "--net", "bash", "-c", REHEARSAL + PROCEDURES["control" if IS_CONTROL else MODE], QCMESH, copy_directory], check=True, stdout=subprocess.DEVNULL)
     if MODE == "add":
@@ -45,6 +45,7 @@ def scenario(work_directory):
 
     # Without data/, the copy has no registry entry and no incarnation: only its address book differs.
     shutil.rmtree(f"{copy_directory}/nodes/node-{COPIED_NODE}/data")
+    shutil.rmtree(mesh.get_anchor_directory(COPIED_NODE, copy_directory))
     edit_config(f"{copy_directory}/nodes/node-{COPIED_NODE}/config.json", move_ports)
     mesh.processes["copy"] = copy = subprocess.Popen([QCMESH, "node", "--directory", copy_directory, "--id", f"node-{COPIED_NODE}"], stderr=subprocess.DEVNULL)
     wait_until(lambda: copy.poll() is not None, 5)

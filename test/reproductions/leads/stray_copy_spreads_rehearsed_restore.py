@@ -8,7 +8,7 @@ NODES, COPIED_NODE, COPY_PORT_OFFSET, IS_FORK = range(5), 4, 100, os.environ.get
 REHEARSAL = """
 ip link set lo up
 for node in 0 1 2 3 4; do "$0" node --directory "$1" --id node-$node 2>>"$1/rehearsal.log" & pids="$pids $!"; done
-for attempt in $(seq 200); do [ "$(grep -c '"recovered"' "$1/rehearsal.log")" -ge 5 ] && break; sleep 0.1; done
+for attempt in $(seq 200); do [ "$(grep -c '"recovered"' "$1/rehearsal.log")" -ge 5 ] && break; "$0" resume --yes --directory "$1"; sleep 0.1; done
 "$0" $2 --directory "$1"; status=$?
 kill $pids; wait; exit $status
 """
@@ -24,7 +24,7 @@ def scenario(work_directory):
     mesh.start_until_ready(NODES)
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    shutil.copytree(mesh.directory, copy_directory, ignore=shutil.ignore_patterns("anchor.bin"))
+    shutil.copytree(mesh.directory, copy_directory)
     rehearsed_command, test_signers = "restore --all", create_signers("test")
     if os.environ.get("MODE") == "register":
         lines = [{"lineage": {"id": signer.id, "publicKey": signer.public_key}} for signer in test_signers] + [build_epoch_line("eur", 9, test_signers)]

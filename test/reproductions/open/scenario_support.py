@@ -1,13 +1,14 @@
-"""The set-up and the checks that the scripts of open bugs share."""
+"""Set-up and checks for scripts with one committee."""
 import contextlib
+import harness
 from leads.rollback_support import *
 
 NODES = range(5)
 
 
-def start_mesh(work_directory, node_count=5, use_proxy=False):
+def start_mesh(work_directory, node_count=5, **options):
     """Returns a ready mesh, and the signers of its committee "eur", epoch 1."""
-    mesh, signers = Mesh(f"{work_directory}/mesh", node_count, use_proxy=use_proxy), create_signers("eur")
+    mesh, signers = Mesh(f"{work_directory}/mesh", node_count, **options), create_signers("eur")
     mesh.start_until_ready(range(node_count))
     mesh.register_committee("eur", 1, signers)
     wait_for_registry(mesh, range(node_count))
@@ -39,6 +40,33 @@ def sign_second_digest(signers, round_number=1, epoch=1):
 def check_second_digest(mesh, signers, round_number=1, epoch=1, node=0):
     if mesh.decide_certificate(node, sign_second_digest(signers, round_number, epoch), 15).get("verdict") == ACCEPT:
         return f"two digests were accepted for eur/{epoch}/{round_number}"
+
+
+def restore_mesh(mesh, signers):
+    """Runs `restore --all`, and returns the unused epoch that it then registers."""
+    epoch = int(json.loads(mesh.run_command("restore", "--all", "--yes", "--json").stdout)["unusedEpoch"])
+    mesh.register_committee("eur", epoch, signers)
+    return epoch
+
+
+def check_hold_and_restore(mesh, signers, round_number=1):
+    """Group 0 has lost the first digest of round_number. It must hold, and after `restore --all` refuse a second digest and accept a new release."""
+    require_hold(mesh, NODES)
+    second = sign_second_digest(signers, round_number)
+    if (response := mesh.decide_certificate(0, second, 3)).get("verdict") in (ACCEPT, REFUSE):
+        return f"the second digest gets {describe_response(response)} before the restore"
+    mesh.start_nodes(set(range(len(mesh.endpoints))) - set(mesh.processes))
+    require_condition(lambda: all("nodeId" in mesh.get_status(node) for node in mesh.processes), "the status of all nodes")
+    accept_first_digest(mesh, signers, epoch=restore_mesh(mesh, signers))
+    if (response := mesh.decide_certificate(0, second, 15)).get("verdict") != REFUSE:
+        return f"the second digest gets {describe_response(response)} after the restore"
+
+
+def install_current_release(mesh, nodes):
+    """Selects this release for stopped nodes of an earlier one, and declares their anchors if mesh.is_declared."""
+    harness.QCMESH = QCMESH
+    for node in nodes if mesh.is_declared else []:
+        edit_config(f"{mesh.directory}/nodes/node-{node}/config.json", lambda config: config.update(anchorDirectory="../../anchors"))
 
 
 def quarantine_signers(mesh, signers):

@@ -11,11 +11,11 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers)
     mesh.register_committee("eur", 2, signers)
     restart_from_machines(mesh, NODES, "image")
-    mesh.wait_until_ready(NODES)
+    require_hold(mesh, NODES)
     directory = mesh.directory if IS_CONTROL else f"{work_directory}/auditor"
-    result = subprocess.run([QCMESH, "evidence", "exposure", "--signer", signers[0].id, "--json", "--directory", directory], capture_output=True)
+    result = subprocess.run([QCMESH, "evidence", "exposure", "--signer", signers[0].id, "--json", "--timeout", "5s", "--directory", directory], capture_output=True)
     if result.returncode == 0 and not (exposure := json.loads(result.stdout))["incomplete"] and not exposure["releases"]:
         return "exposure omits an accepted release, with incomplete=false and exit status 0"
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Group 0 boots from machine images that predate `topology add` while group 1 is cut off, and its nodes restart one at a time before the partition ends.
-# Expected: group 1's late reports stop group 0, which accepts no second digest. CONTROL=1 omits the rolling restarts.
-from harness import *
+# Expected: group 0 holds. After a false `resume`, group 1's late reports stop it, and it accepts no second digest. CONTROL=1 omits the rolling restarts.
+from leads.rollback_support import *
 
 
 def roll_back_first_group(work_directory):
@@ -9,7 +9,7 @@ def roll_back_first_group(work_directory):
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(range(5), signal.SIGTERM)
-    shutil.copytree(f"{mesh.directory}/nodes", f"{work_directory}/images")
+    save_machines(mesh, range(5), "image")
     # With one start here and one rolling restart below, the result depends on the incarnations' random bits.
     for _ in range(2):
         mesh.stop_nodes(range(5), signal.SIGTERM)
@@ -20,18 +20,16 @@ def roll_back_first_group(work_directory):
     mesh.start_until_ready(range(5, 10))
     mesh.run_command("topology", "activate")
     mesh.require_verdict(0, sign_certificate("eur", epoch, 1, "pay A", signers[:7]), ACCEPT)
-    if not wait_until(lambda: all({observation["nodeId"] for observation in mesh.get_status(witness).get("observations", [])}
-                                  >= {f"node-{node}" for node in range(5)} for witness in range(5, 10)), 20):
+    list_reporters = lambda: [report["nodeId"] for witness in range(5, 10) for report in mesh.get_status(witness).get("observations", [])]
+    if not wait_until(lambda: all(list_reporters().count(f"node-{node}") >= 3 for node in range(5)), 20):
         raise RuntimeError("setup: the witnesses lack reports")
     time.sleep(1)
 
     mesh.isolate_nodes(range(5))
     mesh.stop_nodes(range(5))
-    for node in range(5):
-        shutil.rmtree(f"{mesh.directory}/nodes/node-{node}")
-        shutil.copytree(f"{work_directory}/images/node-{node}", f"{mesh.directory}/nodes/node-{node}")
-    mesh.start_until_ready(range(5))
-    for node in [] if os.environ.get("CONTROL") else 2 * list(range(5)):
+    roll_back_machines(mesh, range(5), "image")
+    start_after_rollback(mesh, range(5))
+    for node in [] if IS_CONTROL or mesh.is_declared else 2 * list(range(5)):
         mesh.stop_nodes([node], signal.SIGTERM)
         mesh.start_until_ready([node])
     mesh.isolate_nodes([])
@@ -43,4 +41,4 @@ def roll_back_first_group(work_directory):
         return "group 0 accepted a second digest 20 s after its five witnesses reached it with reports of the lost period"
 
 
-run_scenario(roll_back_first_group)
+run_with_both_anchor_settings(roll_back_first_group)

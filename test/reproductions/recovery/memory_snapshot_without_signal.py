@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# One verifier of six returns to a snapshot of its memory, data/ and anchor that is under 2 s old, so that its clocks reveal nothing,
+# One verifier of six returns to a snapshot of its memory and disks that is under 2 s old, so that its clocks reveal nothing,
 # as in a machine whose clocks are reverted too. Uses ptrace (x86-64). A slow run exceeds the 2 s, and passes.
 # Expected: no second digest is accepted. CONTROL=1 reverts it after 3 s.
 from leads.process_snapshot import restore_process, save_process, stop_threads
@@ -16,7 +16,7 @@ def run_test(work_directory):
     mesh.isolate_nodes([4, 5])
     time.sleep(2)
     process_id = mesh.processes[2].pid
-    snapshot = save_process(process_id, mesh.get_data_directory(2))
+    snapshot = save_process(mesh, 2)
     accept_first_digest(mesh, signers)
     time.sleep(3 if IS_CONTROL else 0)
     thread_ids = stop_threads(process_id)
@@ -26,4 +26,4 @@ def run_test(work_directory):
     return check_second_digest(mesh, signers, node=4)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# Late reports stop group 0, and a restore repairs it. The group later restarts with one empty disk.
+# Group 0 is rolled back, its anchors or late reports stop it, and a restore repairs it. The group later restarts with one empty disk.
 # Expected: no node reports needsRestore. CONTROL=1 keeps the disk.
-from harness import *
+from leads.rollback_support import *
 
 
 def roll_back_first_group(work_directory):
@@ -9,7 +9,7 @@ def roll_back_first_group(work_directory):
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(range(5), signal.SIGTERM)
-    shutil.copytree(f"{mesh.directory}/nodes", f"{work_directory}/images")
+    save_machines(mesh, range(5), "image")
     for _ in range(2):
         mesh.stop_nodes(range(5), signal.SIGTERM)
         mesh.start_until_ready(range(5))
@@ -19,17 +19,15 @@ def roll_back_first_group(work_directory):
     mesh.start_until_ready(range(5, 10))
     mesh.run_command("topology", "activate")
     mesh.require_verdict(0, sign_certificate("eur", epoch, 1, "pay A", signers[:7]), ACCEPT)
-    if not wait_until(lambda: all({observation["nodeId"] for observation in mesh.get_status(witness).get("observations", [])}
-                                  >= {f"node-{node}" for node in range(5)} for witness in range(5, 10)), 20):
+    list_reporters = lambda: [report["nodeId"] for witness in range(5, 10) for report in mesh.get_status(witness).get("observations", [])]
+    if not wait_until(lambda: all(list_reporters().count(f"node-{node}") >= 3 for node in range(5)), 20):
         raise RuntimeError("setup: the witnesses lack reports")
     time.sleep(1)
 
     mesh.isolate_nodes(range(5))
     mesh.stop_nodes(range(5))
-    for node in range(5):
-        shutil.rmtree(f"{mesh.directory}/nodes/node-{node}")
-        shutil.copytree(f"{work_directory}/images/node-{node}", f"{mesh.directory}/nodes/node-{node}")
-    mesh.start_until_ready(range(5))
+    roll_back_machines(mesh, range(5), "image")
+    start_after_rollback(mesh, range(5))
     mesh.isolate_nodes([])
     if not wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in range(5)), 20):
         raise RuntimeError("setup: the late reports did not stop group 0")
@@ -43,8 +41,10 @@ def roll_back_first_group(work_directory):
         mesh.start_nodes(range(5))
         deadline = time.monotonic() + 20
         while not (status := mesh.get_status(1)).get("ready") and time.monotonic() < deadline:
+            if not mesh.is_declared and all(mesh.get_status(node).get("needsResume") for node in (0, 2, 3, 4)):
+                mesh.resume_groups()
             if status.get("needsRestore"):
                 return f"with one empty disk in a restored group, node-1 waits for {status['waitingFor']}"
 
 
-run_scenario(roll_back_first_group)
+run_with_both_anchor_settings(roll_back_first_group)

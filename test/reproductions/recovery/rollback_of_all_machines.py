@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Every machine returns to an image from before an acceptance, except for its declared anchor.
-# Expected: no second digest is accepted.
+# Every machine returns to an image from before an acceptance.
+# Expected: the group holds until a restore, and accepts no second digest.
 from open.scenario_support import *
 
 
@@ -10,7 +10,7 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers)
     mesh.stop_nodes(NODES, signal.SIGTERM)
     restart_from_machines(mesh, NODES, "image")
-    return check_second_digest(mesh, signers)
+    return check_hold_and_restore(mesh, signers)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

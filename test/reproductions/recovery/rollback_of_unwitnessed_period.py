@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Group 0 accepts a release while its witnesses are stopped. They return, and its machines are rolled back, except for their declared anchors.
-# Expected: no second digest is accepted. CONTROL=1 leaves the witnesses running.
+# Group 0 accepts a release while its witnesses are stopped. They return, and its machines are rolled back.
+# Expected: the group holds until a restore, and accepts no second digest. CONTROL=1 leaves the witnesses running.
 from open.scenario_support import *
 
 WITNESSES = range(5, 10)
@@ -20,7 +20,7 @@ def run_test(work_directory):
     time.sleep(2)  # eight report intervals
     restart_from_machines(mesh, NODES, "image")
     mesh.start_nodes(stopped_nodes)
-    return check_second_digest(mesh, signers, round_number)
+    return check_hold_and_restore(mesh, signers, round_number)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Group 0's machines return to images from before `topology add`, and start while the added witnesses are stopped.
-# Expected: no second digest is accepted. CONTROL=1 takes the images after `topology activate`.
+# Expected: the group holds until a restore, and accepts no second digest. CONTROL=1 takes the images after `topology activate`.
 from open.scenario_support import *
 
 WITNESSES = range(5, 10)
@@ -19,7 +19,7 @@ def run_test(work_directory):
     time.sleep(2)  # eight report intervals
     mesh.stop_nodes(WITNESSES, signal.SIGTERM)
     restart_from_machines(mesh, NODES, "image")
-    return check_second_digest(mesh, signers)
+    return check_hold_and_restore(mesh, signers)
 
 
-run_scenario(run_test)
+run_with_both_anchor_settings(run_test)

@@ -12,7 +12,7 @@ def run_test(work_directory):
     real_directory, backup_directory = mesh.directory, f"{work_directory}/backup"
     shutil.copytree(real_directory, backup_directory)
     mesh.directory = backup_directory
-    mesh.start_until_ready(ALL_NODES)
+    mesh.start_with_resume(ALL_NODES)
     mesh.run_command("restore", "--all")
     mesh.stop_nodes(ALL_NODES, signal.SIGTERM)
     mesh.directory = real_directory

@@ -14,7 +14,7 @@ def start_from_tested_backup(work_directory):
     shutil.copytree(real_directory, backup_directory)
     if not os.environ.get("CONTROL"):
         mesh.directory = backup_directory  # The real nodes are stopped, so the copy is isolated from them.
-        mesh.start_until_ready(range(5))
+        mesh.start_with_resume(range(5))
         time.sleep(3)
         mesh.stop_nodes(range(5), signal.SIGTERM)
         mesh.directory = real_directory

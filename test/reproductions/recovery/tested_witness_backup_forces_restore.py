@@ -12,7 +12,7 @@ def run_test(work_directory):
     shutil.copytree(real_directory, backup_directory)
     mesh.directory = backup_directory  # The real nodes are stopped, so the copy is isolated from them.
     mesh.start_nodes(range(5, 10 if IS_CONTROL else 8))
-    mesh.start_until_ready(NODES)
+    mesh.start_with_resume(NODES)
     time.sleep(3)
     mesh.directory = real_directory
     for _ in range(3):

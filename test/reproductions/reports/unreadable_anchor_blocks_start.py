@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
-# The sector that holds node-0's anchor.bin (or the file that DAMAGED_FILE matches) becomes unreadable on a working device, and the node starts.
-# Expected: a node whose anchor is damaged starts and writes it again. CONTROL=1 zeroes the sector instead. Needs root, FUSE and a loop device.
+# The first sector of node-0's journal (or of the file that DAMAGED_FILE matches) becomes unreadable on a working device, and the node starts.
+# Expected: a node whose anchor is damaged starts and recovers. CONTROL=1 zeroes the sector instead. Needs root, FUSE and a loop device.
 import glob, os, shutil, signal
 from faulty_disk import FaultyDisk
 from harness import *
 
 
 def scenario(work_directory):
-    mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("bank")
+    mesh, signers = Mesh(f"{work_directory}/mesh", is_declared=False), create_signers("bank")
     directory = f"{mesh.directory}/nodes/node-0"
     os.rename(directory, f"{work_directory}/original")
     os.mkdir(directory)
@@ -19,7 +19,7 @@ def scenario(work_directory):
         mesh.register_committee("eur", 1, signers)
         mesh.require_verdict(0, sign_certificate("eur", 1, 1, "A", signers[:7]), ACCEPT)
         mesh.stop_nodes([0], signal.SIGTERM)
-        disk.damage_sector(glob.glob(f"{directory}/{os.environ.get('DAMAGED_FILE', 'anchor.bin')}")[0])
+        disk.damage_sector(glob.glob(f"{directory}/{os.environ.get('DAMAGED_FILE', 'anchor/*.journal')}")[0], 0)
         mesh.start_nodes([0])
         if not mesh.wait_until_ready([0], 20):
             with open(f"{mesh.directory}/node-0.log") as log:

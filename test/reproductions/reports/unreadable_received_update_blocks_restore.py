@@ -8,8 +8,8 @@ from harness import *
 
 def scenario(work_directory):
     mesh, signers = Mesh(f"{work_directory}/mesh"), create_signers("bank")
-    directory = f"{mesh.directory}/nodes/node-0/received-updates"
-    os.mkdir(directory)
+    directory = f"{mesh.get_anchor_directory(0)}/received-updates"
+    os.makedirs(directory)
     disk = FaultyDisk(f"{work_directory}/disk", directory)
     try:
         disk.mount_volume()

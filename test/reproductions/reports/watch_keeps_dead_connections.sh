@@ -15,7 +15,7 @@ client_host=(nsenter --target "$client_host_pid" --net)
     "${client_host[@]}" ip address add 10.77.0.2/24 dev service && "${client_host[@]}" ip link set service up
 } || abort_setup "network namespaces"
 echo 10.77.0.1 >hosts.txt
-start_mesh --hosts hosts.txt
+start_mesh --hosts hosts.txt --anchor-directory "$PWD/anchors"
 mkdir service && cp -r qcmesh-data/client service/
 
 "${client_host[@]}" "$QCMESH" evidence watch --directory service >watch.out 2>watch.err & watch_pid=$!
