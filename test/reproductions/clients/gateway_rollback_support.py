@@ -20,9 +20,9 @@ def check_gateway_hold(mesh, nodes, gateway, certificates):
         return f"the gateway is {gateway.get_health()} after the rollback"
 
 
-def check_gateway_restore(mesh, gateway, certificates, signers):
+def check_gateway_restore(mesh, gateway, certificates, signers, *flags):
     """Runs `restore --all`, after which the gateway must accept none of certificates, and a release of an unused epoch."""
-    epoch = restore_mesh(mesh, signers)
+    epoch = restore_mesh(mesh, signers, *flags)
     require_acceptance(gateway, sign_certificate("eur", epoch, 1, "next", signers))
     for certificate in certificates:
         if gateway.verify_certificate(certificate).get("verdict") == ACCEPT:

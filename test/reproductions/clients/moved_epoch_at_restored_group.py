@@ -31,7 +31,8 @@ def run_test(work_directory):
     if mesh.apply_registry([lines["usd"], lines["eur"]], "--timeout", "3s", must_succeed=False).returncode == 0:
         return "the rolled-back mesh registers eur/100 again"
     certificates = [sign_certificate("eur", 100, round_number, "second", signers) for round_number in (1, 2)]
-    return check_gateway_hold(mesh, ALL_NODES, gateway, certificates) or check_gateway_restore(mesh, gateway, certificates, signers)
+    return (check_gateway_hold(mesh, ALL_NODES, gateway, certificates)
+            or check_gateway_restore(mesh, gateway, certificates, signers, *list_confirmation_flags(mesh)))
 
 
 run_with_both_anchor_settings(run_test)

@@ -14,7 +14,10 @@ def run_test(work_directory):
 
     def serve_api(listener, port):
         while True:
-            inbound, _ = listener.accept()
+            try:
+                inbound, _ = listener.accept()
+            except OSError:
+                return
             try:
                 if api_state["is_blocked"]:
                     raise OSError
@@ -29,7 +32,8 @@ def run_test(work_directory):
     for node in ISOLATED:
         port = int(mesh.endpoints[node].split(":")[1])
         edit_config(f"{mesh.directory}/nodes/node-{node}/config.json", lambda config: config["listen"].update(api=f"127.0.0.1:{port + PROXY_PORT_OFFSET}"))
-        threading.Thread(target=serve_api, args=(socket.create_server(("127.0.0.1", port)), port + PROXY_PORT_OFFSET), daemon=True).start()
+        mesh.listeners[port] = socket.create_server(("127.0.0.1", port))
+        threading.Thread(target=serve_api, args=(mesh.listeners[port], port + PROXY_PORT_OFFSET), daemon=True).start()
     mesh.start_until_ready(NODES)
     mesh.register_committee("eur", 1, signers)
     wait_for_registry(mesh, NODES)

@@ -31,7 +31,7 @@ def scenario(work_directory):
         mesh.restore_snapshot([DAMAGED_NODE], "newer")
     mesh.start_nodes(nodes)
     wait_until(lambda: all("nodeId" in mesh.get_status(node) for node in nodes), 30)
-    mesh.run_command("restore", "--all")
+    mesh.run_command("restore", "--all", *list_confirmation_flags(mesh))
     mesh.register_committee("eur", 2, signers)
     rounds = sorted(usd_rounds & {mesh.find_round("eur", 2, 1, first_round) for first_round in ROUNDS})
     if not IS_SURVIVOR:

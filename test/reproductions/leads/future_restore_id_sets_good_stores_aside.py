@@ -22,7 +22,7 @@ def scenario(work_directory):
     roll_back_machines(mesh, nodes, "backup")
     replace_tree(f"{work_directory}/admin-backup", f"{mesh.directory}/admin")
     start_after_rollback(mesh, nodes)
-    mesh.run_command("restore", "--all")
+    mesh.run_command("restore", "--all", *list_confirmation_flags(mesh))
     mesh.register_committee("eur", 2, signers)
     certificate = sign_certificate("eur", 2, 1, "first", signers[:7])
     mesh.require_verdict(0, certificate, ACCEPT)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Node-2 is reverted to a memory snapshot (ptrace, x86-64), votes for a new key, notices the revert and recovers. Two other nodes then start on old disks and refill from it.
+# Node-2 is reverted to a snapshot of its memory, data/ and undeclared anchor (ptrace, x86-64), votes for a new key, notices the revert and recovers. Two other nodes then start on old disks and refill from it.
 # Expected: they copy that acceptance, so no second digest is accepted. CONTROL=1 omits the revert.
 # With MODE=empty their disks are empty, and so have no cursors.
 from process_snapshot import *
@@ -7,7 +7,7 @@ from rollback_support import *
 
 
 def scenario(work_directory):
-    mesh, signers = Mesh(f"{work_directory}/mesh", use_proxy=True), create_signers("eur")
+    mesh, signers = Mesh(f"{work_directory}/mesh", use_proxy=True, is_declared=False), create_signers("eur")
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
 
@@ -63,4 +63,4 @@ def scenario(work_directory):
         return "a second digest was accepted: neither anti-entropy nor two refills copied the acceptance from the recovered node-2"
 
 
-run_with_both_anchor_settings(scenario)
+run_scenario(scenario)

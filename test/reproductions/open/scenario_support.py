@@ -42,9 +42,9 @@ def check_second_digest(mesh, signers, round_number=1, epoch=1, node=0):
         return f"two digests were accepted for eur/{epoch}/{round_number}"
 
 
-def restore_mesh(mesh, signers):
+def restore_mesh(mesh, signers, *flags):
     """Runs `restore --all`, and returns the unused epoch that it then registers."""
-    epoch = int(json.loads(mesh.run_command("restore", "--all", "--yes", "--json").stdout)["unusedEpoch"])
+    epoch = int(json.loads(mesh.run_command("restore", "--all", "--yes", "--json", *flags).stdout)["unusedEpoch"])
     mesh.register_committee("eur", epoch, signers)
     return epoch
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Group 0 boots from machine images that predate `topology add` while group 1 is cut off, and its nodes restart one at a time before the partition ends.
-# Expected: group 0 holds. After a false `resume`, group 1's late reports stop it, and it accepts no second digest. CONTROL=1 omits the rolling restarts.
+# Expected: group 0 holds throughout, and accepts no second digest. CONTROL=1 omits the rolling restarts.
 from leads.rollback_support import *
 
 
@@ -10,7 +10,6 @@ def roll_back_first_group(work_directory):
     mesh.register_committee("eur", 1, signers)
     mesh.stop_nodes(range(5), signal.SIGTERM)
     save_machines(mesh, range(5), "image")
-    # With one start here and one rolling restart below, the result depends on the incarnations' random bits.
     for _ in range(2):
         mesh.stop_nodes(range(5), signal.SIGTERM)
         mesh.start_until_ready(range(5))
@@ -28,17 +27,21 @@ def roll_back_first_group(work_directory):
     mesh.isolate_nodes(range(5))
     mesh.stop_nodes(range(5))
     roll_back_machines(mesh, range(5), "image")
-    start_after_rollback(mesh, range(5))
-    for node in [] if IS_CONTROL or mesh.is_declared else 2 * list(range(5)):
+    mesh.start_nodes(range(5))
+    require_hold(mesh, range(5))
+    for node in [] if IS_CONTROL else 2 * list(range(5)):
         mesh.stop_nodes([node], signal.SIGTERM)
-        mesh.start_until_ready([node])
+        mesh.start_nodes([node])
+        require_hold(mesh, range(5))
     mesh.isolate_nodes([])
-    needs_restore = wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in range(5)), 20)
+    if wait_until(lambda: any(mesh.get_status(node).get("ready") for node in range(5)), 5):
+        return "a rolled-back node is ready after the partition"
+    require_hold(mesh, range(5))
     status = mesh.run_command("status", must_succeed=False)
     response = mesh.decide_certificate(5, sign_certificate("eur", epoch, 1, "pay B", signers[:7]), 3)
-    print(f"needsRestore={needs_restore}; status exits with {status.returncode}; second digest: {describe_response(response)}")
+    print(f"status exits with {status.returncode}; second digest: {describe_response(response)}")
     if response.get("verdict") == ACCEPT:
-        return "group 0 accepted a second digest 20 s after its five witnesses reached it with reports of the lost period"
+        return "group 0 accepted a second digest"
 
 
 run_with_both_anchor_settings(roll_back_first_group)

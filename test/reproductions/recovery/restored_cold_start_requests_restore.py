@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Group 0 is rolled back, its anchors or late reports stop it, and a restore repairs it. The group later restarts with one empty disk.
+# Group 0 is rolled back. Its declared anchors stop it, or late reports do after a false `resume`, and a restore repairs it. The group later restarts with one empty disk.
 # Expected: no node reports needsRestore. CONTROL=1 keeps the disk.
 from leads.rollback_support import *
 
@@ -8,16 +8,16 @@ def roll_back_first_group(work_directory):
     mesh, signers = Mesh(f"{work_directory}/mesh", use_proxy=True), create_signers("bank")
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
-    mesh.stop_nodes(range(5), signal.SIGTERM)
-    save_machines(mesh, range(5), "image")
-    for _ in range(2):
-        mesh.stop_nodes(range(5), signal.SIGTERM)
-        mesh.start_until_ready(range(5))
     epoch = 1
     mesh.run_command("topology", "add", "--nodes", 5)
     mesh.load_endpoints()
     mesh.start_until_ready(range(5, 10))
     mesh.run_command("topology", "activate")
+    mesh.stop_nodes(range(5), signal.SIGTERM)
+    save_machines(mesh, range(5), "image")
+    for _ in range(2):
+        mesh.stop_nodes(range(5), signal.SIGTERM)
+        mesh.start_until_ready(range(5))
     mesh.require_verdict(0, sign_certificate("eur", epoch, 1, "pay A", signers[:7]), ACCEPT)
     list_reporters = lambda: [report["nodeId"] for witness in range(5, 10) for report in mesh.get_status(witness).get("observations", [])]
     if not wait_until(lambda: all(list_reporters().count(f"node-{node}") >= 3 for node in range(5)), 20):
