@@ -101,6 +101,12 @@ func countOperations(fileSystem *memoryFS, action func()) map[string]int {
 	return counts
 }
 
+// getJournalSize reads a copy of the disk, because a checkpoint may rename the journal.
+func (m *memoryFS) getJournalSize() int64 {
+	copied := m.simulateCrash(1)
+	return int64(len(copied.getFile(copied.listJournalNames()[0])))
+}
+
 // gatedFS blocks the writes to segments while gate is locked.
 type gatedFS struct {
 	*memoryFS
@@ -184,7 +190,7 @@ func TestStalledCheckpointDelaysCommitsOnlyWhenTheJournalIsFull(t *testing.T) {
 		})
 		verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
 		require.Equal(t, "the commit waits", store.getDurable() < store.GetEnd(), true)
-		require.Equal(t, "the journal is within its limit", int64(len(fileSystem.getFile(fileSystem.listJournalNames()[0]))) <= expectedSize, true)
+		require.Equal(t, "the journal is within its limit", fileSystem.getJournalSize() <= expectedSize, true)
 		fileSystem.gate.Unlock()
 		require.NoError(t, load.commitPuts(store))
 		verifyCrashImage(t, crashImage{"nothing", fileSystem.simulateCrash(0), load.copyHistory()}, OriginFormatted)
@@ -201,8 +207,9 @@ func TestBusyJournalGrowsUpToItsLimit(t *testing.T) {
 	for _, image := range collectCrashImages(fileSystem, load, func() { load.writeSingleCommits(store, 50) }) {
 		verifyCrashImage(t, image, OriginFormatted)
 	}
-	size := int64(len(fileSystem.getFile(fileSystem.listJournalNames()[0])))
-	if limit := thresholds.maxJournalSize + computeFrameSize(750) + thresholds.journalStepSize; size < thresholds.maxJournalSize || size > limit {
+	size := fileSystem.getJournalSize()
+	// The step that reaches the limit may exceed it, and so may the commit that starts the next checkpoint.
+	if limit := thresholds.maxJournalSize + 2*(computeFrameSize(750)+thresholds.journalStepSize); size < thresholds.maxJournalSize || size > limit {
 		t.Errorf("the journal has %d bytes, expected %d to %d", size, thresholds.maxJournalSize, limit)
 	}
 }
@@ -221,8 +228,23 @@ func TestStoreStartsAndCommitsOnAFullJournalVolume(t *testing.T) {
 		load.writeSingleCommits(store, 50)
 		store.closeStore()
 	}
-	require.Equal(t, "size of the journal", int64(len(fileSystem.getFile(fileSystem.listJournalNames()[0]))), smallLimits.initialJournalSize)
+	require.Equal(t, "size of the journal", fileSystem.getJournalSize(), smallLimits.initialJournalSize)
 	verifyCrashImage(t, crashImage{"nothing", fileSystem.memoryFS, load.copyHistory()}, OriginFormatted)
+}
+
+// The stalled checkpoint will free only one frame, so the next one must begin while the journal has room for its commit.
+func TestSmallStalledCheckpointDoesNotExtendTheJournal(t *testing.T) {
+	fileSystem, load, thresholds := &gatedFS{memoryFS: formatMemoryFS(t, 1)}, newWorkload(1, 30), smallLimits
+	thresholds.segmentSize = 1 << 20
+	store := openStore(t, "store", fileSystem, &thresholds)
+	defer store.closeStore()
+	fileSystem.gate.Lock()
+	store.requestCheckpoint(load.putValue(store, Key{}, 10))
+	require.NoError(t, load.commitPuts(store))
+	time.AfterFunc(50*time.Millisecond, fileSystem.gate.Unlock) // A longer delay can only make the test stricter.
+	load.writeSingleCommits(store, 20)
+	require.NoError(t, store.writer.runTask(store.writer.waitForCheckpoint))
+	require.Equal(t, "size of the journal", fileSystem.getJournalSize(), smallLimits.initialJournalSize)
 }
 
 func TestIdleStoreWritesACheckpoint(t *testing.T) {

@@ -68,6 +68,8 @@ The old journal is deleted before the frame that clears the findings, and both p
   positions. An upgraded node that was killed then salvaged its store. Only the test with killed processes found it, and the check now starts at the active segment.
 - A start on another node's old store upgraded it with this node's new journal. Both nodes were then stale, although the start was refused.
   A start that writes nothing now removes its new journal again.
+- Commits first waited only when the journal was full. After a small checkpoint they could fill all the rest, and the next one then had to extend the file,
+  also on a full volume. A test failed so in 1 of 10 runs. They now wait once they fill half of it.
 
 ## Limits
 
