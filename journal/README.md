@@ -7,9 +7,11 @@ Each entry says what the problem was, what was tried and what failed, as of its 
 
 Decisions:
 
+- [The anchorDirectory setting, and who signs the statement](decisions/anchor-setting-and-resume.md)
+- [Clients no longer audit the mesh, and earlier clients are refused](decisions/delete-client-audits.md)
 - [Signals of stock hypervisors](decisions/hypervisor-signals.md)
+- [The commit journal is the anchor](decisions/journal-is-the-anchor.md)
 - [The time and client of a mark](decisions/mark-audit-fields.md)
-- [A recovery counts trusted owners](decisions/trusted-owners.md)
 - [Recovery, copying and witnesses](decisions/recovery.md)
 - [Detecting wrong disks and rollbacks](decisions/rollback-detection.md)
 - [Stray copies and backups that a restore abandoned](decisions/stray-copies.md)
@@ -87,6 +89,7 @@ Decisions:
 
 - [Hedging, retries and overload](decisions/hedging-and-overload.md)
 - [One overload policy](decisions/isolation.md)
+- [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
 
 Bugs:
@@ -112,6 +115,7 @@ Bugs:
 - [A first read waited for the catch-up after a partition](bugs/read-waits-for-catch-up.md)
 - [Clients locked out peers, probes and the administrator](bugs/reserved-connections.md)
 - [Reads for a hung group exhausted a gateway's descriptors](bugs/service-dials.md)
+- [A silently reverted coordinator accepted a second digest](bugs/silent-coordinator-reuses-request-ids.md)
 - [Lookups and reads kept connections whose packets were dropped](bugs/silent-lookups-and-reads.md)
 - [A silent peer link was never replaced (HANG-12)](bugs/silent-peer-links.md)
 - [A slow name server kept nodes and clients from connecting](bugs/slow-resolver.md)
@@ -125,6 +129,8 @@ Decisions:
 
 - [Package layout](decisions/layout.md)
 - [Operations commands](decisions/operations-commands.md)
+- [A piped payload needs its size](decisions/payload-size.md)
+- [A recovery counts trusted owners](decisions/trusted-owners.md)
 - [Work that is not released](decisions/unreleased-work.md)
 
 Bugs:
@@ -147,6 +153,7 @@ Decisions:
 - [From conflict to stored](decisions/evidence-latency.md)
 - [The evidence stream and its tokens](decisions/evidence-stream.md)
 - [Verifying proofs off the event loop](decisions/proof-verification.md)
+- [One list for the statements without a record](decisions/statement-list.md)
 - [Proofs that are not in the registry log](decisions/unlogged-proofs.md)
 
 Bugs:
@@ -160,11 +167,12 @@ Bugs:
 - [The exposure list changed between runs](bugs/exposure-changed-between-runs.md)
 - [An exposure was complete although a restore may lack epochs](bugs/exposure-ignores-erased-epochs.md)
 - [Forged statements caused a refusal](bugs/forged-merge-refusal.md)
+- [A minority's mark stayed listed although no disk was lost](bugs/intact-disks-keep-minority-mark.md)
 - [A lagging coordinator dropped a conflict on a sealed key](bugs/lagging-coordinator-drops-sealed-conflict.md)
 - [A cut-off group ignores the conflict of newly registered signers outside an epoch](bugs/lagging-group-drops-outsider-conflict.md)
 - [A further seal or parent during a restart made a minority's mark permanent](bugs/later-entry-keeps-mark.md)
-- [A lone mark is listed while two other owners are unreachable (open)](bugs/lone-mark-during-partition.md)
-- [Lost disks make a lagging owner's mark permanent (open)](bugs/lost-disk-keeps-minority-mark.md)
+- [A lone mark is listed while two other owners are unreachable (a limit)](bugs/lone-mark-during-partition.md)
+- [Lost disks make a lagging owner's mark permanent (a limit)](bugs/lost-disk-keeps-minority-mark.md)
 - [A lagging owner's mark was listed permanently](bugs/marks-without-a-quorum.md)
 - [A group that is cut off from a pending proof counts its signer (impossible)](bugs/pending-proof-signer-counts.md)
 - [Pending proofs blocked a recovery](bugs/proof-pages.md)
@@ -193,6 +201,7 @@ Bugs:
 
 Decisions:
 
+- [A gateway's address must be closed to other local users](decisions/gateway-local-users.md)
 - [The gateway](decisions/gateway.md)
 
 Bugs:
@@ -308,6 +317,7 @@ Bugs:
 
 Decisions:
 
+- [A vote dated after its key's removal makes a receipt invalid](decisions/receipts-after-removal.md)
 - [Receipts](decisions/receipts.md)
 
 Bugs:
@@ -324,6 +334,7 @@ Decisions:
 - [When `registry apply` asks](decisions/apply-review.md)
 - [Relating a committee without a traversal](decisions/lineage-index.md)
 - [Lineage and the registry state](decisions/lineage.md)
+- [One value per Paxos ballot](decisions/one-value-per-ballot.md)
 - [Registry log, barrier and gossip](decisions/registry-log.md)
 - [A registry that does not grow with its history](decisions/registry-snapshots.md)
 
@@ -352,7 +363,7 @@ Bugs:
 - [A booted backup of one node marked four intact disks as stale](bugs/booted-backup.md)
 - [A backup passed the anchors after a restore drill](bugs/drilled-backup-passes-anchor.md)
 - [A preview made a rehearsal's updates real](bugs/dry-run-journals-rehearsal.md)
-- [One disk from an interrupted rehearsal stops an intact group (open)](bugs/interrupted-rehearsal-stops-group.md)
+- [One disk from an interrupted rehearsal stops an intact group](bugs/interrupted-rehearsal-stops-group.md)
 - [Backups of an earlier release skip the anchorPath check (open)](bugs/old-backup-drops-anchor-path.md)
 - [One booted backup put a rehearsal's entries into the real registry](bugs/rehearsal-extends-real-log.md)
 - [A rehearsal's `received-updates/` vouched for its own log](bugs/rehearsed-archive-becomes-real.md)
@@ -371,6 +382,7 @@ Decisions:
 
 - [Restore IDs ran ahead of the clock](decisions/restore-ids.md)
 - [The dry run of a restore hid its scope](decisions/restore-plan.md)
+- [A restore replays only what is known to be real](decisions/restore-replays-only-known-facts.md)
 
 Bugs:
 
@@ -383,7 +395,7 @@ Bugs:
 - [A `registry apply` that spanned a restore registered an erased epoch](bugs/apply-spans-restore.md)
 - [A restore of group 0 cleared an auditor's alarm for all groups](bugs/auditor-alarm-after-partial-restore.md)
 - [Two emptied disks confirm the abandoned entries of one salvaged store](bugs/emptied-disks-confirm-abandoned-tail.md)
-- [A registry entry defeats the restore that an unconfirmed tail needs (open)](bugs/entry-after-tail-blocks-restore.md)
+- [A registry entry defeats the restore that an unconfirmed tail needs](bugs/entry-after-tail-blocks-restore.md)
 - [A restore, refills and eight cold starts raised a false rollback alarm](bugs/false-alarm-after-restore-and-refills.md)
 - [A restore of group 0 ignored a proof that every log had lost](bugs/first-group-restore-ignores-lost-proof.md)
 - [An owner forgot a fence, and its group asked for a restore](bugs/forgotten-fence-forces-restore.md)
@@ -397,7 +409,7 @@ Bugs:
 - [A newer backup beside older images blocked the restore](bugs/older-images-block-restore.md)
 - [A restore order made an abandoned log part of the restore](bugs/order-adopts-abandoned-log.md)
 - [A restore of one group cleared the rollback alarm](bugs/partial-restore-cleared-alarm.md)
-- [After a power loss, a restore disputes its own replay (open)](bugs/power-loss-disputes-own-replay.md)
+- [After a power loss, a restore disputes its own replay](bugs/power-loss-disputes-own-replay.md)
 - [Only node-0 kept the received updates](bugs/received-updates-on-one-node.md)
 - [The dispute waited for a disk that no peer could reach](bugs/replaced-survivor-blocks-restore.md)
 - [A plain restore after a later rollback repeated only group 0](bugs/rerun-after-later-rollback.md)
@@ -412,7 +424,7 @@ Bugs:
 - [A restore replayed a rejected update instead of the confirmed one](bugs/restore-rejected-update.md)
 - [A restore reported too little and did too much](bugs/restore-result.md)
 - [A restore reused the IDs of a burst of erased epochs](bugs/restore-reuses-ids-of-a-burst.md)
-- [A plain restore selects its groups too early (open)](bugs/restore-selects-groups-too-early.md)
+- [A plain restore selects its groups too early](bugs/restore-selects-groups-too-early.md)
 - [A restored group asked for a restore again](bugs/restored-cold-start.md)
 - [A resumed restore named an epoch that had been used](bugs/resumed-restore-names-used-epoch.md)
 - [Two restores skipped to the same epoch ID](bugs/skipped-epoch-ids-repeat.md)
@@ -503,6 +515,7 @@ Decisions:
 - [A full disk could neither be pruned nor started on](decisions/full-disk-reserve.md)
 - [Storage commit path](decisions/storage-commit.md)
 - [Storage index](decisions/storage-index.md)
+- [Withholding the log tail of an earlier release](decisions/withheld-log-tail.md)
 
 Bugs:
 
