@@ -208,6 +208,16 @@ func TestJournalCanBePutBackAfterAStartWithoutIt(t *testing.T) {
 	verifyCrashImage(t, crashImage{"nothing", combineDirectories(unmounted, crashed), load.copyHistory()}, OriginFormatted)
 }
 
+// After the release the owner may acknowledge commits, which the absent journal lacks.
+func TestJournalThatIsPutBackAfterTheReleaseMismatches(t *testing.T) {
+	original := formatMemoryFS(t, 1)
+	unmounted := combineDirectories(original, newMemoryFS(1))
+	store := openMemoryStore(t, unmounted)
+	defer store.closeStore()
+	require.NoError(t, store.ReleaseJournal())
+	verifyImageWithFindings(t, crashImage{"nothing", combineDirectories(unmounted.simulateCrash(0), original), history{}}, OriginFormatted, JournalMismatched)
+}
+
 func TestSalvagedStoreStillMatchesItsJournal(t *testing.T) {
 	fileSystem, load, summaries := buildClosedStore(t, 20)
 	store := openMemoryStore(t, fileSystem)
