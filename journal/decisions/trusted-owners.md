@@ -77,5 +77,8 @@ harmless, so only their reset must precede the write that relies on it.
 
 In the simulator, a restart of one node, of a group or of the mesh ends within 200 ms if every node answers (`TestRecoveryThatEveryNodeAnswersWaitsForNoTimeout`).
 
+Two runs of `qcmesh chaos --nodes 12 --duration 30s --rate 200`, each with all processes on one CPU, ended with no unresolved request and no violation. The earlier
+recovery of over 60 s on one CPU did not recur in them, and its cause is still unknown.
+
 Restore seed 71001727 of the earlier simulator held a group of three until a restore. Its trace shows one empty disk, and a second node whose address led to a stale copy while the current disk
 ran elsewhere. Two of the three reachable disks were stale, so the hold was right, and the schedule had left the fault bound.
