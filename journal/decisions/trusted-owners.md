@@ -63,7 +63,8 @@ Nothing is stored, so a restart of the witnesses or of the owners ends the detec
 
 ## Waits
 
-The 1 s for further owners and witnesses starts when the answers suffice, not at the start: machines that boot over minutes would otherwise never get it. No later attempt waits
+The 1 s for further owners and witnesses starts when the answers suffice, not at the start: machines that boot over minutes would otherwise never get it. The first version started it again whenever the answers ceased to suffice. Under load each report of an active peer overtakes its last reply, so a node never rejoined while a site was down.
+One of 2,500 schedules in groups of five showed it (`TestRestartWhileASiteIsDownEndsUnderLoad`). No later attempt waits
 for an owner that has missed it. A cold start copies every trusted or unvouched owner that has answered, however long that takes, because a slow copy may be from the only intact disk. The exception is a peer whose
 log must be compared from its start. It gets 1 s if the others suffice.
 
@@ -75,6 +76,9 @@ harmless, so only their reset must precede the write that relies on it.
 ## Checks
 
 In the simulator, a restart of one node, of a group or of the mesh ends within 200 ms if every node answers (`TestRecoveryThatEveryNodeAnswersWaitsForNoTimeout`).
+
+Two runs of `qcmesh chaos --nodes 12 --duration 30s --rate 200`, each with all processes on one CPU, ended with no unresolved request and no violation. The earlier
+recovery of over 60 s on one CPU did not recur in them, and its cause is still unknown.
 
 Restore seed 71001727 of the earlier simulator held a group of three until a restore. Its trace shows one empty disk, and a second node whose address led to a stale copy while the current disk
 ran elsewhere. Two of the three reachable disks were stale, so the hold was right, and the schedule had left the fault bound.
