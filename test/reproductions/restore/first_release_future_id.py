@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # unused_epoch_is_named_twice.py without a wrong clock: a884166 runs `restore --all` twice, which takes an ID in the future. CONTROL=1 runs it once.
+import harness
 from storage.anchor_support import *
 
 
@@ -12,7 +13,7 @@ def run_test(work_directory):
     for _ in range(1 if IS_CONTROL else 2):
         mesh.run_command("restore", "--all")
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    upgrade_nodes(mesh, NODES)
+    install_current_release(mesh, NODES)
     save_machines(mesh, NODES, "image")
     replace_tree(f"{mesh.directory}/admin", f"{work_directory}/admin")
     epochs = []

@@ -1,4 +1,5 @@
 """A group of a884166 whose salvaged stores end with registry entries that a restore has abandoned."""
+import harness, re
 from storage.anchor_support import *
 
 
@@ -43,7 +44,7 @@ def upgrade_mesh_with_abandoned_tails(work_directory, survivors, has_damage=True
     size = get_log_size(mesh, 0)
     mesh.stop_nodes(NODES, signal.SIGTERM)
 
-    upgrade_nodes(mesh, NODES)
+    install_current_release(mesh, NODES)
     mesh.start_nodes(NODES)
     require_condition(lambda: mesh.wait_until_held(NODES), "the request for a statement")
     if has_damage and any(get_log_size(mesh, node) >= size for node in survivors):
@@ -56,8 +57,8 @@ def start_with_empty_data(mesh, nodes):
     for node in nodes:
         mesh.replace_data(node, None)
     mesh.start_nodes(nodes)
-    if not mesh.wait_until_held(NODES):
-        raise RuntimeError(f"the nodes name no command: {mesh.describe_nodes(NODES)}")
+    require_condition(lambda: all("nodeId" in mesh.get_status(node) for node in nodes), "the emptied nodes' status")
+    require_hold(mesh, [0, 1])
     time.sleep(2)  # gossip
 
 

@@ -2,6 +2,7 @@
 # Under the release a884166, three signers are quarantined and the registry changes afterwards. After the upgrade the administrator runs
 # `status`, `record` and `evidence list`, which copy the log's proofs to the journal. Whole machines then return to images from before the proofs.
 # Expected: the signers do not count after `restore --all`. CONTROL=1 omits the registry change.
+import harness
 from storage.anchor_support import *
 
 

@@ -1,5 +1,5 @@
 """The set-up and the checks of scripts that roll back, damage or upgrade anchors."""
-import harness, re
+import re
 from open.scenario_support import *
 
 ROLLBACK_VARIANTS = ("declared", "undeclared", "falsely-resumed")
@@ -22,8 +22,7 @@ def run_rollback_variants(scenario, variants=ROLLBACK_VARIANTS):
 
 def wait_after_rollback(mesh, nodes):
     """Requires that nodes hold, and that declared ones offer no `resume`. A false `resume` then makes them ready, if the variant has one."""
-    if not mesh.wait_until_held(nodes):
-        raise RuntimeError(f"the rolled-back nodes {list(nodes)} do not hold: {mesh.describe_nodes(nodes)}")
+    require_hold(mesh, nodes)
     if default_settings["has_false_resume"]:
         mesh.resume_groups("--group", ",".join({str(node // mesh.replica_count) for node in nodes}))
         require_condition(lambda: mesh.wait_until_ready(nodes), "ready nodes after the false resume")
@@ -74,13 +73,6 @@ def set_anchor_directory(mesh, nodes, directory):
     for node in nodes:
         edit_config(f"{mesh.directory}/nodes/node-{node}/config.json",
                     lambda config: config.update(anchorDirectory=directory) if directory else config.pop("anchorDirectory", None))
-
-
-def upgrade_nodes(mesh, nodes):
-    """Selects the current release for the next start of the stopped nodes, and declares their anchors if mesh.is_declared."""
-    harness.QCMESH = QCMESH
-    if mesh.is_declared:
-        set_anchor_directory(mesh, nodes, "../../anchors")
 
 
 def read_log_lines(mesh, node, text):

@@ -3,6 +3,7 @@
 # MODE=restored (default): the test boot rehearses `restore --all` and registers the next epoch. MODE=nine: a live snapshot is booted nine times.
 # MODE=released: the backup was made and booted twice by RELEASED_QCMESH, before the upgrade.
 # Expected: the anchors reveal the rollback. CONTROL=1 boots the backup twice with the current release, without a restore.
+import harness
 from storage.anchor_support import *
 
 MODE = os.environ.get("MODE", "restored")

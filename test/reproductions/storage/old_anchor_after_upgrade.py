@@ -2,6 +2,7 @@
 # data/ is on its own volume. The root volumes are imaged under a884166, the group restarts once, is upgraded, and accepts a release. The root volumes then return
 # to their images, with every data/ intact. Expected: a declared journal survives, so `resume` suffices. An undeclared one is lost, so the group needs a restore.
 # CONTROL=1 omits the restart before the upgrade.
+import harness
 from storage.anchor_support import *
 
 
@@ -14,7 +15,7 @@ def run_test(work_directory):
     if not IS_CONTROL:
         mesh.start_until_ready(NODES)
         mesh.stop_nodes(NODES, signal.SIGTERM)
-    upgrade_nodes(mesh, NODES)
+    install_current_release(mesh, NODES)
     mesh.start_with_resume(NODES)
     mesh.register_committee("eur", 1, signers)
     accept_first_digest(mesh, signers)

@@ -2,6 +2,7 @@
 # A group of a884166 is restarted, accepts a certificate and loses power. It then starts with this release, on intact disks.
 # Expected (DUR-02, DUR-08): it needs only the upgrade's `resume`. CONTROL=1 kills the nodes without the power loss.
 # RELEASE=d04990d restores the group instead of restarting it. STOP=term stops the nodes cleanly before the power loss.
+import harness
 from storage.anchor_support import *
 from reports.volume import Volume
 
