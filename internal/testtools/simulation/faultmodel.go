@@ -16,7 +16,7 @@ type faultBound struct {
 	silent, stale *node
 	// unbounded are the owners of a group in which any number of disks may be stale. It may then need a restore.
 	unbounded []*node
-	// isExceeded means that this group has had fewer intact disks than a majority.
+	// isExceeded means that the faults may have forced a restore.
 	isExceeded bool
 }
 

@@ -104,6 +104,41 @@ func (m *mesh) restoreIfAsked(owners []*node) {
 	}
 }
 
+// restoreIfEntryIsAmbiguous covers the hold of rule 5: a silent proposer has left two values for
+// one ballot, and an untrusted acceptor may have voted for either. Every other mesh must settle.
+func (m *mesh) restoreIfEntryIsAmbiguous() {
+	deadline, isAmbiguous := m.now+progressTimeout/2, false
+	m.runUntil(func() error {
+		if isAmbiguous = m.now > deadline && m.hasAmbiguousEntry(); isAmbiguous {
+			return nil
+		}
+		return m.checker.checkSettled()
+	})
+	if isAmbiguous {
+		m.bound.isExceeded = true
+		m.restoreGroup(topology.RegistryGroup)
+	}
+}
+
+// hasAmbiguousEntry reports whether the silent owner, the unknown votes and the holders of a value form a majority for two values.
+func (m *mesh) hasAmbiguousEntry() bool {
+	holderCounts := make(map[string]int)
+	for _, n := range m.getOwners(topology.RegistryGroup) {
+		if voter := n.findVoter(); voter != nil && n != m.bound.silent {
+			if register := voter.verifier.Log.GetAcceptorState(); register.HasValue() {
+				holderCounts[string(register.Value)]++
+			}
+		}
+	}
+	possibleCount := 0
+	for value, count := range holderCounts {
+		if value != "" && 1+holderCounts[""]+count >= m.layout.Majority() {
+			possibleCount++
+		}
+	}
+	return possibleCount > 1 || 1+holderCounts[""] >= m.layout.Majority()
+}
+
 // restoreGroup ends the hold of a group whose disks have no abandoned registry entries.
 func (m *mesh) restoreGroup(group topology.GroupID) {
 	m.stopFaults()

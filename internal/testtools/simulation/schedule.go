@@ -130,6 +130,9 @@ func (w *workload) runFaults() {
 		m.restoreIfAsked(m.bound.unbounded)
 	}
 	accused := m.checker.logged.accused
+	if m.bound.silent != nil {
+		m.restoreIfEntryIsAmbiguous()
+	}
 	m.waitUntilSettled()
 	m.markIf(evidenceAfterFaults, m.checker.logged.accused != accused)
 	w.finishUpdates()
