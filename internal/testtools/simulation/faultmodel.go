@@ -55,7 +55,10 @@ func (m *mesh) canBeDuplicated(n *node) bool {
 	if silent := m.bound.silent; silent != nil && silent.group == n.group {
 		return n == m.bound.stale || n == silent
 	}
-	return m.countOwners(n.group, func(owner *node) bool { return owner != n && !owner.isStale() }) >= m.layout.Majority()
+	// Once the group has started, a disk that was never active equals the oldest backup.
+	hasStarted := m.countOwners(n.group, func(owner *node) bool { return owner.incarnation != 0 }) >= m.layout.Majority()
+	isIntact := func(owner *node) bool { return owner != n && !owner.isStale() && (owner.incarnation != 0 || !hasStarted) }
+	return m.countOwners(n.group, isIntact) >= m.layout.Majority()
 }
 
 func (n *node) hasCopy() bool { return len(n.disks) > 1 || n.original != nil }
