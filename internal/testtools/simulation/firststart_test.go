@@ -34,6 +34,7 @@ func TestFirstStartNeedsEveryOwner(t *testing.T) {
 		s.reinstallNodes(s.nodes[:5]...)
 		s.runFor(longWait)
 		s.sendStatement(s.signStatement(true))
+		s.sendStatement(s.signStatement(false))
 		s.requireNoFirstStart(s.nodes[:5]...)
 		s.nodes[5].start()
 		s.requireNoFirstStart(s.nodes...)
@@ -75,4 +76,22 @@ func TestFirstStartIsUnattendedWithUndeclaredAnchors(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+// The registry group is installed again while the other group is down.
+func TestResumeMakesNoFirstStart(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		s.decideAll(s.moveToGroup(certificateX, 0))
+		s.crashAllNodes()
+		owners := s.getOwners(0)
+		s.reinstallNodes(owners...)
+		s.runFor(longWait)
+		s.sendStatement(s.signStatement(false))
+		s.requireNoFirstStart(owners...)
+		s.startAllNodes()
+		s.requireNoFirstStart(owners...)
+		approveLogs(s.getOwners(1)...)
+		s.runUntil(s.checker.checkLogsEqual)
+		s.restoreMesh()
+	})
 }

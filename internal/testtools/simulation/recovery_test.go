@@ -70,9 +70,8 @@ func TestRecoveryDoesNotWaitForSlowestCopy(t *testing.T) {
 }
 
 func (s *scenario) expectStillRecovering(n *node) {
-	s.t.Helper()
 	if s.runFor(longWait); n.getProcess().verifier.Active {
-		s.t.Fatalf("%s is active, expected it to wait for more peers", n.id)
+		reportViolation("P5", "%s is active, expected it to wait for more peers", n.id)
 	}
 }
 
@@ -272,8 +271,8 @@ func TestCopyIncludesRecordsOfUnknownEpoch(t *testing.T) {
 
 		partition := s.dropPackets(hasType[*wire.LogEntries], matchSender(s.getOwners(0)...))
 		a.restartFrom(a.salvageImage(host.SpaceRegistryLog))
-		b.restartProcess()
-		s.waitForRecovery(a, b)
+		s.waitForRecovery(a)
+		s.restartSequentially(b)
 		s.network.removeFilter(lag)
 		s.network.removeFilter(partition)
 
