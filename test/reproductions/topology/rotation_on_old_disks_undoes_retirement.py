@@ -39,7 +39,7 @@ def run_test(work_directory):
             print(run_verbose(backup, "authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "2s", *os.environ.get("EXTRA", "").split()).stderr[:400])
             if not os.environ.get("REPEAT"):
                 break
-    result = run_verbose(backup, "restore", "--all", "--yes", "--timeout", "10s")
+    result = run_verbose(backup, "restore", "--all", "--yes", "--timeout", "10s", *list_confirmation_flags(mesh))
     if result.returncode:
         run_verbose(backup, "restore", "--group", 0, "--yes", "--timeout", "10s")
     if result.returncode and os.environ.get("REPAIR"):
