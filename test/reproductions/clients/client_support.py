@@ -16,7 +16,7 @@ class Gateway:
         self.socket_path, self.log_path = socket_path, socket_path + ".log"
         with open(self.log_path, "a") as log:
             self.process = start_process([*prefix, QCMESH, "gateway", "--client-directory", client_directory, "--listen", f"unix:{socket_path}"], stderr=log)
-        if not wait_until(lambda: os.path.exists(socket_path), 10):
+        if not wait_until(lambda: is_listening(socket_path), 10):
             raise RuntimeError("setup: the gateway did not start")
 
     def call_method(self, method, request, service="qcmesh.v1.VerifierService"):

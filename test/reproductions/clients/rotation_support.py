@@ -3,7 +3,7 @@ import atexit, datetime, http.client, json, os, shutil, socket, subprocess, time
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from harness import QCMESH, wait_until
+from harness import QCMESH, wait_until, is_listening
 
 
 def start_process(arguments, **options):
@@ -24,7 +24,7 @@ class Gateway:
         self.socket_path, self.log_path = socket_path, socket_path + ".log"
         with open(self.log_path, "a") as log:
             self.process = start_process([QCMESH, "gateway", "--client-directory", client_directory, "--listen", f"unix:{socket_path}"], stderr=log)
-        if not wait_until(lambda: os.path.exists(socket_path), 10):
+        if not wait_until(lambda: is_listening(socket_path), 10):
             raise RuntimeError("setup: the gateway did not start")
 
     def call_method(self, method, request):
