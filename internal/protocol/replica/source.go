@@ -45,7 +45,10 @@ func (r *Replica) handleFetch(from host.Peer, slot int, m *wire.Fetch) {
 	reply := &wire.FetchReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Records: make([]wire.StoredRecord, 0, len(m.Positions))}
 	r.serveCopy(from, &r.servedFetchCounts[slot], maxOpenFetches, reply, &reply.CopyHeader, func(job *pacing.Pacer) error {
 		return r.host.Store.ReadRecords(m.Positions, func(key storage.Key, value []byte) {
-			reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
+			// After a revert of this process's memory, a position that it has listed may hold metadata.
+			if key.Space < host.FirstMetadataSpace {
+				reply.Records = append(reply.Records, wire.StoredRecord{Key: key, Value: bytes.Clone(value)})
+			}
 			job.RecordStep()
 		})
 	})

@@ -58,7 +58,7 @@ func (m *mesh) canBeDuplicated(n *node) bool {
 	// Once the group has started, a disk that was never active equals the oldest backup.
 	hasStarted := m.countOwners(n.group, func(owner *node) bool { return owner.incarnation != 0 }) >= m.layout.Majority()
 	isIntact := func(owner *node) bool {
-		return owner != n && !owner.isStale() && (owner.incarnation != 0 || !hasStarted)
+		return owner != n && !owner.isStale() && !owner.awaitsLateReport && (owner.incarnation != 0 || !hasStarted)
 	}
 	return m.countOwners(n.group, isIntact) >= m.layout.Majority()
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 const (
@@ -58,5 +60,25 @@ func TestCopyWaitsForReorderedFetchReply(t *testing.T) {
 		replies := s.holdPackets(matchesReply)
 		s.runFor(longWait)
 		s.releasePackets(replies)
+	})
+}
+
+// A fetch names positions. The silent owner has written a registry entry at the position that it had listed for X.
+func TestFetchFromASilentOwnerStopsNoPeer(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		silent, lagging := s.nodes[4], s.nodes[5]
+		snapshot := s.takeIdleSnapshots(silent)[0]
+		s.dropPackets(hasType[*wire.Merge], matchReceiver(lagging))
+		s.dropPackets(hasType[*wire.Report], func(p *packet) bool { return p.from.node != silent })
+		s.dropPackets(hasType[*wire.WitnessReply])
+		fetches := s.holdPackets(hasType[*wire.Fetch], matchSender(lagging))
+		s.expectVerdict(s.nodes[0].getProcess().submit(certificateX), certificate.VerdictAccept)
+		s.waitUntilHeld(fetches)
+		snapshot.resumeProcess(resumption{})
+		s.proposeValue(s.nodes[0].getProcess(), "after the revert")
+		// The sizes of the writes decide whether the positions coincide, so the scenario makes them.
+		entry := silent.current.findRecord(storage.Key{Space: host.SpaceRegistryLog, Round: s.checker.log.Size() - 1})
+		fetches.held[0].message.(*wire.Fetch).Positions[0] = entry.Position
+		s.expectUndisturbed([]*process{lagging.getProcess()}, func() { s.releasePackets(fetches) })
 	})
 }

@@ -30,6 +30,7 @@ func (m *mesh) observeStatus(p *process) {
 		return
 	}
 	o, group, status := &m.operator, p.node.group, p.verifier.Recovery.GetStatus()
+	p.wasTrusted = status.Trust == quorum.Trusted
 	if status.NeedsRestore && !o.hasAskedForRestore {
 		m.logf("%s waits for %s", p, status.WaitingFor)
 		o.hasAskedForRestore = true

@@ -55,6 +55,8 @@ type process struct {
 	activationEnd storage.Position
 	// hasRecovered is set once the log is durable up to activationEnd.
 	hasRecovered bool
+	// wasTrusted is the trust in the disk during the latest recovery.
+	wasTrusted bool
 	// hasBeenActive is set when an active verifier begins to recover again.
 	hasBeenActive bool
 	// snapshotSize is the log size of the registry snapshot from which the process started.
@@ -200,6 +202,7 @@ func (p *process) detectRecovery() {
 	p.hasRecovered, p.disk.machine.incarnation, p.disk.machine.needsStatement = true, incarnation, false
 	// A copy with a revoked key cannot supersede its replacement, whatever its incarnation.
 	if incarnation > n.incarnation || n.current == nil && (!p.hadDuplicate || p.disk.keyGeneration > n.incarnationKeyGeneration) {
+		n.awaitsLateReport = p.wasTrusted && p.disk != n.current
 		if n.current == nil {
 			n.foreignFence = 0 // It may be that of a history which a rollback has erased.
 		}

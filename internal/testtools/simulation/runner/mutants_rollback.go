@@ -32,6 +32,7 @@ func init() {
 			{"protocol/registrylog/source.go", "Size() > intactSize", "Size() >= max(intactSize, 1)"},
 		}},
 		mutant{"restore: an abandoned order on a stale disk", []edit{{"protocol/recovery/recovery.go", "s.RestoreID = 0", ""}}},
+		mutant{"snapshot: a fetch that returns metadata", []edit{{"protocol/replica/source.go", "if key.Space < host.FirstMetadataSpace {", "if true {"}}},
 		mutant{"snapshot: cursors into reused positions", []edit{{disruption, "r.records.ForgetBoots(0)", ""}}},
 	)
 }
