@@ -25,6 +25,7 @@ func (g *globalOptions) printAuthority(result *admin.Authority) error {
 
 func newEnrollCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "enroll --recovery-key FILE", Short: "Name the offline key that can replace a lost or stolen authority key", Args: cobra.NoArgs}
+	addQuorumFlag(command)
 	path := command.Flags().String("recovery-key", "", "Ed25519 private key `file` outside the mesh directory, created if absent")
 	requireFlags(command, "recovery-key")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
@@ -38,12 +39,13 @@ func newEnrollCommand(global *globalOptions) *cobra.Command {
 
 func newRotateCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "rotate --recovery-key FILE", Short: "Replace the authority key; the old one is not needed, and can then change nothing", Args: cobra.NoArgs}
+	addQuorumFlag(command)
 	var options admin.RotationOptions
 	command.Flags().StringVar(&options.RecoveryKeyPath, "recovery-key", "", "`file` of the enrolled recovery key")
 	command.Flags().StringVar(&options.NextRecoveryKeyPath, "next-recovery-key", "", "also replace the recovery key with this `file`, created if absent")
 	command.Flags().BoolVar(&options.DiscardNewerAddressBook, "discard-address-book", false, "override a newer address book that a stolen key signed")
-	reinstated := command.Flags().StringSlice("reinstate", nil, "`nodes` whose keys stay valid, even if a discarded address book or that of a stopped node revokes them")
-	options.Confirm = addConfirmationFlag(command, "continue even if revocations or groups of the discarded address book stay")
+	reinstated := command.Flags().StringSlice("reinstate", nil, "`nodes` that get new keys for their existing disks, if their keys are revoked")
+	options.Confirm = addConfirmationFlag(command, "continue even if keys become revoked, or revocations or groups of the discarded address book stay")
 	requireFlags(command, "recovery-key")
 	return global.bindAdminWith(admin.OpenWithoutAuthorityKey, command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {
 		if options.ReinstatedNodes, err = parseEach(*reinstated, topology.ParseNodeID); err != nil {

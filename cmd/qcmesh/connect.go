@@ -20,6 +20,13 @@ func addTimeoutFlag(command *cobra.Command) *admin.Options {
 	return options
 }
 
+const withoutQuorumFlag = "without-quorum"
+
+// addQuorumFlag is for a command that changes the address book.
+func addQuorumFlag(command *cobra.Command) {
+	command.Flags().Bool(withoutQuorumFlag, false, "proceed although no majority of group 0 answers; use only the newest copy of the admin directory")
+}
+
 // bindAdmin makes command call run with the keys in the admin directory, which it locks from before it reads them.
 func (g *globalOptions) bindAdmin(command *cobra.Command, run runFunc[*admin.Admin]) *cobra.Command {
 	return g.bindAdminWith(admin.Open, command, run)
@@ -61,6 +68,7 @@ func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(con
 		}
 		defer mesh.Close()
 		mesh.Options = *options
+		mesh.WithoutQuorum, _ = command.Flags().GetBool(withoutQuorumFlag) // Most commands lack the flag.
 		return run(command.Context(), mesh, arguments)
 	}
 	return command

@@ -77,6 +77,7 @@ func newRenewCommand(global *globalOptions) *cobra.Command {
 
 func newRevokeCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Permanently reject an identity on every node, open connections included", Args: cobra.ExactArgs(1)}
+	addQuorumFlag(command)
 	confirm := addConfirmationFlag(command, "continue even if a group loses its majority")
 	allowNode := command.Flags().Bool("force", false, "allow revoking a node, which then stops until \"topology replace\" gives it a new key")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {

@@ -49,6 +49,7 @@ func (g *globalOptions) printTopologyChange(change *admin.TopologyChange, nextSt
 
 func newAddCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "add --nodes N", Short: "Create the nodes of new groups", Args: cobra.NoArgs}
+	addQuorumFlag(command)
 	nodeCount := command.Flags().Int("nodes", 0, "number of new nodes, a multiple of the replica count")
 	hostsPath := command.Flags().String("hosts", "", "`file` with one \"host [site]\" per line (default the current hosts)")
 	requireFlags(command, "nodes")
@@ -70,6 +71,7 @@ func newAddCommand(global *globalOptions) *cobra.Command {
 
 func newActivateCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "activate", Short: "Let new committee epochs use the added groups, once their nodes are ready", Args: cobra.NoArgs}
+	addQuorumFlag(command)
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {
 		groups, err := mesh.ActivateGroups(ctx)
 		if err != nil {
@@ -84,6 +86,7 @@ func newActivateCommand(global *globalOptions) *cobra.Command {
 func newReplaceCommand(global *globalOptions) *cobra.Command {
 	var host meshdirectory.Host
 	command := &cobra.Command{Use: "replace NODE", Short: "Prepare a stopped node to start on a new host with an empty disk", Args: cobra.ExactArgs(1)}
+	addQuorumFlag(command)
 	confirm := addConfirmationFlag(command, "continue even if the group may lose a majority of its disks")
 	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
 	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
@@ -119,6 +122,7 @@ func newDrainCommand(global *globalOptions) *cobra.Command {
 
 func newRetireCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "retire GROUP...", Short: "Permanently remove drained groups whose epochs are all pruned", Args: cobra.MinimumNArgs(1)}
+	addQuorumFlag(command)
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		groups, err := parseEach(arguments, parseGroupID)
 		if err != nil {

@@ -10,7 +10,10 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-func (s *server) ListUntrustedCallers(_ context.Context, request *qcmeshv1.ListUntrustedCallersRequest) (*qcmeshv1.ListUntrustedCallersResponse, error) {
+func (s *server) ListUntrustedCallers(ctx context.Context, request *qcmeshv1.ListUntrustedCallersRequest) (*qcmeshv1.ListUntrustedCallersResponse, error) {
+	if err := s.confirmCaller(ctx); err != nil {
+		return nil, err
+	}
 	var certificates []*x509.Certificate
 	for index, encoded := range request.CaCertificates {
 		certificate, err := x509.ParseCertificate(encoded)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -74,6 +75,17 @@ func waitForCurrentLog(ctx context.Context, v *protocol.Verifier, done func(erro
 func (s *server) confirmCaller(ctx context.Context) error {
 	_, err := callLoop(ctx, s, func(_ *protocol.Verifier, done func(struct{}, error)) { done(struct{}{}, nil) })
 	return err
+}
+
+// requireCurrentLog runs confirmCaller before next.
+func (s *server) requireCurrentLog(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := s.confirmCaller(r.Context()); err != nil {
+			api.WriteError(w, r, connect.CodeOf(err), err)
+			return
+		}
+		next(w, r)
+	}
 }
 
 // recheckCaller returns an error if the caller of ctx, if it has one, is revoked now. The

@@ -170,16 +170,14 @@ func TestRotationOfTheRecoveryKeyRunsAgain(t *testing.T) {
 	mesh.RunCommand(exitSuccess, arguments...).RequireText("Generation: 3")
 }
 
-func TestEnrollmentNeedsAMajorityOfEveryGroup(t *testing.T) {
+func TestEnrollmentKeepsTheRevocationOfAStoppedGroup(t *testing.T) {
 	t.Parallel()
-	mesh, path := meshtest.StartMesh(t, 10), filepath.Join(t.TempDir(), "recovery.pem")
-	mesh.KillNodes(7, 8, 9)
-	mesh.RunCommand(exitError, "authority", "enroll", "--recovery-key", path).RequireText("could undo a revocation")
-	meshtest.RequireNoError(t, mesh.Start(7))
-	meshtest.WaitUntil(t, func() error {
-		_, err := mesh.OpenAdmin().EnrollRecoveryKey(t.Context(), path)
-		return err
-	})
+	mesh := meshtest.StartMesh(t, 10)
+	old := backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-9", "--force")
+	mesh.KillNodes(meshtest.ListOwners(1)...)
+	old.runCommand(exitSuccess, "authority", "enroll", "--recovery-key", filepath.Join(t.TempDir(), "recovery.pem"))
+	meshtest.RequireEqual(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{9})
 }
 
 // waitForNodeStatus returns an administrator's client, and the node's URL and status. The node need not be ready.

@@ -42,7 +42,8 @@ func TestDiscardedBookKeepsItsRevocations(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
 	old.rotateAuthority(exitError).RequireText("[node-3 node-4] stay revoked", "--yes")
 	old.rotateAuthority(exitSuccess, "--reinstate", "node-3", "--yes")
-	require.Equal(t, "revocations of node-3 and node-4", []bool{old.readKeys(3).IsRevoked(0), old.readKeys(4).IsRevoked(0)}, []bool{false, true})
+	require.Equal(t, "nodes with a revoked key", old.listRevokedOwners(0), []topology.NodeID{3, 4})
+	require.Equal(t, "nodes without a key", old.listKeylessOwners(0), []topology.NodeID{4})
 }
 
 func TestMeshStartsAfterABookWithRetiredAndUnusedGroupsIsDiscarded(t *testing.T) {

@@ -33,11 +33,11 @@ func TestBackupWithAHigherVersionKeepsRevocationsInARotation(t *testing.T) {
 			mesh.StartNodes(4)
 			mesh.KillNodes(meshtest.ListOwners(0)...)
 			if isRotated {
-				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s", "--yes"})...).RequireText("no majority of a group answers", "--reinstate")
-				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4"})...).RequireText("generation 2")
+				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s", "--yes"})...).RequireText("nodes of group 0 answer", "--without-quorum")
+				old.rotateOffline(mesh, meshtest.ListOwners(0)...)
 			} else {
-				old.runCommand(exitSuccess, "topology", "replace", "node-3")
-				old.runCommand(exitSuccess, "topology", "replace", "node-3")
+				old.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")
+				old.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")
 			}
 			mesh.StartNodes(meshtest.ListOwners(0)...)
 			old.runCommand(exitError, "topology", "activate").RequireText("out of date")
@@ -59,8 +59,8 @@ func TestEitherAdminDirectoryMergesDivergentAddressBooks(t *testing.T) {
 			mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
 			mesh.StartNodes(4)
 			mesh.KillNodes(meshtest.ListOwners(0)...)
-			operator.runCommand(exitSuccess, "topology", "replace", "node-3")
-			operator.runCommand(exitSuccess, "topology", "replace", "node-3")
+			operator.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")
+			operator.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")
 			require.NoError(t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, 3), config.GetNodeDirectory(operator.directory, 3)))
 			mesh.StartNodes(meshtest.ListOwners(0)...)
 			if !usesCopy {

@@ -16,18 +16,6 @@ func expectKnownIssue(t *testing.T, isShown bool) {
 	}
 }
 
-func TestKnownIssueRotationLosesARevocationThatNoAnsweringNodeHas(t *testing.T) {
-	t.Parallel()
-	mesh := meshtest.StartMesh(t, 5)
-	old, lost := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
-	mesh.KillNodes(meshtest.ListOwners(0)...)
-	lost.runCommand(exitSuccess, "topology", "replace", "node-4")
-	require.Equal(t, "revocation of node-4", lost.readKeys(4).IsRevoked(0), true)
-	mesh.StartNodes(meshtest.ListOwners(0)...)
-	old.rotateAuthority(exitSuccess, "--yes")
-	expectKnownIssue(t, !old.readKeys(4).IsRevoked(0))
-}
-
 func TestKnownIssueTopologyChangeAdoptsAThiefsAddressBook(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)

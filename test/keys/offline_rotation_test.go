@@ -23,15 +23,13 @@ func TestOfflineRotationUndoesNoRetirementAndDisablesTheOldKey(t *testing.T) {
 	mesh.RegisterCommittee("eur") // This commits the earlier writes.
 	superseded := copyAdminDirectory(t, mesh)
 	mesh.KillNodes(nodes...)
-	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8,node-9").RequireText("generation 2")
-	for _, node := range nodes {
-		writeFile(t, filepath.Join(config.GetNodeDirectory(mesh.Directory, node), config.AddressBookFile), old.readAddressBook())
-	}
+	old.rotateOffline(mesh, meshtest.ListOwners(0, 1)...)
+	old.copyAddressBook(mesh, nodes...)
 	mesh.StartNodes(nodes...)
 	for _, node := range nodes {
 		requireOldKeyRejected(t, superseded, node)
 	}
-	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-0,node-1,node-2,node-3,node-4").RequireText("Generation: 3")
+	old.rotateAuthority(exitSuccess, "--yes").RequireText("Generation: 3")
 	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
 }
 
@@ -47,10 +45,8 @@ func TestKeyOfARejectedRotationSurvivesAnOldDisk(t *testing.T) {
 	superseded, nodes := copyAdminDirectory(t, mesh), append(meshtest.ListOwners(0), meshtest.ListOwners(1)...)
 	rollBack := mesh.BackUpDisks(7)
 	mesh.KillNodes(nodes...)
-	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4").RequireText("generation 2")
-	for _, node := range meshtest.ListOwners(0) {
-		writeFile(t, filepath.Join(config.GetNodeDirectory(mesh.Directory, node), config.AddressBookFile), old.readAddressBook())
-	}
+	old.rotateOffline(mesh, meshtest.ListOwners(0)...)
+	old.copyAddressBook(mesh, meshtest.ListOwners(0)...)
 	mesh.StartNodes(nodes...)
 	meshtest.WaitUntil(t, func() error {
 		_, err := os.Stat(filepath.Join(config.GetNodeDirectory(mesh.Directory, 7), "unadopted-address-book.bin"))
@@ -93,7 +89,7 @@ func TestUnreadyNodeRejectsTheAddressesOfARotationWithoutItsRetirement(t *testin
 	mesh.RunCommand(exitSuccess, "topology", "retire", "1")
 	mesh.RegisterCommittee("eur") // This commits the earlier writes.
 	mesh.KillNodes(meshtest.ListOwners(0)...)
-	old.rotateAuthority(exitError, "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3,node-4,node-5,node-6,node-7,node-8,node-9").
+	old.rotateOffline(mesh, meshtest.ListOwners(0, 1)...).
 		RequireText("node-0 has not confirmed generation 2", "before it starts: unavailable") // The warning has the node's error.
 	meshtest.RequireNoError(t, mesh.Start(0, 1, 2, 3))
 	loaded, err := meshdirectory.LoadMesh(old.directory)
@@ -110,12 +106,17 @@ func TestUnreadyNodeRejectsTheAddressesOfARotationWithoutItsRetirement(t *testin
 	meshtest.RequireEqual(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), true)
 }
 
-func TestRunningNodesAdmitAKeyThatARotationReinstates(t *testing.T) {
+func TestReinstatedNodeKeepsItsDiskAndLosesItsKey(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	owner, thief := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
 	mesh.KillNodes(4)
 	thief.runCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
-	owner.rotateAuthority(exitSuccess, "--reinstate", "node-4")
+	thief.runCommand(exitSuccess, "topology", "replace", "node-4")
+	owner.rotateAuthority(exitSuccess, "--reinstate", "node-4").RequireText("[node-4] have new keys")
+	for _, directory := range []string{mesh.Directory, thief.directory} {
+		requireNodeKeyRejected(t, mesh, config.GetNodeDirectory(directory, 4))
+	}
+	owner.copyKeys(mesh, 4)
 	mesh.StartNodes(4)
 }

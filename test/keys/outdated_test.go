@@ -22,23 +22,29 @@ func (b backup) readAddressBook() []byte {
 	return readFile(b.t, filepath.Join(meshdirectory.GetAdminDirectory(b.directory), config.AddressBookFile))
 }
 
-// replaceNode gives the mesh the directory that the copy writes.
+// replaceNode gives the mesh, whose nodes are stopped, the directory that the copy writes.
 func (b backup) replaceNode(mesh *meshtest.Mesh, id topology.NodeID) meshtest.Output {
-	output := b.runCommand(exitSuccess, "topology", "replace", id.String())
+	output := b.runCommand(exitSuccess, "topology", "replace", id.String(), "--without-quorum")
 	require.NoError(b.t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, id), config.GetNodeDirectory(b.directory, id)))
 	return output
 }
 
-func TestOfflineRotationKeepsOnlyReinstatedKeys(t *testing.T) {
+func TestOfflineRotationRestoresNoKey(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
-	old := takeBackup(t, mesh)
+	old, current := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(3)
+	current.replaceWithFastClock(3)
+	current.runCommand(exitSuccess, "identity", "revoke", "node-3", "--force")
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 	before := old.readAddressBook()
-	old.rotateAuthority(exitError, "--yes", "--timeout", "1s").RequireText("could undo a revocation")
+	old.rotateAuthority(exitError, "--yes", "--timeout", "1s").RequireText("0 nodes of group 0 answer")
+	old.rotateAuthority(exitError, "--without-quorum", "--reinstate", "node-0,node-1,node-2,node-3").RequireText("revokes all of their keys", "--yes")
 	require.Equal(t, "address book", old.readAddressBook(), before)
-	old.rotateAuthority(exitError, "--yes", "--timeout", "1s", "--reinstate", "node-0,node-1,node-2,node-3").RequireText("revokes [node-4]", "generation 2")
-	require.Equal(t, "revocations of node-3 and node-4", []bool{old.readKeys(3).IsRevoked(0), old.readKeys(4).IsRevoked(0)}, []bool{false, true})
+	old.rotateOffline(mesh, 0, 1, 2, 3).RequireText("[node-4] get no new key")
+	require.Equal(t, "nodes with a revoked key", old.listRevokedOwners(0), meshtest.ListOwners(0))
+	require.Equal(t, "nodes without a key", old.listKeylessOwners(0), []topology.NodeID{4})
+	require.Equal(t, "revocation of the other copy's keys", old.readKeys(3).IsRevoked(current.readKeys(3).MinGeneration), true)
 }
 
 func TestOfflineReplacementRevokesTheKeyFromAnotherCopy(t *testing.T) {
@@ -48,7 +54,7 @@ func TestOfflineReplacementRevokesTheKeyFromAnotherCopy(t *testing.T) {
 	mesh.KillNodes(3)
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-3")
 	mesh.KillNodes(0, 1, 2, 4)
-	old.runCommand(exitSuccess, "topology", "replace", "node-3")
+	old.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")
 	require.Equal(t, "revocation of the other copy's key", old.readKeys(3).IsRevoked(current.readKeys(3).MinGeneration), true)
 }
 
@@ -60,7 +66,7 @@ func TestOfflineAdditionDoesNotReturnActiveNodes(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	mesh.KillNodes(meshtest.ListOwners(0, 1)...)
 	writeFile(t, getAdminPath(mesh, "pending-addition.json"), []byte(`{"formatVersion": 1, "firstNode": 5, "nodeCount": 5}`))
-	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5").RequireText("node-10")
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5", "--without-quorum").RequireText("node-10")
 }
 
 func TestOutdatedCopyDoesNotMoveAnAddedGroup(t *testing.T) {
@@ -69,8 +75,8 @@ func TestOutdatedCopyDoesNotMoveAnAddedGroup(t *testing.T) {
 	old := backup{t: t, directory: copyAdminDirectory(t, mesh)}
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
 	mesh.KillNodes(meshtest.ListOwners(0)...)
-	old.runCommand(exitSuccess, "topology", "add", "--nodes", "5", "--hosts", meshtest.WriteFile(t, "hosts", "127.0.1.1\n127.0.1.2\n127.0.1.3\n127.0.1.4\n127.0.1.5\n"))
-	old.runCommand(exitSuccess, "topology", "replace", "node-9")
+	old.runCommand(exitSuccess, "topology", "add", "--nodes", "5", "--without-quorum", "--hosts", meshtest.WriteFile(t, "hosts", "127.0.1.1\n127.0.1.2\n127.0.1.3\n127.0.1.4\n127.0.1.5\n"))
+	old.runCommand(exitSuccess, "topology", "replace", "node-9", "--without-quorum")
 	mesh.StartNodes(meshtest.ListOwners(0, 1)...)
 	old.runCommand(exitError, "topology", "activate", "--timeout", "10s").RequireText("out of date")
 }

@@ -37,13 +37,9 @@ func TestRotationAsksAGroupThatItsBackupLacks(t *testing.T) {
 	old := addUsedGroup(t, mesh)
 	current := backup{t: t, directory: copyAdminDirectory(t, mesh)}
 	mesh.KillNodes(0, 1, 2, 3, 4, 9)
-	current.runCommand(exitSuccess, "identity", "revoke", "node-9", "--force", "--yes")
+	current.runCommand(exitError, "identity", "revoke", "node-9", "--force", "--yes", "--without-quorum").RequireText("is not confirmed")
 	mesh.KillNodes(5, 6, 7, 8)
-	startUnreadyNodes(t, mesh, meshtest.ListOwners(0)...)
-	before := old.readAddressBook()
-	old.rotateAuthority(exitError, "--timeout", "3s").RequireText("groups [1] of the discarded address book have no running majority", "--yes")
-	require.Equal(t, "address book", old.readAddressBook(), before)
-	startUnreadyNodes(t, mesh, 5, 6, 7, 8)
+	startUnreadyNodes(t, mesh, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 	require.NoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), meshtest.ListOwners(0)...))
 	old.rotateAuthority(exitSuccess, "--yes")
 	require.Equal(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{9})
@@ -96,7 +92,9 @@ func TestRotationUndoesARetirementThatReceivedUpdatesDoNotSupport(t *testing.T) 
 	}
 	startUnreadyNodes(t, mesh, nodes...)
 	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--reinstate", "node-5,node-6,node-7,node-8,node-9").RequireText("generation 2")
-	require.Equal(t, "revocation of node-5", old.readKeys(5).IsRevoked(0), false)
+	reissued, err := credentials.LoadCredentials(config.GetNodeDirectory(old.directory, 5))
+	require.NoError(t, err)
+	require.Equal(t, "revocation of the new key of node-5", old.readKeys(5).IsRevoked(reissued.Identity().KeyGeneration), false)
 }
 
 // waitForReceivedLog waits until received-updates/ of every owner of group 0 has the last update of the log.
@@ -130,14 +128,19 @@ func (b backup) listRevokedOwners(group topology.GroupID) []topology.NodeID {
 	return slices.DeleteFunc(meshtest.ListOwners(group), func(node topology.NodeID) bool { return !b.readKeys(node).IsRevoked(0) })
 }
 
+func (b backup) listKeylessOwners(group topology.GroupID) []topology.NodeID {
+	return slices.DeleteFunc(meshtest.ListOwners(group), func(node topology.NodeID) bool { return !b.readKeys(node).AwaitsReplacement })
+}
+
 func TestRotationRevokesNoRunningGroupThatItsBackupLacks(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
 	old := addUsedGroup(t, mesh)
 	mesh.KillNodes(2, 3, 4)
 	require.NoError(t, os.Remove(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
-	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--reinstate", "node-0,node-1").RequireText("generation 2")
-	require.Equal(t, "revoked nodes", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{2, 3, 4})
+	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--without-quorum", "--reinstate", "node-0,node-1").RequireText("generation 2", "groups [0] without a majority")
+	require.Equal(t, "nodes without a key", old.listKeylessOwners(0), []topology.NodeID{2, 3, 4})
+	require.Equal(t, "count of revoked nodes in group 1", len(old.listRevokedOwners(1)), 0)
 }
 
 func TestRotationKeepsTheRevokedMajorityOfAGroupThatItsBackupLacks(t *testing.T) {
@@ -208,7 +211,7 @@ func TestRotationKeepsTheReplacementsOfASilentAddedGroup(t *testing.T) {
 	mesh.StartNodes(4)
 	mesh.KillNodes(5, 6, 7)
 	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-8")
-	require.Equal(t, "nodes with a revoked key", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{4, 9})
+	require.Equal(t, "nodes with a revoked key", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{4, 8, 9})
 	require.Equal(t, "revocations of the replacements", []bool{old.readKeys(4).AwaitsReplacement, old.readKeys(9).AwaitsReplacement}, []bool{false, false})
 }
 

@@ -75,7 +75,7 @@ func TestNewClientRejectsReplacedMachines(t *testing.T) {
 	mesh.KillNodes(meshtest.ListOwners(0)...)
 	operator, directory := backup{t: t, directory: copyAdminDirectory(t, mesh)}, t.TempDir()
 	for _, id := range meshtest.ListOwners(0) {
-		operator.runCommand(exitSuccess, "topology", "replace", id.String(), "--yes")
+		operator.runCommand(exitSuccess, "topology", "replace", id.String(), "--yes", "--without-quorum")
 	}
 	operator.runCommand(exitSuccess, "identity", "issue", "bank-7/payments", "--output", directory)
 	mesh.StartNodes(meshtest.ListOwners(0)...)
@@ -110,4 +110,12 @@ func TestRevokedAdministratorReadsNothingAtAStaleNode(t *testing.T) {
 	require.Equal(t, "code of ListReceivedUpdates", connect.CodeOf(err), connect.CodeUnavailable)
 	_, err = service.ReadRegistryLog(ctx, &qcmeshv1.ReadRegistryLogRequest{Local: true})
 	require.Equal(t, "code of ReadRegistryLog", connect.CodeOf(err), connect.CodeUnavailable)
+	_, err = service.ListUntrustedCallers(ctx, new(qcmeshv1.ListUntrustedCallersRequest))
+	require.Equal(t, "code of ListUntrustedCallers", connect.CodeOf(err), connect.CodeUnavailable)
+	for _, path := range []string{"heap", "profile?seconds=1", "trace"} {
+		response, err := httpClient.Get(url + "/debug/pprof/" + path)
+		require.NoError(t, err)
+		response.Body.Close()
+		require.Equal(t, "HTTP status of "+path, response.StatusCode, http.StatusServiceUnavailable)
+	}
 }

@@ -14,9 +14,9 @@ func TestTwoAddressBooksWithOneVersionAreReported(t *testing.T) {
 	mesh, copyDirectory, owners := meshtest.StartMesh(t, 5), t.TempDir(), meshtest.ListOwners(0)
 	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(meshdirectory.GetAdminDirectory(copyDirectory), meshdirectory.GetAdminDirectory(mesh.Directory)))
 	mesh.KillNodes(owners...)
-	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
+	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5", "--without-quorum")
 	hostsPath := meshtest.WriteFile(t, "hosts.txt", "127.0.0.2")
-	meshtest.RunCommand(t, exitSuccess, "--directory", copyDirectory, "topology", "add", "--nodes", "5", "--hosts", hostsPath)
+	meshtest.RunCommand(t, exitSuccess, "--directory", copyDirectory, "topology", "add", "--nodes", "5", "--without-quorum", "--hosts", hostsPath)
 	mesh.StartNodes(owners...)
 	meshtest.RunCommand(t, exitError, "--directory", copyDirectory, "topology", "activate").RequireText("different address book with version 2")
 }

@@ -86,7 +86,7 @@ func TestTopologyChangesAndRollingRestartUnderLoad(t *testing.T) {
 	second.waitForAcceptances(t)
 
 	mesh.KillNodes(0, 1, 2)
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-0", "--host", "127.0.0.3")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-0", "--host", "127.0.0.3", "--without-quorum")
 	mesh.StartNodes(0, 1, 2)
 	mesh.RunCommand(exitSuccess, "topology", "drain", "0")
 	first.waitForAcceptances(t)

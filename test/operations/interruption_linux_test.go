@@ -63,8 +63,8 @@ func TestOfflineCommandsRunAgainAfterAKill(t *testing.T) {
 		arguments []string
 		nodeCount int
 	}{
-		"topology add":     {[]string{"topology", "add", "--nodes=1"}, 3},
-		"topology replace": {[]string{"topology", "replace", "node-1", "--host=127.0.0.2"}, 2},
+		"topology add":     {[]string{"topology", "add", "--nodes=1", "--without-quorum"}, 3},
+		"topology replace": {[]string{"topology", "replace", "node-1", "--host=127.0.0.2", "--without-quorum"}, 2},
 		"identity renew":   {[]string{"identity", "renew"}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -151,7 +151,7 @@ func TestReplacementFailsIfNoRunningNodeReceivesIt(t *testing.T) {
 	original, err := os.ReadFile(bookPath)
 	meshtest.RequireNoError(t, err)
 	isChanged := false
-	status := traceFileOperations(t, []string{"topology", "replace", "node-4", "--host=127.0.0.2", "--directory", mesh.Directory}, func(*os.Process) {
+	status := traceFileOperations(t, []string{"topology", "replace", "node-4", "--host=127.0.0.2", "--timeout=10s", "--directory", mesh.Directory}, func(*os.Process) {
 		if current, err := os.ReadFile(bookPath); err == nil && !isChanged && !bytes.Equal(current, original) {
 			isChanged = true
 			mesh.KillNodes(0, 1, 2, 3)

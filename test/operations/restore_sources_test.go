@@ -195,7 +195,7 @@ func TestChangesWaitForTheAdminDirectoryLock(t *testing.T) {
 	meshtest.RequireNoError(t, err)
 	meshtest.RunCommand(t, exitError, "--directory", directory, "topology", "replace", "node-1", "--timeout=100ms").RequireText("another command holds")
 	unlock()
-	meshtest.RunCommand(t, exitSuccess, "--directory", directory, "topology", "replace", "node-1")
+	meshtest.RunCommand(t, exitSuccess, "--directory", directory, "topology", "replace", "node-1", "--without-quorum")
 }
 
 func TestRestoreOfAnotherGroupNoticesALostProof(t *testing.T) {

@@ -52,13 +52,13 @@ func TestRevokedNodeStopsAndItsReplacementServes(t *testing.T) {
 	mesh.RequireConflictRefused(committee, 1)
 }
 
-func TestRevocationNeedsNoRegistryGroupAndSurvivesOldDisks(t *testing.T) {
+func TestRevocationWithoutQuorumSpreadsAndSurvivesOldDisks(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 10)
 	mesh.KillNodes(8, 9)
 	oldPeer, oldMachine := copyMachine(t, mesh, 8), copyMachine(t, mesh, 9)
 	mesh.KillNodes(meshtest.ListOwners(0)...)
-	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-9", "--force")
+	mesh.RunCommand(exitError, "identity", "revoke", "node-9", "--force", "--without-quorum").RequireText("is not confirmed")
 
 	meshtest.RequireNoError(t, meshdirectory.ReplaceDirectory(config.GetNodeDirectory(mesh.Directory, 8), config.GetNodeDirectory(oldPeer, 8)))
 	mesh.StartNodes(8)

@@ -200,7 +200,7 @@ func TestReplacementsWithoutTheSettingHoldAfterARollback(t *testing.T) {
 	mesh.StopAll()
 	mesh.SetAnchorDirectory("", owners...)
 	for _, id := range owners {
-		mesh.RunCommand(exitSuccess, "topology", "replace", id.String(), "--yes").RequireText("declare no anchors")
+		mesh.RunCommand(exitSuccess, "topology", "replace", id.String(), "--yes", "--without-quorum").RequireText("declare no anchors")
 	}
 	meshtest.RequireNoError(t, mesh.Start(owners...))
 	mesh.WaitForStatus(func(admin.NodeStatus) bool { return true }, owners...)

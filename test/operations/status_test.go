@@ -69,7 +69,7 @@ func TestGroupOfSixCanLoseTwoOwners(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
 	mesh.KillNodes(3)
 	mesh.RunCommand(exitNegative, "status").RequireText("unavailable 3/6")
-	mesh.RunCommand(exitError, "topology", "replace", "node-3").RequireText("may lose a majority of its disks")
+	mesh.RunCommand(exitError, "topology", "replace", "node-3", "--without-quorum").RequireText("may lose a majority of its disks")
 }
 
 func TestRollingRestartGuardedBySafeToStop(t *testing.T) {

@@ -45,8 +45,8 @@ func TestTopologyReplaceWhileTheRegistryGroupIsDown(t *testing.T) {
 	mesh.RunCommand(exitError, "topology", "replace", "node-0").RequireText("node-0 is running")
 
 	mesh.KillNodes(0, 1, 2)
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-0", "--host", "127.0.0.2").RequireText("node-0 127.0.0.2:")
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-0", "--host", "127.0.0.2", "--without-quorum").RequireText("node-0 127.0.0.2:")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-1", "--without-quorum")
 	_, err := os.Stat(config.GetDataDirectory(mesh.Directory, 0))
 	meshtest.RequireEqual(t, "absence of the data directory", os.IsNotExist(err), true)
 	mesh.StartNodes(0, 1, 2)

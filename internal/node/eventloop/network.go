@@ -202,7 +202,7 @@ func (n *network) serve(conn *tls.Conn) error {
 		return err
 	}
 	// A revoked node keeps its link only to receive the address book that stops it.
-	if err := n.loop.CheckCaller(peer); err != nil {
+	if err := n.loop.published.nodeKeys.CheckNode(peer); err != nil {
 		n.loop.Logger.Warn("ignoring the messages of a revoked node", "address", conn.RemoteAddr().String(), "error", err)
 	}
 	accepted := n.newLink(host.Peer{Node: node, Link: n.lastLinkID.Add(2) | 1})

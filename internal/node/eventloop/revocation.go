@@ -3,6 +3,7 @@ package eventloop
 import (
 	"fmt"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
@@ -14,13 +15,17 @@ func (l *Loop) CheckRevocation(name string) error {
 	return nil
 }
 
-// CheckCaller returns an error if the caller is revoked: a node by its key, and
-// any other identity by its name.
+// CheckCaller returns an error if the caller is revoked: a node by its key, and any other identity by its name.
+// It also rejects a node that the address book lacks, because a rotation may have dropped its group with its revocations.
 func (l *Loop) CheckCaller(caller credentials.Identity) error {
-	if caller.Role == credentials.RoleNode {
-		return l.published.nodeKeys.CheckNode(caller)
+	if caller.Role != credentials.RoleNode {
+		return l.CheckRevocation(caller.Name)
 	}
-	return l.CheckRevocation(caller.Name)
+	book := l.GetAddressBook()
+	if node, err := topology.ParseNodeID(caller.Name); err != nil || int(node) >= len(book.Nodes) {
+		return fmt.Errorf("address book version %d lacks %s", book.Version, caller.Name)
+	}
+	return l.published.nodeKeys.CheckNode(caller)
 }
 
 // GetNodeRevocations returns the revoked node keys, which the loop keeps current.

@@ -31,6 +31,8 @@ type Options struct {
 	Timeout time.Duration
 	// ReportProgress receives lines about long operations, possibly concurrently.
 	ReportProgress func(format string, arguments ...any)
+	// WithoutQuorum lets a change of the address book proceed without a majority of the registry group.
+	WithoutQuorum bool
 }
 
 // Observer reads a mesh through its public API.

@@ -12,6 +12,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -32,7 +33,7 @@ type RotationOptions struct {
 	NextRecoveryKeyPath string
 	// DiscardNewerAddressBook overrides a book that the old key signed and the admin directory lacks.
 	DiscardNewerAddressBook bool
-	// ReinstatedNodes keep the keys that only a discarded or unreachable book revokes.
+	// ReinstatedNodes get new keys for their existing disks, if theirs are revoked.
 	ReinstatedNodes []topology.NodeID
 	Confirm         ConfirmFunc
 }
@@ -58,10 +59,6 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 		}
 		if enrolled, err = a.fetchLoggedChain(ctx, statuses); err != nil {
 			return nil, err
-		}
-		// An interrupted enrollment must finish, because the log has disabled the key that could replace nodes.
-		if len(enrolled) == 0 && !a.areActiveGroupsVisible(ctx, statuses) {
-			return nil, errors.New("no majority of a group answers, so the enrollment could undo a revocation that this admin directory lacks; start the nodes")
 		}
 	}
 	if len(enrolled) > 0 {
@@ -132,10 +129,17 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		chain[len(chain)-1].RecoveryKey == authority.GetPublicKey(nextRecoveryKey) {
 		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
-	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, plan.book.Nodes, plan.unusedGroups); err != nil {
+	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, meshdirectory.Rotation{
+		Nodes: plan.book.Nodes, DiscardedGroups: plan.unusedGroups, Reinstated: plan.reinstated, DroppedGeneration: plan.droppedGeneration,
+	}); err != nil {
 		return nil, err
 	}
 	result := a.publishGeneration(ctx)
+	if len(plan.reinstated) > 0 {
+		result.Warnings = slices.Concat(result.Warnings, a.listSigningWarnings(plan.reinstated), []string{fmt.Sprintf(
+			"%v have new keys; copy key.pem, cert.pem and address-book.bin from each one's directory under %s to its machine, keep its other files, and start it",
+			plan.reinstated, config.GetNodesDirectory(a.mesh.Directory))})
+	}
 	if err := a.logGeneration(ctx, a.mesh.Authority); err != nil {
 		for _, warning := range result.Warnings {
 			a.ReportProgress("warning: %s", warning)

@@ -72,6 +72,11 @@ func (a *Admin) RetireCAs(ctx context.Context, skipNodes bool, confirm ConfirmFu
 	config := tlsCredentials.ClientConfig()
 	config.RootCAs = trust.Pool
 	a.http = newHTTPClient(rejectRevokedServers(config, a.addresses))
+	// A node that is not ready lists its callers only for the holder of the authority key.
+	if mesh, err := meshdirectory.LoadMesh(a.mesh.Directory); err == nil {
+		a.identity, a.mesh.Authority = tlsCredentials.Identity(), mesh.Authority
+		a.signKeyHolder()
+	}
 	if !skipNodes {
 		if err := a.waitForAnswers(ctx); err != nil {
 			return fmt.Errorf("every node must run with a certificate from the newest CA, unless you pass --force: %w", err)

@@ -3,14 +3,13 @@ package admin
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
-	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // rotationPlan says what a rotation keeps of the address books that it discards. Such a book may be
@@ -25,6 +24,10 @@ type rotationPlan struct {
 	retiredGroups []topology.GroupID
 	// keptGroups were unusedGroups of an interrupted rotation, and may have records by now.
 	keptGroups []topology.GroupID
+	// reinstated get a new key of the minimum generation that book has for them.
+	reinstated []topology.NodeID
+	// droppedGeneration is the highest minimum key generation of the nodes that a discarded book has, and book lacks.
+	droppedGeneration topology.KeyGeneration
 }
 
 // fetchDiscardedBooks returns the nodes' address books that the admin directory lacks.
@@ -43,9 +46,14 @@ func (a *Admin) fetchDiscardedBooks(ctx context.Context, statuses []statusReply,
 	return books, err
 }
 
+// planRotation keeps every revocation that it can learn of. Nodes keep none across a rotation by themselves,
+// because the holder of the superseded key could otherwise revoke healthy nodes at one that has missed it.
 func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recoveryKey ed25519.PrivateKey) (*rotationPlan, error) {
-	statuses := a.fetchStatuses(ctx, a.listNodes())
-	if err := checkAdmitted(statuses); err != nil {
+	statuses, err := a.waitForQuorum(ctx, func(ctx context.Context) ([]statusReply, error) {
+		statuses := a.fetchStatuses(ctx, a.listNodes())
+		return statuses, checkAdmitted(statuses)
+	})
+	if err != nil {
 		return nil, err
 	}
 	books, err := a.fetchDiscardedBooks(ctx, statuses, options.DiscardNewerAddressBook)
@@ -59,42 +67,58 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		plan.classifyGroups(a.layout, discarded, states)
 		plan.classifyPendingGroups(a.layout, pending, states)
 	}
-	// A group without records may be a thief's that never runs again.
-	required := slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return slices.Contains(plan.unusedGroups, a.layout.Group(status.node)) })
-	// From here on the groups that only a discarded book has count too, because they may be the only holders of a revocation.
+	plan.recordDroppedNodes(discarded)
 	a, statuses = a.surveyAddedNodes(ctx, plan.book.Nodes, discarded, statuses)
-	if !a.areActiveGroupsVisible(ctx, required) {
-		if err := a.checkReinstatedNodes(required, books, options.ReinstatedNodes); err != nil {
-			return nil, err
-		}
-		if err := a.revokeUnconfirmedKeys(ctx, plan, required, options); err != nil {
-			return nil, err
-		}
-	}
-	answering := a.listAnsweringGroups(statuses)
-	if silent := slices.DeleteFunc(slices.Clone(plan.usedGroups), func(group topology.GroupID) bool { return slices.Contains(answering, group) }); len(silent) > 0 {
-		if err := options.Confirm(ctx, fmt.Sprintf("groups %v of the discarded address book have no running majority, so the rotation undoes "+
-			"any revocation that only they have and client/ lacks; start their nodes, or repeat such revocations afterwards", silent)); err != nil {
-			return nil, err
-		}
-	}
 	if reported := a.buildReportedBook(statuses, &plan.book, books); reported != nil {
 		books = append([]*topology.AddressBook{reported}, books...)
 	}
-	if len(plan.retiredGroups) > 0 {
-		plan.book.Retire(a.layout, plan.retiredGroups)
-	}
+	plan.book.Retire(a.layout, plan.retiredGroups)
+	var questions []string
 	if len(plan.usedGroups) > 0 {
-		if err := options.Confirm(ctx, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+
-			"unless those machines are yours, replace their nodes and restore them before you restart the mesh", plan.usedGroups)); err != nil {
+		questions = append(questions, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+
+			"unless those machines are yours, replace their nodes and restore them before you restart the mesh", plan.usedGroups))
+	}
+	isReinstated := func(node topology.NodeID) bool { return slices.Contains(options.ReinstatedNodes, node) }
+	if revoked := slices.DeleteFunc(plan.keepRevocations(joinAddressBooks(books)), isReinstated); len(revoked) > 0 {
+		questions = append(questions, fmt.Sprintf("the keys that the discarded address book revokes for %v stay revoked; "+
+			"add the nodes that only a thief revoked to --reinstate, which gives them new keys", revoked))
+	}
+	if !a.hasMajority(listAnswering(statuses), topology.RegistryGroup) {
+		question, err := a.revokeUnconfirmedKeys(plan, statuses, options.ReinstatedNodes)
+		if err != nil {
 			return nil, err
 		}
+		questions = append(questions, question)
 	}
-	if revoked := plan.keepRevocations(joinAddressBooks(books), options.ReinstatedNodes); len(revoked) > 0 {
-		return plan, options.Confirm(ctx, fmt.Sprintf("the keys that the discarded address book revokes for %v stay revoked; "+
-			"add the nodes that only a thief revoked to --reinstate", revoked))
+	if len(questions) > 0 {
+		if err := options.Confirm(ctx, strings.Join(questions, "; and ")); err != nil {
+			return nil, err
+		}
+		// Another copy of the admin directory may have revoked a key while the question was open.
+		if reported := a.buildReportedBook(a.fetchStatuses(ctx, a.listNodes()), &plan.book, nil); reported != nil {
+			plan.keepRevocations(reported)
+		}
 	}
+	plan.reinstateNodes(&a.mesh.AddressBook, options.ReinstatedNodes)
 	return plan, ctx.Err()
+}
+
+// reinstateNodes plans a new key for each of nodes that has no valid key from own, the admin directory's book.
+func (p *rotationPlan) reinstateNodes(own *topology.AddressBook, nodes []topology.NodeID) {
+	for index := range p.book.Nodes {
+		node, keys := topology.NodeID(index), &p.book.Nodes[index].Keys
+		if slices.Contains(nodes, node) && !keys.MinGeneration.IsRetired() && (keys.AwaitsReplacement || keys.MinGeneration > own.GetKeys(node).MinGeneration) {
+			// A thief who replaced the node has the key of the minimum generation.
+			*keys = topology.KeyState{MinGeneration: keys.MinGeneration + 1, MayStillRun: true}
+			p.reinstated = append(p.reinstated, node)
+		}
+	}
+}
+
+func (p *rotationPlan) recordDroppedNodes(discarded *topology.AddressBook) {
+	for node := topology.NodeID(len(p.book.Nodes)); int(node) < len(discarded.Nodes); node++ {
+		p.droppedGeneration = max(p.droppedGeneration, min(discarded.GetKeys(node).MinGeneration, topology.GetMaxKeyGeneration(discarded.Version)))
+	}
 }
 
 // classifyGroups appends to p.book the groups of discarded that may be activated, and decides what becomes of each.
@@ -147,78 +171,42 @@ func (a *Admin) surveyAddedNodes(ctx context.Context, planned []topology.Address
 	return extended, joined
 }
 
-// areActiveGroupsVisible is isMeshVisible for the groups that the registry has activated.
-func (a *Admin) areActiveGroupsVisible(ctx context.Context, statuses []statusReply) bool {
-	return a.isMeshVisible(statuses) || a.isMeshVisible(a.omitInactiveGroups(ctx, statuses))
-}
-
-// omitInactiveGroups omits the groups that the registry has not activated. They may be a thief's, and may never run.
-func (a *Admin) omitInactiveGroups(ctx context.Context, statuses []statusReply) []statusReply {
-	if !slices.Contains(a.listGroupsWithMajority(statuses, (*qcmeshv1.GetStatusResponse).GetReady), topology.RegistryGroup) {
-		return statuses
-	}
-	state, err := a.fetchState(ctx)
-	if err != nil {
-		return statuses
-	}
-	return slices.DeleteFunc(slices.Clone(statuses), func(status statusReply) bool { return int(a.layout.Group(status.node)) >= state.GroupCount() })
-}
-
-// checkReinstatedNodes rejects a list that only undoes discarded revocations, if the rotation would revoke a node that answers.
-// Keeping that node's key instead is unsafe, because only the stopped majority may have its revocation.
-func (a *Admin) checkReinstatedNodes(statuses []statusReply, books []*topology.AddressBook, reinstated []topology.NodeID) error {
-	own := &topology.AddressBook{Nodes: a.addresses}
-	if reported := a.buildReportedBook(statuses, own, books); reported != nil {
-		books = append([]*topology.AddressBook{reported}, books...)
-	}
-	revoked := own.ListMissingRevocations(joinAddressBooks(books))
-	if len(reinstated) == 0 || slices.ContainsFunc(reinstated, func(node topology.NodeID) bool { return !slices.Contains(revoked, node) }) {
-		return nil
-	}
-	var omitted []topology.NodeID
-	for _, status := range statuses {
-		if status.err == nil && !slices.Contains(revoked, status.node) {
-			omitted = append(omitted, status.node)
-		}
-	}
-	if len(omitted) == 0 {
-		return nil
-	}
-	return fmt.Errorf("no majority of a group answers, so --reinstate must name every node whose key stays valid, and not only those that a thief revoked; "+
-		"it omits the running nodes %v: add those whose keys were neither stolen nor revoked, and stop the others", omitted)
-}
-
-// revokeUnconfirmedKeys revokes the nodes that are not reinstated. Nodes let a later generation drop revocations, so the
-// rotation would otherwise undo those that this copy of the admin directory lacks. A node that answers may have missed its own.
-func (a *Admin) revokeUnconfirmedKeys(ctx context.Context, plan *rotationPlan, statuses []statusReply, options RotationOptions) error {
-	const advice = "start the nodes, which need not become ready, or name in --reinstate every node whose newest key from this admin directory was neither stolen nor revoked"
-	if len(options.ReinstatedNodes) == 0 {
-		return errors.New("no majority of a group answers, so the rotation could undo a revocation that this admin directory lacks; " + advice)
-	}
+// revokeUnconfirmedKeys replaces the read of the registry group. A majority of a key's own group has each complete revocation of it,
+// so this revokes every key of the groups without an answering majority. It returns the question for the operator.
+func (a *Admin) revokeUnconfirmedKeys(plan *rotationPlan, statuses []statusReply, reinstated []topology.NodeID) (string, error) {
+	// No command of an earlier authority generation has issued a key of this generation, whatever its clock was.
+	generation := topology.GetMaxKeyGeneration(topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1) - 1)
+	answering := listAnswering(statuses)
+	var groups, lostGroups []topology.GroupID
 	var revoked []topology.NodeID
-	reported := a.joinReportedGenerations(statuses)
-	generation := max(meshdirectory.WaitForNextClockGeneration(), topology.KeyGeneration(topology.GetFirstVersion(len(a.mesh.Authority.Chain)+1)))
-	for _, status := range statuses {
-		if keys := &plan.book.Nodes[status.node].Keys; !errors.Is(status.err, errRetired) && !slices.Contains(options.ReinstatedNodes, status.node) {
-			*keys = topology.KeyState{MinGeneration: max(generation, keys.MinGeneration+1, reported[status.node]+1), AwaitsReplacement: true, MayStillRun: true}
-			revoked = append(revoked, status.node)
+	for group := range topology.GroupID(len(plan.book.Nodes) / a.layout.Replicas) {
+		if plan.book.IsRetired(a.layout, group) || a.hasMajority(answering, group) {
+			continue
 		}
-	}
-	if len(revoked) == 0 {
-		return nil
-	}
-	question := fmt.Sprintf("the rotation revokes %v, which are not in --reinstate", revoked)
-	for _, node := range revoked {
-		group := a.layout.Group(node)
-		if valid := slices.DeleteFunc(a.listOwners(group), func(owner topology.NodeID) bool { return plan.book.GetKeys(owner).AwaitsReplacement }); len(valid) < a.layout.Majority() {
-			// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
-			if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
-				return options.Confirm(ctx, fmt.Sprintf("%s, and leaves group %d without a majority until you replace them and restore it", question, group))
+		groups = append(groups, group)
+		for _, node := range a.listOwners(group) {
+			plan.book.Nodes[node].Keys = topology.KeyState{MinGeneration: generation, AwaitsReplacement: true, MayStillRun: true}
+			if !slices.Contains(reinstated, node) {
+				revoked = append(revoked, node)
 			}
-			return fmt.Errorf("the rotation would revoke %v, and leave group %d without a majority; %s; first replace a node whose key was stolen", revoked, group, advice)
+		}
+		if a.countOwners(revoked, group) >= a.layout.BlockingCount() {
+			lostGroups = append(lostGroups, group)
 		}
 	}
-	return options.Confirm(ctx, question)
+	question := fmt.Sprintf("the rotation cannot learn the revocations of groups %v, and revokes all of their keys", groups)
+	if len(revoked) > 0 {
+		question += fmt.Sprintf("; %v get no new key, because they are not in --reinstate", revoked)
+	}
+	if len(lostGroups) == 0 {
+		return question, nil
+	}
+	question += fmt.Sprintf(", which leaves groups %v without a majority", lostGroups)
+	// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
+	if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
+		return question + " until you replace those nodes and restore", nil
+	}
+	return "", fmt.Errorf("%s; name in --reinstate every node whose machine is intact and yours, and first replace the others", question)
 }
 
 // buildReportedBook returns book with the revocations that nodes have taken from a divergent book or may have, or nil if there are none beyond known.
@@ -256,11 +244,9 @@ func joinAddressBooks(books []*topology.AddressBook) *topology.AddressBook {
 	return joined
 }
 
-// keepRevocations copies the revocations of discarded, except those of reinstated, and returns their nodes.
-func (p *rotationPlan) keepRevocations(discarded *topology.AddressBook, reinstated []topology.NodeID) []topology.NodeID {
-	nodes := slices.DeleteFunc(p.book.ListMissingRevocations(discarded), func(id topology.NodeID) bool {
-		return int(id) >= len(p.book.Nodes) || slices.Contains(reinstated, id)
-	})
+// keepRevocations copies the revocations of discarded, and returns their nodes.
+func (p *rotationPlan) keepRevocations(discarded *topology.AddressBook) []topology.NodeID {
+	nodes := slices.DeleteFunc(p.book.ListMissingRevocations(discarded), func(id topology.NodeID) bool { return int(id) >= len(p.book.Nodes) })
 	for _, id := range nodes {
 		keys := discarded.GetKeys(id)
 		// A higher generation, as in a retirement of a group that is in use, would also revoke later replacements.

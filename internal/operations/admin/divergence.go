@@ -109,7 +109,7 @@ func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (
 	if err := a.mesh.SaveMergedAddressBook(merged); err != nil {
 		return false, err
 	}
-	a.addresses, a.book.version = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version
+	a.useOwnAddressBook()
 	a.ReportProgress("warning: the nodes have address books from two copies of the admin directory; version %d has the changes of both", a.book.version)
 	return true, nil
 }

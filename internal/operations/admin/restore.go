@@ -84,7 +84,7 @@ func (a *Admin) Restore(ctx context.Context, options RestoreOptions) (*RestoreRe
 }
 
 func (a *Admin) restoreSelectedGroups(ctx context.Context, options RestoreOptions) (*RestoreResult, error) {
-	statuses, err := a.fetchStatusesForChange(ctx)
+	statuses, err := a.reconcileAddressBook(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -53,11 +53,7 @@ func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*R
 			result.Warnings = append(result.Warnings, fmt.Sprintf("%s does not answer; it learns of the retirement when it returns", status.node))
 		}
 	}
-	running := listAnswering(statuses)
-	if len(running) == 0 {
-		return nil, errors.New("no node has received the retirement; run the command again once the mesh runs")
-	}
-	return result, a.waitForAddressBook(ctx, running)
+	return result, a.waitForAddressBook(ctx, listAnswering(statuses))
 }
 
 func (o *Observer) isRetired(group topology.GroupID) bool {

@@ -11,35 +11,39 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
-// revokeNode revokes the keys of a node through the address book, so it does not
-// need the registry group. Running it again only updates the client directory and publishes the book again.
+// revokeNode revokes the keys of a node through the address book, so the registry group need not be ready. It succeeds only once
+// a majority of that group has stored the book. Running it again only updates the client directory and publishes the book again.
 func (a *Admin) revokeNode(ctx context.Context, id topology.NodeID, confirm ConfirmFunc) (warnings []string, err error) {
-	var clientErr error // It must not keep the revocation from the nodes.
-	if _, err := a.changeTopology(ctx, func(statuses []statusReply) ([]topology.NodeID, error) {
-		if a.addresses[id].Keys.AwaitsReplacement {
-			clientErr = a.mesh.UpdateClientDirectory()
-			return nil, nil
-		}
-		if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
-			return nil, err
-		}
-		return nil, a.mesh.RevokeNode(id)
-	}); err != nil {
+	statuses, err := a.fetchStatusesForChange(ctx)
+	if err != nil {
 		return nil, err
 	}
-	statuses := a.fetchStatuses(ctx, a.listNodes())
-	for _, status := range statuses {
-		if status.err != nil && status.node != id {
-			warnings = append(warnings, fmt.Sprintf("%s does not answer; it rejects the key once it has caught up", status.node))
+	var clientErr error // It must not keep the revocation from the nodes.
+	// Nodes can report a later key than the revoked ones, from another copy of the admin directory.
+	if keys := a.addresses[id].Keys; keys.AwaitsReplacement && a.mesh.ReportedGenerations[id] <= keys.MinGeneration {
+		clientErr = a.mesh.UpdateClientDirectory()
+	} else if err := a.confirmNodeRevocation(ctx, statuses, id, confirm); err != nil {
+		return nil, err
+	} else if err := a.mesh.RevokeNode(id); err != nil {
+		return nil, err
+	}
+	a.useOwnAddressBook()
+	holders, err := a.commitAddressBook(ctx, statuses)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("the revocation of %s is not confirmed: %w", id, err), clientErr)
+	}
+	for _, node := range a.listNodes() {
+		if !slices.Contains(holders, node) && !a.addresses[node].Keys.AwaitsReplacement {
+			warnings = append(warnings, fmt.Sprintf("%s does not answer; it rejects the key once it has caught up", node))
 		}
 	}
-	running := listAnswering(statuses)
-	if len(running) == 0 {
-		return nil, fmt.Errorf("no node has received the revocation of %s; run the command again once the mesh runs", id)
+	group := a.layout.Group(id)
+	if !a.hasMajority(holders, group) {
+		warnings = append(warnings, fmt.Sprintf("the revocation is incomplete: %d nodes of group %d have it, so the others may still form a majority with the key; "+
+			"run this command again once %d answer", a.countOwners(holders, group), group, a.layout.Majority()))
 	}
-	warnings = append(warnings, fmt.Sprintf("group %d lacks an owner, and cannot start after a power loss, until you run `qcmesh topology replace %s`",
-		a.layout.Group(id), id))
-	return warnings, errors.Join(a.waitForAddressBook(ctx, running), clientErr)
+	warnings = append(warnings, fmt.Sprintf("group %d lacks an owner, and cannot start after a power loss, until you run `qcmesh topology replace %s`", group, id))
+	return warnings, clientErr
 }
 
 func listAnswering(statuses []statusReply) []topology.NodeID {

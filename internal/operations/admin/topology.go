@@ -234,9 +234,14 @@ func (a *Admin) listSigningWarnings(ids []topology.NodeID) []string {
 	return []string{"first have the CA sign the request.pem in each new directory, and run `qcmesh identity install`"}
 }
 
-// fetchStatusesForChange first adopts the mesh's newest address book. It fails if the nodes
-// do not admit this command, or have a book that can be neither adopted nor merged.
+// fetchStatusesForChange is reconcileAddressBook with a majority of the registry group.
 func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, error) {
+	return a.waitForQuorum(ctx, a.reconcileAddressBook)
+}
+
+// reconcileAddressBook adopts the mesh's newest address book, and returns the statuses of its nodes. It fails if
+// the nodes do not admit this command, or have a book that can be neither adopted nor merged.
+func (a *Admin) reconcileAddressBook(ctx context.Context) ([]statusReply, error) {
 	statuses, adoptionErr := a.adoptAddressBook(ctx)
 	if errors.Is(adoptionErr, errDivergentBook) {
 		statuses = a.fetchStatuses(ctx, a.listNodes())
@@ -248,7 +253,7 @@ func (a *Admin) fetchStatusesForChange(ctx context.Context) ([]statusReply, erro
 	}
 	isMerged, err := a.mergeAddressBooks(ctx, statuses)
 	if isMerged {
-		return a.fetchStatusesForChange(ctx)
+		return a.reconcileAddressBook(ctx)
 	}
 	a.mesh.IsAddressBookCurrent, a.mesh.ReportedGenerations = a.isMeshVisible(statuses), a.joinPossibleGenerations(statuses)
 	return statuses, cmp.Or(err, adoptionErr, ctx.Err())
@@ -275,31 +280,31 @@ func (a *Admin) checkAddressBookAccepted(ctx context.Context, statuses []statusR
 	return rejection
 }
 
-// publishChange adopts and publishes the address book that a.mesh has just written. It fails if no node
-// receives the book although statuses, from before the change, show running nodes.
+// publishChange adopts and commits the address book that a.mesh has just written. statuses are from before the change.
 func (a *Admin) publishChange(ctx context.Context, statuses []statusReply) (warnings []string, err error) {
-	a.addresses, a.book.version, warnings = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version, a.mesh.ListPlacementWarnings()
-	nodeCount, err := a.publishAddressBook(ctx)
-	if nodeCount == 0 && err == nil && len(listAnswering(statuses)) > 0 {
-		return nil, fmt.Errorf("no node has received address book version %d, so the earlier addresses and keys are still in force; run `qcmesh topology activate`", a.book.version)
-	}
-	if nodeCount == 0 {
-		warnings = append(warnings, "no node has received the new addresses; run `qcmesh topology activate` once the nodes have started, since they may not become ready without it")
+	a.useOwnAddressBook()
+	warnings = a.mesh.ListPlacementWarnings()
+	if _, err = a.commitAddressBook(ctx, statuses); errors.Is(err, errUncommitted) && a.WithoutQuorum {
+		return append(warnings, err.Error()), ctx.Err()
 	}
 	return warnings, err
 }
 
-// publishAddressBook returns the number of nodes that have stored the address
+func (a *Admin) useOwnAddressBook() {
+	a.addresses, a.book.version = a.mesh.AddressBook.Nodes, a.mesh.AddressBook.Version
+}
+
+// publishAddressBook returns the nodes that have stored the address
 // book. They gossip it to the others. It fails if a node rejects the book.
-func (a *Admin) publishAddressBook(ctx context.Context) (nodeCount int, rejection error) {
+func (a *Admin) publishAddressBook(ctx context.Context) (stored []topology.NodeID, rejection error) {
 	for _, result := range a.installAddressBook(ctx) {
 		if result.err == nil {
-			nodeCount++
+			stored = append(stored, result.node)
 		} else if connect.CodeOf(result.err) == connect.CodeInvalidArgument && !a.addresses[result.node].Keys.AwaitsReplacement {
 			rejection = fmt.Errorf("the admin directory has address book version %d, but %s rejects it: %w; run `qcmesh topology activate`", a.book.version, result.node, result.err)
 		}
 	}
-	return nodeCount, rejection
+	return stored, rejection
 }
 
 func (a *Admin) installAddressBook(ctx context.Context) []reply[qcmeshv1.InstallAddressBookResponse] {
@@ -314,7 +319,7 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := a.publishAddressBook(ctx); err != nil {
+	if _, err := a.commitAddressBook(ctx, statuses); err != nil {
 		return nil, err
 	}
 	if err := a.dropAbandonedRevocations(statuses); err != nil {

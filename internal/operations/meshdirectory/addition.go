@@ -120,10 +120,6 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 				return err
 			}
 		}
-		// Their keys have the names of the new nodes.
-		for _, id := range m.ListNodes()[requested.FirstNode:] {
-			m.revokeKeys(id, topology.KeyGeneration(m.AddressBook.Version)).MayStillRun = false
-		}
 	}
 	for _, id := range m.ListNodes()[requested.FirstNode:] {
 		if directory := config.GetNodeDirectory(m.Directory, id); atomicfile.IsPresent(directory) {
@@ -137,6 +133,12 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 	}
 	if err := m.reserveVersion(); err != nil {
 		return err
+	}
+	// The keys of an interrupted addition, or of a group that a rotation has dropped, have the names of the new nodes.
+	if isRotated := len(m.Authority.Chain) > 1; isRotated || pending.FirstNode == requested.FirstNode {
+		if err := m.revokeUnlistedKeys(m.ListNodes()[requested.FirstNode:]); err != nil {
+			return err
+		}
 	}
 	if err := atomicfile.WriteDurably(m.getPendingAdditionPath(), content); err != nil {
 		return err

@@ -104,9 +104,20 @@ func syncKeyFile(path string) error {
 // syncPath syncs a file or a directory. Tests replace it.
 var syncPath = atomicfile.SyncDirectory
 
+// Rotation is what RotateAuthority writes besides the authority key.
+type Rotation struct {
+	Nodes []topology.Address
+	// DiscardedGroups are recorded until the caller has retired them.
+	DiscardedGroups []topology.GroupID
+	// Reinstated get a new key of their minimum generation in Nodes, and keep their disks.
+	Reinstated []topology.NodeID
+	// DroppedGeneration is the highest key generation of the nodes that the mesh had and Nodes lacks.
+	DroppedGeneration topology.KeyGeneration
+}
+
 // RotateAuthority replaces the authority key with a new one that recoveryKey authorizes, and
-// writes an address book of nodes that names it. It does not need the old key. The caller retires discardedGroups.
-func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, nodes []topology.Address, discardedGroups []topology.GroupID) error {
+// writes an address book that names it. It does not need the old key.
+func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, rotation Rotation) error {
 	directory := GetAdminDirectory(m.Directory)
 	nextPath := m.getNextKeyPath()
 	return atomicfile.WithDirectoryLock(directory, func() error {
@@ -132,10 +143,10 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, 
 		if err != nil {
 			return err
 		}
-		if err := m.recordDiscardedGroups(discardedGroups); err != nil {
+		if err := errors.Join(m.recordDiscardedGroups(rotation.DiscardedGroups), m.recordUnlistedGeneration(rotation.DroppedGeneration)); err != nil {
 			return err
 		}
-		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}, nodes); err != nil {
+		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}, rotation); err != nil {
 			return err
 		}
 		return m.adoptNextKey()
@@ -161,7 +172,7 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 			return err
 		}
 		if !wasInterrupted {
-			if err := m.beginGeneration(signer, m.AddressBook.Nodes); err != nil {
+			if err := m.beginGeneration(signer, Rotation{Nodes: m.AddressBook.Nodes}); err != nil {
 				return err
 			}
 			return m.adoptNextKey()
@@ -169,7 +180,7 @@ func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authorit
 	}
 	// The key of the interrupted command may have been copied or lost since.
 	m.Authority.Chain = logged
-	return m.RotateAuthority(recoveryKey, recoveryKey, m.AddressBook.Nodes, nil)
+	return m.RotateAuthority(recoveryKey, recoveryKey, Rotation{Nodes: m.AddressBook.Nodes})
 }
 
 func (m *Mesh) getNextKeyPath() string {
@@ -187,9 +198,14 @@ func (m *Mesh) isAuthorityKeyFile(path string) bool {
 }
 
 // beginGeneration writes the first address book of signer's generation, and makes signer the authority.
-func (m *Mesh) beginGeneration(signer authority.Signer, nodes []topology.Address) error {
+func (m *Mesh) beginGeneration(signer authority.Signer, rotation Rotation) error {
 	return m.changeAddressBookAs(signer, func() error {
-		m.AddressBook.Nodes, m.IsAddressBookCurrent = nodes, true
+		m.AddressBook.Nodes, m.IsAddressBookCurrent = rotation.Nodes, true
+		for _, id := range rotation.Reinstated {
+			if err := m.reissueKey(id); err != nil {
+				return err
+			}
+		}
 		return nil
 	})
 }

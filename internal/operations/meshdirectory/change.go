@@ -55,7 +55,7 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 		}
 		m.AddressBook.Nodes[id] = address
 		generation := m.revokeKeys(id, m.chooseKeyGeneration(id)).MinGeneration
-		if err := atomicfile.WriteDurably(m.getPendingGenerationPath(id), fmt.Append(nil, uint64(generation))); err != nil {
+		if err := writeGeneration(m.getPendingGenerationPath(id), generation); err != nil {
 			return err
 		}
 		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {

@@ -2,6 +2,7 @@ package meshdirectory
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
@@ -28,10 +30,53 @@ func (m *Mesh) revokeKeys(id topology.NodeID, generation topology.KeyGeneration)
 	return keys
 }
 
-// chooseKeyGeneration exceeds the known keys of node id, those of interrupted commands and, by the clock, those from other copies of the admin directory.
+// chooseKeyGeneration exceeds the known keys of node id, which after a read of the registry group include every
+// committed one, and those of interrupted commands. The clock only orders the uncommitted keys of other copies of the admin directory.
 func (m *Mesh) chooseKeyGeneration(id topology.NodeID) topology.KeyGeneration {
-	known := max(m.AddressBook.GetKeys(id).MinGeneration, m.ReportedGenerations[id], m.readPendingGeneration(id)) + topology.KeyGeneration(m.interruptedVersionCount)
-	return max(known+1, topology.KeyGeneration(m.AddressBook.Version), WaitForNextClockGeneration())
+	known := max(m.AddressBook.GetKeys(id).MinGeneration, m.ReportedGenerations[id]) + topology.KeyGeneration(m.interruptedVersionCount)
+	return m.chooseGenerationAbove(max(known, readGeneration(m.getPendingGenerationPath(id))))
+}
+
+func (m *Mesh) chooseGenerationAbove(known topology.KeyGeneration) topology.KeyGeneration {
+	return max(known+1, topology.KeyGeneration(m.AddressBook.Version), waitForNextClockGeneration())
+}
+
+// reissueKey replaces the key and the certificate in the directory of node id, which it creates if needed, and renames the previous ones.
+func (m *Mesh) reissueKey(id topology.NodeID) error {
+	if err := m.CA.CheckIssuable(); err != nil {
+		return err
+	}
+	directory := config.GetNodeDirectory(m.Directory, id)
+	for _, name := range []string{credentials.KeyFile, credentials.CertificateFile} {
+		if err := moveAside(filepath.Join(directory, name), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
+			return err
+		}
+	}
+	if err := m.issueNodeKey(id); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(directory)
+}
+
+// revokeUnlistedKeys gives the nodes ids, which are being added, a generation above every key that their IDs have had before.
+func (m *Mesh) revokeUnlistedKeys(ids []topology.NodeID) error {
+	generation := m.chooseGenerationAbove(readGeneration(m.getUnlistedGenerationPath()))
+	for _, id := range ids {
+		m.revokeKeys(id, generation).MayStillRun = false
+	}
+	return m.recordUnlistedGeneration(generation)
+}
+
+// getUnlistedGenerationPath names the file with the highest key generation of any node ID that the address book may lack.
+func (m *Mesh) getUnlistedGenerationPath() string {
+	return filepath.Join(GetAdminDirectory(m.Directory), "unlisted-key-generation")
+}
+
+func (m *Mesh) recordUnlistedGeneration(generation topology.KeyGeneration) error {
+	if generation <= readGeneration(m.getUnlistedGenerationPath()) {
+		return nil
+	}
+	return writeGeneration(m.getUnlistedGenerationPath(), generation)
 }
 
 // getPendingGenerationPath names the file that holds a replacement's key generation until the address book has it.
@@ -39,9 +84,13 @@ func (m *Mesh) getPendingGenerationPath(id topology.NodeID) string {
 	return filepath.Join(GetAdminDirectory(m.Directory), id.String()+"-key-generation.pending")
 }
 
-// readPendingGeneration returns the key generation of an interrupted replacement of node id, or 0.
-func (m *Mesh) readPendingGeneration(id topology.NodeID) topology.KeyGeneration {
-	content, _ := os.ReadFile(m.getPendingGenerationPath(id))
+func writeGeneration(path string, generation topology.KeyGeneration) error {
+	return atomicfile.WriteDurably(path, fmt.Append(nil, uint64(generation)))
+}
+
+// readGeneration returns 0 if the file at path is missing or damaged.
+func readGeneration(path string) topology.KeyGeneration {
+	content, _ := os.ReadFile(path)
 	generation, err := strconv.ParseUint(string(content), 10, 32)
 	if err != nil {
 		return 0
@@ -49,8 +98,8 @@ func (m *Mesh) readPendingGeneration(id topology.NodeID) topology.KeyGeneration 
 	return topology.KeyGeneration(generation)
 }
 
-// WaitForNextClockGeneration returns a generation above those that earlier commands have taken from the clock.
-func WaitForNextClockGeneration() topology.KeyGeneration {
+// waitForNextClockGeneration returns a generation above those that earlier commands have taken from the clock.
+func waitForNextClockGeneration() topology.KeyGeneration {
 	now := time.Now()
 	time.Sleep(now.Truncate(topology.KeyGenerationInterval).Add(topology.KeyGenerationInterval).Sub(now))
 	return topology.GetClockGeneration(time.Now())
@@ -104,7 +153,7 @@ func (m *Mesh) listRevocationsBeyondBook() (map[string]topology.KeyGeneration, e
 	return known, nil
 }
 
-// writeRevokedNodes removes the file if no key is revoked, as after a reinstatement.
+// writeRevokedNodes removes the file if no key is revoked.
 func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
 	path := filepath.Join(clientDirectory, credentials.RevokedNodesFile)
 	known, err := m.listRevocationsBeyondBook()

@@ -128,17 +128,23 @@ func (m *Mesh) createNodes(first topology.NodeID, anchorDirectory string) error 
 
 // writeNode writes a node's identity and configuration, but no data directory. Of settings it takes the anchor fields.
 func (m *Mesh) writeNode(id topology.NodeID, settings config.NodeSettings) error {
+	if err := m.issueNodeKey(id); err != nil {
+		return err
+	}
 	directory, address := config.GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
+	settings.MeshSettings, settings.Node, settings.Listen = m.settings.MeshSettings, id.String(), getListenAddress(address)
+	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
+}
+
+// issueNodeKey writes a key of the node's minimum generation to its directory.
+func (m *Mesh) issueNodeKey(id topology.NodeID) error {
+	address := m.AddressBook.Nodes[id]
 	hosts := []string{GetHost(address).Name}
 	if hosts[0] == LoopbackHost {
 		hosts = append(hosts, "localhost")
 	}
 	subject := credentials.Identity{Role: credentials.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
-	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
-		return err
-	}
-	settings.MeshSettings, settings.Node, settings.Listen = m.settings.MeshSettings, id.String(), getListenAddress(address)
-	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
+	return m.CA.Issue(config.GetNodeDirectory(m.Directory, id), subject, hosts...)
 }
 
 // ListNodes returns the IDs of all nodes in the address book.

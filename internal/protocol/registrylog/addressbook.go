@@ -126,12 +126,16 @@ func (l *Log) handleAddressBook(from host.Peer, m *wire.AddressBook) {
 	}
 }
 
-// checkAddressBookConflict fails if signed has the current version but other nodes.
+// checkAddressBookConflict fails if signed, which is not newer than the current book, has the same version but other nodes,
+// or a revocation that the current book lacks. A command takes success to mean that the node has stored its revocations.
 func (l *Log) checkAddressBookConflict(signed authority.Signed) error {
 	var book topology.AddressBook
 	err := l.host.Genesis.Anchor.Open(signed, &book)
 	if current := l.addressBook.book; err == nil && book.Version == current.Version && !slices.Equal(book.Nodes, current.Nodes) {
 		return fmt.Errorf("this node has a different address book with version %d, from another copy of the admin directory", book.Version)
+	}
+	if missing := l.addressBook.book.ListMissingRevocations(&book); err == nil && len(missing) > 0 {
+		return fmt.Errorf("this node has the later address book version %d from another copy of the admin directory, which lacks the revocations of %v", l.addressBook.book.Version, missing)
 	}
 	return err
 }

@@ -35,7 +35,7 @@ func startReplacement(i *injector, fault *Fault) error {
 	fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
 		i.addressBookMutex.Lock()
 		defer i.addressBookMutex.Unlock()
-		if err := i.retryCommand(ctx, "", "topology", "replace", n.id.String(), "--yes", commandTimeout); err != nil {
+		if err := i.retryCommand(ctx, "", "topology", "replace", n.id.String(), "--yes", "--without-quorum", commandTimeout); err != nil {
 			return err
 		}
 		return i.copyIssuedDirectory(n)
@@ -64,7 +64,7 @@ func startNodeRevocation(i *injector, fault *Fault) error {
 	fault.task = startTask(i.network.ctx, func(ctx context.Context) error {
 		i.addressBookMutex.Lock()
 		defer i.addressBookMutex.Unlock()
-		if _, err := i.runCommand(ctx, "", "identity", "revoke", n.id.String(), "--force", commandTimeout); err != nil {
+		if _, err := i.runCommand(ctx, "", "identity", "revoke", n.id.String(), "--force", "--without-quorum", commandTimeout); err != nil {
 			fmt.Fprintf(i.config.Progress, "          %v\n", err)
 		}
 		return nil

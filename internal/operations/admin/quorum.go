@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+)
+
+// A change of the address book succeeds once a majority of the registry group has stored it, and starts by reading such a
+// majority. The two intersect, so each change knows every successful one, whichever copy of the admin directory made it.
+// The nodes must run, but need not be ready.
+
+// errUncommitted marks a change that is in the admin directory, and possibly at some nodes, but that a later rotation can miss.
+var errUncommitted = errors.New("no majority of group 0 has stored the change")
+
+// countOwners returns how many of nodes are in group.
+func (a *Admin) countOwners(nodes []topology.NodeID, group topology.GroupID) int {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return a.layout.Group(node) != group }))
+}
+
+func (a *Admin) hasMajority(nodes []topology.NodeID, group topology.GroupID) bool {
+	return a.countOwners(nodes, group) >= a.layout.Majority()
+}
+
+// waitForQuorum repeats fetch until its statuses include a majority of the registry group. With WithoutQuorum it calls fetch once.
+func (a *Admin) waitForQuorum(ctx context.Context, fetch func(context.Context) ([]statusReply, error)) (statuses []statusReply, err error) {
+	timeoutErr := a.waitUntil(ctx, func() error {
+		if statuses, err = fetch(ctx); err != nil || a.WithoutQuorum || a.hasMajority(listAnswering(statuses), topology.RegistryGroup) {
+			return nil
+		}
+		return fmt.Errorf("%d nodes of group 0 answer, and %d are required to learn every revocation; start them, although they need not become ready, or pass --without-quorum",
+			a.countOwners(listAnswering(statuses), topology.RegistryGroup), a.layout.Majority())
+	})
+	if err == nil {
+		err = timeoutErr
+	}
+	return statuses, err
+}
+
+// commitAddressBook publishes the admin directory's address book, and returns the nodes that have stored it. It counts only
+// those that answered in statuses with a key that the book leaves valid. Without a majority, the error wraps errUncommitted.
+func (a *Admin) commitAddressBook(ctx context.Context, statuses []statusReply) (holders []topology.NodeID, err error) {
+	eligible := slices.DeleteFunc(listAnswering(statuses), func(node topology.NodeID) bool {
+		return a.addresses[node].Keys.IsRevoked(topology.KeyGeneration(findStatus(statuses, node).response.KeyGeneration))
+	})
+	_ = a.waitUntil(ctx, func() error { // holders has the result.
+		var stored []topology.NodeID
+		stored, err = a.publishAddressBook(ctx)
+		holders = slices.DeleteFunc(slices.Clone(eligible), func(node topology.NodeID) bool {
+			return !slices.Contains(stored, node) && !slices.Contains(holders, node)
+		})
+		if err != nil || a.hasMajority(holders, topology.RegistryGroup) || !a.hasMajority(eligible, topology.RegistryGroup) {
+			return nil
+		}
+		return errUncommitted
+	})
+	if err == nil && !a.hasMajority(holders, topology.RegistryGroup) {
+		err = fmt.Errorf("%w: %d of its nodes have address book version %d, and %d are required, so the earlier addresses and keys may stay in force; "+
+			"keep this admin directory, and run `qcmesh topology activate` once they run",
+			errUncommitted, a.countOwners(holders, topology.RegistryGroup), a.book.version, a.layout.Majority())
+	}
+	return holders, err
+}
