@@ -17,3 +17,5 @@ but not their order, and only once the books meet. That was not built: it change
 **Cost.** Up to 0.5 s per replacement or revocation. Generations have eight or more digits; no format changes. Two tests that expected generation 2 now expect the address book's.
 
 **Test.** `TestLaterReplacementRevokesTheKeyOfEitherCopy`.
+
+**Later.** [The quorum](../decisions/revocation-quorum.md) ended this for every revocation that has succeeded, and replaced the tests of the known issue.

@@ -1,4 +1,4 @@
-# A rotation ends a revocation that it has not seen (open)
+# A rotation ends a revocation that it has not seen
 
 **Found** by a tester, a model, with `open/rotation_misses_minority_revocation.py`. Two stopped nodes had the revocation, took the rotation's book, and admitted the key again.
 
@@ -16,3 +16,5 @@ and [one node's report of it stops every client](superseded-key-revokes-after-ro
 Only the operator knows who signed. The rotation asks about every revocation that an answering node or `client/` has, and `identity revoke` names each node that it has not reached.
 
 If no node ever had the revocation, the mesh and the backup are exactly those of a history without it, so no fix exists (`TestKnownIssueRotationLosesARevocationThatNoAnsweringNodeHas`).
+
+**Later.** [The quorum](../decisions/revocation-quorum.md) ended this for every revocation that has succeeded, and replaced the tests of the known issue.

@@ -1,4 +1,4 @@
-# A rotation undid a revocation in a group that its backup lacked (narrowed)
+# A rotation undid a revocation in a group that its backup lacked
 
 **Found** by a tester, a model, with `topology/rotation_undoes_revocation_of_unlisted_group.py`. Four nodes of group 1 and `client/` had a revocation.
 With that group down, a backup of `admin/` from before the group rotated the key, and the revoked node became ready.
@@ -25,3 +25,5 @@ A sound version needs separate flags for confirming a key and for undoing a revo
 **Cost.** One status call to each added node.
 
 **Tests.** `TestRotationAsksAGroupThatItsBackupLacks`, `TestRotationKeepsAClientRevocationThatASilentInactiveGroupMayHave` and others in `test/keys/rotation_groups_test.go`.
+
+**Later.** [The quorum](../decisions/revocation-quorum.md) ended this for every revocation that has succeeded, and replaced the tests of the known issue.

@@ -40,10 +40,12 @@ func TestBackupWithAHigherVersionKeepsRevocationsInARotation(t *testing.T) {
 				old.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")
 			}
 			mesh.StartNodes(meshtest.ListOwners(0)...)
-			old.runCommand(exitError, "topology", "activate").RequireText("out of date")
-			old.runCommand(exitError, rotation...).RequireText("out of date", "--discard-address-book")
+			if !isRotated { // The rotation's book has every revocation.
+				old.runCommand(exitError, "topology", "activate").RequireText("out of date")
+				old.runCommand(exitError, rotation...).RequireText("out of date", "--discard-address-book")
+			}
 			old.rotateAuthority(exitSuccess, "--yes")
-			require.Equal(t, "revocation of node-4", old.readKeys(4).IsRevoked(0), true)
+			require.Equal(t, "revocation of node-4", old.readKeys(4).MinGeneration >= backup{t: t, directory: mesh.Directory}.readKeys(4).MinGeneration, true)
 		})
 	}
 }

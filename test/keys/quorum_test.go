@@ -187,3 +187,17 @@ func TestNodeConfirmsNoRevocationThatItsLaterBookLacks(t *testing.T) {
 	_, err = qcmeshv1connect.NewAdminServiceClient(httpClient, url).InstallAddressBook(t.Context(), &qcmeshv1.InstallAddressBookRequest{SignedAddressBook: slow.readAddressBook()})
 	require.ErrorContains(t, err, "lacks the revocations of [node-3]")
 }
+
+func TestLimitRotationLosesAnUnconfirmedReplacementThatNoNodeHas(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 5)
+	old, lost := takeBackup(t, mesh), backup{t: t, directory: copyAdminDirectory(t, mesh)}
+	mesh.KillNodes(meshtest.ListOwners(0)...)
+	before := lost.readAddressBook()
+	lost.runCommand(exitError, "topology", "replace", "node-4", "--timeout", "1s").RequireText("--without-quorum")
+	require.Equal(t, "address book", lost.readAddressBook(), before)
+	lost.runCommand(exitSuccess, "topology", "replace", "node-4", "--without-quorum").RequireText("the earlier addresses and keys may stay in force")
+	mesh.StartNodes(meshtest.ListOwners(0)...)
+	old.rotateAuthority(exitSuccess)
+	require.Equal(t, "revocation of node-4", old.readKeys(4).IsRevoked(0), false)
+}

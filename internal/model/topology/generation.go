@@ -17,6 +17,13 @@ func GetFirstVersion(generation int) uint64 { return uint64(generation) * versio
 // IsSameGeneration reports whether two address book versions belong to one authority generation.
 func IsSameGeneration(a, b uint64) bool { return a/versionsPerGeneration == b/versionsPerGeneration }
 
+// NewFence returns the address book without nodes. A node that gets it keeps its own book, and
+// takes no further one of an earlier authority generation.
+func NewFence(generation int) *AddressBook { return &AddressBook{Version: GetFirstVersion(generation)} }
+
+// IsFence reports whether b is from NewFence.
+func (b *AddressBook) IsFence() bool { return len(b.Nodes) == 0 }
+
 // OpenAddressBook verifies and decodes signed, whose chain must extend known.
 func OpenAddressBook(anchor authority.Anchor, known authority.Chain, signed authority.Signed) (*AddressBook, error) {
 	book := new(AddressBook)

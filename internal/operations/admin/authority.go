@@ -84,6 +84,9 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 		if err := a.mesh.EnrollRecoveryKey(key, enrolled, logChain); err != nil {
 			return nil, err
 		}
+		if err := a.keepLateRevocations(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return a.publishGeneration(ctx), logChain(a.mesh.Authority)
 }
@@ -132,6 +135,9 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 	if err := a.mesh.RotateAuthority(recoveryKey, nextRecoveryKey, meshdirectory.Rotation{
 		Nodes: plan.book.Nodes, DiscardedGroups: plan.unusedGroups, Reinstated: plan.reinstated, DroppedGeneration: plan.droppedGeneration,
 	}); err != nil {
+		return nil, err
+	}
+	if err := a.keepLateRevocations(ctx); err != nil {
 		return nil, err
 	}
 	result := a.publishGeneration(ctx)

@@ -94,10 +94,6 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		if err := options.Confirm(ctx, strings.Join(questions, "; and ")); err != nil {
 			return nil, err
 		}
-		// Another copy of the admin directory may have revoked a key while the question was open.
-		if reported := a.buildReportedBook(a.fetchStatuses(ctx, a.listNodes()), &plan.book, nil); reported != nil {
-			plan.keepRevocations(reported)
-		}
 	}
 	plan.reinstateNodes(&a.mesh.AddressBook, options.ReinstatedNodes)
 	return plan, ctx.Err()

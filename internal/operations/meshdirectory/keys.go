@@ -23,6 +23,16 @@ func (m *Mesh) RevokeNode(id topology.NodeID) error {
 	})
 }
 
+// RevokeThrough writes an address book that revokes each node's keys up to and including its generation in generations.
+func (m *Mesh) RevokeThrough(generations map[topology.NodeID]topology.KeyGeneration) error {
+	return m.changeAddressBook(func() error {
+		for id, generation := range generations {
+			m.revokeKeys(id, generation+1).AwaitsReplacement = true
+		}
+		return nil
+	})
+}
+
 // revokeKeys revokes the keys of node id below generation in the address book that is being changed.
 func (m *Mesh) revokeKeys(id topology.NodeID, generation topology.KeyGeneration) *topology.KeyState {
 	keys := &m.AddressBook.Nodes[id].Keys

@@ -2,6 +2,7 @@ package registrylog
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -41,6 +42,7 @@ func (l *Log) loadAddressBook(initial authority.Signed) {
 	if err != nil {
 		l.host.Fail(fmt.Errorf("load address book: %w", err))
 	}
+	l.host.Load(rotationFenceKey, &l.rotationFence)
 	l.stopIfChainsConflict()
 }
 
@@ -73,8 +75,12 @@ func (l *Log) InstallAddressBook(signed authority.Signed) error {
 	if errors.Is(err, authority.ErrSuperseded) && l.isCurrentAddressBook(signed) {
 		return nil // An interrupted enrollment has reached the log, but has not replaced the book.
 	}
-	if err != nil {
+	if err := cmp.Or(err, l.checkRotationFence(signed)); err != nil {
 		return err
+	}
+	if book.IsFence() {
+		l.storeRotationFence(signed)
+		return nil
 	}
 	if l.breaksGroups(signed, l.addressBook.book) {
 		l.keepRotation(signed)

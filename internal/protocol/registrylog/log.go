@@ -39,6 +39,7 @@ type Log struct {
 	addressBook     addressBook
 	peerRevocations peerRevocations
 	unadopted       unadoptedBooks
+	rotationFence   wire.AddressBook
 	// unverifiedBookVersion is the last newer address book version that an unverified link has announced.
 	unverifiedBookVersion uint64
 	unverifiedBookExpiry  time.Time

@@ -60,3 +60,62 @@ func TestNodePassesOnADivergentBookAfterItsRestart(t *testing.T) {
 		s.installAddressBook(s.nodes[4].replaceKeys(true), s.nodes[:4]...)
 	})
 }
+
+func TestFencedNodeKeepsItsRevocationsAndConfirmsNoFurtherOne(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[:4]...)
+		late := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
+		late.Nodes[3].Keys.MinGeneration = 5
+		s.nodes[0].getProcess().installAddressBook(rotatedAuthority.Sign(topology.NewFence(2)))
+		s.runFor(longWait)
+		for range 2 {
+			p := s.nodes[0].getProcess()
+			p.runEvent(func() {
+				if p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&late)) == nil {
+					reportViolation("revocation", "%s confirmed a revocation after the fence of a rotation", p)
+				}
+			})
+			s.expectRevocation(s.nodes[0], 4, true)
+			s.nodes[0].restartProcess()
+		}
+		s.nodes[4].replaceKeys(true)
+		s.addressBook.Version = topology.GetFirstVersion(2)
+		s.nodes[4].addressBook = rotatedAuthority.Sign(&s.addressBook)
+		s.nodes[4].current.addressBook = s.nodes[4].addressBook
+		s.installAddressBook(s.nodes[4].addressBook, s.nodes[:4]...)
+	})
+}
+
+func TestNodeConfirmsNoEarlierBookWhoseRevocationItLacks(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		earlier := topology.AddressBook{Version: s.addressBook.Version + 1, Nodes: slices.Clone(s.addressBook.Nodes)}
+		earlier.Nodes[4].Keys.MinGeneration = 5
+		s.addressBook.Version += 2
+		s.installAddressBook(s.signAddressBook(), s.nodes...)
+		p := s.nodes[0].getProcess()
+		p.runEvent(func() {
+			if p.verifier.Log.InstallAddressBook(meshAuthority.Sign(&earlier)) == nil {
+				reportViolation("revocation", "%s confirmed a revocation that it has not stored", p)
+			}
+		})
+	})
+}
+
+func TestLimitCutOffNodeAdmitsARevokedKeyUntilTheBookArrives(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		partition, p := s.isolateNodes(s.nodes[3:]...), s.nodes[3].getProcess()
+		s.installAddressBook(s.nodes[4].revokeKeys(), s.nodes[:3]...)
+		expectAdmission := func(isExpected bool) {
+			s.runFor(10 * longWait)
+			p.runEvent(func() {
+				if p.verifier.AdmitPeer(host.Peer{Node: 4}, 0) != isExpected {
+					reportViolation("revocation", "the admission of node-4 at %s is %t, expected %t", p, !isExpected, isExpected)
+				}
+			})
+		}
+		expectAdmission(true)
+		s.network.removeFilter(partition)
+		expectAdmission(false)
+		s.nodes[4].replaceKeys(true)
+	})
+}

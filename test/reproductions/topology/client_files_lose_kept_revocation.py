@@ -14,7 +14,7 @@ def run_test(work_directory):
     for name in ("admin", "client"):
         replace_tree(f"{mesh.directory}/{name}", f"{operator}/{name}")
     mesh.stop_nodes([2, 3, 4], signal.SIGTERM)
-    run_in_directory(operator, "identity", "revoke", "node-4", "--force", "--yes")
+    revoke_without_quorum(operator, 4)
     mesh.stop_nodes([0, 1], signal.SIGTERM)
     replace_tree(f"{backup}/admin", f"{operator}/admin")
     print("client/ before:", read_revoked_nodes(f"{operator}/client"))

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# node-14 is replaced while only its group runs (docs/keys.md: that works while group 0 is down). Group 2 then stops, groups 0 and 1 start,
+# node-14 is replaced, which fails while only its group runs, and succeeds with a majority of group 0. Group 2 then stops, groups 0 and 1 start,
 # and a backup of admin/ from before the revocation runs `authority enroll`. Then group 2 starts.
-# Expected: the enrollment is refused, as a rotation is, or the key stays revoked. CONTROL=1 starts group 2 before the enrollment.
-from open.scenario_support import *
+# Expected: the key stays revoked. CONTROL=1 starts group 2 before the enrollment.
+from topology.revoke_support import *
 
 
 def run_test(work_directory):
@@ -12,7 +12,11 @@ def run_test(work_directory):
     for name in ("current", "backup"):
         replace_tree(f"{mesh.directory}/admin", f"{work_directory}/{name}/admin")
     mesh.stop_nodes([*range(10), 14])
+    if run_verbose(f"{work_directory}/current", "topology", "replace", "node-14", "--yes", "--timeout", "2s").returncode == 0:
+        return "the replacement succeeded without group 0"
+    mesh.start_nodes(range(3))
     run_in_directory(f"{work_directory}/current", "topology", "replace", "node-14", "--yes")
+    mesh.stop_nodes(range(3))
     replace_tree(f"{mesh.directory}/nodes/node-14", f"{work_directory}/revoked")
     replace_tree(f"{work_directory}/current/nodes/node-14", f"{mesh.directory}/nodes/node-14")
     mesh.start_nodes([14])

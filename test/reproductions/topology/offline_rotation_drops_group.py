@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Group 1 is added and accepts a release. While no node runs, a backup of admin/ from before that rotates with --reinstate, as docs/keys.md says,
 # and address-book.bin is copied to the nodes that the warnings name. Expected: group 1 decides again. CONTROL=1 uses a current backup.
-from open.scenario_support import *
+from topology.revoke_support import *
 
 
 def run_test(work_directory):
@@ -26,7 +26,8 @@ def run_test(work_directory):
         print(arguments[:2], result.returncode, result.stdout[-1500:], result.stderr[-500:])
 
     known = range(10 if IS_CONTROL else 5)
-    run_backup_command("authority", "rotate", *key_arguments, "--yes", "--reinstate", ",".join(f"node-{node}" for node in known))
+    run_backup_command("authority", "rotate", *key_arguments, "--yes", "--without-quorum", "--reinstate", format_nodes(known))
+    copy_keys(mesh, backup, known)
     for node in known:
         shutil.copy(f"{backup}/admin/address-book.bin", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_nodes(range(10))

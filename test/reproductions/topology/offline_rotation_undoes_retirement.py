@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Group 1 is drained, retired and wiped. While no node runs, a backup of admin/ from before the retirement rotates the authority key,
 # and address-book.bin is copied to the nodes that the warnings name. Expected: group 0 decides again. CONTROL=1 uses a current backup.
-from open.scenario_support import *
+from topology.revoke_support import *
 
 
 def run_test(work_directory):
@@ -25,8 +25,9 @@ def run_test(work_directory):
 
     # The retired nodes' keys are revoked, so the first attempt omits them.
     for count in (5, 10):
-        if "has not confirmed" in run_backup_command("authority", "rotate", *key_arguments, "--yes", "--reinstate", ",".join(f"node-{node}" for node in range(count))).stderr:
+        if "has not confirmed" in run_backup_command("authority", "rotate", *key_arguments, "--yes", "--without-quorum", "--reinstate", ",".join(f"node-{node}" for node in range(count))).stderr:
             break
+    copy_keys(mesh, backup, NODES)
     for node in NODES:
         shutil.copy(f"{backup}/admin/address-book.bin", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_nodes(NODES)

@@ -20,7 +20,7 @@ def run_test(work_directory):
     ports = ", ".join(mesh.endpoints[node].split(":")[1] for node in range(1, 5))
     subprocess.run(["nft", "-f", "-"], input=f"table ip t {{ chain c {{ type filter hook output priority 0; tcp dport {{ {ports} }} reject with tcp reset; }}; }}\n", text=True, check=True)
     for node in () if IS_CONTROL else (2, 3, 4):
-        run_verbose(old_copy, "identity", "revoke", f"node-{node}", "--force", "--yes", "--timeout", "3s")
+        revoke_without_quorum(old_copy, node)
     subprocess.run(["nft", "flush", "ruleset"], check=True)
     mesh.isolate_nodes([])
     require_condition(lambda: int(mesh.get_status(0).get("addressBookVersion", 0)) >= 2_000_000, "the rotation at node-0")

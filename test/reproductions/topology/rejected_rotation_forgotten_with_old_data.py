@@ -18,7 +18,8 @@ def run_test(work_directory):
     replace_tree(f"{mesh.directory}/admin", f"{old_copy}/admin")
     mesh.stop_nodes(range(10), signal.SIGTERM)
     mesh.create_snapshot([7], "snapshot")
-    run_verbose(backup, "authority", "rotate", *key_arguments, "--reinstate", format_nodes(NODES), "--timeout", "1s")
+    run_verbose(backup, "authority", "rotate", *key_arguments, "--reinstate", format_nodes(NODES), "--timeout", "1s", "--without-quorum", "--yes")
+    copy_keys(mesh, backup, NODES)
     copy_book(mesh, backup, NODES)
     mesh.start_until_ready(range(10))
     require_condition(lambda: "took only the authority key" in open(f"{mesh.directory}/node-7.log").read(), "the new key at node-7")
@@ -30,7 +31,7 @@ def run_test(work_directory):
         mesh.restore_snapshot([7], "snapshot")
     mesh.start_nodes([7])
     wait_for_answers(mesh, [7])
-    run_verbose(old_copy, "identity", "revoke", "node-8", "--force", "--yes", "--timeout", "3s")
+    run_verbose(old_copy, "identity", "revoke", "node-8", "--force", "--yes", "--timeout", "3s", "--without-quorum")
     if "node-8" in str(mesh.get_status(7).get("keyRevocations")):
         return "node-7, which had taken the new authority key, has installed an address book of the superseded key"
 

@@ -29,6 +29,20 @@ def copy_book(mesh, source, nodes):
         shutil.copy(f"{source}/admin/address-book.bin", f"{mesh.directory}/nodes/node-{node}")
 
 
+def copy_keys(mesh, source, nodes):
+    """Gives nodes the keys that a rotation in source has issued for --reinstate."""
+    for node in nodes:
+        for name in ("key.pem", "cert.pem"):
+            shutil.copy(f"{source}/nodes/node-{node}/{name}", f"{mesh.directory}/nodes/node-{node}")
+
+
+def revoke_without_quorum(directory, node):
+    """The revocation reaches the running nodes, and the command must not report success."""
+    result = run_verbose(directory, "identity", "revoke", f"node-{node}", "--force", "--yes", "--timeout", "3s", "--without-quorum")
+    if result.returncode == 0 or "is not confirmed" not in result.stderr:
+        raise RuntimeError(f"the revocation exited with status {result.returncode}, expected an unconfirmed one")
+
+
 def read_revoked_nodes(directory):
     path = f"{directory}/revoked-nodes.json"
     return open(path).read().replace("\n", "") if os.path.exists(path) else ""

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # node-4 is revoked. While no node runs, `authority rotate` is run from an older backup of admin/, and again, as it advises, once they run.
-# Expected: without --reinstate, the revoked key never serves again. CONTROL=1 omits the first run.
+# Expected: the revoked key never serves again. CONTROL=1 omits the first run.
 # VARIANT=replace rotates only while the nodes run; the backup first reaches a higher version by replacing node-9 twice while none runs.
 from harness import *
 
@@ -24,7 +24,7 @@ def check_revocation_stays(work_directory):
     mesh.stop_nodes(nodes, signal.SIGTERM)
     if os.environ.get("VARIANT") == "replace":
         for _ in range(2):
-            run_from_backup("topology", "replace", "node-9")
+            run_from_backup("topology", "replace", "node-9", "--without-quorum")
     elif not os.environ.get("CONTROL"):
         run_from_backup("authority", "rotate", *key_arguments, "--yes")
     mesh.start_nodes(other_nodes)

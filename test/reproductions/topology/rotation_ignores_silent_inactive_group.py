@@ -18,7 +18,7 @@ def run_test(work_directory):
     for name in ("admin", "client"):
         replace_tree(f"{mesh.directory}/{name}", f"{operator}/{name}")
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    run_verbose(operator, "identity", "revoke", "node-4", "--force", "--yes", "--timeout", "3s")
+    revoke_without_quorum(operator, 4)
     require_condition(lambda: all("node-4" in str(mesh.get_status(node).get("keyRevocations")) for node in range(5, 10)), "the revocation in group 1")
     mesh.stop_nodes(range(5, 10), signal.SIGTERM)
     replace_tree(f"{backup}/admin", f"{operator}/admin")

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1, which has a record and keeps running. The authority key and three machines of group 0 are lost.
-# The backup rotates with --reinstate for its two remaining nodes, as docs/keys.md says: "every node whose newest key from this admin/ was neither stolen nor revoked".
+# The backup rotates with --reinstate for its two remaining nodes.
 # Expected (journal/bugs/rotation-misses-unlisted-group.md): it "never revokes a majority of such a group". CONTROL=1 also names group 1.
 from topology.revoke_support import *
 
@@ -19,11 +19,12 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers, round_number, 2)
     mesh.stop_nodes([2, 3, 4])
     os.remove(f"{backup}/admin/authority-key.pem")
-    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "2s", "--reinstate"]
+    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "2s", "--without-quorum", "--reinstate"]
     print(run_verbose(backup, *rotation, format_nodes([0, 1, *added] if IS_CONTROL else [0, 1])).stderr[:500])
+    copy_keys(mesh, backup, [0, 1])
     time.sleep(3)
     describe_nodes(mesh, range(10))
-    if not (exited := sorted(mesh.get_exit_statuses())):
+    if not (exited := sorted(set(mesh.get_exit_statuses()) & set(added))):
         return None
     replaced = range(2, 10)
     for node in replaced:

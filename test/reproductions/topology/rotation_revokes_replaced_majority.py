@@ -14,7 +14,7 @@ def run_test(work_directory):
         mesh.start_until_ready([node])
     accept_first_digest(mesh, signers)
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    arguments = ["authority", "rotate", *key_arguments, "--timeout", "1s", "--reinstate", ",".join(f"node-{node}" for node in NODES if node not in replaced)]
+    arguments = ["authority", "rotate", *key_arguments, "--timeout", "1s", "--without-quorum", "--reinstate", ",".join(f"node-{node}" for node in NODES if node not in replaced)]
     print(mesh.run_command(*arguments, must_succeed=False).stderr)
     mesh.run_command(*arguments, "--yes", must_succeed=False)
     mesh.start_nodes(NODES)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1. node-9 is revoked while group 0 is stopped, so node-5 to node-8 and client/ have the revocation.
 # Group 1 stops, group 0 starts (and is not ready unless its anchors are declared), and the backup rotates the key with --discard-address-book.
-# Expected (docs/keys.md): the command changes nothing, because an activated group has no running majority, or keeps the revocation of client/.
+# Expected (docs/keys.md): the command keeps the revocation of client/.
 # CONTROL=1 lets node-5 to node-8 run during the rotation. CONTROL=late takes the backup after the activation.
 from topology.revoke_support import *
 
@@ -22,7 +22,7 @@ def run_test(work_directory):
     for name in ("admin", "client"):
         replace_tree(f"{mesh.directory}/{name}", f"{operator}/{name}")
     mesh.stop_nodes([*NODES, 9], signal.SIGTERM)
-    run_verbose(operator, "identity", "revoke", "node-9", "--force", "--yes", "--timeout", "3s")
+    revoke_without_quorum(operator, 9)
     require_condition(lambda: all("node-9" in str(mesh.get_status(node).get("keyRevocations")) for node in survivors), "the revocation in group 1")
     if control != "1":
         mesh.stop_nodes(survivors, signal.SIGTERM)

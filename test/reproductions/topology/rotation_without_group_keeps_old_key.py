@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Group 1 is added. While no node runs, an older backup of admin/ rotates the authority key, and its address book is copied to group 0.
 # Expected: the old key changes nothing once the nodes run. CONTROL=1 uses a current backup.
-from open.scenario_support import *
+from topology.revoke_support import *
 
 
 def run_test(work_directory):
@@ -18,7 +18,8 @@ def run_test(work_directory):
     if IS_CONTROL:
         replace_tree(f"{mesh.directory}/admin", f"{backup}/admin")
     reinstated = ",".join(f"node-{node}" for node in range(10 if IS_CONTROL else 5))
-    subprocess.run([QCMESH, "authority", "rotate", *key_arguments, "--reinstate", reinstated, "--timeout", "1s", "--directory", backup], capture_output=True)
+    subprocess.run([QCMESH, "authority", "rotate", *key_arguments, "--reinstate", reinstated, "--timeout", "1s", "--without-quorum", "--yes", "--directory", backup], capture_output=True)
+    copy_keys(mesh, backup, range(10 if IS_CONTROL else 5))
     for node in NODES:
         shutil.copy(f"{backup}/admin/address-book.bin", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_until_ready(range(10))

@@ -12,7 +12,7 @@ def run_test(work_directory):
     for copy in (operator, thief):
         replace_tree(f"{mesh.directory}/admin", f"{copy}/admin")
     mesh.stop_nodes([2, 3, 4])
-    run_in_directory(thief, "identity", "revoke", "node-4", "--force", "--yes")
+    revoke_without_quorum(thief, 4)
     mesh.stop_nodes([0, 1])
     mesh.start_nodes([2, 3, 4])
     wait_for_answers(mesh, [2, 3, 4])

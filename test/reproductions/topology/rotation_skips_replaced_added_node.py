@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A backup of admin/ is from before group 1. node-9 is replaced. Later its new key is revoked while group 0 is down, so all other nodes of group 1 have that revocation.
-# Group 1 stops, group 0 starts, and the backup rotates with the --reinstate list of docs/keys.md, which omits node-9.
-# Expected (docs/keys.md): "The rotation revokes all others." CONTROL=1 omits the earlier replacement.
+# The command fails, and is repeated with group 0 after group 1 has stopped. The backup rotates with a --reinstate list that omits node-9.
+# Expected: that key stays revoked. CONTROL=1 omits the earlier replacement.
 from topology.revoke_support import *
 
 
@@ -22,13 +22,13 @@ def run_test(work_directory):
     operator = f"{work_directory}/operator"
     replace_tree(f"{mesh.directory}/admin", f"{operator}/admin")
     mesh.stop_nodes([*NODES, 9], signal.SIGTERM)
-    run_verbose(operator, "identity", "revoke", "node-9", "--force", "--yes", "--timeout", "3s")
+    revoke_without_quorum(operator, 9)
     for node in range(5, 9):
         if not any(entry["nodeId"] == "node-9" and entry["awaitsReplacement"] for entry in mesh.get_status(node)["keyRevocations"]):
             raise RuntimeError(f"setup: node-{node} lacks the revocation of node-9")
     mesh.stop_nodes(range(5, 9), signal.SIGTERM)
     mesh.start_nodes(NODES)
-    wait_for_answers(mesh, NODES)
+    run_in_directory(operator, "identity", "revoke", "node-9", "--force", "--yes")
     result = run_verbose(backup, "authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s", "--reinstate", format_nodes(range(9)))
     print(result.stderr[:600])
     if "generation 2" not in result.stdout + result.stderr:

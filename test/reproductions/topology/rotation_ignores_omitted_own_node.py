@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# A backup of admin/ is from before group 1. node-4 is revoked while group 0 is down, so all five nodes of group 1 have that revocation.
-# Group 1 stops, group 0 starts, and the backup rotates with a --reinstate list of every node but node-4.
-# Expected (docs/keys.md, "An activated group has no running majority"): "The rotation revokes all others." CONTROL=1 takes the backup after the addition.
+# A backup of admin/ is from before group 1. node-4 is revoked while group 0 is down, so all five nodes of group 1 have that revocation. The command fails,
+# and is repeated with group 0. Group 1 stops, and the backup rotates with a --reinstate list of every node but node-4.
+# Expected: the key of node-4 stays revoked. CONTROL=1 takes the backup after the addition.
 from topology.revoke_support import *
 
 
@@ -21,13 +21,13 @@ def run_test(work_directory):
     operator = f"{work_directory}/operator"
     replace_tree(f"{mesh.directory}/admin", f"{operator}/admin")
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    run_verbose(operator, "identity", "revoke", "node-4", "--force", "--yes", "--timeout", "3s")
+    revoke_without_quorum(operator, 4)
     for node in range(5, 10):
         if not any(entry["nodeId"] == "node-4" for entry in mesh.get_status(node)["keyRevocations"]):
             raise RuntimeError(f"setup: node-{node} lacks the revocation of node-4")
     mesh.stop_nodes(range(5, 10), signal.SIGTERM)
     mesh.start_nodes(range(4))
-    wait_for_answers(mesh, range(4))
+    run_in_directory(operator, "identity", "revoke", "node-4", "--force", "--yes")
     result = run_verbose(backup, *rotation, "--reinstate", format_nodes(node for node in range(10) if node != 4))
     print(result.stderr[:600])
     if "generation 2" not in result.stdout + result.stderr:
