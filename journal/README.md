@@ -231,6 +231,7 @@ Decisions:
 - [Retiring a group](decisions/group-retirement.md)
 - [Replacing the authority key and the CA](decisions/key-rotation.md)
 - [Revoking a node](decisions/node-revocation.md)
+- [A revoked key stays revoked](decisions/revocation-quorum.md)
 - [TLS key type](decisions/tls-key-type.md)
 
 Bugs:
@@ -292,8 +293,8 @@ Bugs:
 - [A rotation deleted a true revocation from client/](bugs/rotation-deletes-client-revocation.md)
 - [An offline rotation from a backup dropped an active group](bugs/rotation-drops-group.md)
 - [A thief's group outlasts the rotation after a topology change (open)](bugs/rotation-keeps-adopted-group.md)
-- [A rotation ends a revocation that it has not seen (open)](bugs/rotation-misses-minority-revocation.md)
-- [A rotation undid a revocation in a group that its backup lacked (narrowed)](bugs/rotation-misses-unlisted-group.md)
+- [A rotation ends a revocation that it has not seen](bugs/rotation-misses-minority-revocation.md)
+- [A rotation undid a revocation in a group that its backup lacked](bugs/rotation-misses-unlisted-group.md)
 - [A rotation and a replacement required each other](bugs/rotation-needs-lost-key.md)
 - [A rotation before a restore undid a retirement](bugs/rotation-on-old-disks-undoes-retirement.md)
 - [The documented --reinstate list revoked a healthy majority](bugs/rotation-revokes-majority.md)

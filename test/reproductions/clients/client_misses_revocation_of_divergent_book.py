@@ -26,7 +26,7 @@ def run_test(directory):
         ports = ", ".join(mesh.endpoints[other].split(":")[1] for other in range(10) if other not in reachable_nodes)
         rule = f"tcp dport {{ {ports} }} meta skgid {ADMINISTRATOR_GROUP_ID} reject with tcp reset"
         subprocess.run(["nft", "-f", "-"], input=f"flush ruleset\ntable ip t {{ chain c {{ type filter hook output priority 0; {rule}; }}; }}\n", text=True, check=True)
-        result = subprocess.run([QCMESH, "identity", "revoke", f"node-{node}", "--force", "--yes", "--timeout", "3s", "--directory", admin_directory],
+        result = subprocess.run([QCMESH, "identity", "revoke", f"node-{node}", "--without-quorum", "--force", "--yes", "--timeout", "3s", "--directory", admin_directory],
                                 group=ADMINISTRATOR_GROUP_ID, capture_output=True, text=True)
         print(f"revoke node-{node}: exit status {result.returncode}", result.stderr[-300:])
 

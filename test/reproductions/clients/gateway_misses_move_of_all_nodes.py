@@ -18,7 +18,7 @@ def run_test(work_directory):
         raise RuntimeError("setup: the gateway does not accept")
     mesh.stop_nodes(nodes)
     for node in nodes:
-        mesh.run_command("topology", "replace", f"node-{node}", "--yes", *([] if os.environ.get("CONTROL") == "1" else ["--host", "127.0.0.9"]))
+        mesh.run_command("topology", "replace", f"node-{node}", "--without-quorum", "--yes", *([] if os.environ.get("CONTROL") == "1" else ["--host", "127.0.0.9"]))
     mesh.load_endpoints()
     mesh.start_nodes(nodes)
     wait_until(lambda: all(mesh.get_status(node).get("needsRestore") for node in nodes), 20)

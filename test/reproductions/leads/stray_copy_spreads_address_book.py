@@ -14,8 +14,8 @@ start_mesh() { "$0" up --directory . >/dev/null 2>&1 & trap "kill $!; wait" EXIT
 """
 PROCEDURES = {
     "control": "start_mesh",
-    "replace": "for node in 0 1 2; do run_qcmesh topology replace node-$node --yes; done",
-    "add": "run_qcmesh topology add --nodes 5; run_qcmesh topology add --nodes 5",
+    "replace": "for node in 0 1 2; do run_qcmesh topology replace node-$node --yes --without-quorum; done",
+    "add": "run_qcmesh topology add --nodes 5 --without-quorum; run_qcmesh topology add --nodes 5 --without-quorum",
     "rotate": "start_mesh; run_qcmesh authority rotate --recovery-key ../recovery.pem --next-recovery-key ../rehearsal.pem",
     "retire": """start_mesh; run_qcmesh topology drain 1
 printf '{"%s": {"committee": "eur", "epoch": 1}}\\n' seal prune | run_qcmesh registry apply -; run_qcmesh topology retire 1""",

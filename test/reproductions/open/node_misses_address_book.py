@@ -11,7 +11,7 @@ MODE = os.environ.get("MODE", "moved")
 
 
 def replace_node(mesh, node):
-    result = mesh.run_command("topology", "replace", f"node-{node}", "--timeout", "2s", *([] if IS_CONTROL else ["--host", f"127.0.0.{30 + node}"]))
+    result = mesh.run_command("topology", "replace", f"node-{node}", "--without-quorum", "--timeout", "2s", *([] if IS_CONTROL else ["--host", f"127.0.0.{30 + node}"]))
     print((result.stdout + result.stderr).strip(), flush=True)
     mesh.load_endpoints()
 

@@ -12,7 +12,7 @@ def run_test(work_directory):
     replace_tree(f"{mesh.directory}/admin", f"{copy}/admin")
     mesh.stop_nodes(NODES)
     for _ in range(2):
-        run_in_directory(copy, "topology", "replace", "node-1")
+        run_in_directory(copy, "topology", "replace", "node-1", "--without-quorum")
     mesh.start_until_ready(NODES)
     start_gateway(mesh, sign_certificate("eur", 1, next(rounds), "first", signers[:7]))
     time.sleep(3)  # The gateway's first GetTopology has ended.

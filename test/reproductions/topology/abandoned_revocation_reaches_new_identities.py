@@ -10,7 +10,7 @@ def run_test(work_directory):
     os.rename(f"{mesh.directory}/nodes", f"{work_directory}/nodes")  # They are on their hosts.
     replace_tree(f"{mesh.directory}/admin", f"{work_directory}/admin")
     if not IS_CONTROL:
-        print(mesh.run_command("identity", "revoke", "node-2", "--force", "--yes", must_succeed=False).stderr[-200:])
+        print(mesh.run_command("identity", "revoke", "node-2", "--without-quorum", "--force", "--yes", must_succeed=False).stderr[-200:])
     replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
     os.rename(f"{work_directory}/nodes", f"{mesh.directory}/nodes")
     mesh.start_until_ready(NODES)

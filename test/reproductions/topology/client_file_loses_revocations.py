@@ -15,7 +15,7 @@ def run_test(work_directory):
     mesh.run_command("identity", "issue", "bank/payments", "--output", f"{work_directory}/bank")
     mesh.stop_nodes(NODES)
     shutil.rmtree(f"{mesh.directory}/nodes")  # They are on their hosts.
-    mesh.run_command("topology", "replace", "node-3")
+    mesh.run_command("topology", "replace", "node-3", "--without-quorum")
     paths = [f"{directory}/revoked-nodes.json" for directory in (f"{work_directory}/bank", f"{mesh.directory}/client")]
     if incomplete := [path for path in paths if not os.path.exists(path) or "node-4" not in open(path).read()]:
         return f"{incomplete} lack node-4"

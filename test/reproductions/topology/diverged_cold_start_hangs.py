@@ -11,7 +11,7 @@ def run_test(work_directory):
         replace_tree(f"{mesh.directory}/admin", f"{work_directory}/{copy}/admin")
 
     def replace_node(copy, node):
-        subprocess.run([QCMESH, "topology", "replace", f"node-{node}", "--directory", f"{work_directory}/{copy}"], check=True, capture_output=True)
+        subprocess.run([QCMESH, "topology", "replace", f"node-{node}", "--without-quorum", "--directory", f"{work_directory}/{copy}"], check=True, capture_output=True)
         replace_tree(f"{work_directory}/{copy}/nodes/node-{node}", f"{mesh.directory}/nodes/node-{node}")
         shutil.rmtree(f"{work_directory}/{copy}/nodes")
 

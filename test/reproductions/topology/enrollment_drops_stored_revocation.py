@@ -14,7 +14,7 @@ def run_test(work_directory):
     mesh.start_until_ready([4])
     mesh.stop_nodes(NODES)
     replace_tree(f"{mesh.directory}/nodes/node-3", f"{work_directory}/revoked")
-    run_in_directory(backup, "topology", "replace", "node-3")
+    run_in_directory(backup, "topology", "replace", "node-3", "--without-quorum")
     replace_tree(f"{backup}/nodes/node-3", f"{mesh.directory}/nodes/node-3")
     mesh.start_until_ready(NODES)
     require_condition(lambda: all("node-3" in str(mesh.get_status(node).get("keyRevocations")) for node in others), "the revocation at every node")

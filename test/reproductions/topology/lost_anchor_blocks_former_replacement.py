@@ -7,7 +7,7 @@ from storage.anchor_support import *
 def run_test(work_directory):
     mesh, signers = start_mesh(work_directory)
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    mesh.run_command("topology", "replace", "node-4")
+    mesh.run_command("topology", "replace", "node-4", "--without-quorum")
     mesh.start_until_ready(NODES)
     accept_first_digest(mesh, signers)
     mesh.stop_nodes([0], signal.SIGTERM)

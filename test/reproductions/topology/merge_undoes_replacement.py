@@ -14,7 +14,7 @@ def run_test(work_directory):
     mesh.stop_nodes(nodes, signal.SIGTERM)
     save_machines(mesh, [3], "stolen")
     for node in (3, 8):
-        run_in_directory(backup_directory, "topology", "replace", f"node-{node}")
+        run_in_directory(backup_directory, "topology", "replace", f"node-{node}", "--without-quorum")
         replace_tree(f"{backup_directory}/nodes/node-{node}", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_nodes(nodes)
     mesh.wait_until_ready(nodes, 6)

@@ -18,7 +18,7 @@ def run_test(work_directory):
     require_condition(lambda: all(mesh.get_status(node).get("needsRestore") for node in added_nodes), "group 1 to need a restore")
     mesh.run_command("restore", "--group", 1)
     mesh.stop_nodes([] if IS_CONTROL else range(10), signal.SIGTERM)
-    if "node-5" in mesh.run_command("topology", "add", "--nodes", 5).stdout:
+    if "node-5" in mesh.run_command("topology", "add", "--nodes", 5, "--without-quorum").stdout:
         return "`topology add` told the operator to install node-5 to node-9, which are already in use"
 
 

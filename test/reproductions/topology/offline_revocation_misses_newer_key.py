@@ -10,7 +10,7 @@ def run_test(work_directory):
     replaced = [3, 4][-int(os.environ.get("REPLACEMENT_COUNT", 2)):]
     mesh.stop_nodes(replaced if IS_CONTROL else NODES)
     for node in replaced:
-        mesh.run_command("topology", "replace", f"node-{node}")
+        mesh.run_command("topology", "replace", f"node-{node}", "--without-quorum")
     mesh.start_nodes([node for node in NODES if node not in mesh.processes])
     mesh.run_command("topology", "activate")
     require_condition(lambda: mesh.wait_until_ready(NODES, 1), "the nodes")
@@ -25,7 +25,7 @@ def run_test(work_directory):
         print(arguments, result.returncode, result.stdout, result.stderr)
         return result
 
-    if run_backup_command("topology", "replace", "node-4", "--yes").returncode != 0:
+    if run_backup_command("topology", "replace", "node-4", "--without-quorum", "--yes").returncode != 0:
         return None
     path = f"{backup}/client/revoked-nodes.json"
     minimum = json.load(open(path))["minKeyGenerations"]["node-4"] if os.path.exists(path) else None

@@ -14,7 +14,7 @@ def run_test(work_directory):
     mesh.stop_nodes(NODES, signal.SIGTERM)
     if IS_CONTROL:
         replace_tree(f"{mesh.directory}/admin", f"{backup_directory}/admin")
-    subprocess.run([QCMESH, "authority", "rotate", *key_arguments, "--yes", "--timeout", "1s", "--directory", backup_directory], capture_output=True)
+    subprocess.run([QCMESH, "authority", "rotate", *key_arguments, "--yes", "--timeout", "1s", "--without-quorum", "--directory", backup_directory], capture_output=True)
     for node in NODES:
         shutil.copy(f"{backup_directory}/admin/address-book.bin", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_nodes(NODES)

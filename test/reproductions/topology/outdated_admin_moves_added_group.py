@@ -20,9 +20,9 @@ def run_test(work_directory):
 
     with open(f"{work_directory}/hosts", "w") as file:
         file.write("".join(f"127.0.1.{index + 1} site-{index}\n" for index in range(5)))
-    print(run_in_directory(backup_directory, "topology", "add", "--nodes", 5, "--hosts", f"{work_directory}/hosts").stderr)
+    print(run_in_directory(backup_directory, "topology", "add", "--nodes", 5, "--without-quorum", "--hosts", f"{work_directory}/hosts").stderr)
     if not IS_CONTROL:
-        run_in_directory(backup_directory, "topology", "replace", "node-9")
+        run_in_directory(backup_directory, "topology", "replace", "node-9", "--without-quorum")
     mesh.start_until_ready(nodes)
     result = subprocess.run([QCMESH, "topology", "activate", "--timeout", "3s", "--directory", backup_directory], text=True, capture_output=True)
     print("exit status", result.returncode, result.stderr)

@@ -13,7 +13,7 @@ def run_test(work_directory):
     if not IS_CONTROL:
         replace_tree(f"{work_directory}/admin", f"{mesh.directory}/admin")
     shutil.rmtree(f"{mesh.directory}/nodes")  # They are on their hosts.
-    mesh.run_command("topology", "replace", "node-3")
+    mesh.run_command("topology", "replace", "node-3", "--without-quorum")
     mesh.start_nodes([3])
     require_condition(lambda: "nodeId" in mesh.get_status(3), "node-3")
     if "nodeId" in mesh.call_method(3, "GetStatus", {}, tls_context=revoked_context):

@@ -12,7 +12,7 @@ def check_mesh_unaffected(work_directory):
     mesh.start_until_ready(range(10))
     mesh.register_committee("eur", 1, signers)
     rounds = [mesh.find_round("eur", 1, group) for group in range(2)]
-    subprocess.run(["unshare", "--net", QCMESH, "topology", "add", "--nodes", "5", "--timeout", "2s", "--directory", copy_directory], check=True, capture_output=True)
+    subprocess.run(["unshare", "--net", QCMESH, "topology", "add", "--nodes", "5", "--without-quorum", "--timeout", "2s", "--directory", copy_directory], check=True, capture_output=True)
     for node in range(10, 12 if IS_CONTROL else 15):
         mesh.processes[node] = subprocess.Popen([QCMESH, "node", "--directory", copy_directory, "--id", f"node-{node}"], stderr=subprocess.DEVNULL)
     time.sleep(6)

@@ -13,7 +13,7 @@ def scenario(work_directory):
     mesh.start_until_ready(range(5))
     mesh.register_committee("eur", 1, signers)
     mesh.require_verdict(0, sign_certificate("eur", 1, 1, "first", signers[:7]), ACCEPT)
-    subprocess.run(["unshare", "--net", QCMESH, "topology", "add", "--nodes", "5", "--timeout", "2s", "--directory", copy_directory], check=True, capture_output=True)
+    subprocess.run(["unshare", "--net", QCMESH, "topology", "add", "--nodes", "5", "--without-quorum", "--timeout", "2s", "--directory", copy_directory], check=True, capture_output=True)
     for node in range(5, 7 if IS_CONTROL else 8):
         mesh.processes[node] = subprocess.Popen([QCMESH, "node", "--directory", copy_directory, "--id", f"node-{node}"], stderr=subprocess.DEVNULL)
     time.sleep(6)

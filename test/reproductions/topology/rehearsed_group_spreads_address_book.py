@@ -15,7 +15,7 @@ def scenario(work_directory):
     certificate = sign_certificate("eur", 1, 1, "first", signers[:7])
     mesh.require_verdict(3, certificate, ACCEPT)
     for arguments in [("replace", f"node-{node}", "--yes") for node in range(3)] + [("add", "--nodes", str(ADDED_COUNT))]:
-        subprocess.run(["unshare", "--net", QCMESH, "topology", *arguments, "--timeout", "2s", "--directory", copy_directory], check=True, capture_output=True)
+        subprocess.run(["unshare", "--net", QCMESH, "topology", *arguments, "--without-quorum", "--timeout", "2s", "--directory", copy_directory], check=True, capture_output=True)
     for node in [] if IS_CONTROL else range(5, 5 + ADDED_COUNT):
         mesh.processes[node] = subprocess.Popen([QCMESH, "node", "--directory", copy_directory, "--id", f"node-{node}"], stderr=subprocess.DEVNULL)
     time.sleep(8)

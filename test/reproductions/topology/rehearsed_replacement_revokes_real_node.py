@@ -9,7 +9,7 @@ def run_test(work_directory):
     rehearsal = f"{work_directory}/rehearsal"
     replace_tree(f"{mesh.directory}/admin", f"{rehearsal}/admin")
     mesh.stop_nodes(NODES, signal.SIGTERM)
-    run_in_directory(rehearsal, "topology", "replace", "node-4", "--host", "127.0.0.14", "--yes")
+    run_in_directory(rehearsal, "topology", "replace", "node-4", "--without-quorum", "--host", "127.0.0.14", "--yes")
     mesh.start_until_ready(NODES)
     replacement = subprocess.Popen([QCMESH, "node", "--id", "node-4", "--directory", rehearsal], stderr=subprocess.DEVNULL)
     time.sleep(5)

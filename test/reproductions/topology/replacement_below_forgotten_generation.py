@@ -12,7 +12,7 @@ def run_test(work_directory):
             replace_tree(f"{mesh.directory}/{name}", f"{work_directory}/{copy}/{name}")
 
     def replace_node(copy, node):
-        subprocess.run([QCMESH, "topology", "replace", f"node-{node}", "--directory", f"{work_directory}/{copy}"], check=True, capture_output=True)
+        subprocess.run([QCMESH, "topology", "replace", f"node-{node}", "--without-quorum", "--directory", f"{work_directory}/{copy}"], check=True, capture_output=True)
         replace_tree(f"{work_directory}/{copy}/nodes/node-{node}", f"{mesh.directory}/nodes/node-{node}")
         shutil.rmtree(f"{work_directory}/{copy}/nodes")
 

@@ -8,7 +8,7 @@ def run_test(work_directory):
     mesh, signers = start_mesh(work_directory)
     mesh.stop_nodes(NODES, signal.SIGTERM)
     if not IS_CONTROL:
-        mesh.run_command("topology", "replace", "node-4", "--yes")
+        mesh.run_command("topology", "replace", "node-4", "--without-quorum", "--yes")
     set_anchor_directory(mesh, NODES, f"{work_directory}/anchor-volume")
     mesh.start_with_resume(NODES)
     accept_first_digest(mesh, signers)

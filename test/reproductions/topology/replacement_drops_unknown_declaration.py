@@ -20,7 +20,7 @@ def run_case(work_directory, replaced, has_running_peers, restored_names, is_seq
         os.mkdir(backup)
         shutil.move(mesh.get_anchor_directory(node), f"{backup}/anchor")
         shutil.move(mesh.get_data_directory(node), f"{backup}/data")
-        run_in_directory(operator, "topology", "replace", f"node-{node}", "--yes")
+        run_in_directory(operator, "topology", "replace", f"node-{node}", "--without-quorum", "--yes")
         replace_tree(f"{operator}/nodes/node-{node}", node_directory)
         set_anchor_directory(mesh, [node], None)
         for name in restored_names:

@@ -13,7 +13,7 @@ def run_test(work_directory):
     mesh.run_command("topology", "replace", "node-4")
     mesh.start_until_ready([4])
     mesh.stop_nodes(NODES)
-    run_in_directory(backup, "topology", "replace", "node-3")
+    run_in_directory(backup, "topology", "replace", "node-3", "--without-quorum")
     replace_tree(f"{backup}/nodes/node-3", f"{mesh.directory}/nodes/node-3")
     mesh.start_until_ready(NODES)
     require_condition(lambda: "nodeId" not in mesh.call_method(0, "GetStatus", {}, tls_context=revoked_context), "the revocation at node-0")
