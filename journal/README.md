@@ -569,3 +569,4 @@ Bugs:
 - [A rehearsal test killed the real group before its starts were durable](bugs/rehearsal-test-kills-before-durable-start.md)
 - [The shipped descriptor limit was too low for 90 days of records](bugs/shipped-descriptor-limit.md)
 - [The simulator did not recognize a replacement with a lower incarnation](bugs/simulator-misses-replacement.md)
+- [A start without the journal moved the store off it](bugs/start-without-journal-moved-the-store.md)

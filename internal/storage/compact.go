@@ -23,7 +23,7 @@ func (s *Store) compactStore() error {
 }
 
 func (s *Store) compactIndex() error {
-	return s.replaceRuns(selectMergeInputs(s.selectRunsThatFit(s.manifest.Load().runs)))
+	return s.replaceRuns(selectMergeInputs(s.selectRunsThatFit(s.manifest.Load().listMergeableRuns())))
 }
 
 // selectRunsThatFit returns the longest suffix of runs for whose copy the volume has room. Lookups need no

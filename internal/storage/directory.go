@@ -126,6 +126,14 @@ func (d *storeDirectory) discardFile(file File, name string) error {
 	return errors.Join(file.Close(), d.fs.Remove(d.getPath(name)))
 }
 
+func (d *storeDirectory) truncateFile(name string, size int64) error {
+	file, _, err := d.openFile(name, size)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(size), file.Sync(), file.Close())
+}
+
 // openFile returns ErrCorrupt if the file is missing or shorter than minSize.
 func (d *storeDirectory) openFile(name string, minSize int64) (file File, size int64, err error) {
 	file, err = d.fs.Open(d.getPath(name))

@@ -76,7 +76,11 @@
 //	origin | index checkpoint | prune pending |
 //	list of segments (base | end | salt | list of holes (start | end)) |
 //	list of runs (salt | entry count | space count) |
-//	list of pruned ranges (first space + 2^32 * number of further spaces | round)
+//	list of pruned ranges (first space + 2^32 * number of further spaces | round) |
+//	optional fork point (end of the segments' files | manifest)
+//
+// The fork point is the manifest that an Open found without a journal that continues it. It stays until
+// ReleaseJournal. If that journal returns earlier, Open removes the log after the fork point.
 //
 // Version 3 has the salt and the size (0 after Close) of SALT.journal in place of the log version. That
 // journal is in the data directory, and has only small commits, once each:

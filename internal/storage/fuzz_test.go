@@ -25,6 +25,7 @@ func FuzzManifest(f *testing.F) {
 		segments: []segment{{end: 900, holes: []hole{{100, 200}}}, {base: 1024, end: 1024}},
 		runs:     []*run{{entryCount: 3, spaceCount: 1}},
 		pruned:   KeySet{{4, 6, 5}},
+		fork:     &forkPoint{&manifest{logVersion: logVersion{900, 1}, segments: []segment{{end: 900}}}, 1024},
 	})
 	f.Add(seed[:len(seed)-checksumSize])
 	f.Fuzz(func(t *testing.T, payload []byte) {

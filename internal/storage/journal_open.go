@@ -57,6 +57,8 @@ type journalSet struct {
 	// current is the journal that continues the log, or nil.
 	current  *foundJournal
 	findings Findings
+	// continuesForkPoint means that current continues the log only after revertToForkPoint.
+	continuesForkPoint bool
 	// commits continue the log, in log order. Without current, they have gaps and are for a salvage.
 	commits []journaledCommit
 	// interim has the journals of stale stores that the owner has run since it last used current.
@@ -131,8 +133,8 @@ func listCommits(frames []*frame) (commits []journaledCommit) {
 }
 
 // findContinuation returns the commits that follow the log of loaded, and whether they are all that
-// the journal has had.
-func (j *foundJournal) findContinuation(loaded *manifest, files *listing) (commits []journaledCommit, isComplete bool) {
+// the journal has had. The segments' files end at writtenEnd.
+func (j *foundJournal) findContinuation(loaded *manifest, writtenEnd Position) (commits []journaledCommit, isComplete bool) {
 	frames, isComplete := j.listFrames(loaded.logVersion, j.newest.version)
 	commits = listCommits(frames)
 	switch {
@@ -144,7 +146,7 @@ func (j *foundJournal) findContinuation(loaded *manifest, files *listing) (commi
 		return nil, false
 	}
 	// A segment gets only records that the journal has.
-	return commits, files.getWrittenEnd(loaded.getActiveSegment().base) <= alignToSector(j.newest.version.end)
+	return commits, writtenEnd <= alignToSector(j.newest.version.end)
 }
 
 // listDamagedContinuation returns the remaining commits after version, if the journal has led through it.
@@ -167,7 +169,12 @@ func (j *foundJournal) listAllCommits() (commits []journaledCommit) {
 // compareLog selects the journal that continues the log of loaded, which has no segment if the manifest is unreadable.
 func (s *journalSet) compareLog(loaded *manifest, files *listing) {
 	for _, candidate := range s.readable {
-		if commits, isComplete := candidate.findContinuation(loaded, files); isComplete {
+		commits, isComplete := candidate.findContinuation(loaded, files.getWrittenEnd(loaded))
+		if fork := loaded.fork; !isComplete && fork != nil && !candidate.startsAt(fork.manifest.logVersion) {
+			commits, isComplete = candidate.findContinuation(fork.manifest, fork.writtenEnd)
+			s.continuesForkPoint = isComplete
+		}
+		if isComplete {
 			s.current, s.commits = candidate, commits
 			s.compareOtherJournals()
 			return

@@ -28,19 +28,23 @@ func (l *listing) containsStore() bool {
 	return l.hasManifest || l.hasCorruptionMarker || slices.ContainsFunc(l.segments, isWritten)
 }
 
-// getWrittenEnd returns the highest end of the files of the written segments that start at or after base, or 0.
-func (l *listing) getWrittenEnd(base Position) (end Position) {
+// getWrittenEnd returns the highest end of the files of the written segments from the active one of loaded on, or 0.
+func (l *listing) getWrittenEnd(loaded *manifest) (end Position) {
 	for _, found := range l.segments {
-		if isWritten(found) && found.base >= base {
+		if isWritten(found) && len(loaded.segments) > 0 && found.base >= loaded.getActiveSegment().base {
 			end = max(end, found.end)
 		}
 	}
 	return end
 }
 
+func (l *listing) removeSegment(target segment) {
+	l.segments = slices.DeleteFunc(l.segments, func(found segment) bool { return found.getName() == target.getName() })
+}
+
 // setSegmentEnd records the new size of the file of target.
 func (l *listing) setSegmentEnd(target segment, end Position) {
-	l.segments = slices.DeleteFunc(l.segments, func(found segment) bool { return found.getName() == target.getName() })
+	l.removeSegment(target)
 	l.segments = append(l.segments, segment{base: target.base, end: end, salt: target.salt})
 	slices.SortFunc(l.segments, func(a, b segment) int { return strings.Compare(a.getName(), b.getName()) })
 }

@@ -35,6 +35,7 @@ type manifest struct {
 	runs          []*run    // Oldest first.
 	pruned        KeySet
 	prunePending  bool // The space of the pruned ranges is not all freed yet.
+	fork          *forkPoint
 
 	frontiers map[uint32]frontier // By space, over all runs. Not stored.
 }
@@ -156,6 +157,9 @@ func encodeManifest(m *manifest) []byte {
 	for _, pruned := range m.pruned {
 		data = appendFields(data, uint64(pruned.LastSpace-pruned.FirstSpace)<<32|uint64(pruned.FirstSpace), pruned.ThroughRound)
 	}
+	if m.fork != nil {
+		data = append(appendFields(data, uint64(m.fork.writtenEnd)), encodeManifest(m.fork.manifest)...)
+	}
 	return sealBlock(data, 0, 0, 0)
 }
 
@@ -221,6 +225,19 @@ func (d *fieldDecoder) readPrunedRanges() (pruned KeySet) {
 	return pruned
 }
 
+// readForkPoint reads all remaining bytes.
+func (d *fieldDecoder) readForkPoint() *forkPoint {
+	fork := &forkPoint{writtenEnd: d.readPosition("written end", 0, maxPosition)}
+	if d.err == nil {
+		fork.manifest, d.err = decodeManifest(d.data)
+	}
+	if d.err == nil && (fork.manifest.logVersion.hash == 0 || fork.manifest.fork != nil) {
+		d.err = newCorruptionError("the manifest of the fork point has no log hash, or has a fork point")
+	}
+	d.data = nil
+	return fork
+}
+
 func decodeManifest(block []byte) (*manifest, error) {
 	payload, valid := verifyBlock(block, 0, 0)
 	payload, hasMagic := bytes.CutPrefix(payload, []byte(manifestMagic))
@@ -257,6 +274,9 @@ func decodeManifest(block []byte) (*manifest, error) {
 		})
 	}
 	result.pruned = decoder.readPrunedRanges()
+	if result.version == formatVersion && len(decoder.data) > 0 {
+		result.fork = decoder.readForkPoint()
+	}
 	if decoder.err != nil {
 		return nil, decoder.err
 	}

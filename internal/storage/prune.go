@@ -4,6 +4,7 @@ import "slices"
 
 // Prune drops keys. Get and GetFingerprint report them as absent from now on; scans may return their
 // records until the space is freed, in the background. Ranges only grow, and repeating one does no I/O.
+// If no journal continued the store at Open, the space is freed only after ReleaseJournal.
 //
 // The first call also resumes a prune that a restart interrupted. Open does not, because relocated
 // records would raise the end of the log before the caller has compared it with its anchor.
@@ -75,7 +76,7 @@ func (s *Store) rotateAndFlush() error {
 
 func (s *Store) pruneIfRequested() error {
 	s.mutex.Lock()
-	if !s.pruneRequested {
+	if !s.pruneRequested || s.manifest.Load().fork != nil {
 		s.mutex.Unlock()
 		return nil
 	}
