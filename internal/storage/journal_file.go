@@ -149,6 +149,15 @@ func (j *journalFile) newOverwriteError() error {
 	return fmt.Errorf("%w: %s was overwritten, truncated or damaged", errJournalChanged, j.directory.getPath(j.getName()))
 }
 
+// markCopied leaves an empty second journal, which gives this one the finding JournalCopied until ReleaseJournal.
+func (j *journalFile) markCopied() error {
+	file, err := j.directory.createDurableFile(formatJournalName(rand.Uint64()))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // checkFrames returns errJournalChanged unless content leads from the checkpoint of current to version.
 func (j *journalFile) checkFrames(content *journalContent, current *manifest, version logVersion) error {
 	if _, isComplete := content.listFrames(current.logVersion, version); !isComplete {

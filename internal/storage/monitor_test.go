@@ -253,6 +253,27 @@ func TestChangedJournalGetsNoCommitAndLosesNone(t *testing.T) {
 	}
 }
 
+// The overwritten file keeps its name and its birth time, so only the running store can tell that it is a copy.
+func TestOverwrittenJournalVouchesForNoBackup(t *testing.T) {
+	directory, backup, load := t.TempDir(), t.TempDir(), newWorkload(1, 30)
+	store := openReleasedStore(t, directory)
+	store.closeStore()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	oldContent, err := os.ReadFile(store.writer.journal.directory.getPath(store.writer.journal.getName()))
+	require.NoError(t, err)
+
+	store = openStore(t, directory, nil, &smallLimits)
+	load.writeSingleCommits(store, 2)
+	require.NoError(t, overwriteFile(store.writer.journal.directory.getPath(store.writer.journal.getName()), oldContent))
+	load.putValue(store, Key{Space: 9}, 10)
+	require.Equal(t, "the commit fails", errors.Is(errors.Join(load.commitPuts(store), store.Close()), ErrFileChanged), true)
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(backup))))
+
+	store = openStore(t, directory, nil, &smallLimits)
+	defer store.closeStore()
+	require.Equal(t, "findings", store.GetFindings(), JournalCopied)
+}
+
 func TestJournalThatIsMovedBackMatches(t *testing.T) {
 	directory, load := t.TempDir(), newWorkload(1, 30)
 	store := openReleasedStore(t, directory)

@@ -41,11 +41,15 @@ Their power loss discards the page cache, but not a device's write cache.
 | `topology retire` panicked if most, but not all, owners of the group answered (`concurrent_commands_write_stale_state`). | The check of transfers, which once needed all owners, read a missing status. | It skips that owner. `TestTransferCheckSkipsAnOwnerThatDoesNotAnswer` |
 | After a start on a test-booted backup, the latest `data/` could not return, and the group needed a restore (`booted_backup_passes_anchor`). | A rolled-back disk forgot its fences of other owners, but kept its own. Peers stored that fence, and the real disk had never started its incarnation. | It forgets all. `TestLatestDataReturnsAfterAStartOnATestedBackup` |
 | One node's rehearsed `received-updates/` made the real signers clones for good, with exit status 0 (`rehearsed_update_file_becomes_real`). e26886b stopped. | An update that only adds parents needed no confirmation. | It needs one unless a majority of group 0 has it. `TestRestoreAsksForALateParentThatOnlyAMinorityHas` |
+| An older journal was copied over a running one, and `data/` then returned to the same backup: a second digest on declared anchors (`anchor_overwritten_in_place`). | The node noticed the overwrite, but kept that journal, whose name and birth time were right. Only the fence of the second bug had stopped it, by accident, so the script failed after that fix. | The node leaves an empty second journal, so the group needs a statement. `TestOverwrittenJournalVouchesForNoBackup` |
 
 The third could also have dropped the exemption. But a real parent reaches a majority before it is chosen, and replaying it is the safe side, so that case still needs no flag.
 If most archives are a rehearsal's, its parents are still replayed, as at e26886b.
 
 Not fixed: after an upgrade of a mesh with a past restore, an emptied node said "no answer from" peers that ran and waited for `resume`. Those peers named the command, and it worked.
+
+Not fixed, and seen once in six runs under load: all five nodes of a new mesh were killed seconds after their first start, and lost their journals. `resume` then found no waiting group,
+and no second digest was accepted. The likely cause, not confirmed, is that no `data/` had its first checkpoint, so the mesh started as a new one. `rollback_just_after_acceptance` now restarts once first.
 
 ## Replaced scripts
 
@@ -80,7 +84,7 @@ These keep their names, and assert the new design:
 |---|---|---|
 | `first_group_rollback_before_add`, `first_group_rollback_with_recovering_witnesses`, `first_group_rollback_with_slow_witnesses`, `rollback_with_retired_witnesses` | Stored reports held the group. | The anchors do. These do not run with a false `resume`. |
 | `rollback_after_anchor_overwrite` | A marker revealed an anchor that was overwritten in place just before a kill. | A copied directory leaves a second journal. A declared journal that is overwritten in place, before its node notices, is a false declaration. |
-| `backup_replaces_deleted_journal`, `booted_backup_overwrites_anchor` | A marker made the disks known stale. | The group holds, but the scripts do not require that `resume` fails. |
+| `anchor_overwritten_in_place`, `backup_replaces_deleted_journal`, `booted_backup_overwrites_anchor` | A marker or a rewritten anchor made the disks known stale. | The group holds, but the scripts do not require that `resume` fails. |
 | `late_newer_backup_blocks_restore` | Group 1 waited for all owners. | After a false `resume` of group 1, the newer disk set its store aside, and the restore lacked its three acceptances. |
 | `machine_rollback_loses_evidence` | A known issue | It passes on declared anchors only. |
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Overwrites the journals of running, idle nodes with older ones by cp, which keeps the inode. 5 s later, stops the nodes and rolls back data/ only.
-# Expected: each node notices the overwrite, so the group holds. CONTROL=1 replaces the journals by rename instead.
+# Expected: each node notices the overwrite, so the group holds, even with declared anchors. CONTROL=1 replaces the journals by rename instead.
 from storage.anchor_support import *
 
 
@@ -19,7 +19,7 @@ def run_test(work_directory):
     mesh.stop_nodes(NODES, signal.SIGTERM)
     mesh.restore_snapshot(NODES, "backup")
     mesh.start_nodes(NODES)
-    return check_hold(mesh, signers) or check_restore(mesh, signers)
+    return check_hold(mesh, signers, is_known_stale=False) or check_restore(mesh, signers)
 
 
 run_with_both_anchor_settings(run_test)

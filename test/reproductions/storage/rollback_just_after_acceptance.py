@@ -8,6 +8,8 @@ from storage.anchor_support import *
 def roll_back_data(work_directory, keeps_journals):
     """Returns the mesh and its signers, or None if a checkpoint has made a snapshot stale."""
     mesh, signers = start_mesh(work_directory)
+    mesh.stop_nodes(NODES, signal.SIGTERM)  # Without a first checkpoint, data/ is that of a new node.
+    mesh.start_until_ready(NODES)
     accept_first_digest(mesh, signers, 100)
     for node in NODES:
         mesh.processes[node].send_signal(signal.SIGSTOP)
