@@ -553,6 +553,7 @@ Decisions:
 - [Testing the signature kernels](decisions/signature-testing.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [The simulator missed forged votes and false marks](decisions/simulator-liars-and-marks.md)
+- [Simulating anchors, an operator and silent owners](decisions/simulator-trust-model.md)
 - [One identity's flood caused holds for another](decisions/strict-flood-test.md)
 - [Fault tests that were weakened, or kept faults apart](decisions/stricter-fault-tests.md)
 - [Checking direct votes](decisions/vote-review.md)

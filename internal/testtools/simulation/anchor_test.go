@@ -6,6 +6,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // testBackup accepts certificateX after a backup, and runs test on a copy of that backup. It leaves
@@ -196,14 +197,16 @@ func TestMovedJournalsStartOnAStatement(t *testing.T) {
 
 // The anchor.bin of an earlier release is outside the declared directory, so the declaration says nothing about it.
 func TestStoresOfAnEarlierReleaseNeedAStatement(t *testing.T) {
-	for name, hasAnchors := range map[string]bool{"with anchor.bin": true, "first release": false} {
+	for name, anchorLags := range map[string][]storage.Position{"first release": nil, "with anchor.bin": {0}, "with a lagging marker": {0, 100}} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 5, 1, func(s *scenario) {
 				s.decideAll(certificateX)
 				for _, n := range s.nodes {
-					if n.getProcess().downgradeNode(); hasAnchors {
-						n.current.machine.earlierProgress = []wire.Progress{{Incarnation: n.incarnation, Position: n.current.end}}
+					var anchors []wire.Progress
+					for _, lag := range anchorLags {
+						anchors = append(anchors, wire.Progress{Incarnation: n.incarnation, Position: n.current.end - lag})
 					}
+					n.getProcess().downgradeNode(anchors...)
 				}
 				s.isOperatorAbsent = true
 				s.startAllNodes()

@@ -43,3 +43,17 @@ func TestLimitTwoFalseDeclarationsOfSixLoseAnAcceptance(t *testing.T) {
 		s.runFor(maxOutageDuration)
 	})
 }
+
+// A group of two refills a disk only from its active owner.
+func TestLimitGroupOfTwoHoldsAfterAColdStartWithAnOldDisk(t *testing.T) {
+	runScenario(t, 2, 1, func(s *scenario) {
+		backup := s.nodes[0].current.image
+		s.decideAll(certificateX)
+		s.crashAllNodes()
+		s.nodes[0].replaceData(backup)
+		s.startAllNodes()
+		s.requireHold(s.nodes, certificateY)
+		s.restoreGroup(0)
+		s.expectRefusalOfY(s.nodes[0].getProcess())
+	})
+}
