@@ -570,3 +570,4 @@ Bugs:
 - [The shipped descriptor limit was too low for 90 days of records](bugs/shipped-descriptor-limit.md)
 - [The simulator did not recognize a replacement with a lower incarnation](bugs/simulator-misses-replacement.md)
 - [A start without the journal moved the store off it](bugs/start-without-journal-moved-the-store.md)
+- [A retried move deleted the only journal](bugs/retried-move-deleted-the-journal.md)

@@ -30,7 +30,7 @@ func moveReceivedFiles(source, target string) error {
 	if err := errors.Join(err, atomicfile.MakeDirectory(target, 0o700)); err != nil {
 		return err
 	}
-	if isSameFile(source, target) {
+	if atomicfile.IsSameFile(source, target) {
 		return nil
 	}
 	var failures []error
@@ -54,12 +54,6 @@ func moveReceivedFiles(source, target string) error {
 		return errors.Join(failures...)
 	}
 	return os.Remove(source)
-}
-
-func isSameFile(firstPath, secondPath string) bool {
-	first, firstErr := os.Stat(firstPath)
-	second, secondErr := os.Stat(secondPath)
-	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
 // copyReceivedFile keeps the longer of two versions. A name determines its content, but a crash can leave an entry's file partial.

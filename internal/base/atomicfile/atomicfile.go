@@ -53,3 +53,10 @@ func IsPresent(path string) bool {
 	_, err := os.Lstat(path)
 	return err == nil
 }
+
+// IsSameFile reports whether both paths lead to one existing file or directory.
+func IsSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}

@@ -1,12 +1,12 @@
 // Package anchordirectory creates a node's anchor directory, and moves its content when the
 // anchorDirectory setting changes. That content has the only copy of the newest commits.
 //
-// A move has five durable steps, and the next start finishes an interrupted one:
+// A move has five durable steps, and the next start repeats an interrupted one:
 //
 //  1. Write the file "moving", which names the source, to the target.
 //  2. Copy the content.
 //  3. Write the file "moved".
-//  4. Empty the source. An old journal there would match an old backup of data/.
+//  4. Remove the copied files from the source. An old journal there would match an old backup of data/.
 //  5. Remove "moving".
 //
 // Nothing vouches for the time that the content spent in the source, so "moved" stays until the
@@ -58,41 +58,58 @@ func ClearMoved(directory string) error {
 	if !IsMoved(directory) {
 		return nil
 	}
-	return removeDurably(directory, movedFile)
+	return removeFiles(directory, []string{movedFile})
 }
 
 // findSource returns the directory whose content belongs in the node's anchor directory, or "".
 func findSource(node *config.Node) (string, error) {
 	target := node.GetAnchorDirectory()
-	if source, err := os.ReadFile(filepath.Join(target, movingFile)); !errors.Is(err, fs.ErrNotExist) {
-		return string(source), err
-	}
-	if names, err := listContent(target); err != nil || len(names) > 0 {
+	recorded, err := os.ReadFile(filepath.Join(target, movingFile))
+	candidates := listLastDirectory(node) // It differs from the recorded source if the node has moved elsewhere since.
+	if errors.Is(err, fs.ErrNotExist) {
+		if paths, err := listContent(target); err != nil || len(paths) > 0 {
+			return "", err
+		}
+		candidates = append(candidates, getAnchorDirectory(node, ""))
+	} else if err != nil {
 		return "", err
 	}
-	for _, source := range listPreviousDirectories(node) {
-		names, err := listContent(source)
+	for _, source := range candidates {
+		paths, err := listContent(source, target)
 		if err != nil {
 			return "", fmt.Errorf("read the previous anchor directory: %w", err)
 		}
-		if len(names) > 0 {
+		if len(paths) > 0 {
 			return filepath.Abs(source)
 		}
 	}
-	return "", nil
+	return string(recorded), nil
 }
 
-// listContent returns the names in directory that a move copies. A missing directory has none.
-// A name that starts with a dot is left from an interrupted atomic write.
-func listContent(directory string) (names []string, err error) {
+// listContent returns the relative paths of the files that a move copies from directory. A missing directory has none.
+// It omits the files of excludedDirectories, and names that start with a dot, which an interrupted atomic write leaves.
+func listContent(directory string, excludedDirectories ...string) (paths []string, err error) {
+	if slices.ContainsFunc(excludedDirectories, func(excluded string) bool { return atomicfile.IsSameFile(directory, excluded) }) {
+		return nil, nil
+	}
 	entries, err := os.ReadDir(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); !strings.HasPrefix(name, ".") && !slices.Contains([]string{movingFile, movedFile, "lost+found"}, name) {
-			names = append(names, name)
+		switch name := entry.Name(); {
+		case strings.HasPrefix(name, ".") || slices.Contains([]string{movingFile, movedFile, "lost+found"}, name):
+		case entry.IsDir():
+			children, err := listContent(filepath.Join(directory, name), excludedDirectories...)
+			if err != nil {
+				return nil, err
+			}
+			for _, child := range children {
+				paths = append(paths, filepath.Join(name, child))
+			}
+		default:
+			paths = append(paths, name)
 		}
 	}
-	return names, err
+	return paths, err
 }

@@ -1,6 +1,7 @@
 package anchordirectory
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,7 +27,12 @@ func startNode(t *testing.T, declaredDirectory string) *config.Node {
 
 func requireContent(t *testing.T, directory string) {
 	t.Helper()
-	for name, file := range content {
+	requireFiles(t, directory, content)
+}
+
+func requireFiles(t *testing.T, directory string, expected fstest.MapFS) {
+	t.Helper()
+	for name, file := range expected {
 		actual, err := fs.ReadFile(os.DirFS(directory), name)
 		require.NoError(t, err)
 		require.Equal(t, name, actual, file.Data)
@@ -106,4 +112,62 @@ func TestCopyOfTheDataDirectoryTakesNoJournal(t *testing.T) {
 		requireEmpty(t, node.GetAnchorDirectory())
 		requireContent(t, original.GetAnchorDirectory())
 	}
+}
+
+// interruptMove copies the content of the node's anchor directory to that of the result, and stops before it empties the source.
+func interruptMove(t *testing.T, node *config.Node) (moved *config.Node) {
+	t.Helper()
+	moved = &config.Node{DataDirectory: node.DataDirectory, DeclaredDirectory: t.TempDir()}
+	require.NoError(t, os.CopyFS(moved.GetAnchorDirectory(), content))
+	require.NoError(t, os.CopyFS(moved.GetAnchorDirectory(), fstest.MapFS{movingFile: {Data: []byte(node.GetAnchorDirectory())}, movedFile: {}}))
+	return moved
+}
+
+// The operator reverts the setting after a failed move, runs the node, and retries.
+func TestRetriedMoveLosesNoFile(t *testing.T) {
+	laterContent := fstest.MapFS{"journal-2": {Data: []byte("later commits")}, "received-updates/2.bin": {Data: []byte("later update")}}
+	for name, change := range map[string]func(node *config.Node) error{
+		"intact source":  func(*config.Node) error { return nil },
+		"emptied source": func(node *config.Node) error { return os.RemoveAll(node.GetAnchorDirectory()) },
+		"partial update": func(node *config.Node) error {
+			return os.Truncate(filepath.Join(node.GetAnchorDirectory(), "received-updates/1.bin"), 2)
+		},
+		"third directory": func(node *config.Node) error {
+			node.DeclaredDirectory = t.TempDir()
+			return errors.Join(Prepare(node), SaveLocation(node))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startNode(t, t.TempDir())
+			moved := interruptMove(t, node)
+			require.NoError(t, change(node))
+			require.NoError(t, os.CopyFS(node.GetAnchorDirectory(), laterContent))
+			require.NoError(t, Prepare(moved))
+			requireFiles(t, moved.GetAnchorDirectory(), content)
+			requireFiles(t, moved.GetAnchorDirectory(), laterContent)
+			requireEmpty(t, node.GetAnchorDirectory())
+		})
+	}
+}
+
+// After a failed move, the operator links or mounts the target at the source's path.
+func TestSourceThatIsTheTargetIsNotEmptied(t *testing.T) {
+	node := startNode(t, t.TempDir())
+	moved := interruptMove(t, node)
+	require.NoError(t, os.RemoveAll(node.GetAnchorDirectory()))
+	require.NoError(t, os.Symlink(moved.GetAnchorDirectory(), node.GetAnchorDirectory()))
+	require.NoError(t, Prepare(moved))
+	requireContent(t, moved.GetAnchorDirectory())
+}
+
+// The declaration names the undeclared directory, so the node's subdirectory is inside the source.
+func TestTargetInsideTheSourceKeepsTheContent(t *testing.T) {
+	node := startNode(t, "")
+	source := node.GetAnchorDirectory()
+	node.DeclaredDirectory = source
+	require.NoError(t, Prepare(node))
+	requireContent(t, node.GetAnchorDirectory())
+	entries, err := os.ReadDir(source)
+	require.NoError(t, err)
+	require.Equal(t, "count of the source's entries", len(entries), 1)
 }

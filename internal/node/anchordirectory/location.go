@@ -56,15 +56,18 @@ func SaveLocation(node *config.Node) error {
 	return atomicfile.WriteDurably(filepath.Join(node.DataDirectory, locationFile), content)
 }
 
-// listPreviousDirectories returns the anchor directory of the node's last start, if that is known, and the undeclared one.
-func listPreviousDirectories(node *config.Node) (directories []string) {
-	previous := *node
-	if current, err := getLocation(node); err == nil {
-		if saved := readLocation(node); saved.DataDirectory == current.DataDirectory {
-			previous.DeclaredDirectory = saved.DeclaredDirectory
-			directories = append(directories, previous.GetAnchorDirectory())
-		}
+// listLastDirectory returns the anchor directory of the node's last start, or nothing if that is unknown.
+func listLastDirectory(node *config.Node) []string {
+	current, err := getLocation(node)
+	if saved := readLocation(node); err == nil && saved.DataDirectory == current.DataDirectory {
+		return []string{getAnchorDirectory(node, saved.DeclaredDirectory)}
 	}
-	previous.DeclaredDirectory = ""
-	return append(directories, previous.GetAnchorDirectory())
+	return nil
+}
+
+// getAnchorDirectory returns the node's anchor directory under the setting declaredDirectory.
+func getAnchorDirectory(node *config.Node, declaredDirectory string) string {
+	changed := *node
+	changed.DeclaredDirectory = declaredDirectory
+	return changed.GetAnchorDirectory()
 }

@@ -1,9 +1,9 @@
 package anchordirectory
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -11,28 +11,44 @@ import (
 )
 
 // moveContent starts or continues a move. It renames no directory, because either may be a mount point.
+//
+// The node may have run on the source since an interrupted move, and that move may have removed a part of the
+// source. So each attempt copies every file that it removes, and removes no file from the target.
 func moveContent(source, target string) error {
-	movingPath := filepath.Join(target, movingFile)
-	if !atomicfile.IsPresent(movingPath) {
-		if err := errors.Join(ClearMoved(target), checkComplete(source)); err != nil {
-			return err
-		}
-		if err := atomicfile.WriteDurably(movingPath, []byte(source)); err != nil {
-			return err
-		}
-	}
-	if !IsMoved(target) {
-		if err := copyContent(source, target); err != nil {
-			return err
-		}
-		if err := atomicfile.WriteDurably(filepath.Join(target, movedFile), nil); err != nil {
-			return err
-		}
-	}
-	if err := removeContent(source); err != nil {
+	paths, err := listContent(source, target)
+	if err != nil {
 		return err
 	}
-	return removeDurably(target, movingFile)
+	if err := beginMove(source, target); err != nil {
+		return err
+	}
+	if len(paths) == 0 && !IsMoved(target) {
+		return fmt.Errorf("%s is empty or missing, but its copy is incomplete", source)
+	}
+	for _, path := range paths {
+		if err := copyFile(filepath.Join(source, path), filepath.Join(target, path)); err != nil {
+			return err
+		}
+	}
+	if err := atomicfile.WriteDurably(filepath.Join(target, movedFile), nil); err != nil {
+		return err
+	}
+	if err := removeFiles(source, paths); err != nil {
+		return err
+	}
+	return removeFiles(target, []string{movingFile})
+}
+
+// beginMove names source in the target's movingFile, unless that names it already.
+func beginMove(source, target string) error {
+	movingPath := filepath.Join(target, movingFile)
+	if recorded, err := os.ReadFile(movingPath); err == nil && string(recorded) == source {
+		return nil
+	}
+	if err := errors.Join(ClearMoved(target), checkComplete(source)); err != nil {
+		return err
+	}
+	return atomicfile.WriteDurably(movingPath, []byte(source))
 }
 
 // checkComplete fails if source is itself the target of an interrupted move.
@@ -43,59 +59,37 @@ func checkComplete(source string) error {
 	return nil
 }
 
-// copyContent replaces the content of target, which is empty or a partial copy.
-func copyContent(source, target string) error {
-	names, err := listContent(source)
-	if err != nil {
-		return err
-	}
-	if len(names) == 0 {
-		return fmt.Errorf("%s is empty or missing, but its copy is incomplete", source)
-	}
-	if err := removeContent(target); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if err := filepath.WalkDir(filepath.Join(source, name), func(path string, entry fs.DirEntry, err error) error {
-			if err != nil {
-				return err
-			}
-			relativePath, err := filepath.Rel(source, path)
-			if err != nil {
-				return err
-			}
-			return copyEntry(path, filepath.Join(target, relativePath), entry)
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func copyEntry(source, target string, entry fs.DirEntry) error {
-	if entry.IsDir() {
-		return atomicfile.MakeDirectory(target, 0o700)
-	}
+// copyFile keeps the content of target if that extends the content of source, which a crash can leave partial.
+func copyFile(source, target string) error {
 	content, err := os.ReadFile(source)
 	if err != nil {
+		return err
+	}
+	if existing, err := os.ReadFile(target); err == nil && bytes.HasPrefix(existing, content) {
+		content = existing
+	}
+	if err := atomicfile.MakeDirectory(filepath.Dir(target), 0o700); err != nil {
 		return err
 	}
 	return atomicfile.WriteDurably(target, content)
 }
 
-func removeContent(directory string) error {
-	names, err := listContent(directory)
-	if err != nil || len(names) == 0 {
-		return err
-	}
-	return removeDurably(directory, names...)
-}
-
-func removeDurably(directory string, names ...string) error {
-	for _, name := range names {
-		if err := os.RemoveAll(filepath.Join(directory, name)); err != nil {
+// removeFiles durably removes the files at paths, which are relative to directory, and then their empty parents below it.
+func removeFiles(directory string, paths []string) error {
+	parents := map[string]bool{}
+	for _, path := range paths {
+		if err := os.Remove(filepath.Join(directory, path)); err != nil {
 			return err
 		}
+		parents[filepath.Dir(path)] = true
 	}
-	return atomicfile.SyncDirectory(directory)
+	for parent := range parents {
+		if err := atomicfile.SyncDirectory(filepath.Join(directory, parent)); err != nil {
+			return err
+		}
+		if parent != "." {
+			_ = os.Remove(filepath.Join(directory, parent)) // A directory that remains is no content.
+		}
+	}
+	return nil
 }
