@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # client/revoked-nodes.json is empty, as after a failed copy. Group 0 is down, and node-9 is revoked.
-# Expected (docs/keys.md): the revocation works, and the command writes that file again. CONTROL=1 leaves the file whole.
+# Expected (docs/keys.md): the revocation stops the node, although it is unconfirmed, and the command writes that file again. CONTROL=1 leaves the file whole.
 from open.scenario_support import *
 
 
@@ -13,10 +13,10 @@ def run_test(work_directory):
         open(f"{mesh.directory}/client/revoked-nodes.json", "w").close()
     mesh.stop_nodes(NODES)
     results = [mesh.run_command(*arguments, must_succeed=False) for arguments in
-               (["identity", "revoke", "node-9", "--force"], ["identity", "issue", "bank/payments", "--output", f"{work_directory}/bank"])]
+               (["identity", "revoke", "node-9", "--force", "--without-quorum"], ["identity", "issue", "bank/payments", "--output", f"{work_directory}/bank"])]
     time.sleep(2)
     print([(result.returncode, result.stderr[-200:]) for result in results], mesh.get_exit_statuses())
-    if any(result.returncode for result in results):
+    if "is not confirmed" not in results[0].stderr or results[1].returncode or mesh.get_exit_statuses().get(9) != 78:
         return f"revoke and issue exit {[result.returncode for result in results]}; node-9 has exit status {mesh.get_exit_statuses().get(9)}"
 
 
