@@ -46,7 +46,7 @@ func TestRevokedNodeStopsAndItsReplacementServes(t *testing.T) {
 
 	// No peer runs to hear of the replacement, and a cold start needs all five.
 	mesh.StopAll()
-	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4")
+	mesh.RunCommand(exitSuccess, "topology", "replace", "node-4", "--without-quorum")
 	mesh.StartNodes(meshtest.ListOwners(0)...)
 	mesh.KillNodes(0, 1)
 	mesh.RequireConflictRefused(committee, 1)
