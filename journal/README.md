@@ -305,7 +305,7 @@ Bugs:
 - [A second identity missed a CA rotation](bugs/second-identity-misses-rotation.md)
 - [A recovering node called an empty topology complete](bugs/short-topology.md)
 - [A superseded authority key could stop every client](bugs/superseded-key-revokes-after-rotation.md)
-- [A thief of admin/ enrolls a recovery key first (open)](bugs/thief-enrolls-first.md)
+- [A thief of admin/ enrolls a recovery key first](bugs/thief-enrolls-first.md)
 - [Two refused certificates for one digest left a permanent mark](bugs/two-refused-certificates-keep-mark.md)
 - [Permanent key and topology steps were silent about their scope](bugs/unconfirmed-key-steps.md)
 - [An interrupted replacement reported success](bugs/unpublished-replacement-exits-zero.md)

@@ -63,6 +63,9 @@ func (f *initFlags) initMesh(command *cobra.Command, directory string) (err erro
 	if f.hostsPath != "" && options.AnchorDirectory == "" {
 		warnings = append(warnings, "without --anchor-directory the anchors are undeclared: "+admin.UndeclaredAnchorAdvice)
 	}
+	if f.hostsPath != "" {
+		warnings = append(warnings, fmt.Sprintf("move %s to an offline medium; only that key can replace a lost or stolen authority key", meshdirectory.GetInitialRecoveryKeyPath(directory)))
+	}
 	printWarnings(warnings)
 	return nil
 }

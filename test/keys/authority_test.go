@@ -49,7 +49,7 @@ func TestLostAuthorityKeyIsReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 10)
 	running, firstCopy := startLoad(t, mesh), copyAdminDirectory(t, mesh)
-	mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", "absent").RequireText("authority enroll")
+	mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", "absent").RequireText("absent")
 	mesh.RunCommand(exitError, "authority", "enroll", "--recovery-key", getAdminPath(mesh, "recovery.pem")).RequireText("offline")
 	recoveryPath, nextPath := enrollRecoveryKey(t, mesh), filepath.Join(t.TempDir(), "next.pem")
 	mesh.RunCommand(exitSuccess, "authority", "enroll", "--recovery-key", recoveryPath).RequireText("Generation: 1")
@@ -176,7 +176,7 @@ func TestEnrollmentKeepsTheRevocationOfAStoppedGroup(t *testing.T) {
 	old := backup{t: t, directory: copyAdminDirectory(t, mesh)}
 	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-9", "--force")
 	mesh.KillNodes(meshtest.ListOwners(1)...)
-	old.runCommand(exitSuccess, "authority", "enroll", "--recovery-key", filepath.Join(t.TempDir(), "recovery.pem"))
+	old.runCommand(exitSuccess, "authority", "enroll", "--recovery-key", meshdirectory.GetInitialRecoveryKeyPath(mesh.Directory))
 	meshtest.RequireEqual(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{9})
 }
 

@@ -14,6 +14,7 @@ func TestReleasedMeshRotatesItsAuthorityKey(t *testing.T) {
 		mesh.upgradeNodes(allNodes...)
 		generation := 3
 		if mesh.release == firstRelease {
+			mesh.RunCommand(exitError, "authority", "rotate", "--recovery-key", recoveryPath).RequireText("authority enroll")
 			mesh.RunCommand(exitSuccess, "authority", "enroll", "--recovery-key", recoveryPath)
 			generation = 2
 		}

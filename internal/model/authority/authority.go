@@ -1,7 +1,7 @@
 // Package authority signs and opens the documents that only the mesh's
 // authority may issue: registry updates, address books and restore orders.
 //
-// In generation 0, before the mesh has a recovery key, a signed document is
+// In generation 0, before the first enrollment or rotation, a signed document is
 //
 //	64-byte Ed25519 signature | body
 //
@@ -54,7 +54,12 @@ type Signed = []byte
 type Anchor struct {
 	Mesh      string
 	PublicKey certificate.PublicKey
+	// RecoveryKey signs the first link of a chain. It is zero in a mesh of an earlier release, where PublicKey does.
+	RecoveryKey certificate.PublicKey
 }
+
+// HasRecoveryKey reports whether the mesh has had a recovery key from its creation.
+func (a Anchor) HasRecoveryKey() bool { return a.RecoveryKey != certificate.PublicKey{} }
 
 // Signer holds the authority's private key.
 type Signer struct {

@@ -2,6 +2,7 @@ package authority
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -42,8 +43,8 @@ func (l *Link) Code(c *codec.Coder) {
 	c.Array(l.Signature[:])
 }
 
-// Chain is the history of a mesh's keys, and its length is the generation. The anchor's
-// key signs the first link, which enrolls a recovery key. The recovery key of each link
+// Chain is the history of a mesh's keys, and its length is the generation. One of the
+// anchor's keys signs the first link. The recovery key of each link
 // signs the next one, so no later authority key can extend a chain. A chain is immutable.
 type Chain []Link
 
@@ -78,17 +79,17 @@ func (a Anchor) GetAuthorityKey(chain Chain) certificate.PublicKey {
 	return chain[len(chain)-1].AuthorityKey
 }
 
-// getExtendingKey returns the key that signs the link after chain.
-func (a Anchor) getExtendingKey(chain Chain) certificate.PublicKey {
+// GetExtendingKey returns the key that signs the link after chain.
+func (a Anchor) GetExtendingKey(chain Chain) certificate.PublicKey {
 	if len(chain) == 0 {
-		return a.PublicKey
+		return cmp.Or(a.RecoveryKey, a.PublicKey)
 	}
 	return chain[len(chain)-1].RecoveryKey
 }
 
 // Extend returns chain with a link that signingKey has signed. Equal arguments give equal chains.
 func (a Anchor) Extend(chain Chain, signingKey ed25519.PrivateKey, authorityKey, recoveryKey certificate.PublicKey) (Chain, error) {
-	switch actual, expected := GetPublicKey(signingKey), a.getExtendingKey(chain); {
+	switch actual, expected := GetPublicKey(signingKey), a.GetExtendingKey(chain); {
 	case actual != expected:
 		return nil, fmt.Errorf("the recovery key has the public key %s, expected %s", actual, expected)
 	case authorityKey == recoveryKey:
@@ -108,7 +109,7 @@ func (a Anchor) buildLinkMessage(previous Chain, link Link) []byte {
 // isChainAuthentic verifies the links of chain that known, an authentic chain, lacks.
 func (a Anchor) isChainAuthentic(chain, known Chain) bool {
 	for index := chain.countCommonLinks(known); index < len(chain); index++ {
-		key, link := a.getExtendingKey(chain[:index]), chain[index]
+		key, link := a.GetExtendingKey(chain[:index]), chain[index]
 		if !signature.Verify((*[32]byte)(&key), a.buildLinkMessage(chain[:index], link), &link.Signature) {
 			return false
 		}

@@ -56,6 +56,10 @@ func (g *Genesis) Code(c *codec.Coder) {
 	c.Array(g.Anchor.PublicKey[:])
 	codec.Uint(c, &g.Replicas)
 	codec.Uint(c, &g.GroupCount)
+	// The encoding is only hashed. A node whose configuration lacks the key therefore belongs to another mesh.
+	if g.Anchor.HasRecoveryKey() {
+		c.Array(g.Anchor.RecoveryKey[:])
+	}
 }
 
 // Checkpoint identifies a prefix of the log.

@@ -54,10 +54,12 @@ type MeshSettings struct {
 	FormatVersion      int    `json:"formatVersion"`
 	Mesh               string `json:"mesh"`
 	AuthorityPublicKey []byte `json:"authorityPublicKey"`
-	Replicas           int    `json:"replicas"`
-	InitialGroupCount  int    `json:"initialGroupCount"`
-	BasePort           int    `json:"basePort"`
-	FingerprintKey     []byte `json:"fingerprintKey"`
+	// RecoveryPublicKey is absent in a mesh of an earlier release.
+	RecoveryPublicKey certificate.PublicKey `json:"recoveryPublicKey,omitzero"`
+	Replicas          int                   `json:"replicas"`
+	InitialGroupCount int                   `json:"initialGroupCount"`
+	BasePort          int                   `json:"basePort"`
+	FingerprintKey    []byte                `json:"fingerprintKey"`
 }
 
 // Validate returns an error that names the first invalid field.
@@ -89,7 +91,7 @@ func ValidateNodeCount(nodeCount, replicas int) error {
 
 // GetGenesis returns the settings that begin the registry log.
 func (s *MeshSettings) GetGenesis() registry.Genesis {
-	anchor := authority.Anchor{Mesh: s.Mesh, PublicKey: certificate.PublicKey(s.AuthorityPublicKey)}
+	anchor := authority.Anchor{Mesh: s.Mesh, PublicKey: certificate.PublicKey(s.AuthorityPublicKey), RecoveryKey: s.RecoveryPublicKey}
 	return registry.Genesis{Anchor: anchor, Replicas: s.Replicas, GroupCount: s.InitialGroupCount}
 }
 

@@ -88,7 +88,11 @@ func (a *Admin) EnrollRecoveryKey(ctx context.Context, path string) (*Authority,
 			return nil, err
 		}
 	}
-	return a.publishGeneration(ctx), logChain(a.mesh.Authority)
+	result := a.publishGeneration(ctx)
+	if err := logChain(a.mesh.Authority); err != nil || a.mesh.Contains(path) {
+		return result, err
+	}
+	return result, a.mesh.RemoveInitialRecoveryKey()
 }
 
 // fetchLoggedChain needs a majority only to show that the log has no chain. One node can show that it has
@@ -110,7 +114,7 @@ func (a *Admin) fetchLoggedChain(ctx context.Context, statuses []statusReply) (a
 // RotateAuthority replaces the authority key. The address book comes first, because it
 // disables the old key without the registry group, whose restore may need the new key.
 func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*Authority, error) {
-	if len(a.mesh.Authority.Chain) == 0 {
+	if len(a.mesh.Authority.Chain) == 0 && !a.mesh.Genesis.Anchor.HasRecoveryKey() {
 		return nil, errors.New("this admin directory knows of no recovery key; run `qcmesh authority enroll` or, if another copy has done so, " + meshdirectory.StaleAdminAdvice)
 	}
 	recoveryKey, err := credentials.ReadPrivateKey[ed25519.PrivateKey](options.RecoveryKeyPath)
@@ -128,7 +132,7 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 			return nil, err
 		}
 	}
-	if chain := a.mesh.Authority.Chain; len(chain) > 1 && chain[len(chain)-2].RecoveryKey == authority.GetPublicKey(recoveryKey) &&
+	if chain := a.mesh.Authority.Chain; len(chain) > 0 && a.mesh.Genesis.Anchor.GetExtendingKey(chain[:len(chain)-1]) == authority.GetPublicKey(recoveryKey) &&
 		chain[len(chain)-1].RecoveryKey == authority.GetPublicKey(nextRecoveryKey) {
 		recoveryKey = nextRecoveryKey // An earlier run of this command has replaced the recovery key.
 	}
@@ -173,6 +177,19 @@ func (a *Admin) RotateAuthority(ctx context.Context, options RotationOptions) (*
 		return result, nil
 	}
 	return result, a.mesh.ForgetDiscardedGroups()
+}
+
+// checkNotEnrolled precedes the first rotation, which would conflict with an enrollment that only the registry log has.
+// It reads the longest log without a majority, because a thief may have revoked that.
+func (a *Admin) checkNotEnrolled(ctx context.Context, statuses []statusReply, recoveryKey ed25519.PrivateKey) error {
+	if len(a.mesh.Authority.Chain) > 0 || len(listAnswering(statuses)) == 0 {
+		return nil
+	}
+	state, err := a.withAuthorityClaim(recoveryKey).withLogSource(findLongestLog(statuses).node).fetchState(ctx)
+	if err == nil && len(state.GetAuthorityChain()) > 0 {
+		return errors.New("the registry has an enrollment that this admin directory lacks; run `qcmesh authority enroll` again or, if another copy has done so, " + meshdirectory.StaleAdminAdvice)
+	}
+	return err
 }
 
 // logGeneration stores an empty update, from which the log learns signer's chain. It then

@@ -60,6 +60,9 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	if err != nil {
 		return nil, err
 	}
+	if err := a.checkNotEnrolled(ctx, statuses, recoveryKey); err != nil {
+		return nil, err
+	}
 	plan := &rotationPlan{book: topology.AddressBook{Nodes: slices.Clone(a.addresses)}}
 	discarded := joinAddressBooks(books)
 	if pending := a.mesh.ListDiscardedGroups(); options.DiscardNewerAddressBook && len(books)+len(pending) > 0 {

@@ -135,7 +135,8 @@ func (m *Mesh) writeAddedNodes(requested *addition) error {
 		return err
 	}
 	// The keys of an interrupted addition, or of a group that a rotation has dropped, have the names of the new nodes.
-	if isRotated := len(m.Authority.Chain) > 1; isRotated || pending.FirstNode == requested.FirstNode {
+	mayHaveUnlistedKeys := len(m.Authority.Chain) > 1 || atomicfile.IsPresent(m.getUnlistedGenerationPath())
+	if mayHaveUnlistedKeys || pending.FirstNode == requested.FirstNode {
 		if err := m.revokeUnlistedKeys(m.ListNodes()[requested.FirstNode:]); err != nil {
 			return err
 		}

@@ -46,15 +46,47 @@ func (m *Mesh) loadAuthorityKey() error {
 	return fmt.Errorf("%w; restore it from a backup of this admin directory, or run `qcmesh authority rotate` if the mesh has a recovery key", err)
 }
 
+// GetInitialRecoveryKeyPath returns where Init writes the recovery key. It is outside the
+// admin directory, so that the holder of a copy of that directory cannot enroll another.
+func GetInitialRecoveryKeyPath(meshDirectory string) string {
+	return filepath.Join(meshDirectory, "recovery-key.pem")
+}
+
+// loadEnrollingKey returns the key that may sign the first link, whose recovery key is next.
+func (m *Mesh) loadEnrollingKey(next ed25519.PrivateKey) (ed25519.PrivateKey, error) {
+	switch anchor := m.Genesis.Anchor; {
+	case !anchor.HasRecoveryKey():
+		return m.Authority.PrivateKey, nil
+	case authority.GetPublicKey(next) == anchor.RecoveryKey:
+		return next, nil
+	}
+	key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](GetInitialRecoveryKeyPath(m.Directory))
+	if err != nil {
+		return nil, fmt.Errorf("the enrollment needs the recovery key %s that `qcmesh init` wrote; if you have moved it, pass that file: %w", m.Genesis.Anchor.RecoveryKey, err)
+	}
+	return key, nil
+}
+
+// RemoveInitialRecoveryKey follows the enrollment of a key outside the mesh directory, which is a copy of that key or supersedes it.
+func (m *Mesh) RemoveInitialRecoveryKey() error {
+	path := GetInitialRecoveryKeyPath(m.Directory)
+	key, _ := credentials.ReadPrivateKey[ed25519.PrivateKey](path) // An unreadable file stays.
+	if key == nil || authority.GetPublicKey(key) != m.Genesis.Anchor.RecoveryKey {
+		return nil
+	}
+	return errors.Join(os.Remove(path), atomicfile.SyncDirectory(m.Directory))
+}
+
 // LoadOrCreateRecoveryKey reads the key at path, and first creates it if it is absent.
 func (m *Mesh) LoadOrCreateRecoveryKey(path string) (ed25519.PrivateKey, error) {
-	if isInside(m.Directory, filepath.Dir(path)) {
+	if m.Contains(path) {
 		return nil, fmt.Errorf("%s is in the mesh directory, where it would be lost or stolen with the authority key; choose a path on an offline medium", path)
 	}
 	return loadOrCreateKey(path)
 }
 
-func isInside(directory, path string) bool {
+// Contains reports whether the file at path, or its target, is in the mesh directory.
+func (m *Mesh) Contains(path string) bool {
 	resolve := func(path string) string {
 		path, _ = filepath.Abs(path)
 		if resolved, err := filepath.EvalSymlinks(path); err == nil {
@@ -62,7 +94,7 @@ func isInside(directory, path string) bool {
 		}
 		return path + string(filepath.Separator)
 	}
-	return strings.HasPrefix(resolve(path), resolve(directory))
+	return strings.HasPrefix(resolve(filepath.Dir(path)), resolve(m.Directory)) || strings.HasPrefix(resolve(path), resolve(m.Directory))
 }
 
 func loadOrCreateKey(path string) (ed25519.PrivateKey, error) {
@@ -143,7 +175,7 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, 
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(m.recordDiscardedGroups(rotation.DiscardedGroups), m.recordUnlistedGeneration(rotation.DroppedGeneration)); err != nil {
+		if err := errors.Join(m.recordDiscardedGroups(rotation.DiscardedGroups), m.recordUnlistedGeneration(max(rotation.DroppedGeneration, 1))); err != nil {
 			return err
 		}
 		if err := m.beginGeneration(authority.Signer{Mesh: m.Authority.Mesh, PrivateKey: key, Chain: chain}, rotation); err != nil {
@@ -157,13 +189,17 @@ func (m *Mesh) RotateAuthority(recoveryKey, nextRecoveryKey ed25519.PrivateKey, 
 // of the admin directory has. logged is the registry log's chain, and logChain gives the log that of a signer.
 func (m *Mesh) EnrollRecoveryKey(recoveryKey ed25519.PrivateKey, logged authority.Chain, logChain func(authority.Signer) error) error {
 	if len(logged) == 0 {
+		enrollingKey, err := m.loadEnrollingKey(recoveryKey)
+		if err != nil {
+			return err
+		}
 		// The log may yet receive the link of an interrupted command, so that link is sent again.
 		wasInterrupted := atomicfile.IsPresent(m.getNextKeyPath())
 		key, err := loadOrCreateKey(m.getNextKeyPath())
 		if err != nil {
 			return err
 		}
-		logged, err = m.Genesis.Anchor.Extend(nil, m.Authority.PrivateKey, authority.GetPublicKey(key), authority.GetPublicKey(recoveryKey))
+		logged, err = m.Genesis.Anchor.Extend(nil, enrollingKey, authority.GetPublicKey(key), authority.GetPublicKey(recoveryKey))
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/model/authority"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -73,13 +74,14 @@ func listSubdirectories(meshDirectory string) []string {
 // HasMesh reports whether meshDirectory holds any part of a mesh, other than one
 // whose Init was interrupted.
 func HasMesh(meshDirectory string) bool {
-	return slices.ContainsFunc(listSubdirectories(meshDirectory), atomicfile.IsPresent) && len(listStagedDirectories(meshDirectory)) == 0
+	return slices.ContainsFunc(listSubdirectories(meshDirectory), atomicfile.IsPresent) && len(listStagedPaths(meshDirectory)) == 0
 }
 
-// listStagedDirectories returns the complete subdirectories that Init has yet to move.
-func listStagedDirectories(meshDirectory string) []string {
-	staged := listSubdirectories(filepath.Join(meshDirectory, completeStagingName))
-	return slices.DeleteFunc(staged, func(directory string) bool { return !atomicfile.IsPresent(directory) })
+// listStagedPaths returns the complete files and subdirectories that Init has yet to move.
+func listStagedPaths(meshDirectory string) []string {
+	staging := filepath.Join(meshDirectory, completeStagingName)
+	staged := append([]string{GetInitialRecoveryKeyPath(staging)}, listSubdirectories(staging)...)
+	return slices.DeleteFunc(staged, func(path string) bool { return !atomicfile.IsPresent(path) })
 }
 
 // Init writes the keys, certificates, configuration and formatted data
@@ -101,12 +103,15 @@ func Init(options Options) error {
 		if HasMesh(options.Directory) {
 			return existsError
 		}
-		if len(listStagedDirectories(options.Directory)) == 0 {
+		if len(listStagedPaths(options.Directory)) == 0 {
+			if path := GetInitialRecoveryKeyPath(options.Directory); atomicfile.IsPresent(path) {
+				return fmt.Errorf("%s exists, and a key is never overwritten; move it away", path)
+			}
 			if err := mesh.stageInitialFiles(options.Directory); err != nil {
 				return err
 			}
 		}
-		if err := moveStagedDirectories(options.Directory); err != nil {
+		if err := moveStagedPaths(options.Directory); err != nil {
 			return err
 		}
 		actual, err := LoadMesh(options.Directory)
@@ -136,8 +141,8 @@ func (m *Mesh) stageInitialFiles(meshDirectory string) error {
 	return os.Rename(m.Directory, completeDirectory)
 }
 
-func moveStagedDirectories(meshDirectory string) error {
-	for _, staged := range listStagedDirectories(meshDirectory) {
+func moveStagedPaths(meshDirectory string) error {
+	for _, staged := range listStagedPaths(meshDirectory) {
 		if err := os.Rename(staged, filepath.Join(meshDirectory, filepath.Base(staged))); err != nil {
 			return err
 		}
@@ -175,10 +180,15 @@ func generateMesh(options Options) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
+	recoveryPublicKey, recoveryKey, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
 	settings := config.MeshSettings{
 		FormatVersion:      config.FormatVersion,
 		Mesh:               cmp.Or(options.Mesh, DefaultMesh),
 		AuthorityPublicKey: publicKey,
+		RecoveryPublicKey:  certificate.PublicKey(recoveryPublicKey),
 		Replicas:           replicas,
 		InitialGroupCount:  options.NodeCount / replicas,
 		BasePort:           basePort,
@@ -193,11 +203,12 @@ func generateMesh(options Options) (*Mesh, error) {
 		return nil, err
 	}
 	return &Mesh{
-		Genesis:     settings.GetGenesis(),
-		Authority:   authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
-		CA:          issuer.WithReplicas(replicas),
-		AddressBook: topology.AddressBook{Version: 1, Nodes: addresses},
-		settings:    adminSettings{MeshSettings: settings, AnchorDirectory: &anchorDirectory},
+		Genesis:            settings.GetGenesis(),
+		Authority:          authority.Signer{Mesh: settings.Mesh, PrivateKey: privateKey},
+		CA:                 issuer.WithReplicas(replicas),
+		AddressBook:        topology.AddressBook{Version: 1, Nodes: addresses},
+		settings:           adminSettings{MeshSettings: settings, AnchorDirectory: &anchorDirectory},
+		initialRecoveryKey: recoveryKey,
 	}, nil
 }
 
@@ -209,6 +220,7 @@ func (m *Mesh) writeInitialFiles() error {
 	return errors.Join(
 		m.CA.Save(adminDirectory),
 		ca.WritePrivateKey(filepath.Join(adminDirectory, authorityKeyFile), m.Authority.PrivateKey),
+		ca.WritePrivateKey(GetInitialRecoveryKeyPath(m.Directory), m.initialRecoveryKey),
 		writeSettings(adminDirectory, m.settings),
 		m.writeAddressBook(adminDirectory),
 		m.IssueClient(GetClientDirectory(m.Directory), credentials.RoleClient.String()),

@@ -1,6 +1,7 @@
 package meshdirectory
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -34,6 +35,8 @@ type Mesh struct {
 	// interruptedVersionCount is the number of versions that the current change skips, because interrupted commands have reserved them.
 	interruptedVersionCount uint64
 	settings                adminSettings
+	// initialRecoveryKey is set only during Init.
+	initialRecoveryKey ed25519.PrivateKey
 }
 
 // LoadMesh reads the admin directory of meshDirectory.
@@ -97,7 +100,7 @@ func (m *Mesh) writeEndpoints(clientDirectory string) error {
 func (m *Mesh) writeClientSettings(clientDirectory string, role credentials.Role) error {
 	settings := clientSettings{Replicas: m.Genesis.Replicas}
 	if role != credentials.RoleClient {
-		settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.GroupCount}
+		settings.Genesis = &genesisSettings{m.Genesis.Anchor.Mesh, m.Genesis.Anchor.PublicKey, m.Genesis.Anchor.RecoveryKey, m.Genesis.GroupCount}
 	}
 	for _, address := range omitRetired(m.AddressBook.Nodes) {
 		settings.Endpoints = append(settings.Endpoints, address.API)

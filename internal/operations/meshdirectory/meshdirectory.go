@@ -8,6 +8,7 @@
 //	client/             config.json, ca.pem, cert.pem, key.pem
 //	admin/              config.json, address-book.bin, ca.pem, cert.pem, key.pem,
 //	                    ca-key.pem, authority-key.pem, journal/, issued/
+//	recovery-key.pem    the first recovery key, until the operator moves or replaces it
 //	logs/node-0.log     output of a supervised node
 //
 // address-book.bin is an authority-signed topology.AddressBook.

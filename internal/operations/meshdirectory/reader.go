@@ -14,6 +14,7 @@ import (
 type genesisSettings struct {
 	Mesh               string                `json:"mesh"`
 	AuthorityPublicKey certificate.PublicKey `json:"authorityPublicKey"`
+	RecoveryPublicKey  certificate.PublicKey `json:"recoveryPublicKey,omitzero"`
 	InitialGroupCount  int                   `json:"initialGroupCount"`
 }
 
@@ -33,7 +34,7 @@ func LoadReaderMesh(meshDirectory string) (*Mesh, error) {
 	if err := config.ValidateNodeCount(genesis.InitialGroupCount*settings.Replicas, settings.Replicas); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, config.SettingsFile), err)
 	}
-	anchor := authority.Anchor{Mesh: genesis.Mesh, PublicKey: genesis.AuthorityPublicKey}
+	anchor := authority.Anchor{Mesh: genesis.Mesh, PublicKey: genesis.AuthorityPublicKey, RecoveryKey: genesis.RecoveryPublicKey}
 	return &Mesh{
 		Directory: meshDirectory, Authority: authority.Signer{Mesh: genesis.Mesh},
 		Genesis: registry.Genesis{Anchor: anchor, Replicas: settings.Replicas, GroupCount: genesis.InitialGroupCount},
