@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -11,8 +12,8 @@ import (
 )
 
 // requestIDSource issues IDs whose high half is a counter, and whose low half is a keyed hash of
-// the request's certificate. Only the ID ties a reply to its request. A process that returns to a
-// memory snapshot repeats its counter, and may still receive the votes on another certificate.
+// the request's certificate and time. Only the ID ties a reply to its request. A process that returns to a
+// memory snapshot repeats its counter, and may still receive the votes on a request that it has forgotten.
 //
 // The key and the first count are random, so the ID in a signed vote also separates two collectors.
 type requestIDSource struct {
@@ -33,10 +34,10 @@ func (s *requestIDSource) issueID() clientwire.RequestID {
 }
 
 // issueBoundID returns the ID for a request about signed.
-func (s *requestIDSource) issueBoundID(signed *certificate.Certificate) clientwire.RequestID {
+func (s *requestIDSource) issueBoundID(signed *certificate.Certificate, now time.Time) clientwire.RequestID {
 	id := s.issueID()
 	s.buffer = s.buffer[:0]
-	for _, word := range [...]uint64{s.key[0], s.key[1], uint64(id)} {
+	for _, word := range [...]uint64{s.key[0], s.key[1], uint64(id), uint64(now.UnixNano())} {
 		s.buffer = binary.LittleEndian.AppendUint64(s.buffer, word)
 	}
 	s.buffer = s.coder.Append(s.buffer, (*encodedCertificate)(signed))

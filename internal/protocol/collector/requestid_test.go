@@ -26,3 +26,18 @@ func TestRevertedCollectorCountsNoVoteOnAnotherCertificate(t *testing.T) {
 	reverted.endorse(requests, clientwire.LoadNormal)
 	reverted.requireReason(call, certificate.ReasonQuorumMet)
 }
+
+// The delayed votes may precede a quarantine that the later call must see.
+func TestRevertedCollectorCountsNoVoteOnAnEarlierCallForTheSameCertificate(t *testing.T) {
+	original, reverted := newConnectedHarness(t), newConnectedHarness(t)
+	original.startCall(false, time.Minute)
+	reverted.advanceTime(time.Microsecond)
+	call := reverted.startCall(false, time.Minute)
+	requests, delayed := reverted.takeRequests(), original.takeRequests()
+	for index, to := range requests {
+		reverted.reply(to, original.buildEndorsement(delayed[index]))
+	}
+	require.Equal(t, "isDone after the votes on the forgotten call", call.isDone, false)
+	reverted.endorse(requests, clientwire.LoadNormal)
+	reverted.requireReason(call, certificate.ReasonQuorumMet)
+}
