@@ -63,6 +63,16 @@ func (l *List) JoinCopied(certificates ...wire.SavedCertificate) {
 		if added := l.joinCertificate(&certificates[index], true); added != nil {
 			l.saveEntry(added)
 		}
+		l.saveDelayed(&certificates[index])
+	}
+}
+
+// saveDelayed writes the entries that have statements of saved and wait for the limiter.
+func (l *List) saveDelayed(saved *wire.SavedCertificate) {
+	for index := 0; index < len(saved.Signatures) && l.unsaved.Len() > 0; index++ {
+		if known := l.table.findStatement(l.table.computeID(saved, &saved.Signatures[index])); known != nil && known.entry.unsaved != nil {
+			l.saveEntry(known.entry)
+		}
 	}
 }
 

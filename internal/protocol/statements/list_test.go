@@ -255,3 +255,14 @@ func BenchmarkLoadFullList(b *testing.B) {
 		owner.restartOwner()
 	}
 }
+
+// The reply to a transfer makes its sender forget the statements.
+func TestTransferSavesAStatementThatTheLimiterHasDelayed(t *testing.T) {
+	o := startEmptyOwner(verifiedCapacity)
+	round := uint64(0)
+	for ; o.unsaved.Len() == 0; round++ {
+		o.AddRequested(new(buildCertificate(round+1, 2, 1)))
+	}
+	o.JoinCopied(buildCertificate(round, 1, 1))
+	require.Equal(t, "a conflict after a crash gives a proof", o.restartOwner().findsConflict(round, 1), true)
+}
