@@ -186,3 +186,16 @@ func TestRollingDeclarationNeedsNoStatement(t *testing.T) {
 		t.Fatalf("notes are %q, expected only the one about groups of five", status.Notes)
 	}
 }
+
+// Two meshes on one host can be given one anchorDirectory in their upgrades.
+func TestStartOnTheAnchorDirectoryOfAnotherMeshMovesNoReceivedUpdate(t *testing.T) {
+	t.Parallel()
+	mesh, otherMesh := meshtest.CreateMesh(t, meshdirectory.Options{NodeCount: 5}, 0), meshtest.StartMesh(t, 5)
+	otherMesh.StopNodes(0)
+	earlierPath := filepath.Join(mesh.LoadNode(0).ListEarlierReceivedUpdatesDirectories()[0], "earlier.update")
+	meshtest.RequireNoError(t, errors.Join(os.Mkdir(filepath.Dir(earlierPath), 0o700), os.WriteFile(earlierPath, []byte("update"), 0o600)))
+	mesh.SetAnchorDirectory(filepath.Dir(otherMesh.GetAnchorDirectory(0)), 0)
+	mesh.RunCommand(exitError, "node", "--id", "node-0").RequireText("belongs to node-0 of another mesh")
+	_, err := os.Stat(earlierPath)
+	meshtest.RequireNoError(t, err)
+}
