@@ -118,6 +118,7 @@ func (o *operator) restoreGroups(selectionFlag string, groups ...topology.GroupI
 		arguments = append(arguments, "--confirm-log", strings.Join(names, ","))
 	}
 	o.runCommand(arguments...).DecodeJSON(&result)
+	o.mayJournalBeOld = false
 	o.unusedEpoch = max(o.unusedEpoch, result.UnusedEpoch)
 	o.registerNextEpochs()
 }

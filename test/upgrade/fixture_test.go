@@ -80,6 +80,11 @@ func (f *fixture) upgradeNodes(ids ...topology.NodeID) {
 	f.Resume()
 }
 
+// listTwoStarts returns the upgrade, and a start after it, which needs no statement.
+func (f *fixture) listTwoStarts() []func(...topology.NodeID) {
+	return []func(...topology.NodeID){f.upgradeNodes, f.StartNodes}
+}
+
 func (f *fixture) getPath(elements ...string) string {
 	return filepath.Join(f.directory, filepath.Join(elements...))
 }

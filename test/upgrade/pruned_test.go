@@ -12,8 +12,8 @@ import (
 func TestReleasedPruneOfAWholeEpochIsCompacted(t *testing.T) {
 	runOnFixtures(t, []string{"pruned-epoch"}, func(t *testing.T, mesh *fixture) {
 		// The first start replays the released entries, and the second loads a snapshot.
-		for range 2 {
-			mesh.upgradeNodes(allNodes...)
+		for _, startNodes := range mesh.listTwoStarts() {
+			startNodes(allNodes...)
 			mesh.requireRounds("eur", eurRounds)
 			result := mesh.RequireReason(mesh.readCertificate("gbp", 0, "first"), certificate.ReasonSealed)
 			meshtest.RequireEqual(t, "historyIncomplete", result.HistoryIncomplete, true)
@@ -41,8 +41,8 @@ func TestReleasedPruneOfAWholeEpochIsCompacted(t *testing.T) {
 
 func TestReleasedStoreThatWasKilledDuringAPruneKeepsTheOtherRounds(t *testing.T) {
 	runOnFixtures(t, []string{"interrupted-prune"}, func(_ *testing.T, mesh *fixture) {
-		for range 2 {
-			mesh.upgradeNodes(allNodes...)
+		for _, startNodes := range mesh.listTwoStarts() {
+			startNodes(allNodes...)
 			mesh.requireRounds("sek", roundRanges{firstUnpruned: 5, firstUnsealed: 5, count: 6})
 			mesh.KillNodes(allNodes...)
 		}

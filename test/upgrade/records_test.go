@@ -78,8 +78,8 @@ func (f *fixture) requireNoSalvage() {
 func TestReleasedLargeStoreHasEveryRecord(t *testing.T) {
 	runOnFixtures(t, []string{"large-store"}, func(t *testing.T, mesh *fixture) {
 		// The second start reads whatever the first one has migrated.
-		for range 2 {
-			mesh.upgradeNodes(0)
+		for _, startNodes := range mesh.listTwoStarts() {
+			startNodes(0)
 			mesh.requireNoSalvage()
 			mesh.requireRecords("jpy", 10, 16699, 1)
 			mesh.requireRecords("nok", 0, 1, 4)

@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -57,6 +60,7 @@ func TestAnchorsRevealRollbackToATestedBackup(t *testing.T) {
 		"booted":                            {0, func(s *scenario) { s.restartGroupRepeatedly(1) }},
 		"booted as often as the real group": {2, func(s *scenario) { s.restartGroupRepeatedly(1) }},
 		"booted 10 times":                   {0, func(s *scenario) { s.restartGroupRepeatedly(10) }},
+		"booted 260 times":                  {0, func(s *scenario) { s.restartGroupRepeatedly(260) }},
 		"restored":                          {0, (*scenario).restoreMesh},
 		"refilled": {0, func(s *scenario) {
 			for _, n := range s.nodes {
@@ -219,6 +223,32 @@ func TestStoresOfAnEarlierReleaseNeedAStatement(t *testing.T) {
 	}
 }
 
+// The second release wrote anchor.bin after its acknowledgements, and did not sync it.
+func TestLaggingAnchorsOfAnEarlierReleaseNeedNoRestore(t *testing.T) {
+	for name, disturb := range map[string]func(*scenario){
+		"no start":     func(s *scenario) { s.decideAll(s.moveToUnusedRound(certificateX)) },
+		"one start":    func(s *scenario) { s.restartGroupRepeatedly(1) },
+		"three starts": func(s *scenario) { s.restartGroupRepeatedly(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, 3, 1, func(s *scenario) {
+				s.decideAll(certificateX)
+				var anchors []wire.Progress
+				for _, n := range s.nodes {
+					anchors = append(anchors, wire.Progress{Incarnation: n.incarnation, Position: n.current.end})
+				}
+				disturb(s)
+				s.runFor(longWait)
+				for _, n := range s.nodes {
+					n.getProcess().downgradeNodeWithHistory(anchors[n.id])
+				}
+				s.repairMesh()
+				s.expectRefusalOfY(s.nodes[0].getProcess())
+			})
+		})
+	}
+}
+
 func TestAnchorFilesOfAnEarlierReleaseRevealARollback(t *testing.T) {
 	for name, bootCount := range map[string]int{"booted twice": 0, "booted 12 times": 10} {
 		t.Run(name, func(t *testing.T) {
@@ -268,4 +298,22 @@ func TestPowerLossAtAnyMomentLeavesNoDiskStale(t *testing.T) {
 			}
 		}
 	})
+}
+
+// downgradeNodeWithHistory is downgradeNode for a disk that only an earlier release has written, so that its log has all earlier states.
+func (p *process) downgradeNodeWithHistory(anchor wire.Progress) {
+	d := p.disk
+	p.crash()
+	var states []logRecord
+	for _, written := range d.records {
+		if written.Key == stateKey {
+			var earlier earlierState
+			requireDecoded(written.value, codec.Decode(written.value, &earlier.statePrefix))
+			written.Key, written.value = earlierStateKey, codec.Append(nil, &earlier)
+			states = append(states, written)
+		}
+	}
+	d.image = d.removeRecords(func(key storage.Key) bool { return key == stateKey || key == earlierStateKey })
+	d.records = slices.SortedFunc(slices.Values(append(d.records, states...)), func(a, b logRecord) int { return cmp.Compare(a.Position, b.Position) })
+	d.machine = machine{isEarlierRelease: true, earlierProgress: []wire.Progress{anchor}, incarnation: d.machine.incarnation}
 }

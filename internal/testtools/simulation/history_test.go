@@ -124,8 +124,5 @@ func TestBackupWithMoreBootsNeedsNoRestore(t *testing.T) {
 		booted := s.bootBackup(func() { s.restartGroup(0) })
 		s.waitUntilSettled()
 		s.expectUndisturbed(listProcesses(s.nodes[1:]), func() { s.nodes[0].restartFrom(booted[0]) })
-		if !s.hasDeclaredAnchors { // The disk's fences of its peers are above their incarnations, so it counts none of them.
-			s.nodes[0].restartFrom(emptyImage)
-		}
 	})
 }

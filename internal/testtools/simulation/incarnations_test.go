@@ -1,10 +1,9 @@
 package simulation
 
 import (
-	"github.com/wilhaven/qcmesh/internal/model/quorum"
-
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 

@@ -60,7 +60,7 @@ func (m *mesh) runRandomRollback() {
 	case 1:
 		m.runRollback(group, m.nodes, replace)
 	case 2:
-		if m.layout.Replicas > 2 {
+		if m.layout.Replicas > 1 {
 			m.runReportedResume(drawElement(m.random, owners...))
 		}
 	default:

@@ -205,8 +205,10 @@ func (s *store) removeDurablePrefix() { s.removePrefix(len(s.process.disk.record
 
 // waitUntilHeld returns shortly after f has held a packet. A recovery first waits for the owners that do not answer.
 func (s *scenario) waitUntilHeld(f *filter) {
-	for deadline := s.now + progressTimeout; len(f.held) == 0 && s.now < deadline; {
-		s.runFor(pollInterval)
+	for deadline := s.now + progressTimeout; len(f.held) == 0; s.runFor(pollInterval) {
+		if s.now >= deadline {
+			s.t.Fatal("the filter held no packet, so the scenario did not reach its situation")
+		}
 	}
 	s.runFor(shortWait)
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"testing"
@@ -74,7 +75,7 @@ func TestStatementsWithoutARecordOutliveTheRefillOfEveryOwner(t *testing.T) {
 
 func TestCopyOfStatementsFitsASlowLink(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
-		const certificateCount, latency, maxPageLength = 150, time.Second, 256
+		const certificateCount, latency, maxPageLength, maxPageCount = 150, time.Second, 256, 8
 		s.applyUpdate(buildPruneUpdate(registry.AllRounds))
 		s.runFor(longWait)
 		saved := certificateX
@@ -84,20 +85,28 @@ func TestCopyOfStatementsFitsASlowLink(t *testing.T) {
 		}
 		s.runFor(longWait)
 		s.nodes[0].restartFrom(emptyImage)
-		pageCount := 0
-		for !s.nodes[0].getProcess().verifier.Active && pageCount < certificateCount {
+		// A reply that is sent twice fills the link as a larger one does. Only the first request of each peer has no latency to go by.
+		sendCounts, firstIDs := map[wire.RequestID]int{}, map[*node]wire.RequestID{}
+		for deadline := s.now + maxPageCount*latency; !s.nodes[0].getProcess().verifier.Active; {
+			if s.now >= deadline {
+				s.t.Fatalf("%s still recovers after %d round trips", s.nodes[0].id, maxPageCount)
+			}
 			pages := s.holdPackets(hasType[*wire.StatementScanReply])
 			s.runFor(latency)
 			for _, p := range pages.held {
-				if count := countStatements(p.message.(*wire.StatementScanReply)); count > maxPageLength {
+				page := p.message.(*wire.StatementScanReply)
+				if count := countStatements(page); count > maxPageLength {
 					s.t.Fatalf("a page has %d statements at a latency of %s, expected at most %d", count, latency, maxPageLength)
 				}
+				firstIDs[p.from.node] = cmp.Or(firstIDs[p.from.node], page.ID)
+				if sendCounts[page.ID]++; sendCounts[page.ID] > 1 && page.ID != firstIDs[p.from.node] {
+					s.t.Fatalf("%s has sent a page twice, although the latency stays %s", p.from, latency)
+				}
 			}
-			pageCount += max(len(pages.held), 1)
 			s.network.removeFilter(pages)
 		}
-		if !s.nodes[0].getProcess().verifier.Active {
-			s.t.Fatalf("%s still recovers after %d pages", s.nodes[0].id, pageCount)
+		if minCount := certificateCount * certificateX.valid.Count() / maxPageLength; len(sendCounts) <= minCount {
+			s.t.Fatalf("the copy had %d pages, expected over %d", len(sendCounts), minCount)
 		}
 	})
 }

@@ -15,19 +15,21 @@ var (
 // statePrefix decodes the start of a replica's stored state.
 type statePrefix struct {
 	wire.GroupState
-	progress wire.Progress
+	progress     wire.Progress
+	isRecovering bool
 }
 
 func (s *statePrefix) Code(c *codec.Coder) {
 	codec.Uint(c, new(uint8))
 	s.GroupState.Code(c)
 	s.progress.Code(c)
+	c.Bool(&s.isRecovering)
 	for c.HasInput() {
 		c.Array(make([]byte, 1))
 	}
 }
 
-// earlierState encodes the state of an active replica, without cursors, as the releases with anchor.bin did.
+// earlierState encodes the state of a replica, without cursors, as the releases with anchor.bin did.
 type earlierState struct {
 	statePrefix
 	observations []wire.Observation
@@ -39,7 +41,8 @@ func (s *earlierState) Code(c *codec.Coder) {
 	codec.Slice(c, &s.observations, (*wire.Observation).Code)
 	codec.Uint(c, &s.RestoreID)
 	s.progress.Code(c)
-	for range 3 {
+	c.Bool(&s.isRecovering)
+	for range 2 {
 		c.Bool(new(bool))
 	}
 	codec.Slice(c, new([]wire.Cursor), (*wire.Cursor).Code)

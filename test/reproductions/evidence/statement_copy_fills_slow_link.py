@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-# The owners have saved COUNT certificates for pruned keys. node-4's peer links are limited to KBIT kbit/s, and node-4 restarts on its disk.
-# Expected (docs/architecture.md, Recovery; VER-23): a slow link does not fill with duplicates, so node-4 goes on deciding.
-# CONTROL=1 omits the restart.
+# The owners have saved COUNT certificates for pruned keys. node-4's peer links are limited to KBIT kbit/s, and node-4 restarts on an empty disk, and then on its own.
+# Expected (docs/architecture.md, Recovery; VER-23): a slow link does not fill with duplicates, so node-4 recovers within 30 s, and goes on deciding.
+# CONTROL=1 omits the restarts.
 from open.scenario_support import *
 from concurrent.futures import ThreadPoolExecutor
 
@@ -45,9 +45,16 @@ def run_test(work_directory):
         list(pool.map(submit_certificate, range(CERTIFICATE_COUNT)))
     time.sleep(3)
     mesh.is_limited = True
-    if not IS_CONTROL:
+    for is_emptied in [] if IS_CONTROL else [True, False]:  # A node that has all statements copies none.
         mesh.stop_nodes([4], signal.SIGTERM)
-        mesh.start_until_ready([4])
+        if is_emptied:
+            mesh.replace_data(4, None)
+        start, first_bytes = time.monotonic(), mesh.inbound_bytes
+        mesh.start_nodes([4])
+        is_ready = mesh.wait_until_ready([4])
+        print(f"is_emptied={is_emptied}: {time.monotonic() - start:.1f} s, {(mesh.inbound_bytes - first_bytes) // 1000} kB")
+        if not is_ready:
+            return f"node-4 has not recovered in 30 s: {mesh.describe_nodes([4])}"
     start, first_bytes, hold_count = time.monotonic(), mesh.inbound_bytes, 0
     for index in range(DURATION_SECONDS // 3):
         time.sleep(max(0, start + 3 * index - time.monotonic()))
