@@ -572,3 +572,4 @@ Bugs:
 - [The simulator did not recognize a replacement with a lower incarnation](bugs/simulator-misses-replacement.md)
 - [A start without the journal moved the store off it](bugs/start-without-journal-moved-the-store.md)
 - [A retried move deleted the only journal](bugs/retried-move-deleted-the-journal.md)
+- [A resumed checkpoint answered from memory that was behind its journal](bugs/checkpoint-answered-behind-its-journal.md)

@@ -1,5 +1,5 @@
 // Package anchor has a node's references for detecting a rollback, other than its journal: the
-// Hypervisor's signals, the PauseDetector, and the anchor file of earlier releases.
+// Hypervisor's signals, the PauseDetector, the CommitCounter, and the anchor file of earlier releases.
 //
 // That file has two copies of one record. Integers are little-endian.
 //

@@ -80,7 +80,7 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 	loaded.verifier = protocol.New(protocol.Config{
 		Host: host.Config{
 			ID: l.Node.ID, Genesis: l.Node.Genesis, Store: store, Environment: loaded.environment,
-			Machine: l.newMachine(store.Store, legacyFile), Archive: reserveReleasingArchive{l},
+			Machine: l.newMachine(store, legacyFile), Archive: reserveReleasingArchive{l},
 			Random: rand.New(rand.NewChaCha8(seed)), Logger: l.Logger, Pacing: l.GetPacing(),
 		},
 		Coordinator:          l.Coordinator,

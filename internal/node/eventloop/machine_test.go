@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/node/anchor"
+	"github.com/wilhaven/qcmesh/internal/operations/demo"
+	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
+	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
@@ -24,4 +28,29 @@ func TestAnchorStateIsThatOfTheMostSevereFinding(t *testing.T) {
 	} {
 		require.Equal(t, fmt.Sprintf("state for %+v", test), getAnchorState(test.findings, test.isRetired), test.expected)
 	}
+}
+
+// A second counter stands for the process before and after a checkpoint of its memory.
+func TestCommitCountRevealsACheckpointOfTheMemory(t *testing.T) {
+	ctx, loop, mesh := startSingleNode(t, discardingArchive{})
+	getMarker := func() uint64 {
+		marker, err := Call(ctx, loop, func(v *protocol.Verifier, done func(uint64, error)) { done(v.Machine.GetDisruptionMarker(), nil) })
+		require.NoError(t, err)
+		return marker
+	}
+	var other anchor.CommitCounter
+	require.NoError(t, other.Open(loop.Node.GetAnchorDirectory()))
+	defer other.Close()
+	update := mesh.Authority.Sign(demo.NewCommittee(meshdirectory.DefaultMesh, "eur").BuildUpdate())
+	_, err := Call(ctx, loop, func(v *protocol.Verifier, done func(any, error)) {
+		v.Log.ApplyUpdate(update, func(err error) { done(nil, err) })
+	})
+	require.NoError(t, err)
+	require.Equal(t, "an earlier checkpoint notices the commit", other.CountSignals() > 0, true)
+
+	marker := getMarker()
+	for range 100 { // The count exceeds that of any commits that the node still makes.
+		other.RecordCommit()
+	}
+	require.Equal(t, "the node notices a later commit", getMarker() != marker, true)
 }
