@@ -19,7 +19,7 @@ const (
 	JournalMismatched
 	// JournalCopied means that the journal's file had another birth time than it records, or that there was a second journal.
 	JournalCopied
-	// JournalUpgraded means that the store had an earlier format version, and that Open found no journal.
+	// JournalUpgraded means that the store had an earlier format version, and that Open found no journal of it or of a later state.
 	JournalUpgraded
 
 	// interimFindings mark a journal that continues a stale store.
@@ -44,6 +44,22 @@ type foundJournal struct {
 }
 
 func (j *foundJournal) isInterim() bool { return j.newest.findings&interimFindings != 0 }
+
+// findFirstFrame returns nil if that frame is overwritten.
+func (j *foundJournal) findFirstFrame() *frame {
+	for _, next := range j.frames {
+		if next.sequence == 1 {
+			return next
+		}
+	}
+	return nil
+}
+
+// isUpgradeBefore reports whether the journal has upgraded a store whose log ended before end, and was never released.
+func (j *foundJournal) isUpgradeBefore(end Position) bool {
+	first := j.findFirstFrame()
+	return j.newest.findings&JournalUpgraded != 0 && first != nil && first.version.end < end
+}
 
 // journalSet is the content of the journal directory.
 type journalSet struct {
@@ -200,6 +216,20 @@ func (s *journalSet) compareLog(loaded *manifest, files *listing) {
 	}
 }
 
+// compareLegacyLog makes the start an upgrade if all journals come from starts on an empty or an older store. The
+// store has an earlier format version, so its end is known only after the replay.
+func (s *journalSet) compareLegacyLog(end Position) {
+	var interim []*journalContent
+	for _, other := range s.readable {
+		if other.newest.findings&JournalMissing != 0 || other.isUpgradeBefore(end) {
+			interim = append(interim, other.journalContent)
+		}
+	}
+	if len(interim) == len(s.names) {
+		s.findings, s.interim = JournalUpgraded, interim
+	}
+}
+
 func (s *journalSet) compareOtherJournals() {
 	newest := s.current.newest
 	s.findings = newest.findings
@@ -209,10 +239,11 @@ func (s *journalSet) compareOtherJournals() {
 	if newest.birthTime != s.current.birthTime || len(s.readable) < len(s.names) {
 		s.findings |= JournalCopied
 	}
+	first := s.current.findFirstFrame()
 	for _, other := range s.readable {
 		switch {
 		case other == s.current:
-		case other.isInterim():
+		case other.isInterim(), first != nil && newest.findings&JournalUpgraded != 0 && other.isUpgradeBefore(first.version.end):
 			s.interim = append(s.interim, other.journalContent)
 		case other.newest.version.end > newest.version.end:
 			s.findings |= JournalMismatched

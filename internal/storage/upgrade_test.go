@@ -84,3 +84,51 @@ func TestStartWithoutACommitLeavesNoJournal(t *testing.T) {
 		requireLastingFindings(t, fileSystem, load.copyHistory(), JournalUpgraded)
 	}
 }
+
+// The first start of this release finds no store, or an old backup.
+func TestLatestLegacyStoreCanBePutBackUntilTheRelease(t *testing.T) {
+	backup, _ := loadLegacyStore(t, "version3")
+	// Without the last frames of its journal, the store is an earlier state.
+	journalName := backup.findNames(journalSuffix)[0]
+	backup.setFile(journalName, make([]byte, len(backup.getFile(journalName))))
+	for name, interim := range map[string]*memoryFS{"empty": newMemoryFS(1), "backup": backup} {
+		t.Run(name, func(t *testing.T) {
+			latest, load := loadLegacyStore(t, "version3")
+			store, key := openMemoryStore(t, interim), Key{Space: 9}
+			store.Put(key, 0, bytes.Repeat([]byte{1}, 2*sectorSize))
+			require.NoError(t, store.commitAndWait())
+			returned := combineDirectories(latest, interim)
+			require.NoError(t, store.ReleaseJournal())
+			store.closeStore()
+			requireLastingFindings(t, combineDirectories(latest, interim), load.copyHistory(), JournalMismatched)
+
+			requireLastingFindings(t, returned.simulateCrash(1), load.copyHistory(), JournalUpgraded)
+			for range 2 {
+				store = openMemoryStore(t, returned)
+				values, _ := store.ListInterimValues(key)
+				require.Equal(t, "count of interim values", len(values), 1)
+				load.writeSingleCommits(store, 1)
+				store.closeStore()
+			}
+		})
+	}
+}
+
+// Another node's starts on the store are killed before they refuse it. Its owner has no journal yet.
+func TestKilledStartWithoutACommitLeavesTheStoreToItsOwner(t *testing.T) {
+	t.Parallel()
+	for _, fixture := range legacyFixtures {
+		fileSystem, load := loadLegacyStore(t, fixture)
+		for _, image := range collectCrashImages(fileSystem, load, func() { load.runStore(t, fileSystem, 0) }) {
+			store := openMemoryStore(t, image.fileSystem)
+			killed := image.fileSystem.simulateCrash(1)
+			store.closeStore()
+			image.fileSystem = combineDirectories(killed, newMemoryFS(1))
+			verifyImageWithFindings(t, image, OriginFormatted, JournalUpgraded)
+			// The other node's own store still belongs with what remains in its journal directory.
+			own, _ := loadLegacyStore(t, fixture)
+			image.fileSystem = combineDirectories(own, killed)
+			verifyImageWithFindings(t, image, OriginFormatted, JournalUpgraded)
+		}
+	}
+}

@@ -67,7 +67,10 @@ The old journal is deleted before the frame that clears the findings, and both p
 - A segment that is longer than the journal's end proves that the journal is old. But the first release preallocated segments, so a sealed one can overlap later
   positions. An upgraded node that was killed then salvaged its store. Only the test with killed processes found it, and the check now starts at the active segment.
 - A start on another node's old store upgraded it with this node's new journal. Both nodes were then stale, although the start was refused.
-  A start that writes nothing now removes its new journal again.
+  A start that writes nothing now removes its new journal again. It first undid its change to the manifest at the stop, which a kill skipped. The manifest now changes at the first write.
+- Any journal beside a store of an earlier release was a mismatch. A first start on an unmounted `data/` then made the real store stale for good.
+  The journal of an empty or shorter store now counts as an interim one, until its recovery ends.
+- A start without the journal only postponed its checkpoint. See [the loss that followed](../bugs/start-without-journal-moved-the-store.md).
 - Commits first waited only when the journal was full. After a small checkpoint they could fill all the rest, and the next one then had to extend the file,
   also on a full volume. A test failed so in 1 of 10 runs. They now wait once they fill half of it.
 
@@ -76,4 +79,5 @@ The old journal is deleted before the frame that clears the findings, and both p
 - Damage to both copies of the last frame is a torn write.
 - An overwrite of the running journal is noticed by its modification time, or by the scrubber. One within the same timestamp as a commit is not noticed at once.
 - A backup that is copied over both directories keeps the journal's name and birth time, if the node was killed before its next checkpoint. That is at most 12 s after a commit.
-- A truncation is not noticed if it removes only frames that have extended the file.
+  The file's change time would reveal `cp -a`, but so does a `chown -R` or a relabeling, which container runtimes do at each mount. Every such restart would need a statement.
+- A truncation is not noticed if it removes only frames that have extended the file. Recording the new size below the old end would take a second sync for those commits.
