@@ -10,6 +10,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/node/anchor"
 	"github.com/wilhaven/qcmesh/internal/node/config"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -40,7 +41,7 @@ func TestProcessBehindItsAnchorRecoversWithoutARestart(t *testing.T) {
 	mesh.RequireConflictRefused(committee, 1)
 }
 
-// appendLaterFrames gives the journal of a paused node the frames that a copy of its store writes.
+// appendLaterFrames gives the journal of a paused node the frames that a copy of its store writes, and counts a commit as that copy would.
 func appendLaterFrames(t *testing.T, node *config.Node) {
 	t.Helper()
 	dataDirectory, journalDirectory := t.TempDir(), t.TempDir()
@@ -52,6 +53,11 @@ func appendLaterFrames(t *testing.T, node *config.Node) {
 	content, err := os.ReadFile(findCommitJournal(t, journalDirectory))
 	meshtest.RequireNoError(t, err)
 	meshtest.RequireNoError(t, os.WriteFile(findCommitJournal(t, node.GetAnchorDirectory()), content, 0o600))
+	// Without the count, a node that was paused during a commit takes the file's modification time for its own.
+	var commits anchor.CommitCounter
+	meshtest.RequireNoError(t, commits.Open(node.GetAnchorDirectory()))
+	commits.RecordCommit()
+	meshtest.RequireNoError(t, commits.Close())
 }
 
 func findCommitJournal(t *testing.T, directory string) string {
