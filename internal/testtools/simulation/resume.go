@@ -23,6 +23,8 @@ type resumption struct {
 	hasSignal bool
 	// keepsAnchor leaves the anchor directory out of the snapshot.
 	keepsAnchor bool
+	// keepsPageCache leaves the kernel out too, as a container's checkpoint does. A later commit is then a signal.
+	keepsPageCache bool
 }
 
 // isIdle reports whether p is active and has no closure waiting, which a memoryImage
@@ -59,6 +61,7 @@ func (s *processSnapshot) resumeProcess(kind resumption) {
 	p.activationEnd, p.hasRecovered, p.isExiting = s.activationEnd, true, false
 	p.tickTime, p.isPaused, p.backlog, p.offloadCount, p.failingOffloadCount = 0, false, nil, 0, 0
 	p.node.current = nil
+	kind.hasSignal = kind.hasSignal || kind.keepsAnchor && kind.keepsPageCache && machine.journal != s.journal
 	if !kind.hasSignal && m.toleratesSilentOwner() && p.verifier.Vector[p.verifier.Slot] == p.node.incarnation {
 		p.node.current = p.disk
 	}
@@ -96,6 +99,10 @@ func (g *faultGenerator) revertToSnapshot(p *process) {
 			return
 		}
 		g.mark(resumedSnapshot)
-		snapshot.resumeProcess(resumption{hasSignal: true, keepsAnchor: g.hasDeclaredAnchors || g.drawBool(0.3)})
+		kind := resumption{hasSignal: true, keepsAnchor: g.hasDeclaredAnchors || g.drawBool(0.3)}
+		if kind.keepsAnchor && p.store.journal != snapshot.journal && g.drawBool(0.5) {
+			kind.hasSignal, kind.keepsPageCache = false, true
+		}
+		snapshot.resumeProcess(kind)
 	})
 }

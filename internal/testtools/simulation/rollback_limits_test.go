@@ -23,6 +23,7 @@ func runExpectedFailure(t *testing.T, config meshConfig, expectedProperty string
 	}
 }
 
+// The whole virtual machine returns, with its clocks and its page cache.
 func TestLimitOneSilentOwnerOfFiveGivesASecondDigest(t *testing.T) {
 	runExpectedFailure(t, meshConfig{replicas: 5, groupCount: 1}, "P1", func(s *scenario) {
 		snapshot := s.takeIdleSnapshots(s.nodes[2])[0]

@@ -161,7 +161,7 @@ func (s *scenario) restartGroup(group topology.GroupID) {
 
 // Only owners 0 to 2 store X. Owner 2 is then resumed without it, and forms a majority
 // with owners 3 and 4.
-func runResumeScenario(t *testing.T, groupCount int, hasSignal bool, reconnect func(*scenario, *process)) {
+func runResumeScenario(t *testing.T, groupCount int, kind resumption, reconnect func(*scenario, *process)) {
 	runScenario(t, 5, groupCount, func(s *scenario) {
 		owners := s.getOwners(0)
 		x, y := s.moveToGroup(certificateX, 0), s.moveToGroup(certificateY, 0)
@@ -172,18 +172,24 @@ func runResumeScenario(t *testing.T, groupCount int, hasSignal bool, reconnect f
 
 		s.isolateNodes(owners[:2]...)
 		s.network.removeFilter(partition)
-		snapshot.resumeProcess(resumption{hasSignal: hasSignal, keepsAnchor: s.hasDeclaredAnchors})
+		resumed := kind
+		resumed.keepsAnchor = kind.keepsAnchor || s.hasDeclaredAnchors
+		snapshot.resumeProcess(resumed)
 		reconnect(s, snapshot.process)
 		s.expectVerdict(owners[3].getProcess().submit(y), certificate.VerdictHold)
 	})
 }
 
 func TestProcessThatMayHaveBeenResumedDoesNotVote(t *testing.T) {
-	runResumeScenario(t, 1, true, func(*scenario, *process) {})
+	runResumeScenario(t, 1, resumption{hasSignal: true}, func(*scenario, *process) {})
+}
+
+func TestAnchorRevealsMemorySnapshot(t *testing.T) {
+	runResumeScenario(t, 1, resumption{keepsAnchor: true, keepsPageCache: true}, func(*scenario, *process) {})
 }
 
 func TestWitnessesRevealMemorySnapshotAfterReconnection(t *testing.T) {
-	runResumeScenario(t, 2, false, func(s *scenario, p *process) {
+	runResumeScenario(t, 2, resumption{}, func(s *scenario, p *process) {
 		s.dropPackets(hasType[*wire.Report])
 		p.reconnectToGroup()
 		s.runFor(shortWait)
@@ -191,7 +197,7 @@ func TestWitnessesRevealMemorySnapshotAfterReconnection(t *testing.T) {
 }
 
 func TestWitnessesRevealMemorySnapshotByAnsweringLowerReport(t *testing.T) {
-	runResumeScenario(t, 2, false, func(s *scenario, p *process) { s.waitForResumeError(p) })
+	runResumeScenario(t, 2, resumption{}, func(s *scenario, p *process) { s.waitForResumeError(p) })
 }
 
 func TestPeerRevealsMemorySnapshotOnNewConnection(t *testing.T) {
