@@ -8,7 +8,9 @@ import (
 )
 
 const (
-	journalNameFormat    = "%016x.journal"
+	// JournalExtension ends the name of every journal.
+	JournalExtension     = ".journal"
+	journalNameFormat    = "%016x" + JournalExtension
 	journalMagic         = "qcmeshjl"
 	journalFormatVersion = 1
 	// The header and each frame are stored copyCount times, so that damage is not mistaken for a torn write.

@@ -7,6 +7,9 @@ mesh, and retried later. The mark made the retry skip the copy and empty the sou
 
 Tests of the same kind found two more: a source that is a link to the target was emptied, and a target inside the source was copied into itself until the path was too long.
 
+A move also took every file of the source, which were the node's keys and `data/` if the anchor directory was the node's own. And any file in the target, such as
+`anchor.bin`, prevented it. It now takes only the files that the node writes there, and only a journal in the target prevents it.
+
 ## Options
 
 | Option | Result |
@@ -18,4 +21,4 @@ The source of a retry is the directory of the node's last start, if that has con
 
 ## Tests
 
-`TestRetriedMoveLosesNoFile`, `TestSourceThatIsTheTargetIsNotEmptied` and `TestTargetInsideTheSourceKeepsTheContent` failed before the change.
+`TestRetriedMoveLosesNoFile`, `TestOtherFilesNeitherMoveNorPreventAMove`, `TestSourceThatIsTheTargetIsNotEmptied` and `TestTargetInsideTheSourceKeepsTheContent` failed before the change.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/node/config"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 const (
@@ -67,7 +68,7 @@ func findSource(node *config.Node) (string, error) {
 	recorded, err := os.ReadFile(filepath.Join(target, movingFile))
 	candidates := listLastDirectory(node) // It differs from the recorded source if the node has moved elsewhere since.
 	if errors.Is(err, fs.ErrNotExist) {
-		if paths, err := listContent(target); err != nil || len(paths) > 0 {
+		if paths, err := listContent(target); err != nil || slices.ContainsFunc(paths, isJournal) {
 			return "", err
 		}
 		candidates = append(candidates, getAnchorDirectory(node, ""))
@@ -75,7 +76,7 @@ func findSource(node *config.Node) (string, error) {
 		return "", err
 	}
 	for _, source := range candidates {
-		paths, err := listContent(source, target)
+		paths, err := listMovableContent(source, target)
 		if err != nil {
 			return "", fmt.Errorf("read the previous anchor directory: %w", err)
 		}
@@ -86,30 +87,35 @@ func findSource(node *config.Node) (string, error) {
 	return string(recorded), nil
 }
 
-// listContent returns the relative paths of the files that a move copies from directory. A missing directory has none.
-// It omits the files of excludedDirectories, and names that start with a dot, which an interrupted atomic write leaves.
-func listContent(directory string, excludedDirectories ...string) (paths []string, err error) {
-	if slices.ContainsFunc(excludedDirectories, func(excluded string) bool { return atomicfile.IsSameFile(directory, excluded) }) {
-		return nil, nil
-	}
-	entries, err := os.ReadDir(directory)
+// listContent returns the relative paths of the journals, address books and received updates in directory.
+// Other files stay where they are. A name that starts with a dot is left from an interrupted atomic write.
+func listContent(directory string) ([]string, error) {
+	names, err := listFiles(directory, ".")
+	names = slices.DeleteFunc(names, func(name string) bool { return !isJournal(name) && !config.IsAddressBookFile(name) })
+	updates, updateErr := listFiles(directory, config.ReceivedUpdatesDirectory)
+	return slices.Concat(names, updates), errors.Join(err, updateErr)
+}
+
+func isJournal(path string) bool { return filepath.Ext(path) == storage.JournalExtension }
+
+// listFiles returns paths that are relative to directory. A missing subdirectory has none.
+func listFiles(directory, subdirectory string) (paths []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(directory, subdirectory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		switch name := entry.Name(); {
-		case strings.HasPrefix(name, ".") || slices.Contains([]string{movingFile, movedFile, "lost+found"}, name):
-		case entry.IsDir():
-			children, err := listContent(filepath.Join(directory, name), excludedDirectories...)
-			if err != nil {
-				return nil, err
-			}
-			for _, child := range children {
-				paths = append(paths, filepath.Join(name, child))
-			}
-		default:
-			paths = append(paths, name)
+		if !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			paths = append(paths, filepath.Join(subdirectory, entry.Name()))
 		}
 	}
 	return paths, err
+}
+
+// listMovableContent returns nothing if a link or a mount makes source the same directory as target.
+func listMovableContent(source, target string) ([]string, error) {
+	if atomicfile.IsSameFile(source, target) {
+		return nil, nil
+	}
+	return listContent(source)
 }

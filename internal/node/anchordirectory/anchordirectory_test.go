@@ -12,7 +12,9 @@ import (
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
-var content = fstest.MapFS{"journal-1": {Data: []byte("commits")}, "received-updates/1.bin": {Data: []byte("update")}}
+var content = fstest.MapFS{
+	"1.journal": {Data: []byte("commits")}, "received-updates/1.bin": {Data: []byte("update")}, "latest-address-book.bin": {Data: []byte("book")},
+}
 
 // startNode returns a node that has run with declaredDirectory.
 func startNode(t *testing.T, declaredDirectory string) *config.Node {
@@ -70,8 +72,8 @@ func TestInterruptedMoveIsFinished(t *testing.T) {
 		removedSourceFile string
 	}{
 		"before the copy":    {fstest.MapFS{}, "none"},
-		"during the copy":    {fstest.MapFS{"journal-1": {Data: []byte("com")}}, "none"},
-		"during the removal": {fstest.MapFS{"journal-1": content["journal-1"], "received-updates/1.bin": content["received-updates/1.bin"], movedFile: {}}, "journal-1"},
+		"during the copy":    {fstest.MapFS{"1.journal": {Data: []byte("com")}}, "none"},
+		"during the removal": {fstest.MapFS{"1.journal": content["1.journal"], "received-updates/1.bin": content["received-updates/1.bin"], movedFile: {}}, "1.journal"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			node := startNode(t, "")
@@ -93,11 +95,11 @@ func TestOldJournalNeverReplacesTheDeclaredOne(t *testing.T) {
 	node := startNode(t, "")
 	source := node.GetAnchorDirectory()
 	node.DeclaredDirectory = t.TempDir()
-	require.NoError(t, os.CopyFS(node.GetAnchorDirectory(), fstest.MapFS{"journal-2": {}}))
+	require.NoError(t, os.CopyFS(node.GetAnchorDirectory(), fstest.MapFS{"2.journal": {}}))
 	require.NoError(t, Prepare(node))
 	names, err := listContent(node.GetAnchorDirectory())
 	require.NoError(t, err)
-	require.Equal(t, "declared content", names, []string{"journal-2"})
+	require.Equal(t, "declared content", names, []string{"2.journal"})
 	requireContent(t, source)
 }
 
@@ -125,7 +127,7 @@ func interruptMove(t *testing.T, node *config.Node) (moved *config.Node) {
 
 // The operator reverts the setting after a failed move, runs the node, and retries.
 func TestRetriedMoveLosesNoFile(t *testing.T) {
-	laterContent := fstest.MapFS{"journal-2": {Data: []byte("later commits")}, "received-updates/2.bin": {Data: []byte("later update")}}
+	laterContent := fstest.MapFS{"2.journal": {Data: []byte("later commits")}, "received-updates/2.bin": {Data: []byte("later update")}}
 	for name, change := range map[string]func(node *config.Node) error{
 		"intact source":  func(*config.Node) error { return nil },
 		"emptied source": func(node *config.Node) error { return os.RemoveAll(node.GetAnchorDirectory()) },
@@ -170,4 +172,27 @@ func TestTargetInsideTheSourceKeepsTheContent(t *testing.T) {
 	entries, err := os.ReadDir(source)
 	require.NoError(t, err)
 	require.Equal(t, "count of the source's entries", len(entries), 1)
+}
+
+// An anchor directory may be the node's own directory, or may have the anchor file of an earlier release.
+func TestOtherFilesNeitherMoveNorPreventAMove(t *testing.T) {
+	for _, targetFiles := range []fstest.MapFS{{}, {"anchor.bin": {}, "received-updates/0.bin": {}}} {
+		otherFiles := fstest.MapFS{"key.pem": {Data: []byte("key")}, "data/1.journal": {Data: []byte("earlier release")}}
+		node := startNode(t, t.TempDir())
+		source := node.GetAnchorDirectory()
+		node.DeclaredDirectory = t.TempDir()
+		require.NoError(t, errors.Join(os.CopyFS(source, otherFiles), os.CopyFS(node.GetAnchorDirectory(), targetFiles)))
+		require.NoError(t, Prepare(node))
+		requireContent(t, node.GetAnchorDirectory())
+		requireFiles(t, source, otherFiles)
+	}
+}
+
+func TestSharedReceivedUpdatesAreKept(t *testing.T) {
+	node := startNode(t, t.TempDir())
+	updateDirectory := node.GetReceivedUpdatesDirectory()
+	node.DeclaredDirectory = t.TempDir()
+	require.NoError(t, errors.Join(os.Mkdir(node.GetAnchorDirectory(), 0o700), os.Symlink(updateDirectory, node.GetReceivedUpdatesDirectory())))
+	require.NoError(t, Prepare(node))
+	requireContent(t, node.GetAnchorDirectory())
 }

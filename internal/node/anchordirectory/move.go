@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 )
@@ -15,7 +16,7 @@ import (
 // The node may have run on the source since an interrupted move, and that move may have removed a part of the
 // source. So each attempt copies every file that it removes, and removes no file from the target.
 func moveContent(source, target string) error {
-	paths, err := listContent(source, target)
+	paths, err := listMovableContent(source, target)
 	if err != nil {
 		return err
 	}
@@ -25,6 +26,10 @@ func moveContent(source, target string) error {
 	if len(paths) == 0 && !IsMoved(target) {
 		return fmt.Errorf("%s is empty or missing, but its copy is incomplete", source)
 	}
+	// A file may be in both already, if the directories share their received updates through a link or a mount.
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		return atomicfile.IsSameFile(filepath.Dir(filepath.Join(source, path)), filepath.Dir(filepath.Join(target, path)))
+	})
 	for _, path := range paths {
 		if err := copyFile(filepath.Join(source, path), filepath.Join(target, path)); err != nil {
 			return err

@@ -24,7 +24,13 @@ const latestAddressBookFile = "latest-address-book.bin"
 // unadoptedAddressBookFile is receivedAddressBookFile for a book whose addresses the node has rejected.
 const unadoptedAddressBookFile = "unadopted-address-book.bin"
 
-const receivedUpdatesDirectory = "received-updates"
+// IsAddressBookFile reports whether a node saves an address book under name, in its own directory or in its anchor directory.
+func IsAddressBookFile(name string) bool {
+	return name == receivedAddressBookFile || name == latestAddressBookFile || name == unadoptedAddressBookFile
+}
+
+// ReceivedUpdatesDirectory is the name of a subdirectory of the anchor directory.
+const ReceivedUpdatesDirectory = "received-updates"
 
 // listEarlierDirectories returns where an earlier release kept the files that a rollback of data/ must
 // not affect: the node's directory and, for the case that this was read-only, one beside its anchor.bin.
@@ -34,14 +40,14 @@ func (c *Node) listEarlierDirectories() []string {
 
 // GetReceivedUpdatesDirectory returns where the node keeps registry updates and proofs for a restore. It may not exist yet.
 func (c *Node) GetReceivedUpdatesDirectory() string {
-	return filepath.Join(c.GetAnchorDirectory(), receivedUpdatesDirectory)
+	return filepath.Join(c.GetAnchorDirectory(), ReceivedUpdatesDirectory)
 }
 
 // ListEarlierReceivedUpdatesDirectories returns where an earlier release may have kept those.
 func (c *Node) ListEarlierReceivedUpdatesDirectories() []string {
 	directories := c.listEarlierDirectories()
 	for index, parent := range directories {
-		directories[index] = filepath.Join(parent, receivedUpdatesDirectory)
+		directories[index] = filepath.Join(parent, ReceivedUpdatesDirectory)
 	}
 	return directories
 }
