@@ -61,6 +61,13 @@ func (m *manifest) listMergeableRuns() []*run {
 	return slices.DeleteFunc(slices.Clone(m.runs), func(listed *run) bool { return isListed[listed.getName()] })
 }
 
+// HasRecordsAtForkPoint reports whether the store had records before the first Open that no journal continued.
+// It is false for a formatted store until ReleaseJournal, and for any store after that.
+func (s *Store) HasRecordsAtForkPoint() bool {
+	fork := s.manifest.Load().fork
+	return fork != nil && fork.manifest.logVersion.end > 0
+}
+
 // removeForkPoint durably makes the store mismatch the journal that was absent, and starts the deferred compaction.
 func (s *Store) removeForkPoint() error {
 	if s.manifest.Load().fork == nil {

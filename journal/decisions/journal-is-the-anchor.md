@@ -70,6 +70,8 @@ The old journal is deleted before the frame that clears the findings, and both p
   A start that writes nothing now removes its new journal again. It first undid its change to the manifest at the stop, which a kill skipped. The manifest now changes at the first write.
 - Any journal beside a store of an earlier release was a mismatch. A first start on an unmounted `data/` then made the real store stale for good.
   The journal of an empty or shorter store now counts as an interim one, until its recovery ends.
+- The first commit after a release started a checkpoint, to get the activation into `data/`. A kill can precede that checkpoint, and another commit can take it.
+  A first start that then lost its journal counted as new. The checkpoint of the release itself now ends that.
 - A start without the journal only postponed its checkpoint. See [the loss that followed](../bugs/start-without-journal-moved-the-store.md).
 - Commits first waited only when the journal was full. After a small checkpoint they could fill all the rest, and the next one then had to extend the file,
   also on a full volume. A test failed so in 1 of 10 runs. They now wait once they fill half of it.

@@ -33,8 +33,7 @@ func (c verdictChannel) Respond(result *certificate.Result) { c <- result.Verdic
 
 func (c verdictChannel) Redirect(topology.GroupID, time.Time) { c <- 0 }
 
-// startSingleNode returns once the loop serves. The context ends with the test.
-func startSingleNode(t *testing.T, archive host.Archive) (context.Context, *Loop, *meshdirectory.Mesh) {
+func initSingleNode(t *testing.T) (*config.Node, *meshdirectory.Mesh) {
 	t.Helper()
 	directory := t.TempDir()
 	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: meshdirectory.DefaultMesh, BasePort: 7000}))
@@ -42,6 +41,13 @@ func startSingleNode(t *testing.T, archive host.Archive) (context.Context, *Loop
 	meshtest.RequireNoError(t, err)
 	node, err := config.Load(directory, 0)
 	meshtest.RequireNoError(t, err)
+	return node, mesh
+}
+
+// startSingleNode returns once the loop serves. The context ends with the test.
+func startSingleNode(t *testing.T, archive host.Archive) (context.Context, *Loop, *meshdirectory.Mesh) {
+	t.Helper()
+	node, mesh := initSingleNode(t)
 
 	// A single node has no peers, so the loop opens no connection.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), 20*time.Second)

@@ -2,8 +2,11 @@ package eventloop
 
 import (
 	"fmt"
+	"log/slog"
+	"os"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/node/anchor"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
@@ -53,4 +56,26 @@ func TestCommitCountRevealsACheckpointOfTheMemory(t *testing.T) {
 		other.RecordCommit()
 	}
 	require.Equal(t, "the node notices a later commit", getMarker() != marker, true)
+}
+
+// The activation and the first acceptances are only in the journal until their checkpoint, so the data directory does not show them.
+func TestFirstStartThatLosesItsJournalIsNewOnlyUntilTheRelease(t *testing.T) {
+	for _, isReleased := range []bool{false, true} {
+		node, _ := initSingleNode(t)
+		config := Config{Node: node, FileSystem: storage.OSFS{}, Archive: discardingArchive{}, Logger: slog.New(slog.DiscardHandler)}
+		loop, err := New(t.Context(), config)
+		require.NoError(t, err)
+		if isReleased {
+			require.NoError(t, loop.verifier.Machine.ReleaseAnchor())
+		}
+		loop.Close()
+		for range 2 {
+			require.NoError(t, os.RemoveAll(node.GetAnchorDirectory()))
+			loop, err = New(t.Context(), config)
+			require.NoError(t, err)
+			isReplaced := loop.verifier.Recovery.GetStatus().Trust == quorum.Replaced
+			loop.Close()
+			require.Equal(t, "the disk is replaced", isReplaced, isReleased)
+		}
+	}
 }

@@ -39,6 +39,8 @@ type Anchor struct {
 	State AnchorState
 	// IsDeclared means that the configuration promises that the anchor directory is never snapshotted, backed up or restored.
 	IsDeclared bool
+	// WasReleased means that a missing journal had passed ReleaseAnchor, so it may have had an activation that the store lacks.
+	WasReleased bool
 	// EarlierProgress has the values of an earlier release's anchor.bin and of its markers, in any State, until ReleaseAnchor.
 	EarlierProgress []wire.Progress
 }

@@ -73,7 +73,7 @@ func JudgeDisk(h *host.Host) *Disk {
 		disk.upgradeState(h, anchor.EarlierProgress)
 	}
 	s.joinInterimStates(h)
-	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted; {
+	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted && !anchor.WasReleased; {
 	case anchor.State == host.AnchorMismatched:
 		h.Logger.Warn("the disk is stale: the data directory does not match the journal", "disk", s.Progress)
 		s.markRolledBack()
