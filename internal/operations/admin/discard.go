@@ -202,10 +202,10 @@ func (a *Admin) revokeUnconfirmedKeys(plan *rotationPlan, statuses []statusReply
 	}
 	question += fmt.Sprintf(", which leaves groups %v without a majority", lostGroups)
 	// A replacement needs the authority key, so it cannot precede the rotation of a lost one.
-	if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err != nil {
-		return question + " until you replace those nodes and restore", nil
+	if _, err := meshdirectory.LoadMesh(a.mesh.Directory); err == nil {
+		return "", fmt.Errorf("%s; name in --reinstate every node whose machine is intact and yours, and first replace the others", question)
 	}
-	return "", fmt.Errorf("%s; name in --reinstate every node whose machine is intact and yours, and first replace the others", question)
+	return question + " until you replace those nodes and restore", nil
 }
 
 // buildReportedBook returns book with the revocations that nodes have taken from a divergent book or may have, or nil if there are none beyond known.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,16 +29,13 @@ func (a *Admin) hasMajority(nodes []topology.NodeID, group topology.GroupID) boo
 // waitForQuorum repeats fetch until its statuses include a majority of the registry group. With WithoutQuorum it calls fetch once.
 func (a *Admin) waitForQuorum(ctx context.Context, fetch func(context.Context) ([]statusReply, error)) (statuses []statusReply, err error) {
 	timeoutErr := a.waitUntil(ctx, func() error {
-		if statuses, err = fetch(ctx); err != nil || a.WithoutQuorum || a.hasMajority(listAnswering(statuses), topology.RegistryGroup) {
-			return nil
+		if statuses, err = fetch(ctx); err == nil && !a.WithoutQuorum && !a.hasMajority(listAnswering(statuses), topology.RegistryGroup) {
+			return fmt.Errorf("%d nodes of group 0 answer, and %d are required to learn every revocation; start them, although they need not become ready, or pass --without-quorum",
+				a.countOwners(listAnswering(statuses), topology.RegistryGroup), a.layout.Majority())
 		}
-		return fmt.Errorf("%d nodes of group 0 answer, and %d are required to learn every revocation; start them, although they need not become ready, or pass --without-quorum",
-			a.countOwners(listAnswering(statuses), topology.RegistryGroup), a.layout.Majority())
+		return nil
 	})
-	if err == nil {
-		err = timeoutErr
-	}
-	return statuses, err
+	return statuses, cmp.Or(err, timeoutErr)
 }
 
 // commitAddressBook publishes the admin directory's address book, and returns the nodes that have stored it. It counts only
@@ -52,10 +50,10 @@ func (a *Admin) commitAddressBook(ctx context.Context, statuses []statusReply) (
 		holders = slices.DeleteFunc(slices.Clone(eligible), func(node topology.NodeID) bool {
 			return !slices.Contains(stored, node) && !slices.Contains(holders, node)
 		})
-		if err != nil || a.hasMajority(holders, topology.RegistryGroup) || !a.hasMajority(eligible, topology.RegistryGroup) {
-			return nil
+		if err == nil && !a.hasMajority(holders, topology.RegistryGroup) && a.hasMajority(eligible, topology.RegistryGroup) {
+			return errUncommitted
 		}
-		return errUncommitted
+		return nil
 	})
 	if err == nil && !a.hasMajority(holders, topology.RegistryGroup) {
 		err = fmt.Errorf("%w: %d of its nodes have address book version %d, and %d are required, so the earlier addresses and keys may stay in force; "+
