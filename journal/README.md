@@ -552,6 +552,7 @@ Decisions:
 - [Design and library review](decisions/design-review.md)
 - [Independent check](decisions/independent-check.md)
 - [Long simulation runs, and a review of changed fault tests](decisions/independent-review-of-fault-tests.md)
+- [Review of the tests that the anchor redesign replaced](decisions/review-of-replaced-tests.md)
 - [Load generator and checker](decisions/load-generator.md)
 - [Keys of the load generator](decisions/load-keys.md)
 - [A bounded model of the rollback rules](decisions/quorum-model.md)
