@@ -31,7 +31,10 @@ func (v *Verifier) IsLinkVerified(from host.Peer) bool {
 }
 
 // ForgetLink frees the state of a closed connection.
-func (v *Verifier) ForgetLink(peer host.Peer) { delete(v.links, peer) }
+func (v *Verifier) ForgetLink(peer host.Peer) {
+	delete(v.links, peer)
+	delete(v.unlistedKeys, peer)
+}
 
 func (v *Verifier) handleUnverifiedMessage(from host.Peer, encoded wire.Encoded) {
 	message := v.decodeMessage(from, encoded)

@@ -13,21 +13,35 @@ type revokedError struct{ error }
 
 func (revokedError) Unwrap() error { return host.ErrSuperseded }
 
-// AdmitPeer reports whether the driver may deliver messages from a peer whose
-// TLS key has that generation. It sends the address book to a revoked peer,
-// which then stops.
-func (v *Verifier) AdmitPeer(from host.Peer, generation topology.KeyGeneration) bool {
-	if !v.Log.GetKeys(from.Node).IsRevoked(generation) {
-		return true
+// AdmitPeer reports whether the driver may deliver messages from a peer with key, and must precede each delivery.
+// It sends the address book to a revoked peer, which then stops. A key that is neither revoked nor listed
+// may belong to a replacement that this node has not heard of, so its link only exchanges address books.
+func (v *Verifier) AdmitPeer(from host.Peer, key topology.NodeKey) bool {
+	switch keys := v.Log.GetKeys(from.Node); {
+	case keys.IsRevoked(key.Generation):
+		v.Log.SendAddressBook(from)
+		return false
+	case keys.IsListed(key):
+		delete(v.unlistedKeys, from)
+	default:
+		v.unlistedKeys[from] = key
 	}
-	v.Log.SendAddressBook(from)
-	return false
+	return true
 }
 
-// stopIfRevoked fails the verifier once it knows that its own key is revoked.
+// isUnlisted checks the key again, because the link's previous message may have been the book that lists it.
+func (v *Verifier) isUnlisted(from host.Peer) bool {
+	key, wasUnlisted := v.unlistedKeys[from]
+	return wasUnlisted && !v.Log.GetKeys(from.Node).IsListed(key)
+}
+
+// stopIfRevoked fails the verifier once it knows that its own key is revoked, or that the book lists another of its generation.
 func (v *Verifier) stopIfRevoked() {
 	keys := v.Log.GetKeys(v.ID)
-	if !keys.IsRevoked(v.keyGeneration) || v.Err() != nil {
+	if v.key.Generation == keys.MinGeneration && !keys.IsListed(v.key) && v.Err() == nil {
+		v.Fail(revokedError{fmt.Errorf("the address book does not list the key in the directory of %s; start the directory that has the listed key, or run `qcmesh topology replace %[1]s`", v.ID)})
+	}
+	if !keys.IsRevoked(v.key.Generation) || v.Err() != nil {
 		return
 	}
 	v.Commit() // A restart should find the address book without a peer.
@@ -41,5 +55,5 @@ func (v *Verifier) stopIfRevoked() {
 	}
 	v.Fail(revokedError{fmt.Errorf("%s has moved to %s with key generation %d, and the key of generation %d in this directory is revoked; "+
 		"start the directory that `qcmesh topology replace` wrote",
-		v.ID, v.Log.GetAddressBook().Nodes[v.ID].Peer, keys.MinGeneration, v.keyGeneration)})
+		v.ID, v.Log.GetAddressBook().Nodes[v.ID].Peer, keys.MinGeneration, v.key.Generation)})
 }

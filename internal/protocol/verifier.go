@@ -43,8 +43,8 @@ type Config struct {
 	FingerprintKey record.FingerprintKey
 	// UnadoptedAddressBook is an earlier result of Log.GetUnadoptedRotation, which the store may have lost, or nil.
 	UnadoptedAddressBook authority.Signed
-	// KeyGeneration is that of the node's TLS key.
-	KeyGeneration topology.KeyGeneration
+	// Key is the node's TLS key.
+	Key topology.NodeKey
 	// InheritedProofs are those of each registrylog.ObsoleteLogError with which the node has stopped.
 	InheritedProofs []certificate.Evidence
 	// RequiredRestoreID is that of the registrylog.ObsoleteLogError that ended the previous start, or 0.
@@ -62,9 +62,11 @@ type Verifier struct {
 	// StartTime is when the replica chose its boot ID.
 	StartTime time.Time
 
-	keyGeneration topology.KeyGeneration
-	decoder       wire.Decoder
-	lastTick      time.Time
+	key topology.NodeKey
+	// unlistedKeys has the links whose keys the address book did not list at their last AdmitPeer.
+	unlistedKeys map[host.Peer]topology.NodeKey
+	decoder      wire.Decoder
+	lastTick     time.Time
 	// deferred has the messages that depend on registry entries which this node is still
 	// pulling. deferredSize is the size of the registry log when they were last retried.
 	deferred     []deferredMessage
@@ -83,7 +85,7 @@ type deferredMessage struct {
 // New loads a verifier from its store and starts recovery. The caller must
 // Flush it and check Err.
 func New(config Config, now time.Time) *Verifier {
-	v := &Verifier{Host: host.New(config.Host, now), StartTime: now, keyGeneration: config.KeyGeneration, lastTick: now}
+	v := &Verifier{Host: host.New(config.Host, now), StartTime: now, key: config.Key, unlistedKeys: map[host.Peer]topology.NodeKey{}, lastTick: now}
 	v.links, v.handleMessage = make(map[host.Peer]*acceptedLink), v.handleVerifiedMessage
 	disk := v.loadOwnStore(config)
 	v.stopIfRevoked()
@@ -162,6 +164,10 @@ func (v *Verifier) handleVerifiedMessage(from host.Peer, encoded wire.Encoded) {
 		return
 	case *wire.LinkChallenge:
 		v.answerChallenge(from, m)
+		return
+	}
+	if v.isUnlisted(from) {
+		v.Log.HandleUnlisted(from, message)
 		return
 	}
 	if dependent, ok := message.(wire.Dependent); ok && !v.Log.Observe(from, dependent.GetDependency()) {

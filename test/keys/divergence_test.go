@@ -35,6 +35,7 @@ func TestBackupWithAHigherVersionKeepsRevocationsInARotation(t *testing.T) {
 			if isRotated {
 				old.runCommand(exitError, slices.Concat(rotation, []string{"--timeout", "1s", "--yes"})...).RequireText("nodes of group 0 answer", "--without-quorum")
 				old.rotateOffline(mesh, meshtest.ListOwners(0)...)
+				old.copyAddressBook(mesh, meshtest.ListOwners(0)...)
 			} else {
 				old.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")
 				old.runCommand(exitSuccess, "topology", "replace", "node-3", "--without-quorum")

@@ -29,10 +29,10 @@ type AddressBook struct {
 }
 
 // SigningDomain implements authority.Document.
-func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v3" }
+func (*AddressBook) SigningDomain() string { return "qcmesh/address-book/v4" }
 
 // AsPreviousFormat implements authority.Migrating.
-func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV2)(b) }
+func (b *AddressBook) AsPreviousFormat() authority.Document { return (*addressBookV3)(b) }
 
 // GetKeys returns the key state of node, which is zero if the book lacks the node.
 func (b *AddressBook) GetKeys(node NodeID) KeyState {
@@ -44,6 +44,20 @@ func (b *AddressBook) GetKeys(node NodeID) KeyState {
 
 // Code implements codec.Value.
 func (b *AddressBook) Code(c *codec.Coder) {
+	(*addressBookV3)(b).Code(c)
+	for index := range b.Nodes {
+		b.Nodes[index].Keys.Hash.Code(c)
+	}
+}
+
+// addressBookV3 is the format without key hashes.
+type addressBookV3 AddressBook
+
+func (*addressBookV3) SigningDomain() string { return "qcmesh/address-book/v3" }
+
+func (b *addressBookV3) AsPreviousFormat() authority.Document { return (*addressBookV2)(b) }
+
+func (b *addressBookV3) Code(c *codec.Coder) {
 	(*addressBookV2)(b).Code(c)
 	for index := range b.Nodes {
 		codec.Uint(c, &b.Nodes[index].MinProgress.Incarnation)

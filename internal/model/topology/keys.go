@@ -39,8 +39,8 @@ func GetMaxKeyGeneration(version uint64) KeyGeneration {
 	return maxClockGeneration + KeyGeneration(version)
 }
 
-// KeyState says which of a node's TLS keys are revoked. It names a minimum and
-// not the current key, so a holder of an old address book accepts a replacement.
+// KeyState says which of a node's TLS keys are revoked. Clients use only the minimum,
+// so one with an old address book accepts a replacement. Peers admit only the key that IsListed.
 type KeyState struct {
 	// MinGeneration revokes every key of a lower generation.
 	MinGeneration KeyGeneration `json:"minGeneration"`
@@ -49,7 +49,12 @@ type KeyState struct {
 	// MayStillRun is set until the operator confirms that every machine with a
 	// revoked key is off.
 	MayStillRun bool `json:"mayStillRun"`
+	// Hash is that of the node's current key, which has MinGeneration. Code omits it.
+	Hash KeyHash `json:"-"`
 }
+
+// IsZero reports whether the JSON form has only zero values.
+func (s KeyState) IsZero() bool { return s == KeyState{Hash: s.Hash} }
 
 // IsRevoked reports whether the node's key of that generation is revoked.
 func (s KeyState) IsRevoked(generation KeyGeneration) bool { return generation < s.MinGeneration }

@@ -8,7 +8,8 @@ import (
 // Includes reports whether b can be a successor of other. See CheckIncludes.
 func (b *AddressBook) Includes(other *AddressBook) bool { return b.CheckIncludes(other) == nil }
 
-// CheckIncludes returns nil if b has every node and every revocation of other, and has moved no node without a new key.
+// CheckIncludes returns nil if b has every node and every revocation of other, lists no other key of the same generation,
+// and has moved no node without a new key.
 func (b *AddressBook) CheckIncludes(other *AddressBook) error { return b.CheckIncludesFrom(other, 0) }
 
 // CheckIncludesFrom is CheckIncludes that compares the addresses only from firstNode on.
@@ -23,12 +24,16 @@ func (b *AddressBook) CheckIncludesFrom(other *AddressBook, firstNode NodeID) er
 		if own := b.Nodes[index]; NodeID(index) >= firstNode && own.Peer != address.Peer && own.Keys.MinGeneration == address.Keys.MinGeneration && !own.IsRetired() && !other.IsFirstFormat {
 			return fmt.Errorf("has %s at %s, expected %s", NodeID(index), own.Peer, address.Peer)
 		}
+		if b.Nodes[index].Keys.contradicts(address.Keys) {
+			return fmt.Errorf("has another key of generation %d for %s", address.Keys.MinGeneration, NodeID(index))
+		}
 	}
 	return nil
 }
 
 // Merge returns a book that includes b and other, with the higher of their versions. Each node has the address
-// of its newest key. It fails if that is ambiguous, or if the books disagree about a majority of an unretired group.
+// of its newest key, and gets neither of two keys of one generation. It fails if the address is ambiguous,
+// or if the books disagree about a majority of an unretired group.
 func (b *AddressBook) Merge(layout Layout, other *AddressBook) (*AddressBook, error) {
 	commonCount := min(len(b.Nodes), len(other.Nodes))
 	merged := &AddressBook{Version: max(b.Version, other.Version), Nodes: slices.Concat(b.Nodes, other.Nodes[commonCount:])}
@@ -44,10 +49,16 @@ func (b *AddressBook) Merge(layout Layout, other *AddressBook) (*AddressBook, er
 			continue
 		}
 		result.Keys.MayStillRun = own.Keys.MayStillRun || address.Keys.MayStillRun
-		if address.Keys.MinGeneration != own.Keys.MinGeneration {
+		switch {
+		case address.Keys.MinGeneration != own.Keys.MinGeneration:
 			differenceCounts[group]++
-		} else if address.Peer != own.Peer {
+		case address.Peer != own.Peer:
 			return nil, fmt.Errorf("%s has the addresses %s and %s", node, own.Peer, address.Peer)
+		case address.Keys.contradicts(own.Keys):
+			result.Keys = KeyState{MinGeneration: own.Keys.MinGeneration + 1, AwaitsReplacement: true, MayStillRun: true}
+			differenceCounts[group]++
+		case own.Keys.LacksHash():
+			result.Keys.Hash = address.Keys.Hash
 		}
 		if differenceCounts[group] >= layout.Majority() {
 			return nil, fmt.Errorf("the books have different keys for a majority of group %d", group)

@@ -16,3 +16,17 @@ func TestMergeKeepsNewestKeysAndRejectsConflicts(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWithTwoKeysOfOneGenerationGetsNeither(t *testing.T) {
+	buildBook := func(hash KeyHash) *AddressBook {
+		return &AddressBook{Nodes: []Address{{Keys: KeyState{MinGeneration: 7, Hash: hash}}, {}, {}}}
+	}
+	first, second := buildBook(KeyHash{1}), buildBook(KeyHash{2})
+	merged, err := first.Merge(Layout{Replicas: 3}, second)
+	if err != nil || first.Includes(second) || !merged.Includes(first) || !merged.Includes(second) || !merged.GetKeys(0).IsRevoked(7) {
+		t.Errorf("the merge is %+v with the error %v, expected a successor of both books that revokes generation 7", merged, err)
+	}
+	if merged, err = buildBook(KeyHash{}).Merge(Layout{Replicas: 3}, second); err != nil || merged.GetKeys(0) != second.GetKeys(0) {
+		t.Errorf("the merge with a book without hashes is %+v with the error %v, expected the keys %+v", merged, err, second.GetKeys(0))
+	}
+}

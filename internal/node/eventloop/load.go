@@ -87,7 +87,7 @@ func (l *Loop) loadVerifier(addressBook, unadoptedBook authority.Signed) (*loade
 		AddressBook:          addressBook,
 		UnadoptedAddressBook: unadoptedBook,
 		FingerprintKey:       l.Node.FingerprintKey,
-		KeyGeneration:        l.Node.Credentials.Identity().KeyGeneration,
+		Key:                  describeKey(l.Node.Credentials.GetLeaf(), l.Node.Credentials.Identity()),
 		InheritedProofs:      readSetAsideProofs(l.Node.DataDirectory, l.Logger),
 		RequiredRestoreID:    l.restart.requiredRestoreID,
 	}, time.Now())

@@ -65,12 +65,12 @@ type link struct {
 	name    string
 	// destination is the address book's entry when the link was dialed.
 	destination topology.Address
-	// leaf and keyGeneration are set by the handshake.
-	leaf          *x509.Certificate
-	keyGeneration topology.KeyGeneration
-	conn          *transport.Conn
-	hasReceived   bool
-	stall         stallDetector
+	// leaf and key are set by the handshake.
+	leaf        *x509.Certificate
+	key         topology.NodeKey
+	conn        *transport.Conn
+	hasReceived bool
+	stall       stallDetector
 	// ping and pingBackoff are used if the link was dialed.
 	ping        pingState
 	pingBackoff *pingBackoff
@@ -132,7 +132,7 @@ func (n *network) dial(to host.Peer) *link {
 			return fmt.Errorf("found %s, expected %s", node, to.Node)
 		}
 		peer, err := GetPeerIdentity(&state)
-		dialed.leaf, dialed.keyGeneration = state.PeerCertificates[0], peer.KeyGeneration
+		dialed.leaf, dialed.key = state.PeerCertificates[0], describeKey(state.PeerCertificates[0], peer)
 		time.AfterFunc(probationTime, func() { n.loop.post(dialed.endProbation) })
 		return err
 	}
@@ -206,7 +206,7 @@ func (n *network) serve(conn *tls.Conn) error {
 		n.loop.Logger.Warn("ignoring the messages of a revoked node", "address", conn.RemoteAddr().String(), "error", err)
 	}
 	accepted := n.newLink(host.Peer{Node: node, Link: n.lastLinkID.Add(2) | 1})
-	accepted.leaf, accepted.keyGeneration = state.PeerCertificates[0], peer.KeyGeneration
+	accepted.leaf, accepted.key = state.PeerCertificates[0], describeKey(state.PeerCertificates[0], peer)
 	accepted.conn.Serve(n.ctx, conn, accepted)
 	return nil
 }
@@ -215,7 +215,7 @@ func (n *network) serve(conn *tls.Conn) error {
 func (n *network) listExcessLinks(added *link) []*link {
 	var links []*link
 	for peer, open := range n.links {
-		if peer.Link != 0 && peer.Node == added.peer.Node && open.keyGeneration == added.keyGeneration {
+		if peer.Link != 0 && peer.Node == added.peer.Node && open.key == added.key {
 			links = append(links, open)
 		}
 	}
@@ -261,7 +261,7 @@ func (k *link) handleMessages(messages *wire.Queue) {
 	isFirst := !k.hasReceived
 	k.hasReceived = true
 	k.stall.recordMessage(v.Now)
-	if !v.AdmitPeer(k.peer, k.keyGeneration) {
+	if !v.AdmitPeer(k.peer, k.key) {
 		return
 	}
 	if isFirst {

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"crypto/x509"
 	"fmt"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
@@ -30,3 +31,7 @@ func (l *Loop) CheckCaller(caller credentials.Identity) error {
 
 // GetNodeRevocations returns the revoked node keys, which the loop keeps current.
 func (l *Loop) GetNodeRevocations() *credentials.NodeRevocations { return &l.published.nodeKeys }
+
+func describeKey(leaf *x509.Certificate, node credentials.Identity) topology.NodeKey {
+	return topology.NodeKey{Generation: node.KeyGeneration, Hash: topology.HashKey(leaf.RawSubjectPublicKeyInfo)}
+}

@@ -130,7 +130,7 @@ func (p *rotationPlan) classifyGroups(layout topology.Layout, discarded *topolog
 		isAdded := int(group) >= ownCount
 		if isAdded {
 			for _, address := range discarded.Nodes[layout.Owner(group, 0):][:layout.Replicas] {
-				address.Keys, address.MinProgress = topology.KeyState{}, topology.Progress{}
+				address.Keys, address.MinProgress = topology.KeyState{Hash: address.Keys.Hash}, topology.Progress{}
 				p.book.Nodes = append(p.book.Nodes, address)
 			}
 		}

@@ -3,12 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"math"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 
@@ -96,9 +94,7 @@ func (s *revocationSurvey) askEndpoints(ctx context.Context) {
 
 func (s *revocationSurvey) askEndpoint(ctx context.Context, endpoint string) (isComplete bool) {
 	var leaf *x509.Certificate
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		leaf = info.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
-	}})
+	ctx = withServerCertificate(ctx, &leaf)
 	single := *s.observer
 	single.addresses = []topology.Address{{API: endpoint}}
 	result := callEach(ctx, &single, single.listNodes(), nodeClient.GetTopology, &qcmeshv1.GetTopologyRequest{PlacementOffset: math.MaxUint32})[0]

@@ -319,6 +319,9 @@ func (a *Admin) ActivateGroups(ctx context.Context) ([]topology.GroupID, error) 
 	if err != nil {
 		return nil, err
 	}
+	if err := a.completeAllowList(ctx, statuses); err != nil {
+		return nil, err
+	}
 	if _, err := a.commitAddressBook(ctx, statuses); err != nil {
 		return nil, err
 	}

@@ -61,6 +61,9 @@ func (m *Mesh) ReplaceNode(id topology.NodeID, host Host) error {
 		if err := moveAside(config.GetNodeDirectory(m.Directory, id), fmt.Sprint(replacedSuffix, m.AddressBook.Version)); err != nil {
 			return err
 		}
+		if err := m.issueNodeKey(id); err != nil {
+			return err
+		}
 		// A formatted disk would claim that the node never acknowledged a record.
 		// The journal of the replaced node may be in anchorDirectory, so the subdirectory is new too.
 		return m.writeNode(id, config.NodeSettings{AnchorDirectory: anchorDirectory, AnchorSubdirectory: fmt.Sprintf("%s.%d", id, generation)})

@@ -116,11 +116,16 @@ func Init(options Options) error {
 		}
 		actual, err := LoadMesh(options.Directory)
 		if err == nil && (actual.settings.Mesh != mesh.settings.Mesh || actual.settings.Replicas != mesh.settings.Replicas ||
-			!reflect.DeepEqual(actual.settings.AnchorDirectory, mesh.settings.AnchorDirectory) || !slices.Equal(actual.AddressBook.Nodes, mesh.AddressBook.Nodes)) {
+			!reflect.DeepEqual(actual.settings.AnchorDirectory, mesh.settings.AnchorDirectory) || !slices.EqualFunc(actual.AddressBook.Nodes, mesh.AddressBook.Nodes, isSameAddress)) {
 			return fmt.Errorf("%w, from an interrupted init with other options; it is complete now", existsError)
 		}
 		return err
 	})
+}
+
+func isSameAddress(a, b topology.Address) bool {
+	a.Keys = b.Keys
+	return a == b
 }
 
 func (m *Mesh) stageInitialFiles(meshDirectory string) error {
@@ -222,8 +227,8 @@ func (m *Mesh) writeInitialFiles() error {
 		ca.WritePrivateKey(filepath.Join(adminDirectory, authorityKeyFile), m.Authority.PrivateKey),
 		ca.WritePrivateKey(GetInitialRecoveryKeyPath(m.Directory), m.initialRecoveryKey),
 		writeSettings(adminDirectory, m.settings),
-		m.writeAddressBook(adminDirectory),
 		m.IssueClient(GetClientDirectory(m.Directory), credentials.RoleClient.String()),
 		m.createNodes(0, *m.settings.AnchorDirectory),
+		m.writeAddressBook(adminDirectory), // It has the nodes' keys.
 	)
 }

@@ -33,6 +33,16 @@ func (m *Mesh) RevokeThrough(generations map[topology.NodeID]topology.KeyGenerat
 	})
 }
 
+// AddKeyHashes writes an address book that lists the current keys of nodes.
+func (m *Mesh) AddKeyHashes(hashes map[topology.NodeID]topology.KeyHash) error {
+	return m.changeAddressBook(func() error {
+		for id, hash := range hashes {
+			m.AddressBook.Nodes[id].Keys.Hash = hash
+		}
+		return nil
+	})
+}
+
 // revokeKeys revokes the keys of node id below generation in the address book that is being changed.
 func (m *Mesh) revokeKeys(id topology.NodeID, generation topology.KeyGeneration) *topology.KeyState {
 	keys := &m.AddressBook.Nodes[id].Keys

@@ -1,7 +1,9 @@
 package meshdirectory
 
 import (
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -121,6 +123,10 @@ func (m *Mesh) writeAddressBook(directory string) error {
 // createNodes writes the directories of the nodes from first on, with formatted
 // data directories. Only a node of a new group may start from a formatted disk.
 func (m *Mesh) createNodes(first topology.NodeID, anchorDirectory string) error {
+	// Each directory gets the address book with all of the keys.
+	if err := parallel.RunEach(m.ListNodes()[first:], m.issueNodeKey); err != nil {
+		return err
+	}
 	return parallel.RunEach(m.ListNodes()[first:], func(id topology.NodeID) error {
 		if err := m.writeNode(id, config.NodeSettings{AnchorDirectory: anchorDirectory}); err != nil {
 			return err
@@ -129,17 +135,14 @@ func (m *Mesh) createNodes(first topology.NodeID, anchorDirectory string) error 
 	})
 }
 
-// writeNode writes a node's identity and configuration, but no data directory. Of settings it takes the anchor fields.
+// writeNode follows issueNodeKey, and writes a node's configuration, but no data directory. Of settings it takes the anchor fields.
 func (m *Mesh) writeNode(id topology.NodeID, settings config.NodeSettings) error {
-	if err := m.issueNodeKey(id); err != nil {
-		return err
-	}
 	directory, address := config.GetNodeDirectory(m.Directory, id), m.AddressBook.Nodes[id]
 	settings.MeshSettings, settings.Node, settings.Listen = m.settings.MeshSettings, id.String(), getListenAddress(address)
 	return errors.Join(writeSettings(directory, settings), m.writeAddressBook(directory))
 }
 
-// issueNodeKey writes a key of the node's minimum generation to its directory.
+// issueNodeKey writes a key of the node's minimum generation to its directory, and lists it in the address book.
 func (m *Mesh) issueNodeKey(id topology.NodeID) error {
 	address := m.AddressBook.Nodes[id]
 	hosts := []string{GetHost(address).Name}
@@ -147,7 +150,17 @@ func (m *Mesh) issueNodeKey(id topology.NodeID) error {
 		hosts = append(hosts, "localhost")
 	}
 	subject := credentials.Identity{Role: credentials.RoleNode, Name: id.String(), KeyGeneration: address.Keys.MinGeneration}
-	return m.CA.Issue(config.GetNodeDirectory(m.Directory, id), subject, hosts...)
+	directory := config.GetNodeDirectory(m.Directory, id)
+	if err := m.CA.Issue(directory, subject, hosts...); err != nil {
+		return err
+	}
+	key, err := credentials.ReadPrivateKey[*ecdsa.PrivateKey](filepath.Join(directory, credentials.KeyFile))
+	if err != nil {
+		return err
+	}
+	publicKeyInfo, err := x509.MarshalPKIXPublicKey(key.Public())
+	m.AddressBook.Nodes[id].Keys.Hash = topology.HashKey(publicKeyInfo)
+	return err
 }
 
 // ListNodes returns the IDs of all nodes in the address book.

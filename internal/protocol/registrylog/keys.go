@@ -9,7 +9,11 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-var peerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 1}
+var (
+	peerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 4}
+	// earlierPeerRevocationsKey has the format of earlier releases, without key hashes.
+	earlierPeerRevocationsKey = storage.Key{Space: host.SpaceAddressBook, Round: 1}
+)
 
 // peerRevocations has the revocations that this node's address book lacks: those of peers' divergent books, and of its
 // own earlier ones. Only a rotation ends them. They are stored, because the nodes that have those books may never return.
@@ -22,6 +26,15 @@ type peerRevocations struct {
 }
 
 func (r *peerRevocations) Code(c *codec.Coder) {
+	(*earlierPeerRevocations)(r).Code(c)
+	for index := range r.keys {
+		r.keys[index].Hash.Code(c)
+	}
+}
+
+type earlierPeerRevocations peerRevocations
+
+func (r *earlierPeerRevocations) Code(c *codec.Coder) {
 	codec.Uint(c, &r.version)
 	codec.Slice(c, &r.keys, (*topology.KeyState).Code)
 }
@@ -53,7 +66,8 @@ func (l *Log) keepRevocations(getKeys func(topology.NodeID) topology.KeyState, v
 // loadPeerRevocations must follow loadAddressBook. The configured book may lack revocations of the stored one.
 func (l *Log) loadPeerRevocations() {
 	var stored peerRevocations
-	if l.host.Load(peerRevocationsKey, &stored) && topology.IsSameGeneration(stored.version, l.addressBook.book.Version) {
+	isStored := l.host.Load(peerRevocationsKey, &stored) || l.host.Load(earlierPeerRevocationsKey, (*earlierPeerRevocations)(&stored))
+	if isStored && topology.IsSameGeneration(stored.version, l.addressBook.book.Version) {
 		l.keepRevocations(stored.getKeys, stored.version)
 	}
 	if signed, book := l.readStoredBook(); book != nil && l.addressBook.chain.CheckExtends(authority.GetChain(signed)) == nil {

@@ -20,6 +20,20 @@ type placement struct {
 	// addressBook is the one in the copy's configuration.
 	addressBook   authority.Signed
 	keyGeneration topology.KeyGeneration
+	// hasForeignKey is set if the CA has certified a second key of that generation, which no address book lists.
+	hasForeignKey bool
+}
+
+func (p *placement) getKey(id topology.NodeID) topology.NodeKey {
+	return topology.NodeKey{Generation: p.keyGeneration, Hash: hashKey(id, p.keyGeneration, p.hasForeignKey)}
+}
+
+func hashKey(id topology.NodeID, generation topology.KeyGeneration, isForeign bool) topology.KeyHash {
+	hash := topology.KeyHash{1, byte(id), byte(generation)}
+	if isForeign {
+		hash[0] = 2
+	}
+	return hash
 }
 
 func (p *placement) isStray() bool { return p.address == "" }
@@ -34,7 +48,7 @@ func (m *mesh) placeNodes(ids ...topology.NodeID) authority.Signed {
 	}
 	signed := m.signAddressBook()
 	for _, id := range ids {
-		m.nodes[id].placement = placement{book.Nodes[id].Peer, signed, book.Nodes[id].Keys.MinGeneration}
+		m.nodes[id].placement = placement{address: book.Nodes[id].Peer, addressBook: signed, keyGeneration: book.Nodes[id].Keys.MinGeneration}
 	}
 	return signed
 }
@@ -48,7 +62,7 @@ func (m *mesh) placeAllNodes() {
 	m.addressBook.Nodes = make([]topology.Address, len(m.nodes))
 	ids := make([]topology.NodeID, len(m.nodes))
 	for index, n := range m.nodes {
-		ids[index] = n.id
+		ids[index], m.addressBook.Nodes[index].Keys.Hash = n.id, hashKey(n.id, 0, false)
 	}
 	m.placeNodes(ids...)
 }

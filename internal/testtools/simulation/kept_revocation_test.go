@@ -108,7 +108,7 @@ func TestLimitCutOffNodeAdmitsARevokedKeyUntilTheBookArrives(t *testing.T) {
 		expectAdmission := func(isExpected bool) {
 			s.runFor(10 * longWait)
 			p.runEvent(func() {
-				if p.verifier.AdmitPeer(host.Peer{Node: 4}, 0) != isExpected {
+				if p.verifier.AdmitPeer(host.Peer{Node: 4}, topology.NodeKey{Hash: hashKey(4, 0, false)}) != isExpected {
 					reportViolation("revocation", "the admission of node-4 at %s is %t, expected %t", p, !isExpected, isExpected)
 				}
 			})

@@ -87,7 +87,7 @@ func startProcess(n *node, d *disk) *process {
 		},
 		Coordinator:       coordinator.Config{Signatures: cachingVerifier{}, Signer: hashSigner{n.id}, WorkerCount: 2},
 		AddressBook:       d.addressBook,
-		KeyGeneration:     d.keyGeneration,
+		Key:               d.getKey(n.id),
 		InheritedProofs:   d.inheritedProofs,
 		RequiredRestoreID: d.requiredRestoreID,
 	}, p.getTime())

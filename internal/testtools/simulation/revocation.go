@@ -25,7 +25,7 @@ func (p *process) checkOwnKey() {
 
 // admitPeer does what the event loop does before it delivers sender's messages.
 func (p *process) admitPeer(from host.Peer, sender *process) bool {
-	isAdmitted := p.verifier.AdmitPeer(from, sender.disk.keyGeneration)
+	isAdmitted := p.verifier.AdmitPeer(from, sender.disk.getKey(from.Node))
 	if isAdmitted && p.verifier.Log.GetAddressBook().GetKeys(from.Node).IsRevoked(sender.disk.keyGeneration) {
 		reportViolation("revocation", "%s admitted %s, whose key its address book revokes", p, sender)
 	}
@@ -46,12 +46,13 @@ func (n *node) revokeKeys() authority.Signed {
 // and its old machine is left as it is. It returns the address book to publish.
 func (n *node) replaceKeys(isMoved bool) authority.Signed {
 	m := n.mesh
-	m.addressBook.Nodes[n.id].Keys = topology.KeyState{MinGeneration: topology.KeyGeneration(m.addressBook.Version + 1)}
+	generation := topology.KeyGeneration(m.addressBook.Version + 1)
+	m.addressBook.Nodes[n.id].Keys = topology.KeyState{MinGeneration: generation, Hash: hashKey(n.id, generation, false)}
 	if isMoved {
 		m.placeNodes(n.id)
 	} else {
 		m.addressBook.Version++
-		n.placement = placement{n.address, m.signAddressBook(), m.addressBook.Nodes[n.id].Keys.MinGeneration}
+		n.placement = placement{address: n.address, addressBook: m.signAddressBook(), keyGeneration: generation}
 	}
 	m.logf("%s gets key generation %d", n.id, n.keyGeneration)
 	n.addDisk(emptyImage)

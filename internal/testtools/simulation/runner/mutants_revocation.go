@@ -3,10 +3,13 @@ package main
 func init() {
 	mutants = append(mutants,
 		mutant{"messages from a revoked key", []edit{
-			{"protocol/revocation.go", "!v.Log.GetKeys(from.Node).IsRevoked(generation)", "true"},
+			{"protocol/revocation.go", "case keys.IsRevoked(key.Generation):", "case false:"},
+		}},
+		mutant{"messages from an unlisted key", []edit{
+			{"protocol/verifier.go", "if v.isUnlisted(from) {", "if false {"},
 		}},
 		mutant{"a revoked node that keeps running", []edit{
-			{"protocol/revocation.go", "!keys.IsRevoked(v.keyGeneration)", "true"},
+			{"protocol/revocation.go", "!keys.IsRevoked(v.key.Generation)", "true"},
 		}},
 		mutant{"a recovery that ignores revoked keys", []edit{
 			{"protocol/recovery/reserve.go", "r.log.GetSignedAddressBook()", "wire.AddressBook{}"},

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http/httptrace"
+	"slices"
+	"sync"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
+)
+
+// withServerCertificate returns a context whose call stores the server's certificate in leaf.
+func withServerCertificate(ctx context.Context, leaf **x509.Certificate) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		*leaf = info.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
+	}})
+}
+
+// completeAllowList adds to the admin directory's book the keys that it lacks, of the nodes that have answered.
+func (a *Admin) completeAllowList(ctx context.Context, statuses []statusReply) error {
+	nodes := slices.DeleteFunc(listAnswering(statuses), func(node topology.NodeID) bool { return !a.addresses[node].Keys.LacksHash() })
+	hashes := map[topology.NodeID]topology.KeyHash{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range nodes {
+		calls.Go(func() {
+			var leaf *x509.Certificate
+			if callEach(withServerCertificate(ctx, &leaf), &a.Observer, []topology.NodeID{node}, nodeClient.GetStatus, new(qcmeshv1.GetStatusRequest))[0].err != nil {
+				return
+			}
+			if server, err := credentials.FromCertificate(leaf); err == nil && server.Name == node.String() && server.KeyGeneration == a.addresses[node].Keys.MinGeneration {
+				mutex.Lock()
+				defer mutex.Unlock()
+				hashes[node] = topology.HashKey(leaf.RawSubjectPublicKeyInfo)
+			}
+		})
+	}
+	calls.Wait()
+	missing := slices.DeleteFunc(a.listNodes(), func(node topology.NodeID) bool {
+		_, isFound := hashes[node]
+		return isFound || !a.addresses[node].Keys.LacksHash()
+	})
+	if len(missing) > 0 {
+		a.ReportProgress("warning: the address book lacks the public keys of %v; run this command again once they answer", missing)
+	}
+	if len(hashes) == 0 {
+		return nil
+	}
+	defer a.useOwnAddressBook()
+	return a.mesh.AddKeyHashes(hashes)
+}
