@@ -233,6 +233,7 @@ Decisions:
 - [Replacing the authority key and the CA](decisions/key-rotation.md)
 - [Revoking a node](decisions/node-revocation.md)
 - [A revoked key stays revoked](decisions/revocation-quorum.md)
+- [Peers are admitted by an allow list](decisions/allow-list.md)
 - [TLS key type](decisions/tls-key-type.md)
 
 Bugs:

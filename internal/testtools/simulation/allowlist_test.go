@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 // The process at the address of node-4 has that node's disk, and a book without key hashes, so it does not stop by itself.
 func TestKeyThatNoBookListsIsNoPeer(t *testing.T) {
 	for _, generation := range []topology.KeyGeneration{0, 7} {
-		t.Run("", func(t *testing.T) {
+		t.Run(fmt.Sprint("generation=", generation), func(t *testing.T) {
 			runScenario(t, 5, 1, func(s *scenario) {
 				n, listed := s.nodes[4], s.nodes[4].current.placement
 				earlier := topology.AddressBook{Version: s.addressBook.Version, Nodes: slices.Clone(s.addressBook.Nodes)}
@@ -31,8 +32,13 @@ func TestKeyThatNoBookListsIsNoPeer(t *testing.T) {
 func TestReplacementDeliversTheBookThatListsItsKey(t *testing.T) {
 	runScenario(t, 5, 1, func(s *scenario) {
 		n := s.nodes[4]
-		n.switchOff(n.current)
+		previous := n.current
 		n.replaceKeys(false)
-		s.waitUntilSettled()
+		n.switchOff(previous)
+		n.start()
+		s.runFor(10 * longWait)
+		if p := n.getProcess(); !p.verifier.Active {
+			reportViolation("the allow list", "%s is not active, although its peers can get the book from it", p)
+		}
 	})
 }

@@ -14,8 +14,11 @@ import (
 func TestInterruptedEnrollmentAcceptsTheCurrentBookInAnotherFormat(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
 		s.addressBook.Version++
+		for index := range s.addressBook.Nodes {
+			s.addressBook.Nodes[index].Keys.Hash = topology.KeyHash{}
+		}
 		book := topology.AddressBook{Version: s.addressBook.Version, Nodes: slices.Clone(s.addressBook.Nodes)}
-		firstFormat := book.AsPreviousFormat().(authority.Migrating).AsPreviousFormat()
+		firstFormat := book.AsPreviousFormat().(authority.Migrating).AsPreviousFormat().(authority.Migrating).AsPreviousFormat()
 		s.installAddressBook(meshAuthority.Sign(firstFormat), s.nodes...)
 		s.logGeneration(enrolledAuthority)
 		p := s.nodes[0].getProcess()
