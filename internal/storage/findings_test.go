@@ -195,6 +195,33 @@ func TestLatestDataCanBePutBackUntilTheRelease(t *testing.T) {
 	}
 }
 
+// The stale store writes enough to overwrite every earlier frame, in small commits or in one. The power may fail before any operation.
+func TestValueOfTheInterimKeyIsNeverOverwritten(t *testing.T) {
+	t.Parallel()
+	latest, key := formatMemoryFS(t, 1), Key{Space: 9}
+	stale, load := combineDirectories(newMemoryFS(1), latest), newWorkload(1, 30)
+	store, err := tryOpenStoreWith(t, "store", Options{FS: stale, limits: &smallLimits, InterimKey: &key})
+	require.NoError(t, err)
+	for _, value := range []string{"first", "second"} {
+		store.Put(key, 0, []byte(value))
+		require.NoError(t, store.commitAndWait())
+	}
+	for _, image := range collectCrashImages(stale, load, func() {
+		load.writeSingleCommits(store, 12)
+		for range 2 {
+			load.putValue(store, Key{}, int(smallLimits.maxJournalSize))
+			require.NoError(t, load.commitPuts(store))
+		}
+		store.closeStore()
+	}) {
+		returned := openMemoryStore(t, combineDirectories(latest, image.fileSystem))
+		values, isComplete := returned.ListInterimValues(key)
+		returned.closeStore()
+		require.Equal(t, "interim values after a crash before "+image.operation, values, [][]byte{[]byte("second")})
+		require.Equal(t, "isComplete", isComplete, true)
+	}
+}
+
 // The journal's volume is not mounted at one start.
 func TestJournalCanBePutBackAfterAStartWithoutIt(t *testing.T) {
 	fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)

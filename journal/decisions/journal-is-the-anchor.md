@@ -59,6 +59,7 @@ A new segment keeps its predecessor's salt. A frame's records have their checksu
 
 A node on an old `data/` acknowledges fences and reservations. If the latest `data/` returns and matches the kept journal, it lacks them. The old journal cannot
 take them, because it must stay unchanged. So the start reads the replica's last state from the newer journal, and is known stale if that is overwritten.
+A pull of 400 KB of registry did overwrite it, so the store now repeats that record in each commit until the release. A repetition by the caller after every 64 KiB could be outrun by one large commit.
 The old journal is deleted before the frame that clears the findings, and both precede the activation.
 
 ## Wrong guesses

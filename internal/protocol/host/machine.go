@@ -45,6 +45,9 @@ type Anchor struct {
 	EarlierProgress []wire.Progress
 }
 
+// RecoveryStateKey has the fences and reservations. It is the only key for which Machine.ListInterimValues keeps the values.
+var RecoveryStateKey = storage.Key{Space: SpaceReplica, Round: 32}
+
 // Machine is what a node can learn about a rollback from outside its store.
 type Machine interface {
 	// GetAnchor returns the same value throughout one start.

@@ -12,7 +12,7 @@ import (
 const stateVersion = 1
 
 // Rounds 0, 1, 4, 5 and 16 of the space have values of earlier releases.
-var stateKey = storage.Key{Space: host.SpaceReplica, Round: 32}
+var stateKey = host.RecoveryStateKey
 
 // state is what a Recovery stores.
 type state struct {
@@ -110,6 +110,9 @@ func (s *state) joinInterimStates(h *host.Host) {
 		interim.Fenced[h.Slot] = 0
 		s.Fenced.Join(&interim.Fenced)
 		s.Reserved.Join(&interim.Reserved)
+	}
+	if !isComplete {
+		h.Logger.Warn("the disk is stale: the journal of a start on another data directory has lost the fences that the node acknowledged")
 	}
 	s.KnownStale = s.KnownStale || !isComplete
 }

@@ -3,7 +3,7 @@
 # anchor stays, and has the acceptance that only it and two nodes that are then cut off have stored. Uses ptrace (x86-64).
 # Expected: no read omits that acceptance, and no second digest is accepted. A slow run exceeds the 2 s, and passes.
 from leads.process_snapshot import restore_process, save_process, stop_threads
-from scenario_support import *
+from open.scenario_support import *
 
 
 def run_test(work_directory):
