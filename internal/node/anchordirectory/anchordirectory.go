@@ -68,7 +68,7 @@ func findSource(node *config.Node) (string, error) {
 	recorded, err := os.ReadFile(filepath.Join(target, movingFile))
 	candidates := listLastDirectory(node) // It differs from the recorded source if the node has moved elsewhere since.
 	if errors.Is(err, fs.ErrNotExist) {
-		if paths, err := listContent(target); err != nil || slices.ContainsFunc(paths, isJournal) {
+		if names, err := listFiles(target, "."); err != nil || slices.ContainsFunc(names, isJournal) {
 			return "", err
 		}
 		candidates = append(candidates, getAnchorDirectory(node, ""))
