@@ -15,9 +15,11 @@ import (
 
 func TestStoredFormatsNeverChange(t *testing.T) {
 	book := &topology.AddressBook{Version: 9, Nodes: []topology.Address{
-		{API: "a", Peer: "p", Metrics: "m", Site: "s", Keys: topology.KeyState{MinGeneration: 7, MayStillRun: true},
+		{API: "a", Peer: "p", Metrics: "m", Site: "s", Keys: topology.KeyState{MinGeneration: 7, MayStillRun: true, Hash: topology.KeyHash{8}},
 			MinProgress: topology.Progress{Incarnation: 5, Position: 6}},
 	}}
+	thirdFormat := book.AsPreviousFormat().(authority.Migrating)
+	secondFormat := thirdFormat.AsPreviousFormat().(authority.Migrating)
 	for expected, value := range map[string]codec.Value{
 		"02abcd": &StoredEntry{Data: []byte{0xab, 0xcd}},
 		"00" + "07" + strings.Repeat("00", 31) + "02abcd": &StoredEntry{PreviousHead: [32]byte{7}, Data: []byte{0xab, 0xcd}},
@@ -27,9 +29,12 @@ func TestStoredFormatsNeverChange(t *testing.T) {
 			Accepted: wire.Ballot{Round: 5, Slot: 6, Incarnation: 7},
 			Value:    []byte{8},
 		},
-		"09" + "01" + "0161" + "0170" + "016d" + "0173":                     book.AsPreviousFormat().(authority.Migrating).AsPreviousFormat(),
-		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001":          book.AsPreviousFormat(),
-		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506": book,
+		"09" + "01" + "0161" + "0170" + "016d" + "0173":                                                       secondFormat.AsPreviousFormat(),
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001":                                            secondFormat,
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506":                                   thirdFormat,
+		"09" + "01" + "0161" + "0170" + "016d" + "0173" + "070001" + "0506" + "08" + strings.Repeat("00", 31): book,
+		"09" + "01" + "070001": &earlierPeerRevocations{version: 9, keys: []topology.KeyState{book.GetKeys(0)}},
+		"09" + "01" + "070001" + "08" + strings.Repeat("00", 31): &peerRevocations{version: 9, keys: []topology.KeyState{book.GetKeys(0)}},
 	} {
 		if actual := hex.EncodeToString(codec.Append(nil, value)); actual != expected {
 			t.Errorf("encoding of %T is %s, expected %s", value, actual, expected)
