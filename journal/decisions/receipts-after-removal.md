@@ -16,3 +16,9 @@ one of the other voters, who then knows of the revocation, so one old machine gi
 without making every verdict depend on the administrator. A machine whose clock is set back can also date its vote earlier.
 
 **Tests.** `TestReplacedMachinesThatKeepRunningSignNoValidReceipt`, `TestRevokedNodesKeepTheTimeOfEachRemoval`.
+
+## A late clock at the administrator
+
+A reviewer, a model, noted that such a clock voids the removed node's last real receipts. The command now adds its lag behind the median of the nodes' clocks, if as many answer as form a majority.
+The key generation includes the lag too, because a checker also reads a time from it and takes the earlier one. The removed node's own clock is not used: a stolen key would report a late one.
+Test: `TestRemovalTimeFollowsTheClocksOfMostNodes`.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 )
@@ -35,6 +36,7 @@ func (a *Admin) waitForQuorum(ctx context.Context, fetch func(context.Context) (
 		}
 		return nil
 	})
+	a.mesh.ClockLag = a.measureClockLag(statuses, time.Now())
 	return statuses, cmp.Or(err, timeoutErr)
 }
 

@@ -183,17 +183,11 @@ func getClockDelay(knownID uint64, now time.Time) time.Duration {
 // checkClock fails if now is further ahead of most nodes' clocks than a later restore would wait. The restore's ID would force those of its
 // successors ahead too, where they are not in the order of time. The check precedes the order's file, whose ID each later restore exceeds.
 func checkClock(statuses []statusReply, now time.Time) error {
-	var clocks []uint64
-	for _, status := range statuses {
-		if clock := status.response.GetUnixTimeMs(); clock != 0 {
-			clocks = append(clocks, clock)
-		}
-	}
+	clocks := listClocks(statuses)
 	if len(clocks) == 0 {
 		return nil
 	}
-	slices.Sort(clocks)
-	if lead := now.Sub(time.UnixMilli(int64(clocks[len(clocks)/2]))); lead > maxAwaitedClockLead {
+	if lead := now.Sub(clocks[len(clocks)/2]); lead > maxAwaitedClockLead {
 		return fmt.Errorf("this machine's clock is %s ahead of most nodes' clocks, expected at most %s; correct the clocks, because a restore's ID is its time",
 			lead.Round(time.Second), maxAwaitedClockLead)
 	}

@@ -58,7 +58,7 @@ func (m *Mesh) chooseKeyGeneration(id topology.NodeID) topology.KeyGeneration {
 }
 
 func (m *Mesh) chooseGenerationAbove(known topology.KeyGeneration) topology.KeyGeneration {
-	return max(known+1, topology.KeyGeneration(m.AddressBook.Version), waitForNextClockGeneration())
+	return max(known+1, topology.KeyGeneration(m.AddressBook.Version), m.waitForNextClockGeneration())
 }
 
 // reissueKey replaces the key and the certificate in the directory of node id, which it creates if needed, and renames the previous ones.
@@ -119,11 +119,13 @@ func readGeneration(path string) topology.KeyGeneration {
 }
 
 // waitForNextClockGeneration returns a generation above those that earlier commands have taken from the clock.
-func waitForNextClockGeneration() topology.KeyGeneration {
-	now := time.Now()
+func (m *Mesh) waitForNextClockGeneration() topology.KeyGeneration {
+	now := m.readClock()
 	time.Sleep(now.Truncate(topology.KeyGenerationInterval).Add(topology.KeyGenerationInterval).Sub(now))
-	return topology.GetClockGeneration(time.Now())
+	return topology.GetClockGeneration(m.readClock())
 }
+
+func (m *Mesh) readClock() time.Time { return time.Now().Add(m.ClockLag) }
 
 // ConfirmStopped writes an address book which records that no machine runs with
 // a revoked key of the nodes ids.
@@ -182,7 +184,7 @@ func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
 	}
 	// Without an earlier file every removal gets the present time, which rejects no valid receipt.
 	earlier, _ := credentials.ReadRevokedNodesFile(filepath.Join(GetClientDirectory(m.Directory), credentials.RevokedNodesFile))
-	content, err := earlier.FormatSuccessor(m.AddressBook.Nodes, known, time.Now())
+	content, err := earlier.FormatSuccessor(m.AddressBook.Nodes, known, m.readClock())
 	if err != nil {
 		return err
 	}

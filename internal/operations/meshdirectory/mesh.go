@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
 	"github.com/wilhaven/qcmesh/internal/base/parallel"
@@ -32,6 +33,8 @@ type Mesh struct {
 	IsAddressBookCurrent bool
 	// ReportedGenerations has the minimum key generations that nodes enforce, or that a silent one may. A revocation exceeds them.
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
+	// ClockLag is how far this machine's clock is behind most nodes'. Key generations and removal times include it.
+	ClockLag time.Duration
 	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
 	FetchedBooks []*topology.AddressBook
 	// interruptedVersionCount is the number of versions that the current change skips, because interrupted commands have reserved them.
