@@ -31,6 +31,12 @@ linters:
           deny: *module
           allow:
             - github.com/wilhaven/qcmesh/internal/signature$
+        signinghistory:
+          files: ["${base-path}/signinghistory/**", "!$test"]
+          list-mode: lax
+          deny: *module
+          allow:
+            - github.com/wilhaven/qcmesh/certificate
         base:
           files: ["${base-path}/internal/base/**", "!$test"]
           list-mode: lax

@@ -78,7 +78,8 @@ func AppendSignedBytes(buffer []byte, mesh string, key Key, headDigest Digest) [
 	return append(buffer, headDigest[:]...)
 }
 
-// Sign adds privateKey's signature for the named mesh to the certificate.
+// Sign adds privateKey's signature for the named mesh to the certificate. It records nothing;
+// package signinghistory also refuses a second digest.
 func (c *Certificate) Sign(mesh string, privateKey ed25519.PrivateKey) {
 	message := AppendSignedBytes(nil, mesh, c.Key, c.HeadDigest)
 	c.Signatures = append(c.Signatures, Signature{

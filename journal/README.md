@@ -129,6 +129,7 @@ Decisions:
 
 - [Package layout](decisions/layout.md)
 - [Operations commands](decisions/operations-commands.md)
+- [The signing history](decisions/signing-history.md)
 - [A piped payload needs its size](decisions/payload-size.md)
 - [Porting the reproductions to anchor directories](decisions/ported-reproductions.md)
 - [A recovery counts trusted owners](decisions/trusted-owners.md)

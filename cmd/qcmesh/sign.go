@@ -26,6 +26,7 @@ type signOptions struct {
 	payloadPath, certificatePath, outputPath string
 	payloadSize                              uint64
 	external                                 externalSigning
+	history                                  historyOptions
 }
 
 func newSignCommand(global *globalOptions) *cobra.Command {
@@ -33,6 +34,8 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sign [KEY_FILE...]",
 		Short: "Create a certificate, or add signatures to one",
+		Long: "Create a certificate, or add signatures to one. The command first records the digest in the signing history,\n" +
+			"and refuses a second digest for one key, mesh, committee, epoch and round.",
 		Example: "  qcmesh sign --committee eur-retail --epoch 1 --round 7 --payload release.xml --output release.json a.pem b.pem\n" +
 			"  qcmesh sign --certificate release.json --output release.json c.pem\n" +
 			"  qcmesh sign --certificate release.json --print-bytes > statement.bin\n" +
@@ -41,6 +44,9 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 			// This command has no context to cancel, so the first signal ends it.
 			signal.Reset(syscall.SIGINT, syscall.SIGTERM)
 			if err := options.external.validate(keyPaths); err != nil {
+				return err
+			}
+			if err := options.history.resolveDirectory(command); err != nil {
 				return err
 			}
 			if !command.Flags().Changed("mesh") {
@@ -56,11 +62,7 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 				return err
 			}
 			if options.external.printsBytes {
-				unsigned, err := options.buildCertificate(command)
-				if err != nil {
-					return err
-				}
-				return global.printSignedBytes(unsigned, options.mesh)
+				return options.printSignedBytes(command, global.json)
 			}
 			return options.writeCertificate(command, keyPaths)
 		},
@@ -75,6 +77,7 @@ func newSignCommand(global *globalOptions) *cobra.Command {
 	flags.StringVar(&options.certificatePath, "certificate", "", "add signatures to the certificate in this `file`")
 	flags.StringVar(&options.outputPath, "output", "", "`file` for the certificate; replaces only a certificate (default standard output)")
 	options.external.addFlags(command)
+	options.history.addFlags(command)
 	command.MarkFlagsRequiredTogether(keyFlagNames...)
 	for _, alternatives := range [][]string{{"committee", "certificate"}, {"digest", "message", "payload", "certificate"}} {
 		command.MarkFlagsOneRequired(alternatives...)
@@ -90,10 +93,15 @@ func (o *signOptions) writeCertificate(command *cobra.Command, keyPaths []string
 		if signed, err = o.buildCertificate(command); err != nil {
 			return err
 		}
-		if err := o.external.attachSignatures(signed, o.mesh); err != nil {
+		externalSigners, err := o.external.attachSignatures(signed, o.mesh)
+		if err != nil {
 			return err
 		}
-		if err := addSignatures(signed, o.mesh, keyPaths); err != nil {
+		signers, err := addSignatures(signed, o.mesh, keyPaths)
+		if err != nil {
+			return err
+		}
+		if err := o.history.recordDigest(signed, o.mesh, append(signers, externalSigners...)); err != nil {
 			return err
 		}
 		return writeJSON(output, apiconvert.CertificateToProto(signed))
@@ -156,17 +164,19 @@ func isSignatureValid(signed *certificate.Certificate, mesh string, candidate ce
 	return signature.Verify((*[32]byte)(&candidate.PublicKey), certificate.AppendSignedBytes(nil, mesh, signed.Key, signed.HeadDigest), &candidate.Signature)
 }
 
-// addSignatures replaces any earlier signature by the same key.
-func addSignatures(signed *certificate.Certificate, mesh string, keyPaths []string) error {
+// addSignatures replaces any earlier signature by the same key, and returns the public keys.
+func addSignatures(signed *certificate.Certificate, mesh string, keyPaths []string) (signers []certificate.PublicKey, err error) {
 	for _, path := range keyPaths {
 		key, err := credentials.ReadPrivateKey[ed25519.PrivateKey](path)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		removeSignature(signed, certificate.PublicKey(key.Public().(ed25519.PublicKey)))
+		publicKey := certificate.PublicKey(key.Public().(ed25519.PublicKey))
+		removeSignature(signed, publicKey)
 		signed.Sign(mesh, key)
+		signers = append(signers, publicKey)
 	}
-	return signed.Validate()
+	return signers, signed.Validate()
 }
 
 func removeSignature(signed *certificate.Certificate, publicKey certificate.PublicKey) {

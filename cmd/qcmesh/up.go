@@ -174,6 +174,6 @@ In another terminal, verify the example certificate, then sign and verify your o
   %[1]s sign --committee %[3]s --epoch %[4]d --round 1 --message 'release 1: pay 100 EUR' --output release.json %[5]s/signer-*.pem
   %[1]s verify release.json
 
-Use a new round for each release: signers of two messages for one round are quarantined.
+Use a new round for each release: sign refuses a second message for one round, which would quarantine the signers.
 `, shellescape.QuoteCommand(program), shellescape.Quote(example.CertificatePath), example.Committee, example.Epoch, shellescape.Quote(example.Directory))
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-var publicPackages = []string{"./certificate", "./client", "./receipt"}
+var publicPackages = []string{"./certificate", "./client", "./receipt", "./signinghistory"}
 
 func TestPublicPackagesLinkNoAssemblyOrServerCode(t *testing.T) {
 	t.Parallel()

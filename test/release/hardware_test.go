@@ -12,9 +12,10 @@ import (
 
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	"github.com/wilhaven/qcmesh/signinghistory"
 )
 
-// runScript runs a shell script in directory, with qcmesh on its PATH, and returns its output.
+// runScript runs a shell script in directory, with qcmesh on its PATH and its own signing history, and returns its output.
 // It skips the test unless all of programs are installed.
 func runScript(t *testing.T, directory, script string, programs ...string) string {
 	t.Helper()
@@ -22,7 +23,8 @@ func runScript(t *testing.T, directory, script string, programs ...string) strin
 		require.Program(t, program)
 	}
 	path := "PATH=" + filepath.Dir(meshtest.GetExecutable(t)) + ":" + os.Getenv("PATH")
-	return runProgram(t, directory, 0, "env", path, "bash", "-euo", "pipefail", "-c", script)
+	history := signinghistory.DirectoryVariable + "=" + filepath.Join(directory, "signing-history")
+	return runProgram(t, directory, 0, "env", path, history, "bash", "-euo", "pipefail", "-c", script)
 }
 
 // readShellBlocks concatenates the shell examples of a page in docs/.

@@ -4,7 +4,7 @@
 source "$HARNESS_DIRECTORY/harness.sh"
 start_mesh
 "$QCMESH" evidence watch --json --resume-file resume.json >>evidence.json & helper_pids+=($!)
-equivocate() { for message in a b; do "$QCMESH" sign --committee eur --epoch 1 --round "$1" --message $message "$2.pem" 2>/dev/null | "$QCMESH" verify - >/dev/null; done; sleep 2; }
+equivocate() { for message in a b; do "$QCMESH" sign --allow-equivocation --committee eur --epoch 1 --round "$1" --message $message "$2.pem" 2>/dev/null | "$QCMESH" verify - >/dev/null; done; sleep 2; }
 equivocate 1 a
 [[ -z ${CONTROL:-} ]] || equivocate 2 b
 "$QCMESH" evidence export --output evidence.json; echo "export exited $?"

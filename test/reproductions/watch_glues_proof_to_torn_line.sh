@@ -10,7 +10,7 @@ for index in $(seq 12); do "$QCMESH" keygen --output "k$index.pem" --id "usd/sig
 jq -sc '{committee: {name: "usd", epoch: 1, threshold: 7, members: map(.lineage.id)}}' usd.jsonl >line && cat line >>usd.jsonl
 "$QCMESH" registry apply usd.jsonl >/dev/null || abort_setup "registry apply"
 "$QCMESH" evidence watch --json --resume-file resume.json >>volume/proofs.jsonl & helper_pids+=($!)
-equivocate() { for message in a b; do "$QCMESH" sign --committee usd --epoch 1 --round "$1" --message $message "k$1.pem" 2>/dev/null | "$QCMESH" verify - >/dev/null; done; }
+equivocate() { for message in a b; do "$QCMESH" sign --allow-equivocation --committee usd --epoch 1 --round "$1" --message $message "k$1.pem" 2>/dev/null | "$QCMESH" verify - >/dev/null; done; }
 for index in $(seq 12); do
   equivocate "$index"; sleep 0.8
   [[ $index != 1 || -n ${CONTROL:-} ]] || cat /dev/zero >volume/other 2>/dev/null

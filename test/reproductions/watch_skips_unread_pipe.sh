@@ -3,7 +3,7 @@
 # the next run skips the proofs that the consumer had not read yet. CONTROL=1 kills the pipeline after the consumer has caught up.
 source "$HARNESS_DIRECTORY/harness.sh"
 start_mesh
-for message in a b; do "$QCMESH" sign --committee eur --epoch 1 --round 1 --message $message a.pem b.pem c.pem 2>/dev/null | "$QCMESH" verify - >/dev/null; done
+for message in a b; do "$QCMESH" sign --allow-equivocation --committee eur --epoch 1 --round 1 --message $message a.pem b.pem c.pem 2>/dev/null | "$QCMESH" verify - >/dev/null; done
 mkfifo pipe
 run_pipeline() {
   while read -r line; do echo "$line" >>delivered.jsonl; sleep 2 </dev/null; done <pipe & local consumer_pid=$!

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
+	"github.com/wilhaven/qcmesh/signinghistory"
 )
 
 // Timeout bounds each command and each wait. It only ends a test that hangs.
@@ -43,6 +44,10 @@ func runTests(m *testing.M) (err error) {
 	if err := redirectRaceReports(buildDirectory); err != nil {
 		return err
 	}
+	// All tests share this history instead of the user's. One that records a digest for any key needs its own.
+	if err := os.Setenv(signinghistory.DirectoryVariable, filepath.Join(buildDirectory, "signing-history")); err != nil {
+		return err
+	}
 	m.Run()
 	return checkRaceReports(buildDirectory)
 }
@@ -59,7 +64,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", IsRaceBuild()), "-o", path, "./cmd/qcmesh")
 	build.Dir = filepath.Dir(string(modulePath))
 	// The test cache tracks only what this process opens, not what the build reads.
-	for _, name := range []string{"certificate", "client", "cmd", "internal", "proto", "receipt"} {
+	for _, name := range []string{"certificate", "client", "cmd", "internal", "proto", "receipt", "signinghistory"} {
 		_ = filepath.WalkDir(filepath.Join(build.Dir, name), func(string, fs.DirEntry, error) error { return nil })
 	}
 	if output, err := build.CombinedOutput(); err != nil {

@@ -27,6 +27,7 @@ work_directory=$(mktemp -d)
 declare -A process_ids
 trap 'kill -KILL "${process_ids[@]}" 2>/dev/null || true; rm -rf "$work_directory"' EXIT
 cd "$work_directory"
+export QCMESH_SIGNING_HISTORY=$work_directory/signing-history
 
 is_first_release() { [[ $release == bbf142f ]]; }
 
@@ -74,7 +75,8 @@ create_committee() {
 sign_round() {
   local sign=(sign --committee "$1" --epoch 1 --round "$2")
   run_qcmesh "${sign[@]}" --message first --output "certificates/$1-$2-first.json" "keys/$1"-{0..3}.pem
-  run_qcmesh "${sign[@]}" --message conflict --output "certificates/$1-$2-conflict.json" "keys/$1"-{3..6}.pem
+  # A second history permits the conflict; earlier releases do not have --allow-equivocation.
+  QCMESH_SIGNING_HISTORY=$work_directory/conflict-history run_qcmesh "${sign[@]}" --message conflict --output "certificates/$1-$2-conflict.json" "keys/$1"-{3..6}.pem
 }
 
 accept_rounds() {
