@@ -20,7 +20,7 @@ func TestPythonExampleUsesTheGateway(t *testing.T) {
 	var certificatePath string
 	signRelease := func(release string, signerPaths []string) {
 		certificatePath = filepath.Join(t.TempDir(), "certificate.json")
-		mesh.RunCommand(0, append([]string{"sign", "--committee", "example", "--epoch", "1", "--round", fmt.Sprint(uint64(math.MaxUint64 - 1)),
+		mesh.RunCommand(0, append([]string{"sign", "--allow-equivocation", "--committee", "example", "--epoch", "1", "--round", fmt.Sprint(uint64(math.MaxUint64 - 1)),
 			"--message", release, "--output", certificatePath}, signerPaths...)...)
 	}
 	runExample := func(expectedStatus int, release string) string {
