@@ -52,7 +52,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Group {{ $labels.group }} has lost too many disks. Put their latest data back, or run qcmesh restore.
+          summary: Group {{ $labels.group }} has lost too many disks, or its registry log takes no entry. Run qcmesh status, which says how to restore it.
 
       - alert: QcmeshRequestsOnHold
         # Nodes stay ready during a partition, which QcmeshNoMajority therefore misses.

@@ -16,7 +16,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 		Use:   "status",
 		Short: "Show each group's health, or whether a node is safe to stop",
 		Long: "Show each group's health. The exit status is 1 if a group has no ready majority or the\n" +
-			"registry has a split view. With --safe-to-stop it is 0 for yes and 1 for no.",
+			"registry has a split view or needs a restore. With --safe-to-stop it is 0 for yes and 1 for no.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&nodeText, "safe-to-stop", "", "check that this `node`'s group can decide without it and let it recover")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -70,7 +71,7 @@ type GroupStatus struct {
 	// MinFreeDiskBytes is nil if no owner answered.
 	MinFreeDiskBytes *uint64      `json:"minFreeDiskBytes"`
 	Nodes            []NodeStatus `json:"nodes"`
-	// NeedsResume and NeedsRestore are set if an unavailable group waits for an operator. Advice then says what to run.
+	// NeedsResume and NeedsRestore are set if an unavailable group waits for an operator, or the registry log does. Advice then says what to run.
 	NeedsResume  bool   `json:"needsResume"`
 	NeedsRestore bool   `json:"needsRestore"`
 	Advice       string `json:"advice,omitempty"`
@@ -94,9 +95,10 @@ type Status struct {
 	Notes []string `json:"notes,omitempty"`
 }
 
-// IsAvailable reports whether every group decides and no split view is known.
+// IsAvailable reports whether every group decides, the registry log needs no restore, and no split view is known.
 func (s *Status) IsAvailable() bool {
-	return s.Registry != SplitView && s.AddressBookError == "" && !slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.Health == Unavailable })
+	return s.Registry != SplitView && s.AddressBookError == "" &&
+		!slices.ContainsFunc(s.Groups, func(group GroupStatus) bool { return group.Health == Unavailable || group.NeedsRestore })
 }
 
 type statusReply = reply[qcmeshv1.GetStatusResponse]
@@ -179,8 +181,12 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 	} else {
 		group.NeedsResume = hasAny(owners, (*qcmeshv1.GetStatusResponse).GetNeedsResume)
 		group.NeedsRestore = !group.NeedsResume && hasAny(owners, (*qcmeshv1.GetStatusResponse).GetNeedsRestore)
-		group.Advice = group.formatAdvice()
 	}
+	if group.Health != Unavailable && group.ID == topology.RegistryGroup {
+		group.NeedsRestore = hasAny(ready, (*qcmeshv1.GetStatusResponse).GetNeedsRestore)
+		group.NeedsResume = !group.NeedsRestore && hasAny(selectByTrust(owners, quorum.Unvouched), (*qcmeshv1.GetStatusResponse).GetNeedsResume)
+	}
+	group.Advice = group.formatAdvice()
 	return group
 }
 

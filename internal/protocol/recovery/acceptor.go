@@ -29,21 +29,51 @@ func (r *Recovery) recordAcceptor(slot int, m *wire.FenceReply) {
 	a.acceptors = append(a.acceptors, register)
 }
 
-// recoverAcceptor joins the peers' registers at the end of a recovery. Until then, a report may still show that this disk is stale.
-func (r *Recovery) recoverAcceptor() {
+// keepsAcceptedValue reports whether this disk's own accepted value outlasts the recovery.
+func (r *Recovery) keepsAcceptedValue() bool {
 	own := r.log.GetAcceptorState()
 	isConfirmed := slices.ContainsFunc(r.run.acceptors, func(other wire.AcceptorState) bool {
 		return other.Index == own.Index && other.Accepted == own.Accepted && bytes.Equal(other.Value, own.Value)
 	})
-	if r.state.KnownStale || r.judgeAnchor() != quorum.Trusted && !isConfirmed {
-		r.log.DiscardAcceptedValue()
-	}
+	return !r.state.KnownStale && (r.judgeAnchor() == quorum.Trusted || isConfirmed)
+}
+
+// listPeerRegisters omits the values of a ballot that has two, which a silently reverted proposer can leave. If this disk has one of them,
+// the join keeps that. Otherwise it may have lost its vote for either, and a copy of the wrong one would outvote a chosen value.
+func (r *Recovery) listPeerRegisters() (registers []wire.AcceptorState) {
 	for _, register := range r.run.acceptors {
-		// A silently reverted proposer can give one ballot two values. If this disk has one of them, the join keeps
-		// that. Otherwise it may have lost its vote for either, and a copy of the wrong one would outvote a chosen value.
 		if slices.ContainsFunc(r.run.acceptors, func(other wire.AcceptorState) bool { return register.ConflictsWith(&other) }) {
 			register.Value = nil
 		}
+		registers = append(registers, register)
+	}
+	return registers
+}
+
+// isVoteUnknown reports whether recoverAcceptor would store a ballot without its value, which a statement can still prevent.
+// Such a register tells a proposer no more than a missing reply, and only a restore may then be able to choose the entry.
+func (r *Recovery) isVoteUnknown() bool {
+	if r.run.restoreID != 0 || r.judgeAnchor() != quorum.Unvouched || r.getTrust() != quorum.Unvouched {
+		return false
+	}
+	joined := r.log.GetAcceptorState()
+	if !r.keepsAcceptedValue() {
+		joined.Accepted = wire.Ballot{}
+	}
+	for _, register := range r.listPeerRegisters() {
+		if register.Index == joined.Index && joined.Accepted.IsBefore(register.Accepted) {
+			joined = register
+		}
+	}
+	return joined.HasValue() && len(joined.Value) == 0
+}
+
+// recoverAcceptor joins the peers' registers at the end of a recovery. Until then, a report may still show that this disk is stale.
+func (r *Recovery) recoverAcceptor() {
+	if !r.keepsAcceptedValue() {
+		r.log.DiscardAcceptedValue()
+	}
+	for _, register := range r.listPeerRegisters() {
 		if len(register.Value) == 0 && r.getTrust() == quorum.Trusted {
 			register.Accepted = wire.Ballot{} // This disk has lost no vote.
 		}

@@ -47,6 +47,8 @@ type run struct {
 	hasHistory bool
 	// hasFirstStartStatement replaces the answers of other groups in a first start.
 	hasFirstStartStatement bool
+	// unlistedWitness is a node beyond the address book that has a report above this disk's progress, or nil.
+	unlistedWitness *topology.NodeID
 	attempt
 }
 
@@ -60,8 +62,9 @@ type attempt struct {
 	answerDeadline time.Time
 	// overtaken has the peers that renewReservations has asked.
 	overtaken quorum.Slots
-	// abandonedStale has the peers with known-stale disks whose replies isAbandoned has dropped.
-	abandonedStale quorum.Slots
+	// abandoned has the peers whose replies isAbandoned has dropped, abandonedStale those of them
+	// with known-stale disks, and laterRestored those whose logs have a restore that this node's lacks.
+	abandoned, abandonedStale, laterRestored quorum.Slots
 	// uncheckedLogDeadline ends the wait of rejectUncheckedLog.
 	uncheckedLogDeadline time.Time
 	// followsUncheckedLogWait means that the previous attempt has reached that deadline.
@@ -142,7 +145,7 @@ func (r *Recovery) driveRecovery() {
 	switch {
 	case h.GetDurableEnd() < a.savedEnd:
 	case a.isFencing && r.hasCopiedEnough():
-		if r.releaseAnchor() {
+		if !r.isVoteUnknown() && r.releaseAnchor() {
 			r.activate()
 		}
 	case h.IsDue(a.nextSend):

@@ -41,8 +41,12 @@ func (r *Recovery) handleReserveReply(slot int, m *wire.ReserveReply) {
 	r.addressCheck.postponeProbe(h.Now)
 	a.hasHistory, a.absent = a.hasHistory || m.HasHistory, a.absent&^bitset.Only(slot)
 	if r.isAbandoned(m.Log, m.Trust.IsKnownStale()) {
+		a.abandoned |= bitset.Only(slot)
 		if m.Trust.IsKnownStale() {
 			a.abandonedStale |= bitset.Only(slot)
+		}
+		if m.Log.RestoreID > h.Registry.GetRestoreID(h.Group) {
+			a.laterRestored |= bitset.Only(slot)
 		}
 		return
 	}

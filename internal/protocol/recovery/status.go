@@ -13,7 +13,7 @@ import (
 type Status struct {
 	// WaitingFor is empty if the node is serving.
 	WaitingFor string
-	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish.
+	// NeedsRestore is set if the node waits for `qcmesh restore` to begin or finish. A serving node sets it if its registry log can take no entry.
 	NeedsRestore bool
 	// NeedsResume is set if a registry.ResumeStatement for the owners that run would end the recovery.
 	NeedsResume bool
@@ -39,12 +39,19 @@ func (r *Recovery) GetStatus() Status {
 	case !r.state.Recovering && r.isRestoreUnsealed():
 		status.WaitingFor, status.NeedsRestore = "`qcmesh restore` to finish sealing the group's committee epochs", true
 	case !r.state.Recovering:
+		status.NeedsRestore = r.log.IsEntryAmbiguous()
+	case r.run.isFencing && r.hasCopiedEnough() && r.isVoteUnknown():
+		status.WaitingFor = "`qcmesh resume`, because its peers have two values for one registry entry, and it may have lost its vote for either; " +
+			"if this machine was rolled back or copied, run " + r.formatRestoreCommand() + " instead"
+		status.NeedsResume = true
 	case r.run.isFencing:
 		status.WaitingFor = "records from " + r.listOwners(r.host.Group, r.run.peers&^r.getCopied())
 	case r.needsRestore():
 		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
 	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
 		status.WaitingFor = "every owner, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
+	case r.needsResume() && r.run.unlistedWitness != nil:
+		status.WaitingFor, status.NeedsRestore = r.formatRestoreCommand()+": "+r.describeUnlistedReport(), true
 	case r.needsResume():
 		status.WaitingFor, status.NeedsResume = r.describeChoice(), true
 	default:
@@ -68,6 +75,11 @@ func (r *Recovery) describeChoice() string {
 		"run `qcmesh resume` if no machine was rolled back or copied, as after a power loss, a pause or an upgrade, and otherwise " + r.formatRestoreCommand()
 }
 
+func (r *Recovery) describeUnlistedReport() string {
+	return fmt.Sprintf("%s, which the address book lacks, has a later report from this node, so the machine was rolled back; "+
+		"if %[1]s is from a rehearsal instead, stop it and restart this node", *r.run.unlistedWitness)
+}
+
 func (r *Recovery) formatRestoreCommand() string {
 	return fmt.Sprintf("`qcmesh restore --group %d`", r.host.Group)
 }
@@ -75,10 +87,38 @@ func (r *Recovery) formatRestoreCommand() string {
 func (r *Recovery) describeLoss() string {
 	text := fmt.Sprintf("`qcmesh restore`: the disks of %s are new or known to be stale, so acknowledged records may be lost, and `qcmesh resume` cannot help; "+
 		"if those nodes' latest data and anchor directories still exist, start the nodes on them instead", r.listOwners(r.host.Group, r.findLoss().stale))
-	if missing := r.getOtherOwners() &^ r.selectAnswered(func(int) bool { return true }) &^ r.run.abandonedStale; missing != 0 {
+	if missing := r.getUnanswered(); missing != 0 {
 		text += "; a restore needs every owner (no answer from " + r.listOwners(r.host.Group, missing) + ")"
 	}
 	return text
+}
+
+// getUnanswered returns the peers that have not replied to the attempt.
+func (r *Recovery) getUnanswered() quorum.Slots {
+	return r.getOtherOwners() &^ r.selectAnswered(func(int) bool { return true }) &^ r.run.abandoned
+}
+
+// describeUncounted says why no reservation of peers counts.
+func (r *Recovery) describeUncounted(peers quorum.Slots) string {
+	h, a := r.host, &r.run
+	var causes []string
+	for _, cause := range []struct {
+		slots  quorum.Slots
+		format string
+	}{
+		{r.getUnanswered(), "no answer from %s"},
+		{r.selectAnswered(func(int) bool { return true }), "this node knows later incarnations of %s: " +
+			"if its machine is from a rehearsal, start it with empty directories; if theirs were rolled back, put their latest data back, or run " + r.formatRestoreCommand()},
+		{a.laterRestored, "the registry log of %s has a restore that this node takes only from a trusted disk: " +
+			"run `qcmesh resume` or `qcmesh restore` if `qcmesh status` asks for it"},
+		{a.abandoned, "the registry log of %s has forked before this node's last restore: " +
+			"start with empty directories whichever side is from a rehearsal or has missed that restore"},
+	} {
+		if selected := peers & cause.slots; selected != 0 {
+			causes, peers = append(causes, fmt.Sprintf(cause.format, r.listOwners(h.Group, selected))), peers&^selected
+		}
+	}
+	return strings.Join(causes, "; ")
 }
 
 // describeWait says what a recovery waits for if that is no command.
@@ -95,10 +135,10 @@ func (r *Recovery) describeWait() string {
 	case r.getResumedPeers() != 0:
 		return r.listOwners(h.Group, r.getResumedPeers()) + " to recover, because their latest reports are ahead of them"
 	case missing != 0 && (isFirstStart || r.run.restoreID != 0):
-		return fmt.Sprintf("an answer from every owner, which a first start or a restore needs (none from %s)%s", r.listOwners(h.Group, missing), r.describeAddress())
+		return fmt.Sprintf("an answer from every owner, which a first start or a restore needs (%s)%s", r.describeUncounted(missing), r.describeAddress())
 	case missing != 0:
-		return fmt.Sprintf("%d trusted owners (%d found; no answer from %s)%s",
-			h.Layout.Majority(), r.countOwners(reserved, quorum.Unvouched).TrustedCount, r.listOwners(h.Group, missing), r.describeAddress())
+		return fmt.Sprintf("%d trusted owners (%d found; %s)%s",
+			h.Layout.Majority(), r.countOwners(reserved, quorum.Unvouched).TrustedCount, r.describeUncounted(missing), r.describeAddress())
 	case isFirstStart && lacksGroup:
 		return fmt.Sprintf("answers from group %d, to show that this is a first start (none from %s)", group, r.listOwners(group, r.getUnansweredWitnesses(group)))
 	}

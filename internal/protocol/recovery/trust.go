@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,9 +23,12 @@ func (r *Recovery) Resume(signed authority.Signed) error {
 		return fmt.Errorf("the statement is for group %d and boot IDs %v, but this node has group %d and boot ID %d",
 			statement.Group, statement.BootIDs, h.Group, r.records.GetBoot())
 	}
-	if statement.IsFirstStart {
+	switch {
+	case statement.IsFirstStart:
 		r.run.hasFirstStartStatement = true
-	} else if !r.isDiskNew() {
+	case r.run.unlistedWitness != nil && r.judgeAnchor() == quorum.Unvouched:
+		return errors.New(r.describeUnlistedReport())
+	case !r.isDiskNew():
 		r.isVouched = true
 	}
 	return nil

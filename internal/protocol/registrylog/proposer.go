@@ -131,11 +131,10 @@ func (l *Log) handleProposalReply(from host.Peer, m *wire.ProposalReply) {
 // endPhase1 starts phase 2, unless the promises of a majority leave two values that may have been chosen.
 func (l *Log) endPhase1() {
 	h, p := l.host, &l.proposer
-	valid := p.tally.GetValid()
-	value, isDecided := p.promises.selectValue(h.Layout, valid)
+	value, isDecided := p.promises.selectValue(h.Layout, p.tally.GetValid())
 	// A restore abandons chosen entries anyway, and replays them from the archives.
 	if !isDecided && !l.isRestorePending() {
-		if valid.Count() == h.Layout.Replicas {
+		if l.IsEntryAmbiguous() {
 			h.Logger.Error("a reverted proposer has left two values for one registry entry, and either may have been chosen; "+
 				"unless a node has that entry, run `qcmesh restore --group 0`", "index", h.Registry.Size())
 		}
@@ -146,6 +145,12 @@ func (l *Log) endPhase1() {
 	}
 	l.contention.recordLatency(h.Now.Sub(p.since))
 	l.startPhase(p.request.Ballot, value)
+}
+
+// IsEntryAmbiguous reports whether this node's phase 1 has every owner's promise, and still cannot select a value.
+func (l *Log) IsEntryAmbiguous() bool {
+	h, p := l.host, &l.proposer
+	return l.isAcceptor() && p.request != nil && len(p.request.Value) == 0 && p.tally.GetValid().Count() == h.Layout.Replicas
 }
 
 // buildEntry batches this node's work. The entry is empty if the only work was

@@ -1,15 +1,18 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
 // expectKnownIssue marks an expected failure: the scenario fails once its bug no longer shows.
 func expectKnownIssue(isShown bool) {
 	if !isShown {
-		reportViolation("the known issues", "the bug no longer shows; remove this known issue from README.md, and invert its test")
+		reportViolation("the known issues", "the bug no longer shows; remove this known issue from docs/known-issues.md, and invert its test")
 	}
 }
 
@@ -21,5 +24,46 @@ func TestKnownIssueNodeAdmitsARevokedKeyUntilTheBookArrives(t *testing.T) {
 		p.runEvent(func() { expectKnownIssue(p.verifier.AdmitPeer(host.Peer{Node: 4}, 0)) })
 		s.network.removeFilter(partition)
 		s.nodes[4].replaceKeys(true)
+	})
+}
+
+// The machine's disk equals that of the only owner which a rollback of the group has missed.
+func TestKnownIssueRehearsedMachineInAColdStartForcesARestore(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		booted := s.bootBackup(func() { s.restartGroup(0) })
+		s.waitUntilSettled()
+		s.decideAll(certificateX)
+		s.isOperatorAbsent = true
+		s.crashAllNodes()
+		s.nodes[0].replaceDisk(booted[0])
+		s.startAllNodes()
+		s.runFor(maxOutageDuration)
+		expectKnownIssue(s.countRestoreRequests() >= s.layout.BlockingCount())
+		s.requireHold(s.nodes, certificateY)
+		s.restoreGroup(0)
+	})
+}
+
+// Node 0 has a new log, so its peers' cursors are void. Only the summaries of its old records are lost here.
+func TestKnownIssueColdStartThatNeedsASalvagedOwnerComparesItsWholeLog(t *testing.T) {
+	runScenario(t, 6, 1, func(s *scenario) {
+		s.acceptManyKeys()
+		s.runFor(longWait)
+		s.dropPackets(hasType[*wire.Report])
+		n := s.nodes[0]
+		salvaged := n.current.removeRecords(func(key storage.Key) bool { return key.Round == certificateX.key.Round+manyKeyCount })
+		salvaged.origin = storage.OriginSalvaged
+		n.restartFrom(salvaged)
+		s.waitForRecovery(n)
+		s.dropPackets(matchSender(n), func(p *packet) bool {
+			reply, isReply := p.message.(*wire.ScanReply)
+			return isReply && len(reply.Summaries) > 0 && reply.Summaries[0].Position < salvaged.end/2
+		})
+		s.crashAllNodes()
+		for _, owner := range s.nodes[:4] {
+			owner.start()
+		}
+		s.runFor(2 * maxOutageDuration)
+		expectKnownIssue(!slices.ContainsFunc(s.nodes[1:4], func(owner *node) bool { return owner.findVoter() != nil }))
 	})
 }

@@ -40,11 +40,16 @@ func (m *mesh) observeStatus(p *process) {
 		o.alertedGroups[group] = true
 		m.schedule(m.drawDuration(operatorDelay), func() {
 			delete(o.alertedGroups, group)
-			if !o.isOperatorAbsent && m.countVoters(group) < m.layout.Majority() {
+			if !o.isOperatorAbsent && (m.countVoters(group) < m.layout.Majority() || p.isRunning() && p.isWaitingBetweenValues()) {
 				m.resumeGroup(group, (*process).deservesStatement)
 			}
 		})
 	}
+}
+
+// isWaitingBetweenValues reports whether p has copied its peers, and needs a statement because they have two values for one ballot.
+func (p *process) isWaitingBetweenValues() bool {
+	return p.verifier.Recovery.IsFencing() && p.verifier.Recovery.GetStatus().NeedsResume
 }
 
 // countVoters omits a node whose address may lead to another copy.

@@ -120,7 +120,8 @@ func (m *mesh) restoreIfEntryIsAmbiguous() {
 	}
 }
 
-// hasAmbiguousEntry reports whether the silent owner, the unknown votes and the holders of a value form a majority for two values.
+// hasAmbiguousEntry reports whether the silent owner, the unknown votes and the holders of a value form a majority
+// for two values, or whether an acceptor waits for a statement that would be false.
 func (m *mesh) hasAmbiguousEntry() bool {
 	holderCounts := make(map[string]int)
 	for _, n := range m.getOwners(topology.RegistryGroup) {
@@ -128,6 +129,8 @@ func (m *mesh) hasAmbiguousEntry() bool {
 			if register := voter.verifier.Log.GetAcceptorState(); register.HasValue() {
 				holderCounts[string(register.Value)]++
 			}
+		} else if p := n.findProcess(0); p != nil && p.isWaitingBetweenValues() && !p.deservesStatement() {
+			return true
 		}
 	}
 	possibleCount := 0

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -88,7 +89,9 @@ func TestAcceptorThatLostItsVoteCopiesNeitherValueOfOneBallot(t *testing.T) {
 		})
 		s.runFor(shortWait)
 		s.releasePackets(firstValue)
-		s.waitForRecovery(voter)
+		if s.hasDeclaredAnchors { // An unvouched voter waits for the entry instead.
+			s.waitForRecovery(voter)
+		}
 		s.network.removeFilter(otherProposals)
 		s.runFor(5 * longWait)
 		s.expectLogSize(voter, size)
@@ -109,8 +112,8 @@ func TestRestartedAcceptorKeepsItsOwnValueOfOneBallot(t *testing.T) {
 }
 
 // splitBallot has node-0 propose one value to the nodes before firstEnd, and after a silent revert
-// another to nodes 4 and 5. No node learns an entry. Only phase 2 of those two proposals is delivered.
-func (s *scenario) splitBallot(firstEnd int) {
+// another to itself and the nodes from 4 to before secondEnd. No node learns an entry. Only phase 2 of those two proposals is delivered.
+func (s *scenario) splitBallot(firstEnd, secondEnd int) {
 	proposer := s.nodes[0]
 	s.prepareBallot(proposer)
 	s.runFor(longWait)
@@ -118,7 +121,7 @@ func (s *scenario) splitBallot(firstEnd int) {
 	s.dropPackets(hasType[*wire.Report])
 	s.dropPackets(hasType[*wire.ProposalReply])
 	s.dropPackets(hasType[*wire.Proposal], func(p *packet) bool { return !isPhase2(p) })
-	for index, excluded := range [][]*node{s.nodes[firstEnd:], s.nodes[1:4]} {
+	for index, excluded := range [][]*node{s.nodes[firstEnd:], slices.Concat(s.nodes[1:4], s.nodes[secondEnd:])} {
 		snapshot.resumeProcess(resumption{})
 		lostProposals := s.dropPackets(isPhase2, matchReceiver(excluded...))
 		s.proposeValue(proposer.getProcess(), fmt.Sprint("value-", index))
@@ -140,23 +143,78 @@ func (s *scenario) growsAfterRecovery() bool {
 func TestRestoreEndsTheWaitBetweenTwoValuesOfOneBallot(t *testing.T) {
 	runScenario(t, 6, 1, func(s *scenario) {
 		backup := s.nodes[3].current.image
-		s.splitBallot(4)
-		if s.nodes[3].restartFrom(backup); s.growsAfterRecovery() {
+		s.splitBallot(4, 6)
+		s.nodes[3].replaceData(backup)
+		if s.nodes[3].start(); s.growsAfterRecovery() {
 			s.t.Fatal("the registry log has grown, although either value may have been chosen")
 		}
+		if count := s.countRestoreRequests(); count < s.layout.BlockingCount() {
+			s.t.Fatalf("%d owners ask for a restore, expected at least %d", count, s.layout.BlockingCount())
+		}
 		s.restoreGroup(0)
+		if count := s.countRestoreRequests(); count != 0 {
+			s.t.Fatalf("%d owners ask for a restore after it, expected none", count)
+		}
 	})
 }
 
-// Without a declaration, the acceptor cannot know that it has lost no vote.
+func (s *scenario) countRestoreRequests() int {
+	return s.countOwners(0, func(n *node) bool { return n.getProcess().verifier.Recovery.GetStatus().NeedsRestore })
+}
+
 func TestTrustedAcceptorWithNeitherValueOfOneBallotCausesNoWait(t *testing.T) {
 	runScenario(t, 6, 1, func(s *scenario) {
-		s.splitBallot(3)
-		s.nodes[3].restartProcess()
-		if hasGrown := s.growsAfterRecovery(); hasGrown != s.hasDeclaredAnchors {
-			s.t.Fatalf("the registry log has grown: %t, expected %t", hasGrown, s.hasDeclaredAnchors)
-		} else if !hasGrown {
-			s.restoreGroup(0)
+		s.splitBallot(3, 6)
+		if s.nodes[3].restartProcess(); !s.growsAfterRecovery() {
+			s.t.Fatal("the registry log has not grown, although node-3 has lost no vote")
 		}
+	})
+}
+
+// Only a statement shows that an acceptor has lost no vote.
+func TestUnvouchedAcceptorsWaitForAStatementBetweenTwoValuesOfOneBallot(t *testing.T) {
+	for name, test := range map[string]struct{ secondEnd, restartedEnd int }{"beside an active majority": {6, 4}, "in a cold start": {4, 6}} {
+		t.Run(name, func(t *testing.T) {
+			runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+				s.splitBallot(3, test.secondEnd)
+				s.isOperatorAbsent, s.isOperatorEager = true, false
+				for _, n := range s.nodes[3:test.restartedEnd] {
+					n.restartProcess()
+				}
+				s.runFor(maxOutageDuration)
+				if status := s.nodes[3].getProcess().verifier.Recovery.GetStatus(); !status.NeedsResume {
+					s.t.Fatalf("node-3 waits for %q, expected it to ask for a statement", status.WaitingFor)
+				}
+				if s.isOperatorAbsent = false; !s.growsAfterRecovery() {
+					s.t.Fatal("the registry log has not grown after the statement")
+				}
+			})
+		})
+	}
+}
+
+func TestUnvouchedAcceptorNeedsNoStatementOnceItsPeersHaveChosenAValue(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		s.splitBallot(4, 5)
+		s.isOperatorAbsent = true
+		s.nodes[5].restartProcess()
+		if s.runFor(maxOutageDuration); !s.nodes[5].getProcess().isWaitingBetweenValues() {
+			s.t.Fatal("node-5 does not wait for a statement, so the scenario did not reach its situation")
+		}
+		s.network.removeFilters()
+		s.waitForRecovery(s.nodes[5])
+		s.nodes[0].restartProcess() // A process does not count as settled while its revert is unnoticed.
+	})
+}
+
+func TestRestoreReplacesTheStatementBetweenTwoValuesOfOneBallot(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 6, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		s.splitBallot(3, 6)
+		s.isOperatorAbsent = true
+		s.nodes[3].restartProcess()
+		if s.runFor(maxOutageDuration); !s.nodes[3].getProcess().isWaitingBetweenValues() {
+			s.t.Fatal("node-3 does not wait for a statement, so the scenario did not reach its situation")
+		}
+		s.restoreGroup(0)
 	})
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
@@ -27,10 +29,11 @@ func (s *statePrefix) Code(c *codec.Coder) {
 	}
 }
 
-// earlierState encodes the state of an active replica, without cursors, as the releases with anchor.bin did.
+// earlierState encodes the state of a replica, without cursors, as the releases with anchor.bin did.
 type earlierState struct {
 	statePrefix
-	observations []wire.Observation
+	observations               []wire.Observation
+	isRecovering, isKnownStale bool
 }
 
 func (s *earlierState) Code(c *codec.Coder) {
@@ -39,9 +42,9 @@ func (s *earlierState) Code(c *codec.Coder) {
 	codec.Slice(c, &s.observations, (*wire.Observation).Code)
 	codec.Uint(c, &s.RestoreID)
 	s.progress.Code(c)
-	for range 3 {
-		c.Bool(new(bool))
-	}
+	c.Bool(&s.isRecovering)
+	c.Bool(&s.isKnownStale)
+	c.Bool(new(bool))
 	codec.Slice(c, new([]wire.Cursor), (*wire.Cursor).Code)
 	for range s.Fenced {
 		new(wire.Cursor).Code(c)
@@ -49,7 +52,8 @@ func (s *earlierState) Code(c *codec.Coder) {
 }
 
 // downgradeNode stops the active p, and leaves its store and its machine as an earlier release does. anchors are the values of anchor.bin.
-func (p *process) downgradeNode(anchors ...wire.Progress) {
+// It returns the state that it has written.
+func (p *process) downgradeNode(anchors ...wire.Progress) earlierState {
 	earlier, d := earlierState{observations: p.verifier.Recovery.ListObservations()}, p.disk
 	p.crash()
 	last := *d.findRecord(stateKey)
@@ -57,9 +61,15 @@ func (p *process) downgradeNode(anchors ...wire.Progress) {
 		reportViolation("the disk format", "the state of %s: %v", p, err)
 	}
 	d.image = d.removeRecords(func(key storage.Key) bool { return key == stateKey || key == earlierStateKey })
-	last.Key, last.Position, last.value, last.previousHash = earlierStateKey, d.end, codec.Append(nil, &earlier), d.hash
-	d.records, d.end, d.hash = append(d.records, last), d.end+storage.Position(recordHeaderSize+len(last.value)), d.hash+1
+	d.appendValue(earlierStateKey, &earlier)
 	d.machine = machine{isEarlierRelease: true, earlierProgress: anchors, incarnation: d.machine.incarnation}
+	return earlier
+}
+
+// appendValue writes to the disk of a stopped node.
+func (d *disk) appendValue(key storage.Key, value codec.Value) {
+	added := logRecord{storage.Summary{Key: key, Position: d.end}, codec.Append(nil, value), d.hash}
+	d.records, d.end, d.hash = append(slices.Clip(d.records), added), d.end+storage.Position(recordHeaderSize+len(added.value)), d.hash+1
 }
 
 // upgradeNode restarts p on its own disk, as that of the first release: without an identity, a journal or an anchor.bin.

@@ -5,7 +5,7 @@ func init() {
 	mutants = append(mutants,
 		mutant{"cold start: new disks count without every owner", []edit{{peerSet, "!hasAll && r.isOwnerNew(slot)", "!hasAll && slot == r.host.Slot && r.isOwnerNew(slot)"}}},
 		mutant{"cold start: an upgrade ignores the stored reports", []edit{{"protocol/recovery/recovery.go", "r.loadEarlierReports()", ""}}},
-		mutant{"cold start: an unvouched disk keeps its accepted value", []edit{{acceptor, "!= quorum.Trusted && !isConfirmed", "!= quorum.Trusted && !isConfirmed && false"}}},
+		mutant{"cold start: an unvouched disk keeps its accepted value", []edit{{acceptor, "== quorum.Trusted || isConfirmed", "== quorum.Trusted || isConfirmed || true"}}},
 		mutant{"cold start: the accepted value of an unvouched peer counts", []edit{
 			{acceptor, "r.judgeOwner(slot) == quorum.Trusted", "!r.judgeOwner(slot).IsKnownStale()"},
 		}},

@@ -12,7 +12,7 @@ func init() {
 		mutant{"identity: adoption without the incarnations", []edit{{adoption, "\ta.checkIncarnations()\n", ""}}},
 		mutant{"identity: adoption without the records' group", []edit{{adoption, "Locate(key); group != h.Group", "Locate(key); false"}}},
 		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked {", "if true {"}}},
-		mutant{"restore: a stale disk keeps its accepted value", []edit{{acceptor, "if r.state.KnownStale || r.judgeAnchor() != quorum.Trusted && !isConfirmed {", "if isConfirmed && false {"}}},
+		mutant{"restore: a stale disk keeps its accepted value", []edit{{acceptor, "if !r.keepsAcceptedValue() {\n\t\tr.log", "if false {\n\t\tr.log"}}},
 		mutant{"restore: the accepted value of a stale peer counts", []edit{{acceptor, "r.judgeOwner(slot) == quorum.Trusted", "true"}}},
 		mutant{"restore: one unchecked disk outranks the others", []edit{{"protocol/registrylog/fork.go", "isActive || senderCount >", "true || isActive || senderCount >"}}},
 		mutant{"restore: asked for on the replies of one attempt", []edit{
