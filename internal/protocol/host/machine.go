@@ -39,6 +39,8 @@ type Anchor struct {
 	State AnchorState
 	// IsDeclared means that the configuration promises that the anchor directory is never snapshotted, backed up or restored.
 	IsDeclared bool
+	// WasReleased means that a missing journal had passed ReleaseAnchor, so it may have had an activation that the store lacks.
+	WasReleased bool
 	// EarlierProgress has the values of an earlier release's anchor.bin and of its markers, in any State, until ReleaseAnchor.
 	EarlierProgress []wire.Progress
 }
@@ -51,8 +53,8 @@ type Machine interface {
 	// and never became active. isComplete is false if one of them cannot be read. It does no I/O.
 	ListInterimValues(key storage.Key) (values [][]byte, isComplete bool)
 	// GetDisruptionMarker returns a value that changes whenever the process may have been resumed from a memory snapshot:
-	// after a pause or a clock step above MaxPauseDuration, and at each signal of the hypervisor. It runs for every batch of
-	// events, so it may not need a system call.
+	// after a pause or a clock step above MaxPauseDuration, at each signal of the hypervisor, and after a commit that this process
+	// has not made. It runs for every batch of events, so it may not need a system call.
 	GetDisruptionMarker() uint64
 	// HasLaterFrame reads the journal from the device, and reports whether it has a commit or a name that this process has not
 	// written. It runs off the event loop, after a disruption. The node commits nothing until it returns, and stops if it returns true.

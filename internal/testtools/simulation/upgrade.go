@@ -17,13 +17,15 @@ var (
 // statePrefix decodes the start of a replica's stored state.
 type statePrefix struct {
 	wire.GroupState
-	progress wire.Progress
+	progress     wire.Progress
+	isRecovering bool
 }
 
 func (s *statePrefix) Code(c *codec.Coder) {
 	codec.Uint(c, new(uint8))
 	s.GroupState.Code(c)
 	s.progress.Code(c)
+	c.Bool(&s.isRecovering)
 	for c.HasInput() {
 		c.Array(make([]byte, 1))
 	}
