@@ -169,6 +169,9 @@ Bugs:
 - [An exposure was complete although a restore may lack epochs](bugs/exposure-ignores-erased-epochs.md)
 - [Forged statements caused a refusal](bugs/forged-merge-refusal.md)
 - [A minority's mark stayed listed although no disk was lost](bugs/intact-disks-keep-minority-mark.md)
+- [The registry waited between two values, and only the log said so](bugs/registry-wait-shows-only-in-the-log.md)
+- [A recovery said "no answer from" peers that answered](bugs/answering-peers-called-unreachable.md)
+- [A false `resume` gave a second digest while the group's witnesses ran](bugs/added-witnesses-are-not-heard.md)
 - [A lagging coordinator dropped a conflict on a sealed key](bugs/lagging-coordinator-drops-sealed-conflict.md)
 - [A cut-off group ignores the conflict of newly registered signers outside an epoch](bugs/lagging-group-drops-outsider-conflict.md)
 - [A further seal or parent during a restart made a minority's mark permanent](bugs/later-entry-keeps-mark.md)

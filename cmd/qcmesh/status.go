@@ -57,7 +57,7 @@ func printStatus(w io.Writer, status *admin.Status) {
 				fmt.Fprintf(w, "%s at %s does not count: %s\n", node.ID, node.Endpoint, node.Error)
 			} else if node.Error != "" {
 				fmt.Fprintf(w, "%s at %s does not answer: %s\n", node.ID, node.Endpoint, node.Error)
-			} else if node.NeedsResume && group.NeedsResume {
+			} else if node.NeedsResume && group.NeedsResume && group.Health == admin.Unavailable {
 				fmt.Fprintf(w, "%s at %s waits for `qcmesh resume` or `qcmesh restore`\n", node.ID, node.Endpoint)
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)

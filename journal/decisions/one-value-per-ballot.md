@@ -19,7 +19,7 @@ acknowledged it, and the registry log forked in a group of six. The bounded mode
 
 ## What remains
 
-Two acceptors have each value, and the fifth recovers on a disk that nothing vouches for. The acceptors' states are then the same whichever value was chosen, so the proposer waits.
+Two acceptors have each value, and the fifth recovers on a stale disk. ([An unvouched one waits](../bugs/registry-wait-shows-only-in-the-log.md).) The acceptors' states are then the same whichever value was chosen, so the proposer waits.
 Gossip ends that if any node has the entry. Otherwise the registry takes no entry until a restore of group 0, during which any value may be proposed. Decisions on known committees go on.
 With a tie, an unreachable acceptor can also delay the entry until it returns. If either matters in practice, the last option removes both.
 

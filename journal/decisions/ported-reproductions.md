@@ -50,7 +50,7 @@ Each gave no second digest at e26886b. With a false declaration, or a false `res
 | Scenario | What stopped it at e26886b |
 |---|---|
 | All machines roll back under a running gateway: the scripts in `clients/` above | The gateway's audit |
-| A group returns to images from before `topology add` (`late_report_after_rolling_restart`). After a false `resume` it accepted a second digest while its witnesses ran, because it does not hear nodes beyond its address book. | A hold for such nodes |
+| A group returns to images from before `topology add` (`late_report_after_rolling_restart`). After a false `resume` it accepted a second digest while its witnesses ran, because it did not hear nodes beyond its address book. [It now rejects the statement](../bugs/added-witnesses-are-not-heard.md); a false declaration remains. | A hold for such nodes |
 | The witnesses of a rolled-back group restart (`empty_witness_hides_rollback`). | Stored reports |
 | One owner of five returns to a memory snapshot with its journal, and notices the pause (`documented/memory_snapshot_second_digest`). | A recovery needed three active peers, or all. |
 
