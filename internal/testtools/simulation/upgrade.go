@@ -34,8 +34,8 @@ func (s *statePrefix) Code(c *codec.Coder) {
 // earlierState encodes the state of a replica, without cursors, as the releases with anchor.bin did.
 type earlierState struct {
 	statePrefix
-	observations               []wire.Observation
-	isRecovering, isKnownStale bool
+	observations []wire.Observation
+	isKnownStale bool
 }
 
 func (s *earlierState) Code(c *codec.Coder) {
