@@ -272,7 +272,7 @@ Bugs:
 - [Mesh names under a CA's name constraints](bugs/name-constraints.md)
 - [A node missed the move of all of its peers](bugs/node-misses-move-of-all-peers.md)
 - [A repeated `topology add` returned nodes that were in use](bugs/offline-addition.md)
-- [An older admin directory calls added nodes nonexistent (open)](bugs/old-admin-rejects-added-node.md)
+- [An older admin directory calls added nodes nonexistent](bugs/old-admin-rejects-added-node.md)
 - [An old admin directory undid a node's revocation](bugs/old-copy-undoes-revocation.md)
 - [Another mesh of one external CA was trusted](bugs/other-mesh-of-one-ca.md)
 - [An old admin directory omitted added groups](bugs/outdated-address-book.md)

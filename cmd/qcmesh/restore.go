@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wilhaven/qcmesh/internal/base/textfile"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/registryfile"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
@@ -44,15 +45,16 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options.Replaced, err = parseEach(replacedTexts, mesh.ParseNodeID)
+		resolveNodeID := func(text string) (topology.NodeID, error) { return mesh.ResolveNodeID(ctx, text) }
+		options.Replaced, err = parseEach(replacedTexts, resolveNodeID)
 		if err != nil {
 			return err
 		}
-		options.ConfirmedStopped, err = parseEach(stoppedTexts, mesh.ParseNodeID)
+		options.ConfirmedStopped, err = parseEach(stoppedTexts, resolveNodeID)
 		if err != nil {
 			return err
 		}
-		options.ConfirmedLogs, err = parseEach(logTexts, mesh.ParseNodeID)
+		options.ConfirmedLogs, err = parseEach(logTexts, resolveNodeID)
 		if err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 			status := mesh.FetchStatus(ctx)
 			return global.printAnswer(status.IsAvailable(), exitNegative, status, func(w io.Writer) { printStatus(w, status) })
 		}
-		id, err := mesh.ParseNodeID(nodeText)
+		id, err := mesh.ResolveNodeID(ctx, nodeText)
 		if err != nil {
 			return err
 		}

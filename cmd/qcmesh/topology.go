@@ -88,7 +88,7 @@ func newReplaceCommand(global *globalOptions) *cobra.Command {
 	command.Flags().StringVar(&host.Name, "host", "", "new host (default unchanged)")
 	command.Flags().StringVar(&host.Site, "site", "", "site of the new host (default the host's if it is known, else the node's)")
 	return global.bindAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
-		id, err := mesh.ParseNodeID(arguments[0])
+		id, err := mesh.ResolveNodeID(ctx, arguments[0])
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,10 @@
-# An older admin directory calls added nodes nonexistent (open)
+# An older admin directory calls added nodes nonexistent
 
-**Found** by a tester, a model, with `open/old_admin_rejects_added_node.py`, which is expected to fail. With a copy of `admin/` from before a `topology add`, commands that name an added node exit 2 and say that it does not exist.
+**Found** by a tester, a model, with `topology/old_admin_rejects_added_node.py`. With a copy of `admin/` from before a `topology add`, commands that named an added node exited 2 and said that it did not exist.
 
-**Cause.** `Observer.ParseNodeID` checks the local address book before the command has asked the nodes for a newer one.
+**Cause.** The ID was checked against the local address book before the command had asked the nodes for a newer one. `topology retire` did the same with a group.
 
-**Not fixed.** The command changes nothing, and `topology activate` adopts the newer book. A fix must move the check behind the adoption in four commands, each of which indexes the book with the ID.
+**Fix.** An ID beyond the known addresses makes the command fetch the mesh's newest book first, in memory. Commands that change the topology then adopt it as before.
+Moving each check behind the adoption would have changed four commands, each of which indexes the book with the ID.
+
+**Tests.** That script, and `TestAdminDirectoryFromBeforeAnAdditionFindsTheAddedNodes`.

@@ -199,9 +199,22 @@ func (o *Observer) listOwnersOfGroups(groups []topology.GroupID) []topology.Node
 	return owners
 }
 
-// ParseNodeID parses the ID of a node of this mesh.
-func (o *Observer) ParseNodeID(text string) (topology.NodeID, error) {
+// discoverGroup takes the mesh's newest addresses if the known ones lack group, which another copy of the admin directory may have added.
+func (o *Observer) discoverGroup(ctx context.Context, group topology.GroupID) error {
+	if int(group) < o.getGroupCount() {
+		return nil
+	}
+	current, _, err := o.surveyMesh(ctx)
+	*o = *current
+	return err
+}
+
+// ResolveNodeID parses the ID of a node of this mesh.
+func (o *Observer) ResolveNodeID(ctx context.Context, text string) (topology.NodeID, error) {
 	id, err := topology.ParseNodeID(text)
+	if err == nil {
+		err = o.discoverGroup(ctx, o.layout.Group(id))
+	}
 	if err == nil && int(id) >= len(o.addresses) {
 		return 0, fmt.Errorf("%s does not exist, expected node-0 to node-%d", id, len(o.addresses)-1)
 	}

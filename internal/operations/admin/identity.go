@@ -78,7 +78,7 @@ func (a *Admin) RevokeIdentity(ctx context.Context, name string, allowNode bool,
 	case role == credentials.RoleNode && !allowNode:
 		return nil, fmt.Errorf("revoking %s stops it until `qcmesh topology replace %[1]s`; check `qcmesh status --safe-to-stop %[1]s`, and pass --force to proceed", name)
 	case role == credentials.RoleNode:
-		id, err := a.ParseNodeID(name)
+		id, err := a.ResolveNodeID(ctx, name)
 		if err != nil {
 			return nil, err
 		}

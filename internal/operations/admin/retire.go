@@ -24,6 +24,9 @@ type Retirement struct {
 func (a *Admin) RetireGroups(ctx context.Context, groups []topology.GroupID) (*Retirement, error) {
 	groups = slices.Compact(slices.Sorted(slices.Values(groups)))
 	for _, group := range groups {
+		if err := a.discoverGroup(ctx, group); err != nil {
+			return nil, err
+		}
 		if err := a.checkGroupExists(group); err != nil {
 			return nil, err
 		}
