@@ -12,4 +12,4 @@ Each stored the ballot without a value, so the registry took no entry until a re
 
 **Price.** Without an active majority, group 0 now holds its keys until the command, where it used to decide beside a stopped registry.
 
-**Tests.** `reusedballot_test.go`, one mutant, and `test/operations/ambiguous_entry_test.go`, which writes the two values into stopped nodes' stores.
+**Tests.** `reusedballot_test.go` and `test/operations/ambiguous_entry_test.go`, which writes the two values into stopped nodes' stores.

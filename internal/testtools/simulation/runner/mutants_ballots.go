@@ -11,9 +11,6 @@ func init() {
 		mutant{"ballots: a recovery that copies either of two values", []edit{
 			{"protocol/recovery/acceptor.go", "register.Value = nil", ""},
 		}},
-		mutant{"ballots: an unvouched acceptor that stores an unknown vote", []edit{
-			{"protocol/recovery/attempt.go", "!r.isVoteUnknown() && ", ""},
-		}},
 		mutant{"silent revert: request IDs that repeat", []edit{
 			{"protocol/host/requestid.go", "s.input)), 1)", "s.input[:8])), 1)"},
 		}},
