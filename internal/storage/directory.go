@@ -217,25 +217,42 @@ func (d *storeDirectory) readManifest() (*manifest, error) {
 	return decodeManifest(data)
 }
 
+func (d *storeDirectory) writeTemporaryManifest(data []byte) (File, error) {
+	file, err := d.createFile(temporaryManifestName)
+	if err != nil {
+		return nil, err
+	}
+	if err = d.writeAt(file, data, 0); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// checkManifestSpace fails if writeManifest would have no room for next.
+func (d *storeDirectory) checkManifestSpace(next *manifest) error {
+	file, err := d.writeTemporaryManifest(encodeManifest(next))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // writeManifest replaces the manifest atomically. After an error either version may be on disk.
 func (d *storeDirectory) writeManifest(next *manifest) error {
 	// The path may lead to another store by now.
 	if err := d.checkManifest(); err != nil {
 		return err
 	}
-	file, err := d.createFile(temporaryManifestName)
+	data := encodeManifest(next)
+	file, err := d.writeTemporaryManifest(data)
 	if err != nil {
 		return err
 	}
-	data := encodeManifest(next)
-	err = d.writeAt(file, data, 0)
-	if err == nil {
-		err = file.Sync()
-	}
-	if err == nil {
-		err = d.fs.Rename(d.getPath(temporaryManifestName), d.getPath(manifestName))
-	}
-	if err != nil {
+	if err := d.fs.Rename(d.getPath(temporaryManifestName), d.getPath(manifestName)); err != nil {
 		file.Close()
 		return err
 	}

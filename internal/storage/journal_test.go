@@ -228,6 +228,24 @@ func TestStoreStartsAndCommitsOnAFullJournalVolume(t *testing.T) {
 	verifyCrashImage(t, crashImage{"nothing", fileSystem.memoryFS, load.copyHistory()}, OriginFormatted)
 }
 
+// Only a new manifest frees the frame of a start, and a node retries every second.
+func TestStartsOnAFullDataVolumeDoNotExtendTheJournal(t *testing.T) {
+	fileSystem := formatMemoryFS(t, 1)
+	fileSystem.setHook(func(operation, name string) error {
+		if operation == "write" && !isInJournalDirectory(name) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for range 20 {
+		_, err := tryOpenStore(t, "store", fileSystem, &smallLimits)
+		require.Equal(t, "Open fails with ENOSPC", errors.Is(err, syscall.ENOSPC), true)
+	}
+	fileSystem.setHook(nil)
+	require.Equal(t, "size of the journal", fileSystem.getJournalSize(), smallLimits.initialJournalSize)
+	verifyCrashImage(t, crashImage{"nothing", fileSystem, history{}}, OriginFormatted)
+}
+
 // The stalled checkpoint will free only one frame, so the next one must begin while the journal has room for its commit.
 func TestSmallStalledCheckpointDoesNotExtendTheJournal(t *testing.T) {
 	fileSystem, load, thresholds := &gatedFS{memoryFS: formatMemoryFS(t, 1)}, newWorkload(1, 30), smallLimits
