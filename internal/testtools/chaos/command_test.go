@@ -15,6 +15,7 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 	for name, flags := range map[string][]string{
 		"groups of five":     {"--nodes=10", "--seed=1"},
 		"groups of six":      {"--nodes=12", "--seed=1"},
+		"declared anchors":   {"--nodes=12", "--seed=13"},                        // This seed has a rollback that only the anchors reveal.
 		"undeclared anchors": {"--nodes=12", "--seed=8", "--undeclared-anchors"}, // This seed rolls back all machines.
 	} {
 		t.Run(name, func(t *testing.T) { checkShortRun(t, flags) })
