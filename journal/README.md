@@ -170,6 +170,9 @@ Bugs:
 - [An exposure was complete although a restore may lack epochs](bugs/exposure-ignores-erased-epochs.md)
 - [Forged statements caused a refusal](bugs/forged-merge-refusal.md)
 - [A minority's mark stayed listed although no disk was lost](bugs/intact-disks-keep-minority-mark.md)
+- [The registry waited between two values, and only the log said so](bugs/registry-wait-shows-only-in-the-log.md)
+- [A recovery said "no answer from" peers that answered](bugs/answering-peers-called-unreachable.md)
+- [A false `resume` gave a second digest while the group's witnesses ran](bugs/added-witnesses-are-not-heard.md)
 - [A lagging coordinator dropped a conflict on a sealed key](bugs/lagging-coordinator-drops-sealed-conflict.md)
 - [A cut-off group ignores the conflict of newly registered signers outside an epoch](bugs/lagging-group-drops-outsider-conflict.md)
 - [A further seal or parent during a restart made a minority's mark permanent](bugs/later-entry-keeps-mark.md)
@@ -272,7 +275,7 @@ Bugs:
 - [Mesh names under a CA's name constraints](bugs/name-constraints.md)
 - [A node missed the move of all of its peers](bugs/node-misses-move-of-all-peers.md)
 - [A repeated `topology add` returned nodes that were in use](bugs/offline-addition.md)
-- [An older admin directory calls added nodes nonexistent (open)](bugs/old-admin-rejects-added-node.md)
+- [An older admin directory calls added nodes nonexistent](bugs/old-admin-rejects-added-node.md)
 - [An old admin directory undid a node's revocation](bugs/old-copy-undoes-revocation.md)
 - [Another mesh of one external CA was trusted](bugs/other-mesh-of-one-ca.md)
 - [An old admin directory omitted added groups](bugs/outdated-address-book.md)

@@ -16,7 +16,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 		Use:   "status",
 		Short: "Show each group's health, or whether a node is safe to stop",
 		Long: "Show each group's health. The exit status is 1 if a group has no ready majority or the\n" +
-			"registry has a split view. With --safe-to-stop it is 0 for yes and 1 for no.",
+			"registry has a split view or needs a restore. With --safe-to-stop it is 0 for yes and 1 for no.",
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&nodeText, "safe-to-stop", "", "check that this `node`'s group can decide without it and let it recover")
@@ -25,7 +25,7 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 			status := mesh.FetchStatus(ctx)
 			return global.printAnswer(status.IsAvailable(), exitNegative, status, func(w io.Writer) { printStatus(w, status) })
 		}
-		id, err := mesh.ParseNodeID(nodeText)
+		id, err := mesh.ResolveNodeID(ctx, nodeText)
 		if err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func printStatus(w io.Writer, status *admin.Status) {
 				fmt.Fprintf(w, "%s at %s does not count: %s\n", node.ID, node.Endpoint, node.Error)
 			} else if node.Error != "" {
 				fmt.Fprintf(w, "%s at %s does not answer: %s\n", node.ID, node.Endpoint, node.Error)
-			} else if node.NeedsResume && group.NeedsResume {
+			} else if node.NeedsResume && group.NeedsResume && group.Health == admin.Unavailable {
 				fmt.Fprintf(w, "%s at %s waits for `qcmesh resume` or `qcmesh restore`\n", node.ID, node.Endpoint)
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
