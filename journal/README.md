@@ -130,6 +130,7 @@ Decisions:
 - [Package layout](decisions/layout.md)
 - [Operations commands](decisions/operations-commands.md)
 - [A piped payload needs its size](decisions/payload-size.md)
+- [Porting the reproductions to anchor directories](decisions/ported-reproductions.md)
 - [A recovery counts trusted owners](decisions/trusted-owners.md)
 - [Work that is not released](decisions/unreleased-work.md)
 
@@ -168,6 +169,9 @@ Bugs:
 - [An exposure was complete although a restore may lack epochs](bugs/exposure-ignores-erased-epochs.md)
 - [Forged statements caused a refusal](bugs/forged-merge-refusal.md)
 - [A minority's mark stayed listed although no disk was lost](bugs/intact-disks-keep-minority-mark.md)
+- [The registry waited between two values, and only the log said so](bugs/registry-wait-shows-only-in-the-log.md)
+- [A recovery said "no answer from" peers that answered](bugs/answering-peers-called-unreachable.md)
+- [A false `resume` gave a second digest while the group's witnesses ran](bugs/added-witnesses-are-not-heard.md)
 - [A lagging coordinator dropped a conflict on a sealed key](bugs/lagging-coordinator-drops-sealed-conflict.md)
 - [A cut-off group ignores the conflict of newly registered signers outside an epoch](bugs/lagging-group-drops-outsider-conflict.md)
 - [A further seal or parent during a restart made a minority's mark permanent](bugs/later-entry-keeps-mark.md)
@@ -268,7 +272,7 @@ Bugs:
 - [Mesh names under a CA's name constraints](bugs/name-constraints.md)
 - [A node missed the move of all of its peers](bugs/node-misses-move-of-all-peers.md)
 - [A repeated `topology add` returned nodes that were in use](bugs/offline-addition.md)
-- [An older admin directory calls added nodes nonexistent (open)](bugs/old-admin-rejects-added-node.md)
+- [An older admin directory calls added nodes nonexistent](bugs/old-admin-rejects-added-node.md)
 - [An old admin directory undid a node's revocation](bugs/old-copy-undoes-revocation.md)
 - [Another mesh of one external CA was trusted](bugs/other-mesh-of-one-ca.md)
 - [An old admin directory omitted added groups](bugs/outdated-address-book.md)
@@ -340,6 +344,7 @@ Decisions:
 
 Bugs:
 
+- [A resumed checkpoint answered from memory that was behind its journal](bugs/checkpoint-answered-behind-its-journal.md)
 - [`--yes` registered an erased epoch again](bugs/confirmed-epoch-registered-twice.md)
 - [A failed copy of a proof to the journal was never repeated](bugs/failed-journal-copy-is-not-repeated.md)
 - [UNKNOWN_COMMITTEE was false](bugs/false-unknown-committee.md)
@@ -351,6 +356,8 @@ Bugs:
 - [Merging journals raised a false rollback alarm](bugs/merged-journals.md)
 - [The registry log livelocked on a slow network (HANG-4)](bugs/registry-livelock.md)
 - [A resolved update still blocked the copy that had it](bugs/resolved-update-blocks-other-copy.md)
+- [A retried move deleted the only journal](bugs/retried-move-deleted-the-journal.md)
+- [A start without the journal moved the store off it](bugs/start-without-journal-moved-the-store.md)
 - [A script could stop every committee without a confirmation](bugs/unconfirmed-apply.md)
 
 ## Rehearsals and backups
@@ -380,6 +387,7 @@ Bugs:
 
 Decisions:
 
+- [Porting the reproductions of restores, storage and topology](decisions/ported-restore-and-storage-reproductions.md)
 - [Restore IDs ran ahead of the clock](decisions/restore-ids.md)
 - [The dry run of a restore hid its scope](decisions/restore-plan.md)
 - [A restore replays only what is known to be real](decisions/restore-replays-only-known-facts.md)
@@ -547,8 +555,10 @@ Decisions:
 - [Design and library review](decisions/design-review.md)
 - [Independent check](decisions/independent-check.md)
 - [Long simulation runs, and a review of changed fault tests](decisions/independent-review-of-fault-tests.md)
+- [Review of the tests that the anchor redesign replaced](decisions/review-of-replaced-tests.md)
 - [Load generator and checker](decisions/load-generator.md)
 - [Keys of the load generator](decisions/load-keys.md)
+- [A bounded model of the rollback rules](decisions/quorum-model.md)
 - [Reading check](decisions/reading-check.md)
 - [Testing the signature kernels](decisions/signature-testing.md)
 - [Deterministic simulation](decisions/simulation.md)
@@ -570,6 +580,3 @@ Bugs:
 - [A rehearsal test killed the real group before its starts were durable](bugs/rehearsal-test-kills-before-durable-start.md)
 - [The shipped descriptor limit was too low for 90 days of records](bugs/shipped-descriptor-limit.md)
 - [The simulator did not recognize a replacement with a lower incarnation](bugs/simulator-misses-replacement.md)
-- [A start without the journal moved the store off it](bugs/start-without-journal-moved-the-store.md)
-- [A retried move deleted the only journal](bugs/retried-move-deleted-the-journal.md)
-- [A resumed checkpoint answered from memory that was behind its journal](bugs/checkpoint-answered-behind-its-journal.md)

@@ -39,9 +39,14 @@ type Anchor struct {
 	State AnchorState
 	// IsDeclared means that the configuration promises that the anchor directory is never snapshotted, backed up or restored.
 	IsDeclared bool
+	// WasReleased means that a missing journal had passed ReleaseAnchor, so it may have had an activation that the store lacks.
+	WasReleased bool
 	// EarlierProgress has the values of an earlier release's anchor.bin and of its markers, in any State, until ReleaseAnchor.
 	EarlierProgress []wire.Progress
 }
+
+// RecoveryStateKey has the fences and reservations. It is the only key for which Machine.ListInterimValues keeps the values.
+var RecoveryStateKey = storage.Key{Space: SpaceReplica, Round: 32}
 
 // Machine is what a node can learn about a rollback from outside its store.
 type Machine interface {

@@ -12,7 +12,7 @@ import (
 const stateVersion = 1
 
 // Rounds 0, 1, 4, 5 and 16 of the space have values of earlier releases.
-var stateKey = storage.Key{Space: host.SpaceReplica, Round: 32}
+var stateKey = host.RecoveryStateKey
 
 // state is what a Recovery stores.
 type state struct {
@@ -73,7 +73,7 @@ func JudgeDisk(h *host.Host) *Disk {
 		disk.upgradeState(h, anchor.EarlierProgress)
 	}
 	s.joinInterimStates(h)
-	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted; {
+	switch isNew := s.Progress.Incarnation == 0 && h.Store.GetOrigin() == storage.OriginFormatted && !anchor.WasReleased; {
 	case anchor.State == host.AnchorMismatched:
 		h.Logger.Warn("the disk is stale: the data directory does not match the journal", "disk", s.Progress)
 		s.markRolledBack()
@@ -110,6 +110,9 @@ func (s *state) joinInterimStates(h *host.Host) {
 		interim.Fenced[h.Slot] = 0
 		s.Fenced.Join(&interim.Fenced)
 		s.Reserved.Join(&interim.Reserved)
+	}
+	if !isComplete {
+		h.Logger.Warn("the disk is stale: the journal of a start on another data directory has lost the fences that the node acknowledged")
 	}
 	s.KnownStale = s.KnownStale || !isComplete
 }

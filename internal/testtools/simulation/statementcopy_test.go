@@ -74,7 +74,8 @@ func TestStatementsWithoutARecordOutliveTheRefillOfEveryOwner(t *testing.T) {
 
 func TestCopyOfStatementsFitsASlowLink(t *testing.T) {
 	runScenario(t, 3, 1, func(s *scenario) {
-		const certificateCount, latency, maxPageLength = 150, time.Second, 256
+		const certificateCount, latency, maxPageLength, maxPageCount = 150, time.Second, 256, 12
+		const maxResentLength = 16 // about two certificates
 		s.applyUpdate(buildPruneUpdate(registry.AllRounds))
 		s.runFor(longWait)
 		saved := certificateX
@@ -84,20 +85,26 @@ func TestCopyOfStatementsFitsASlowLink(t *testing.T) {
 		}
 		s.runFor(longWait)
 		s.nodes[0].restartFrom(emptyImage)
-		pageCount := 0
-		for !s.nodes[0].getProcess().verifier.Active && pageCount < certificateCount {
+		sendCounts := map[wire.RequestID]int{}
+		for deadline := s.now + maxPageCount*latency; !s.nodes[0].getProcess().verifier.Active; {
+			if s.now >= deadline {
+				s.t.Fatalf("%s still recovers after %d round trips", s.nodes[0].id, maxPageCount)
+			}
 			pages := s.holdPackets(hasType[*wire.StatementScanReply])
 			s.runFor(latency)
 			for _, p := range pages.held {
-				if count := countStatements(p.message.(*wire.StatementScanReply)); count > maxPageLength {
+				page := p.message.(*wire.StatementScanReply)
+				if count := countStatements(page); count > maxPageLength {
 					s.t.Fatalf("a page has %d statements at a latency of %s, expected at most %d", count, latency, maxPageLength)
 				}
+				if sendCounts[page.ID]++; sendCounts[page.ID] > 1 && countStatements(page) > maxResentLength {
+					s.t.Fatalf("%s has sent %d statements twice, expected at most %d", p.from, countStatements(page), maxResentLength)
+				}
 			}
-			pageCount += max(len(pages.held), 1)
 			s.network.removeFilter(pages)
 		}
-		if !s.nodes[0].getProcess().verifier.Active {
-			s.t.Fatalf("%s still recovers after %d pages", s.nodes[0].id, pageCount)
+		if minCount := certificateCount * certificateX.valid.Count() / maxPageLength; len(sendCounts) <= minCount {
+			s.t.Fatalf("the copy had %d pages, expected over %d", len(sendCounts), minCount)
 		}
 	})
 }
