@@ -508,6 +508,7 @@ Decisions:
 - [One thread from the packet to the reply](decisions/request-path.md)
 - [Direct votes at saturation](decisions/saturation.md)
 - [The default stripe count](decisions/scaling.md)
+- [Where the time goes with six owners and one sync](decisions/where-the-time-goes.md)
 - [Transport, scheduling and the event loop](decisions/scheduling.md)
 
 Bugs:
