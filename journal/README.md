@@ -564,6 +564,7 @@ Decisions:
 - [Keys of the load generator](decisions/load-keys.md)
 - [A bounded model of the rollback rules](decisions/quorum-model.md)
 - [Reading check](decisions/reading-check.md)
+- [Review of the key changes and the signing history](decisions/review-of-key-changes.md)
 - [Testing the signature kernels](decisions/signature-testing.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [The simulator missed forged votes and false marks](decisions/simulator-liars-and-marks.md)

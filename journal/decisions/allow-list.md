@@ -19,7 +19,7 @@ Two copies of `admin/` that both pass `--without-quorum` can list different keys
 
 ## Migration
 
-A zero hash admits any key of exactly the minimum generation. `topology activate` reads the missing keys from TLS handshakes, so it trusts the process at each address once.
+A zero hash admits any key that is not revoked; [the exact generation](review-of-key-changes.md) locked nodes out. `topology activate` reads the missing keys from TLS handshakes, so it trusts the process at each address once.
 A successor without hashes is not divergent: otherwise every backup from before that step would be. A rotation from such a backup therefore needs the step again.
 
 ## Cost

@@ -26,9 +26,9 @@ func (s KeyState) LacksHash() bool {
 	return s.Hash == KeyHash{} && !s.AwaitsReplacement && !s.MinGeneration.IsRetired()
 }
 
-// IsListed reports whether key is the one that the node's peers admit. Without a hash, any key of the minimum generation is.
+// IsListed reports whether key is the one that the node's peers admit. Without a hash, any unrevoked key is.
 func (s KeyState) IsListed(key NodeKey) bool {
-	return key.Generation == s.MinGeneration && !s.AwaitsReplacement && (s.LacksHash() || key.Hash == s.Hash)
+	return !s.IsRevoked(key.Generation) && !s.AwaitsReplacement && (s.LacksHash() || key.Hash == s.Hash)
 }
 
 // contradicts reports whether s and other list different keys of one generation.

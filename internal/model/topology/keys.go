@@ -49,7 +49,7 @@ type KeyState struct {
 	// MayStillRun is set until the operator confirms that every machine with a
 	// revoked key is off.
 	MayStillRun bool `json:"mayStillRun"`
-	// Hash is that of the node's current key, which has MinGeneration. Code omits it.
+	// Hash is that of the node's current key, which a rotation of an earlier release can have left above MinGeneration. Code omits it.
 	Hash KeyHash `json:"-"`
 }
 

@@ -32,7 +32,7 @@ func (a *Admin) completeAllowList(ctx context.Context, statuses []statusReply) e
 			if callEach(withServerCertificate(ctx, &leaf), &a.Observer, []topology.NodeID{node}, nodeClient.GetStatus, new(qcmeshv1.GetStatusRequest))[0].err != nil {
 				return
 			}
-			if server, err := credentials.FromCertificate(leaf); err == nil && server.Name == node.String() && server.KeyGeneration == a.addresses[node].Keys.MinGeneration {
+			if server, err := credentials.FromCertificate(leaf); err == nil && server.Name == node.String() && !a.addresses[node].Keys.IsRevoked(server.KeyGeneration) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				hashes[node] = topology.HashKey(leaf.RawSubjectPublicKeyInfo)
