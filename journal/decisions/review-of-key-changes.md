@@ -19,9 +19,10 @@ and a replaced node goes on with its later key. With three such nodes of five, a
 
 - A mesh of e26886b with a replacement, a rotation and a CA rotation: the upgrade, renewal, a rotation without the quorum, an addition, a revocation and replacements. The receipts from before and after stayed valid.
 - A mesh of e26886b with an external CA: the upgrade, renewal, a replacement and `--reinstate`.
+- Meshes of a884166 and bbf142f with a replaced and a revoked node: the upgrade, a replacement, an enrollment and a rotation.
 - A new group of six that lost three nodes: the commands require `--without-quorum`, and the group waits for a restore.
 
-Meshes of a884166 and bbf142f were not tried by hand. The signing history was read, and tried with one second digest.
+The signing history was read, and tried with one second digest.
 
 ## Replaced tests
 
