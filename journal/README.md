@@ -21,6 +21,7 @@ Bugs:
 
 - [An owner that stayed active confirmed a client's lost votes](bugs/active-owner-confirms-lost-votes.md)
 - [A replacement that had used anchorPath was checked again](bugs/active-replacement-checks-anchor-path-again.md)
+- [A false `resume` gave a second digest while the group's witnesses ran](bugs/added-witnesses-are-not-heard.md)
 - [The anchorPath check took the disk for the machine](bugs/anchor-path-check-reads-the-disk.md)
 - [A wrong anchorPath overwrote another file](bugs/anchor-path.md)
 - [One read error erased the anchor](bugs/anchor-read-error.md)
@@ -94,6 +95,7 @@ Decisions:
 
 Bugs:
 
+- [A recovery said "no answer from" peers that answered](bugs/answering-peers-called-unreachable.md)
 - [A frozen file system blocked the event loop](bugs/blocked-loop.md)
 - [Busy streams took a verifier past 512 MiB](bugs/busy-streams-exceed-memory.md)
 - [Close left calls open, and holds lacked their advice](bugs/client-close.md)
@@ -127,11 +129,12 @@ Bugs:
 
 Decisions:
 
+- [Peers are admitted by an allow list](decisions/allow-list.md)
 - [Package layout](decisions/layout.md)
 - [Operations commands](decisions/operations-commands.md)
-- [The signing history](decisions/signing-history.md)
 - [A piped payload needs its size](decisions/payload-size.md)
 - [Porting the reproductions to anchor directories](decisions/ported-reproductions.md)
+- [Review of the key changes and the signing history](decisions/review-of-key-changes.md)
 - [A recovery counts trusted owners](decisions/trusted-owners.md)
 - [Work that is not released](decisions/unreleased-work.md)
 
@@ -170,9 +173,6 @@ Bugs:
 - [An exposure was complete although a restore may lack epochs](bugs/exposure-ignores-erased-epochs.md)
 - [Forged statements caused a refusal](bugs/forged-merge-refusal.md)
 - [A minority's mark stayed listed although no disk was lost](bugs/intact-disks-keep-minority-mark.md)
-- [The registry waited between two values, and only the log said so](bugs/registry-wait-shows-only-in-the-log.md)
-- [A recovery said "no answer from" peers that answered](bugs/answering-peers-called-unreachable.md)
-- [A false `resume` gave a second digest while the group's witnesses ran](bugs/added-witnesses-are-not-heard.md)
 - [A lagging coordinator dropped a conflict on a sealed key](bugs/lagging-coordinator-drops-sealed-conflict.md)
 - [A cut-off group ignores the conflict of newly registered signers outside an epoch](bugs/lagging-group-drops-outsider-conflict.md)
 - [A further seal or parent during a restart made a minority's mark permanent](bugs/later-entry-keeps-mark.md)
@@ -237,7 +237,6 @@ Decisions:
 - [Replacing the authority key and the CA](decisions/key-rotation.md)
 - [Revoking a node](decisions/node-revocation.md)
 - [A revoked key stays revoked](decisions/revocation-quorum.md)
-- [Peers are admitted by an allow list](decisions/allow-list.md)
 - [TLS key type](decisions/tls-key-type.md)
 
 Bugs:
@@ -358,6 +357,7 @@ Bugs:
 - [A majority read waited for an abandoned proposal (HANG-8)](bugs/majority-read-waits.md)
 - [Merging journals raised a false rollback alarm](bugs/merged-journals.md)
 - [The registry log livelocked on a slow network (HANG-4)](bugs/registry-livelock.md)
+- [The registry waited between two values, and only the log said so](bugs/registry-wait-shows-only-in-the-log.md)
 - [A resolved update still blocked the copy that had it](bugs/resolved-update-blocks-other-copy.md)
 - [A retried move deleted the only journal](bugs/retried-move-deleted-the-journal.md)
 - [A start without the journal moved the store off it](bugs/start-without-journal-moved-the-store.md)
@@ -483,6 +483,7 @@ Decisions:
 - [Signature review](decisions/signature-review.md)
 - [Signatures in a server: new keys and cold caches](decisions/signature-server-cost.md)
 - [Signature verification: comb tables on eight lanes](decisions/signature-verification.md)
+- [The signing history](decisions/signing-history.md)
 
 Bugs:
 
@@ -511,8 +512,8 @@ Decisions:
 - [One thread from the packet to the reply](decisions/request-path.md)
 - [Direct votes at saturation](decisions/saturation.md)
 - [The default stripe count](decisions/scaling.md)
-- [Where the time goes with six owners and one sync](decisions/where-the-time-goes.md)
 - [Transport, scheduling and the event loop](decisions/scheduling.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 
 Bugs:
 
@@ -557,14 +558,14 @@ Decisions:
 - [Chaos on real processes](decisions/chaos.md)
 - [Checked runs with 600 and 1,000 processes](decisions/checked-runs-at-scale.md)
 - [Design and library review](decisions/design-review.md)
+- [Independent check of the anchors and the new recovery](decisions/independent-check-of-anchors.md)
 - [Independent check](decisions/independent-check.md)
 - [Long simulation runs, and a review of changed fault tests](decisions/independent-review-of-fault-tests.md)
-- [Review of the tests that the anchor redesign replaced](decisions/review-of-replaced-tests.md)
 - [Load generator and checker](decisions/load-generator.md)
 - [Keys of the load generator](decisions/load-keys.md)
 - [A bounded model of the rollback rules](decisions/quorum-model.md)
 - [Reading check](decisions/reading-check.md)
-- [Review of the key changes and the signing history](decisions/review-of-key-changes.md)
+- [Review of the tests that the anchor redesign replaced](decisions/review-of-replaced-tests.md)
 - [Testing the signature kernels](decisions/signature-testing.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [The simulator missed forged votes and false marks](decisions/simulator-liars-and-marks.md)

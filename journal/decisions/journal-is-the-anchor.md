@@ -84,3 +84,19 @@ The old journal is deleted before the frame that clears the findings, and both p
 - A backup that is copied over both directories keeps the journal's name and birth time, if the node was killed before its next checkpoint. That is at most 12 s after a commit.
   The file's change time would reveal `cp -a`, but so does a `chown -R` or a relabeling, which container runtimes do at each mount. Every such restart would need a statement.
 - A truncation is not noticed if it removes only frames that have extended the file. Recording the new size below the old end would take a second sync for those commits.
+
+## Cost on a quiet machine
+
+`docs/performance.md` has the alternating runs of 87decfc against e26886b. An earlier set at c385a26, with the verifiers confined to 24 of 32 vCPUs and no IFMA, separates the one sync from the sixth owner.
+CPU is in µs per certificate. The host withheld 2.8% in the second round of c385a26, and at most 0.4% otherwise.
+
+| Rate | Build, group size | p99 ms | CPU | Syncs of the journal per certificate |
+|--:|---|---|---|---|
+| 333 | e26886b, 5 | 4.4, 4.2, 4.7 | 6,807; 6,386; 7,490 | 5.3 |
+| | c385a26, 5 | 2.4, 2.9, 3.5 | 4,299; 5,105; 4,458 | 5.2 to 5.3 |
+| | c385a26, 6 | 2.5, 2.7, 2.5 | 5,538; 5,897; 5,345 | 6.3 |
+| 3,000 | e26886b, 5 | 10.7, 8.4, 11.1 | 1,607; 1,524; 1,658 | 1.1 to 1.2 |
+| | c385a26, 5 | 3.6, 3.9, 3.8 | 2,040; 2,216; 2,042 | 2.2 to 2.4 |
+| | c385a26, 6 | 3.7, 4.5, 4.2 | 2,359; 2,592; 2,434 | 2.6 to 2.8 |
+
+One sync was expected to save CPU at every rate. At 3,000 a second it costs about 30% more: the slow commits of e26886b batched twice as many certificates. Batching that adapts to the load is the remedy, and is not built.
