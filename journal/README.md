@@ -576,6 +576,7 @@ Decisions:
 
 Bugs:
 
+- [The chaos test was killed while it made progress](bugs/chaos-test-exceeds-command-timeout.md)
 - [At its descriptor limit, a Go client starved whole groups](bugs/descriptor-eviction.md)
 - [At its descriptor limit a gateway decided, but stayed `NOT_SERVING`](bugs/gateway-at-descriptor-limit.md)
 - [With very few descriptors a gateway was `SERVING`, but decided nothing](bugs/gateway-low-descriptor-limit.md)

@@ -24,7 +24,8 @@ func TestShortRunKeepsEveryPromise(t *testing.T) {
 
 func checkShortRun(t *testing.T, flags []string) {
 	var report chaos.Report
-	meshtest.RunCommand(t, 0, append([]string{"chaos", "--json", "--duration=8s", "--rate=100"}, flags...)...).DecodeJSON(&report)
+	// The command's progress rule bounds each step. A run has two stages, a restore and a final start.
+	meshtest.RunLongCommand(t, 4*meshtest.Timeout, 0, append([]string{"chaos", "--json", "--duration=8s", "--rate=100"}, flags...)...).DecodeJSON(&report)
 	// The checker allows a new certificate's refusal only in a range that the run has sealed.
 	if report.AcceptedCount+report.RefusedCount != 800 || report.AcceptedCount == 0 || len(report.Faults) == 0 || report.ConflictToStored.Count == 0 {
 		t.Errorf("expected 800 decided certificates, acceptances, faults and stored evidence:\n%s", &report)

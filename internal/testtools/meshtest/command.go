@@ -102,8 +102,14 @@ type Output struct {
 // RunCommand runs qcmesh and ends the test unless it exits with expectedStatus.
 func RunCommand(t testing.TB, expectedStatus int, arguments ...string) Output {
 	t.Helper()
+	return RunLongCommand(t, Timeout, expectedStatus, arguments...)
+}
+
+// RunLongCommand is RunCommand for a command with several steps that may each take up to Timeout.
+func RunLongCommand(t testing.TB, timeout time.Duration, expectedStatus int, arguments ...string) Output {
+	t.Helper()
 	executable := GetExecutable(t)
-	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	var stdout, stderr strings.Builder
 	command := exec.CommandContext(ctx, executable, arguments...)
