@@ -367,6 +367,7 @@ Bugs:
 
 Bugs:
 
+- [The audit's backup lacked epochs that its checker expected](bugs/audit-backup-lacks-journaled-epochs.md)
 - [A backup's anchor skipped the anchorPath check](bugs/backup-anchor-skips-anchor-path-check.md)
 - [A booted backup outranked the surviving marker](bugs/booted-backup-outranks-marker.md)
 - [A booted backup passed the anchors](bugs/booted-backup-passes-anchor.md)

@@ -88,10 +88,14 @@ export class Operator {
     await mesh.runUntilExit(node, oldMachine, EXIT_SUPERSEDED);
   }
 
-  // The restart gives each node a new incarnation, so that its backup lacks writes however idle the group was.
-  // The second one checkpoints them. Without that, the node would complete the backup from its journal.
+  // The restart after the backup gives each node a new incarnation, so that its backup lacks writes however idle the group was.
+  // The next one checkpoints them. Without that, the node would complete the backup from its journal.
   async #backUpDisks(nodes) {
     this.#backupTime = performance.now();
+    await this.mesh.stopNodes(nodes);
+    // The checker requires each commit before #backupTime in the backup. After a kill, only a start moves the last ones to data/.
+    this.mesh.startNodes(nodes);
+    await this.mesh.waitUntilReady(this.mesh.nodes);
     await this.mesh.stopNodes(nodes);
     await Promise.all(nodes.map(({ dataDirectory }) => replaceDirectory(dataDirectory, `${dataDirectory}.backup`)));
     this.mesh.startNodes(nodes);
