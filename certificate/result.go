@@ -56,11 +56,14 @@ const (
 	SignerStatusInvalidSignature
 	SignerStatusNotMember
 	SignerStatusDuplicate
+	// SignerStatusRevoked means that the authority has revoked the signer or one of its
+	// ancestors. Until that is stored, the status is SignerStatusEvidencePending.
+	SignerStatusRevoked
 )
 
 func (s SignerStatus) String() string {
 	return formatEnum(s, "counted", "shared_lineage", "quarantined", "evidence_pending",
-		"invalid_signature", "not_member", "duplicate")
+		"invalid_signature", "not_member", "duplicate", "revoked")
 }
 
 func formatEnum[T ~uint8](value T, names ...string) string {

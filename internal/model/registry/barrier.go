@@ -22,10 +22,11 @@ type Barrier struct {
 // pendingBarrier is a barrier with the facts that its marker makes stored.
 type pendingBarrier struct {
 	Barrier
-	evidence *LoggedEvidence
-	edges    []lineage.Edge
-	ranges   []pendingRanges
-	restores []Restore
+	evidence       *LoggedEvidence
+	edges          []lineage.Edge
+	ranges         []pendingRanges
+	restores       []Restore
+	revokedLineage []lineage.Node
 
 	// The remaining fields collect the affected epochs until openBarrier.
 	groups groupSet
@@ -107,6 +108,7 @@ func (s *State) storeFacts(barrier *pendingBarrier) {
 	if barrier.evidence != nil {
 		s.storeEvidence(barrier.evidence)
 	}
+	s.storeRevokedLineage(barrier.revokedLineage)
 	for _, edge := range barrier.edges {
 		delete(s.isEdgePending, edge)
 	}

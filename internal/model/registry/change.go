@@ -36,10 +36,11 @@ func getFactStatus(isLogged, isStored bool) UpdateStatus {
 // ItemKind names one of the lists in an Update.
 type ItemKind string
 
-// The first four are also the kinds of line in a registry file.
+// The first five are also the kinds of line in a registry file.
 const (
 	KindLineage    ItemKind = "lineage"
 	KindCommittee  ItemKind = "committee"
+	KindRevoke     ItemKind = "revoke"
 	KindSeal       ItemKind = "seal"
 	KindPrune      ItemKind = "prune"
 	KindDrain      ItemKind = "drain"
@@ -96,6 +97,9 @@ func (s *State) prepareChange(update *Update) (*change, error) {
 	}
 	c.status = c.lineage.getStatus()
 	if err := c.addGroups(update); err != nil {
+		return nil, err
+	}
+	if err := checkItems(KindRevoke, update.RevokedSigners, c.addRevokedSigner); err != nil {
 		return nil, err
 	}
 	if err := checkItems(KindCommittee, update.Committees, c.addCommittee); err != nil {

@@ -36,7 +36,7 @@ func (c *DisabledEpochCounter) ExamineNext(s *State) (isDone bool) {
 func (s *State) isBelowThreshold(d definition) bool {
 	var eligible bitset.Set
 	for index, node := range d.getMembers() {
-		if publicKey, _ := s.graph.GetPublicKey(node); s.FindEvidence(publicKey) == nil {
+		if publicKey, _ := s.graph.GetPublicKey(node); s.FindEvidence(publicKey) == nil && !s.GetLineageRevocation(node).IsLogged() {
 			eligible |= bitset.Only(index)
 		}
 	}

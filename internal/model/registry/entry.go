@@ -8,7 +8,7 @@
 //
 // In the notation of package codec, a log entry is
 //
-//	Uint   format version: 2 if an update has RollbackFacts or a Suspension, and otherwise 1
+//	Uint   format version: 3 if an update has RevokedSigners, 2 if one has RollbackFacts or a Suspension, and otherwise 1
 //	Slice  updates, each the Bytes of an authority-signed Update
 //	Slice  proofs of equivocation
 //	Slice  markers, each the Uint ID of a completed barrier
@@ -40,8 +40,17 @@ const (
 	DefaultStripeCount = 48
 	// AllRounds is the ThroughRound of a range that covers a whole epoch.
 	AllRounds uint64 = math.MaxUint64
+)
 
-	entryFormatVersion, rollbackEntryFormatVersion = 1, 2
+// Extension is the last optional part in the encoding of an Update. It is also an entry's format version minus one: a
+// release that cannot decode the update must stop at its entry, or it would skip the update as invalid.
+type Extension uint8
+
+// Each extension includes the fields of the earlier ones.
+const (
+	NoExtension Extension = iota
+	RollbackExtension
+	RevokedSignersExtension
 )
 
 // Genesis is what all nodes of a mesh agree on before the first entry.
@@ -89,22 +98,19 @@ type Entry struct {
 	Evidence []certificate.Evidence
 	// Markers holds the IDs of completed barriers of earlier entries.
 	Markers []uint64
-	// HasRollbackFacts selects the format version that earlier releases reject.
-	HasRollbackFacts bool
+	// Extension is the highest among Updates.
+	Extension Extension
 }
 
 // Code implements codec.Value.
 func (e *Entry) Code(c *codec.Coder) {
-	version := entryFormatVersion
-	if e.HasRollbackFacts {
-		version = rollbackEntryFormatVersion
-	}
-	codec.Uint(c, &version)
-	if version != entryFormatVersion && version != rollbackEntryFormatVersion {
-		c.Fail("registry entry has format version %d, expected %d or %d", version, entryFormatVersion, rollbackEntryFormatVersion)
+	const maxVersion = int(RevokedSignersExtension) + 1
+	version := int(e.Extension) + 1
+	if codec.Uint(c, &version); version < 1 || version > maxVersion {
+		c.Fail("registry entry has format version %d, expected 1 to %d", version, maxVersion)
 	}
 	if c.IsDecoding() {
-		e.HasRollbackFacts = version == rollbackEntryFormatVersion
+		e.Extension = Extension(version - 1)
 	}
 	codec.Slice(c, &e.Updates, func(signed *authority.Signed, c *codec.Coder) { c.Bytes(signed) })
 	codec.Slice(c, &e.Evidence, codec.Evidence)
@@ -128,6 +134,9 @@ type Update struct {
 	Rollback    RollbackFacts
 	// Suspension is encoded only if it has an ID, so that other updates keep their first format.
 	Suspension Suspension
+	// RevokedSigners lists lineage IDs. None of them, and none of their present or future descendants, counts again.
+	// It is encoded only if it is not empty.
+	RevokedSigners []string
 }
 
 // SigningDomain implements authority.Document.
@@ -144,21 +153,32 @@ func (u *Update) Code(c *codec.Coder) {
 	codeStrings(c, &u.Revocations)
 	codec.Slice(c, &u.Restores, (*Restore).Code)
 	if c.IsDecoding() {
-		u.Rollback, u.Suspension = RollbackFacts{}, Suspension{}
+		u.Rollback, u.Suspension, u.RevokedSigners = RollbackFacts{}, Suspension{}, nil
 	}
-	if c.HasInput() || u.IsExtended() {
+	if c.HasInput() || u.GetExtension() != NoExtension {
 		u.Rollback.Code(c)
 	}
-	if c.HasInput() || u.Suspension.ID != 0 {
+	if c.HasInput() || u.Suspension.ID != 0 || len(u.RevokedSigners) > 0 {
 		u.Suspension.Code(c)
+	}
+	if c.HasInput() || len(u.RevokedSigners) > 0 {
+		codeStrings(c, &u.RevokedSigners) // No valid ID ends with RoutineUpdateSuffix.
 	}
 }
 
-// IsExtended reports whether u has fields that earlier releases cannot decode. Its entry must then set HasRollbackFacts.
-func (u *Update) IsExtended() bool { return !u.Rollback.IsEmpty() || u.Suspension.ID != 0 }
+// GetExtension returns the value for the entry that has u.
+func (u *Update) GetExtension() Extension {
+	switch {
+	case len(u.RevokedSigners) > 0:
+		return RevokedSignersExtension
+	case !u.Rollback.IsEmpty() || u.Suspension.ID != 0:
+		return RollbackExtension
+	}
+	return NoExtension
+}
 
 // RoutineUpdateSuffix is the encoding of zero revocations and zero restores, the last two lists of an
-// Update. An encoded Update ends with it exactly if it has neither, and is not extended, apart from an ineffective restore with ID 0.
+// Update. An encoded Update ends with it exactly if it has neither, and no Extension, apart from an ineffective restore with ID 0.
 const RoutineUpdateSuffix = "\x00\x00"
 
 // Declaration declares a lineage node, or adds parents or a key to one.

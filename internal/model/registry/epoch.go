@@ -35,7 +35,7 @@ type Epoch struct {
 	Stripes topology.Stripes
 
 	// Version is the log size just after the last entry that affects the epoch:
-	// its registration, evidence against a member, a seal, a prune, a restore,
+	// its registration, evidence against a member or its revocation, a seal, a prune, a restore,
 	// or a new parent of a member's ancestor. Markers do not change it. For a
 	// compacted epoch it may be any later size.
 	Version uint64
@@ -43,6 +43,9 @@ type Epoch struct {
 	Accused bitset.Set
 	// Quarantined is the subset of Accused whose evidence is stored.
 	Quarantined bitset.Set
+	// Revoked holds the members that the log revokes, and StoredRevoked those whose revocation is stored.
+	// Unlike accused members, they still have their statements recorded, so that a conflict becomes evidence.
+	Revoked, StoredRevoked bitset.Set
 	// RestoredGroups lists the stripes that may have lost records of the epoch.
 	RestoredGroups []topology.GroupID
 

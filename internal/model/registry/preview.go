@@ -16,8 +16,15 @@ type Preview struct {
 	// Lineage is a copy of the state's graph with the update applied.
 	Lineage *lineage.Graph
 	// Reweighted defines the registered epochs, other than entirely sealed ones,
-	// in which an ancestor of a member gets a new parent.
+	// in which an ancestor of a member gets a new parent, or is revoked.
 	Reweighted []Committee
+
+	revokedLineage revocationTable
+}
+
+// GetLineageRevocation is that of the state with the update applied, for a node of Lineage.
+func (p *Preview) GetLineageRevocation(node lineage.Node) LineageRevocation {
+	return p.revokedLineage.getRevocation(node)
 }
 
 // PreviewUpdate validates an update of any size as CheckUpdate does. It copies
@@ -27,12 +34,13 @@ func (s *State) PreviewUpdate(update *Update) (*Preview, error) {
 	if err != nil {
 		return nil, err
 	}
-	preview := &Preview{Remainder: c.facts, Lineage: s.graph.Clone()}
+	preview := &Preview{Remainder: c.facts, Lineage: s.graph.Clone(), revokedLineage: slices.Clone(s.revokedLineage)}
 	c.lineage.applyTo(preview.Lineage)
 	preview.Remainder.Lineage = c.lineage.buildDeclarations(preview.Lineage)
 
 	var affected []*epochRow
-	below := s.selectEpochsBelow(c.lineage.lateEdges)
+	revoked := preview.revokedLineage.addChange(c, preview.Lineage, s.Size()+1)
+	below := s.selectSigners(append(revoked, s.listNodesBelow(c.lineage.lateEdges)...))
 	below.visitRows(func(row *epochRow) {
 		if !row.isSealed() {
 			affected = append(affected, row)

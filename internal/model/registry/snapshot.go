@@ -8,9 +8,12 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/lineage"
 )
 
-// snapshotFormatVersion must change with the layout below, and with any change to
+// The format version must change with the layout below, and with any change to
 // what a log derives. A reader that rejects a snapshot replays the log instead.
-const snapshotFormatVersion = 7
+//
+// The second version appends the revoked lineage. A state without any keeps the first, so that
+// a node which has kept its snapshot through the upgrade has the same bytes as the others.
+const snapshotFormatVersion, revokedLineageSnapshotVersion = 7, 8
 
 // AppendSnapshot appends an encoding of the whole state to buffer. Equal logs give
 // equal bytes, so nodes can vouch for each other's snapshots by a digest.
@@ -33,9 +36,12 @@ type snapshot State
 func (p *snapshot) Code(c *codec.Coder) {
 	s := (*State)(p)
 	version, genesisHead := snapshotFormatVersion, s.genesisHead
+	if len(s.revokedLineage) > 0 {
+		version = revokedLineageSnapshotVersion
+	}
 	codec.Uint(c, &version)
-	if version != snapshotFormatVersion {
-		c.Fail("format version is %d, expected %d", version, snapshotFormatVersion)
+	if version != snapshotFormatVersion && version != revokedLineageSnapshotVersion {
+		c.Fail("format version is %d, expected %d or %d", version, snapshotFormatVersion, revokedLineageSnapshotVersion)
 	}
 	c.Array(genesisHead[:])
 	if genesisHead != s.genesisHead {
@@ -67,6 +73,12 @@ func (p *snapshot) Code(c *codec.Coder) {
 	s.codeRevocations(c)
 	codec.Uint(c, &s.lastBarrierID)
 	codePointers(c, &s.barriers, func(barrier *pendingBarrier) { s.codeBarrier(barrier, c) })
+	if version == revokedLineageSnapshotVersion {
+		codec.Slice(c, (*[]LineageRevocation)(&s.revokedLineage), (*LineageRevocation).Code)
+		for _, barrier := range s.barriers {
+			codeIntegers(c, &barrier.revokedLineage)
+		}
+	}
 }
 
 func codePointers[T any](c *codec.Coder, values *[]*T, codeValue func(*T)) {

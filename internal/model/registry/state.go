@@ -73,6 +73,7 @@ type State struct {
 	revocations      []string
 	revokedNodes     []topology.NodeID
 	isRevoked        map[string]bool
+	revokedLineage   revocationTable
 
 	lastBarrierID uint64
 	barriers      []*pendingBarrier // in ascending order of ID

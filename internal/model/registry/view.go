@@ -83,6 +83,8 @@ func (s *State) refreshView(view *Epoch) {
 		current, view.Version = row.closure.Value(), row.version
 	}
 	view.logged, view.RestoredGroups = current.logged, current.restoredGroups.listGroups()
+	view.Revoked = s.SelectRevokedAt(view, s.Size())
+	view.StoredRevoked = s.selectRevokedMembers(view, func(revocation LineageRevocation) bool { return revocation.Stored })
 	for index := range view.Members {
 		if logged := s.FindEvidence(view.Members[index].PublicKey); logged != nil {
 			view.Accused |= bitset.Only(index)

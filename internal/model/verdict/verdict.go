@@ -12,7 +12,7 @@ import (
 
 // Facts is everything that a verdict depends on.
 type Facts struct {
-	// Epoch supplies the threshold, the seal and the evidence in the registry log.
+	// Epoch supplies the threshold, the seal, and the evidence and revocations in the registry log.
 	Epoch     *registry.Epoch
 	Relations *lineage.Relations
 	Round     uint64
@@ -33,7 +33,7 @@ type Decision struct {
 
 // Evaluate decides a certificate. More facts can only lower its weight.
 func Evaluate(facts *Facts) Decision {
-	eligible := facts.Valid &^ facts.Epoch.Accused &^ facts.Conflicting
+	eligible := facts.Valid &^ facts.Epoch.Accused &^ facts.Conflicting &^ facts.Epoch.Revoked
 	counted := facts.Relations.SelectIndependent(eligible &^ facts.Unlogged)
 	switch threshold := facts.Epoch.Threshold; {
 	case facts.Epoch.IsSealed(facts.Round):
@@ -62,7 +62,9 @@ func (f *Facts) DescribeMember(index int, decision Decision) certificate.SignerR
 		signer.Status = certificate.SignerStatusCounted
 	case f.Epoch.Quarantined.Has(index):
 		signer.Status = certificate.SignerStatusQuarantined
-	case f.GetPending().Has(index):
+	case f.Epoch.StoredRevoked.Has(index):
+		signer.Status = certificate.SignerStatusRevoked
+	case f.GetPending().Has(index), f.Epoch.Revoked.Has(index):
 		signer.Status = certificate.SignerStatusEvidencePending
 	case !f.Valid.Has(index):
 		signer.Status = certificate.SignerStatusInvalidSignature

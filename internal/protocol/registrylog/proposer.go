@@ -161,7 +161,7 @@ func (l *Log) buildEntry() []byte {
 	}
 	entry := registry.Entry{Evidence: l.ListVerifiedProofs(maxProofsPerMessage), Markers: l.listCompleteBarriers()}
 	if w := l.findNewUpdate(); w != nil {
-		entry.Updates, entry.HasRollbackFacts = append(entry.Updates, w.newUpdate), w.hasRollbackFacts
+		entry.Updates, entry.Extension = append(entry.Updates, w.newUpdate), w.extension
 	}
 	return codec.Append(nil, &entry)
 }

@@ -24,8 +24,8 @@ type waiter struct {
 	done     func(error)
 	// newUpdate is set while the waiter has an update to propose.
 	newUpdate authority.Signed
-	// hasRollbackFacts is that of an entry with newUpdate.
-	hasRollbackFacts bool
+	// extension is that of an entry with newUpdate.
+	extension registry.Extension
 	// maxRestoreID is the highest restore ID of the registry group after which newUpdate may be proposed.
 	maxRestoreID uint64
 }
@@ -127,7 +127,7 @@ func (l *Log) ApplyUpdateUnlessRestored(signed authority.Signed, maxRestoreID ui
 		return
 	}
 	w := &waiter{subject: "a majority of the registry group and of each affected group", deadline: l.host.Now.Add(storeTimeout), done: done}
-	w.hasRollbackFacts, w.maxRestoreID = update.IsExtended(), maxRestoreID
+	w.extension, w.maxRestoreID = update.GetExtension(), maxRestoreID
 	w.poll = func() (bool, error) {
 		// A rotation may arrive while the update waits.
 		if err := chain.CheckExtends(l.GetAuthorityChain()); err != nil {

@@ -135,6 +135,7 @@ func (r *Replica) wasRefused(epoch *registry.Epoch, round uint64, sets []bitset.
 		relations = state.ResolveEdgePrefix(epoch, active.edgeCount)
 		active.relations[epoch.ID] = relations
 	}
+	conflicting |= state.SelectRevokedAt(epoch, active.size)
 	for index := range epoch.Accused.All() {
 		if !slices.Contains(state.ListEvidence()[active.evidenceCount:], state.FindEvidence(epoch.Members[index].PublicKey)) {
 			conflicting |= bitset.Only(index)

@@ -197,11 +197,11 @@ func (w *Workload) fillCertificate(output *certificate.Certificate, r *request) 
 // entry that is missing, misplaced or of an unexpected status joins no set,
 // which the checker reports.
 func recordAnswer(operation *history.Operation, sent *certificate.Certificate, result *certificate.Result) {
-	var byStatus [certificate.SignerStatusDuplicate + 1]history.Members
+	var byStatus [certificate.SignerStatusRevoked + 1]history.Members
 	index := 0
 	for member := range (operation.Valid | operation.Forged).All() {
 		if index < len(result.Signers) && result.Signers[index].PublicKey == sent.Signatures[index].PublicKey {
-			byStatus[min(result.Signers[index].Status, certificate.SignerStatusDuplicate)] |= 1 << member
+			byStatus[min(result.Signers[index].Status, certificate.SignerStatusRevoked)] |= 1 << member
 		}
 		index++
 	}

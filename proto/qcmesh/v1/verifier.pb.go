@@ -159,6 +159,9 @@ const (
 	SignerStatus_SIGNER_STATUS_INVALID_SIGNATURE SignerStatus = 5
 	SignerStatus_SIGNER_STATUS_NOT_MEMBER        SignerStatus = 6
 	SignerStatus_SIGNER_STATUS_DUPLICATE         SignerStatus = 7
+	// The authority has revoked the signer or an ancestor. Until that is stored,
+	// the status is SIGNER_STATUS_EVIDENCE_PENDING.
+	SignerStatus_SIGNER_STATUS_REVOKED SignerStatus = 8
 )
 
 // Enum value maps for SignerStatus.
@@ -172,6 +175,7 @@ var (
 		5: "SIGNER_STATUS_INVALID_SIGNATURE",
 		6: "SIGNER_STATUS_NOT_MEMBER",
 		7: "SIGNER_STATUS_DUPLICATE",
+		8: "SIGNER_STATUS_REVOKED",
 	}
 	SignerStatus_value = map[string]int32{
 		"SIGNER_STATUS_UNSPECIFIED":       0,
@@ -182,6 +186,7 @@ var (
 		"SIGNER_STATUS_INVALID_SIGNATURE": 5,
 		"SIGNER_STATUS_NOT_MEMBER":        6,
 		"SIGNER_STATUS_DUPLICATE":         7,
+		"SIGNER_STATUS_REVOKED":           8,
 	}
 )
 
@@ -1350,9 +1355,11 @@ type ListEvidenceRequest struct {
 	PageToken string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Omits the proofs that are not in the registry log yet, which a call with
 	// resume_token would return again.
-	LoggedOnly    bool `protobuf:"varint,2,opt,name=logged_only,json=loggedOnly,proto3" json:"logged_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoggedOnly bool `protobuf:"varint,2,opt,name=logged_only,json=loggedOnly,proto3" json:"logged_only,omitempty"`
+	// Lists revocations instead of proofs. Such a listing has its own page tokens.
+	ListRevocations bool `protobuf:"varint,3,opt,name=list_revocations,json=listRevocations,proto3" json:"list_revocations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListEvidenceRequest) Reset() {
@@ -1399,6 +1406,85 @@ func (x *ListEvidenceRequest) GetLoggedOnly() bool {
 	return false
 }
 
+func (x *ListEvidenceRequest) GetListRevocations() bool {
+	if x != nil {
+		return x.ListRevocations
+	}
+	return false
+}
+
+// Revocation is a lineage ID that the authority has revoked, or a signer that
+// descends from one.
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty for an ancestor without a key.
+	PublicKey []byte `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The ID that the authority named: id itself, or an ancestor.
+	RevokedId     string        `protobuf:"bytes,3,opt,name=revoked_id,json=revokedId,proto3" json:"revoked_id,omitempty"`
+	State         EvidenceState `protobuf:"varint,4,opt,name=state,proto3,enum=qcmesh.v1.EvidenceState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Revocation) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Revocation) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *Revocation) GetRevokedId() string {
+	if x != nil {
+		return x.RevokedId
+	}
+	return ""
+}
+
+func (x *Revocation) GetState() EvidenceState {
+	if x != nil {
+		return x.State
+	}
+	return EvidenceState_EVIDENCE_STATE_UNSPECIFIED
+}
+
 type ListEvidenceResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Evidence []*Evidence            `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
@@ -1408,14 +1494,16 @@ type ListEvidenceResponse struct {
 	ResumeToken *string `protobuf:"bytes,3,opt,name=resume_token,json=resumeToken,proto3,oneof" json:"resume_token,omitempty"`
 	// Set if a restore has changed the proofs before page_token. This page is
 	// then the first one again.
-	Restarted     *bool `protobuf:"varint,4,opt,name=restarted,proto3,oneof" json:"restarted,omitempty"`
+	Restarted *bool `protobuf:"varint,4,opt,name=restarted,proto3,oneof" json:"restarted,omitempty"`
+	// Only with list_revocations.
+	Revocations   []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1515,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[14]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1528,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{14}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1471,6 +1559,13 @@ func (x *ListEvidenceResponse) GetRestarted() bool {
 	return false
 }
 
+func (x *ListEvidenceResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 type WatchEvidenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From the last response that the caller has processed. If it is empty, the
@@ -1482,7 +1577,7 @@ type WatchEvidenceRequest struct {
 
 func (x *WatchEvidenceRequest) Reset() {
 	*x = WatchEvidenceRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1589,7 @@ func (x *WatchEvidenceRequest) String() string {
 func (*WatchEvidenceRequest) ProtoMessage() {}
 
 func (x *WatchEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1602,7 @@ func (x *WatchEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*WatchEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchEvidenceRequest) GetResumeToken() string {
@@ -1532,7 +1627,7 @@ type WatchEvidenceResponse struct {
 
 func (x *WatchEvidenceResponse) Reset() {
 	*x = WatchEvidenceResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1639,7 @@ func (x *WatchEvidenceResponse) String() string {
 func (*WatchEvidenceResponse) ProtoMessage() {}
 
 func (x *WatchEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1652,7 @@ func (x *WatchEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*WatchEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchEvidenceResponse) GetEvidence() []*Evidence {
@@ -1592,7 +1687,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1699,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1712,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRecordRequest) GetCommittee() string {
@@ -1654,7 +1749,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1761,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1774,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Statement) GetPublicKey() []byte {
@@ -1726,7 +1821,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1833,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1846,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mark) GetHeadDigest() []byte {
@@ -1795,7 +1890,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1902,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1915,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetRecordResponse) GetOwners() []string {
@@ -1871,7 +1966,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1978,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1991,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetTopologyRequest) GetPlacementOffset() uint32 {
@@ -1929,7 +2024,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2036,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2049,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Node) GetId() string {
@@ -2005,7 +2100,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2112,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2125,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Placement) GetCommittee() string {
@@ -2076,7 +2171,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2183,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2196,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetTopologyResponse) GetMesh() string {
@@ -2163,14 +2258,16 @@ func (x *GetTopologyResponse) GetRetiredGroups() []uint32 {
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes unresponsive_peers list the owners that send nothing within 2 s of a probe.
-	ProbePeers    bool `protobuf:"varint,1,opt,name=probe_peers,json=probePeers,proto3" json:"probe_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProbePeers bool `protobuf:"varint,1,opt,name=probe_peers,json=probePeers,proto3" json:"probe_peers,omitempty"`
+	// Sets registry_summary, if the node is an owner of group 0.
+	SummarizeRegistry bool `protobuf:"varint,20,opt,name=summarize_registry,json=summarizeRegistry,proto3" json:"summarize_registry,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2279,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2292,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusRequest) GetProbePeers() bool {
@@ -2203,6 +2300,153 @@ func (x *GetStatusRequest) GetProbePeers() bool {
 		return x.ProbePeers
 	}
 	return false
+}
+
+func (x *GetStatusRequest) GetSummarizeRegistry() bool {
+	if x != nil {
+		return x.SummarizeRegistry
+	}
+	return false
+}
+
+// RegistrySummary describes what cannot count, by one node's registry log.
+type RegistrySummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revoked signers, descendants included, whose revocations are stored.
+	RevokedSignerCount        uint32 `protobuf:"varint,1,opt,name=revoked_signer_count,json=revokedSignerCount,proto3" json:"revoked_signer_count,omitempty"`
+	PendingRevokedSignerCount uint32 `protobuf:"varint,2,opt,name=pending_revoked_signer_count,json=pendingRevokedSignerCount,proto3" json:"pending_revoked_signer_count,omitempty"`
+	// The epochs that are not entirely sealed, and cannot reach their thresholds.
+	DisabledEpochCount uint32 `protobuf:"varint,3,opt,name=disabled_epoch_count,json=disabledEpochCount,proto3" json:"disabled_epoch_count,omitempty"`
+	// The first 20 of them, in the order of registration.
+	DisabledEpochs []*DisabledEpoch `protobuf:"bytes,4,rep,name=disabled_epochs,json=disabledEpochs,proto3" json:"disabled_epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RegistrySummary) Reset() {
+	*x = RegistrySummary{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistrySummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistrySummary) ProtoMessage() {}
+
+func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistrySummary.ProtoReflect.Descriptor instead.
+func (*RegistrySummary) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RegistrySummary) GetRevokedSignerCount() uint32 {
+	if x != nil {
+		return x.RevokedSignerCount
+	}
+	return 0
+}
+
+func (x *RegistrySummary) GetPendingRevokedSignerCount() uint32 {
+	if x != nil {
+		return x.PendingRevokedSignerCount
+	}
+	return 0
+}
+
+func (x *RegistrySummary) GetDisabledEpochCount() uint32 {
+	if x != nil {
+		return x.DisabledEpochCount
+	}
+	return 0
+}
+
+func (x *RegistrySummary) GetDisabledEpochs() []*DisabledEpoch {
+	if x != nil {
+		return x.DisabledEpochs
+	}
+	return nil
+}
+
+type DisabledEpoch struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Committee        string                 `protobuf:"bytes,1,opt,name=committee,proto3" json:"committee,omitempty"`
+	Epoch            uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AttainableWeight uint32                 `protobuf:"varint,3,opt,name=attainable_weight,json=attainableWeight,proto3" json:"attainable_weight,omitempty"`
+	Threshold        uint32                 `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DisabledEpoch) Reset() {
+	*x = DisabledEpoch{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisabledEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisabledEpoch) ProtoMessage() {}
+
+func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisabledEpoch.ProtoReflect.Descriptor instead.
+func (*DisabledEpoch) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DisabledEpoch) GetCommittee() string {
+	if x != nil {
+		return x.Committee
+	}
+	return ""
+}
+
+func (x *DisabledEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DisabledEpoch) GetAttainableWeight() uint32 {
+	if x != nil {
+		return x.AttainableWeight
+	}
+	return 0
+}
+
+func (x *DisabledEpoch) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
 }
 
 type Checkpoint struct {
@@ -2215,7 +2459,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2471,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2484,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -2326,13 +2570,15 @@ type GetStatusResponse struct {
 	DiskTrust string `protobuf:"bytes,112,opt,name=disk_trust,json=diskTrust,proto3" json:"disk_trust,omitempty"`
 	// An earlier release wrote the disk, and the node has not recovered since.
 	FromEarlierRelease bool `protobuf:"varint,113,opt,name=from_earlier_release,json=fromEarlierRelease,proto3" json:"from_earlier_release,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only with summarize_registry.
+	RegistrySummary *RegistrySummary `protobuf:"bytes,150,opt,name=registry_summary,json=registrySummary,proto3" json:"registry_summary,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2590,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2603,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusResponse) GetNodeId() string {
@@ -2612,6 +2858,13 @@ func (x *GetStatusResponse) GetFromEarlierRelease() bool {
 	return false
 }
 
+func (x *GetStatusResponse) GetRegistrySummary() *RegistrySummary {
+	if x != nil {
+		return x.RegistrySummary
+	}
+	return nil
+}
+
 // Observation is a log position that a node has reported as durable.
 type Observation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2624,7 +2877,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2889,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2902,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Observation) GetNodeId() string {
@@ -2685,7 +2938,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2950,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2963,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -2753,7 +3006,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +3018,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +3031,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -2950,17 +3203,27 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\a \x03(\v2\x1c.qcmesh.v1.EvidenceStatementR\n" +
 	"statements\x12.\n" +
-	"\x05state\x18\b \x01(\x0e2\x18.qcmesh.v1.EvidenceStateR\x05state\"U\n" +
+	"\x05state\x18\b \x01(\x0e2\x18.qcmesh.v1.EvidenceStateR\x05state\"\x80\x01\n" +
 	"\x13ListEvidenceRequest\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x01 \x01(\tR\tpageToken\x12\x1f\n" +
 	"\vlogged_only\x18\x02 \x01(\bR\n" +
-	"loggedOnly\"\xd9\x01\n" +
+	"loggedOnly\x12)\n" +
+	"\x10list_revocations\x18\x03 \x01(\bR\x0flistRevocations\"\x8a\x01\n" +
+	"\n" +
+	"Revocation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
+	"\n" +
+	"revoked_id\x18\x03 \x01(\tR\trevokedId\x12.\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x18.qcmesh.v1.EvidenceStateR\x05state\"\x92\x02\n" +
 	"\x14ListEvidenceResponse\x12/\n" +
 	"\bevidence\x18\x01 \x03(\v2\x13.qcmesh.v1.EvidenceR\bevidence\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12&\n" +
 	"\fresume_token\x18\x03 \x01(\tH\x00R\vresumeToken\x88\x01\x01\x12!\n" +
-	"\trestarted\x18\x04 \x01(\bH\x01R\trestarted\x88\x01\x01B\x0f\n" +
+	"\trestarted\x18\x04 \x01(\bH\x01R\trestarted\x88\x01\x01\x127\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x15.qcmesh.v1.RevocationR\vrevocationsB\x0f\n" +
 	"\r_resume_tokenB\f\n" +
 	"\n" +
 	"_restarted\"9\n" +
@@ -3021,14 +3284,25 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x15next_placement_offset\x18\x06 \x01(\rR\x13nextPlacementOffset\x12\x1f\n" +
 	"\vepoch_count\x18\a \x01(\rR\n" +
 	"epochCount\x12%\n" +
-	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"3\n" +
+	"\x0eretired_groups\x18\x14 \x03(\rR\rretiredGroups\"b\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vprobe_peers\x18\x01 \x01(\bR\n" +
-	"probePeers\"=\n" +
+	"probePeers\x12-\n" +
+	"\x12summarize_registry\x18\x14 \x01(\bR\x11summarizeRegistry\"\xf9\x01\n" +
+	"\x0fRegistrySummary\x120\n" +
+	"\x14revoked_signer_count\x18\x01 \x01(\rR\x12revokedSignerCount\x12?\n" +
+	"\x1cpending_revoked_signer_count\x18\x02 \x01(\rR\x19pendingRevokedSignerCount\x120\n" +
+	"\x14disabled_epoch_count\x18\x03 \x01(\rR\x12disabledEpochCount\x12A\n" +
+	"\x0fdisabled_epochs\x18\x04 \x03(\v2\x18.qcmesh.v1.DisabledEpochR\x0edisabledEpochs\"\x8e\x01\n" +
+	"\rDisabledEpoch\x12\x1c\n" +
+	"\tcommittee\x18\x01 \x01(\tR\tcommittee\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
+	"\x11attainable_weight\x18\x03 \x01(\rR\x10attainableWeight\x12\x1c\n" +
+	"\tthreshold\x18\x04 \x01(\rR\tthreshold\"=\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x9d\v\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xe5\v\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3074,7 +3348,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x0fanchor_declared\x18o \x01(\bR\x0eanchorDeclared\x12\x1d\n" +
 	"\n" +
 	"disk_trust\x18p \x01(\tR\tdiskTrust\x120\n" +
-	"\x14from_earlier_release\x18q \x01(\bR\x12fromEarlierRelease\"d\n" +
+	"\x14from_earlier_release\x18q \x01(\bR\x12fromEarlierRelease\x12F\n" +
+	"\x10registry_summary\x18\x96\x01 \x01(\v2\x1a.qcmesh.v1.RegistrySummaryR\x0fregistrySummary\"d\n" +
 	"\vObservation\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
@@ -3111,7 +3386,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x18REASON_UNKNOWN_COMMITTEE\x10\x06\x12\x1b\n" +
 	"\x17REASON_EVIDENCE_PENDING\x10\a\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\b\x12\x1c\n" +
-	"\x18REASON_ROLLBACK_DETECTED\x10\t*\x8d\x02\n" +
+	"\x18REASON_ROLLBACK_DETECTED\x10\t*\xa8\x02\n" +
 	"\fSignerStatus\x12\x1d\n" +
 	"\x19SIGNER_STATUS_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15SIGNER_STATUS_COUNTED\x10\x01\x12 \n" +
@@ -3120,7 +3395,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\x1eSIGNER_STATUS_EVIDENCE_PENDING\x10\x04\x12#\n" +
 	"\x1fSIGNER_STATUS_INVALID_SIGNATURE\x10\x05\x12\x1c\n" +
 	"\x18SIGNER_STATUS_NOT_MEMBER\x10\x06\x12\x1b\n" +
-	"\x17SIGNER_STATUS_DUPLICATE\x10\a*f\n" +
+	"\x17SIGNER_STATUS_DUPLICATE\x10\a\x12\x19\n" +
+	"\x15SIGNER_STATUS_REVOKED\x10\b*f\n" +
 	"\rEvidenceState\x12\x1e\n" +
 	"\x1aEVIDENCE_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EVIDENCE_STATE_PENDING\x10\x01\x12\x19\n" +
@@ -3147,7 +3423,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                  // 0: qcmesh.v1.Verdict
 	(Reason)(0),                   // 1: qcmesh.v1.Reason
@@ -3167,23 +3443,26 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*EvidenceStatement)(nil),     // 15: qcmesh.v1.EvidenceStatement
 	(*Evidence)(nil),              // 16: qcmesh.v1.Evidence
 	(*ListEvidenceRequest)(nil),   // 17: qcmesh.v1.ListEvidenceRequest
-	(*ListEvidenceResponse)(nil),  // 18: qcmesh.v1.ListEvidenceResponse
-	(*WatchEvidenceRequest)(nil),  // 19: qcmesh.v1.WatchEvidenceRequest
-	(*WatchEvidenceResponse)(nil), // 20: qcmesh.v1.WatchEvidenceResponse
-	(*GetRecordRequest)(nil),      // 21: qcmesh.v1.GetRecordRequest
-	(*Statement)(nil),             // 22: qcmesh.v1.Statement
-	(*Mark)(nil),                  // 23: qcmesh.v1.Mark
-	(*GetRecordResponse)(nil),     // 24: qcmesh.v1.GetRecordResponse
-	(*GetTopologyRequest)(nil),    // 25: qcmesh.v1.GetTopologyRequest
-	(*Node)(nil),                  // 26: qcmesh.v1.Node
-	(*Placement)(nil),             // 27: qcmesh.v1.Placement
-	(*GetTopologyResponse)(nil),   // 28: qcmesh.v1.GetTopologyResponse
-	(*GetStatusRequest)(nil),      // 29: qcmesh.v1.GetStatusRequest
-	(*Checkpoint)(nil),            // 30: qcmesh.v1.Checkpoint
-	(*GetStatusResponse)(nil),     // 31: qcmesh.v1.GetStatusResponse
-	(*Observation)(nil),           // 32: qcmesh.v1.Observation
-	(*KeyRevocation)(nil),         // 33: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                 // 34: qcmesh.v1.Usage
+	(*Revocation)(nil),            // 18: qcmesh.v1.Revocation
+	(*ListEvidenceResponse)(nil),  // 19: qcmesh.v1.ListEvidenceResponse
+	(*WatchEvidenceRequest)(nil),  // 20: qcmesh.v1.WatchEvidenceRequest
+	(*WatchEvidenceResponse)(nil), // 21: qcmesh.v1.WatchEvidenceResponse
+	(*GetRecordRequest)(nil),      // 22: qcmesh.v1.GetRecordRequest
+	(*Statement)(nil),             // 23: qcmesh.v1.Statement
+	(*Mark)(nil),                  // 24: qcmesh.v1.Mark
+	(*GetRecordResponse)(nil),     // 25: qcmesh.v1.GetRecordResponse
+	(*GetTopologyRequest)(nil),    // 26: qcmesh.v1.GetTopologyRequest
+	(*Node)(nil),                  // 27: qcmesh.v1.Node
+	(*Placement)(nil),             // 28: qcmesh.v1.Placement
+	(*GetTopologyResponse)(nil),   // 29: qcmesh.v1.GetTopologyResponse
+	(*GetStatusRequest)(nil),      // 30: qcmesh.v1.GetStatusRequest
+	(*RegistrySummary)(nil),       // 31: qcmesh.v1.RegistrySummary
+	(*DisabledEpoch)(nil),         // 32: qcmesh.v1.DisabledEpoch
+	(*Checkpoint)(nil),            // 33: qcmesh.v1.Checkpoint
+	(*GetStatusResponse)(nil),     // 34: qcmesh.v1.GetStatusResponse
+	(*Observation)(nil),           // 35: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),         // 36: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                 // 37: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -3200,35 +3479,39 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	14, // 11: qcmesh.v1.VerifyStreamResponse.error:type_name -> qcmesh.v1.RequestError
 	15, // 12: qcmesh.v1.Evidence.statements:type_name -> qcmesh.v1.EvidenceStatement
 	3,  // 13: qcmesh.v1.Evidence.state:type_name -> qcmesh.v1.EvidenceState
-	16, // 14: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	16, // 15: qcmesh.v1.WatchEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	22, // 16: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
-	23, // 17: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
-	26, // 18: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
-	27, // 19: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
-	30, // 20: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	34, // 21: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	33, // 22: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	32, // 23: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
-	7,  // 24: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	12, // 25: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	17, // 26: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	19, // 27: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
-	21, // 28: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	25, // 29: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	29, // 30: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 31: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	13, // 32: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	18, // 33: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	20, // 34: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
-	24, // 35: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	28, // 36: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	31, // 37: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	31, // [31:38] is the sub-list for method output_type
-	24, // [24:31] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 14: qcmesh.v1.Revocation.state:type_name -> qcmesh.v1.EvidenceState
+	16, // 15: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	18, // 16: qcmesh.v1.ListEvidenceResponse.revocations:type_name -> qcmesh.v1.Revocation
+	16, // 17: qcmesh.v1.WatchEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	23, // 18: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
+	24, // 19: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
+	27, // 20: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
+	28, // 21: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
+	32, // 22: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
+	33, // 23: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	37, // 24: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	36, // 25: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	35, // 26: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	31, // 27: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
+	7,  // 28: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	12, // 29: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	17, // 30: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	20, // 31: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	22, // 32: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	26, // 33: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	30, // 34: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 35: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	13, // 36: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	19, // 37: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	21, // 38: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	25, // 39: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	29, // 40: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	34, // 41: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	35, // [35:42] is the sub-list for method output_type
+	28, // [28:35] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -3240,14 +3523,14 @@ func file_qcmesh_v1_verifier_proto_init() {
 		(*VerifyStreamResponse_Response)(nil),
 		(*VerifyStreamResponse_Error)(nil),
 	}
-	file_qcmesh_v1_verifier_proto_msgTypes[14].OneofWrappers = []any{}
+	file_qcmesh_v1_verifier_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
