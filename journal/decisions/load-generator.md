@@ -32,7 +32,9 @@ a function that answers at once, two alternating runs each:
 | timerfd, with a read deadline as a second timer, at most every 100 µs (chosen) | 0.15, 0.14 ms | 12.0, 12.6 µs |
 
 That is a third of a core for half a millisecond less error in every figure. At 400,000 a second the cost was 3 to 6 µs per request, with
-a p99 lag of 0.5 ms at load average 14 and 3.2 ms at about 50. Arrivals are evenly spaced, so counts per second are exact.
+a p99 lag of 0.5 ms at load average 14 and 3.2 ms at about 50. Arrivals were evenly spaced at first, which hides queueing.
+They are now sorted uniform times, which is a Poisson process with a fixed total, so tests still know the count.
+With two of six nodes paused, 200 clients took 51 s to connect, because each batch of 8 waited 2 s for them. Now a majority paces the dials.
 
 With real connections, 10,000 requests a second cost 44 µs each on 1 or 2 threads and 76 µs on 32. Of the latter, 36% was `write` and 28%
 the scheduler: each request goes to a random client, so few share a system call. Sending bursts through one client would be cheaper, but

@@ -2,10 +2,10 @@ package loadgen_test
 
 import (
 	"fmt"
-	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,6 +45,18 @@ func TestSpraysOnOneMesh(t *testing.T) {
 	if kinds := runSpray("--spray=replayed", "--retry-without-backoff"); kinds["spray"].AcceptedCount == 0 {
 		t.Errorf("replayed spray: %+v, expected acceptances", kinds["spray"])
 	}
+}
+
+func TestStartsWhileASiteIsSilent(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	for _, id := range []topology.NodeID{2, 5} {
+		process := mesh.GetProcess(id)
+		process.Signal(syscall.SIGSTOP)
+		t.Cleanup(process.Kill)
+	}
+	// A wait of 2 s for each 8 clients would exceed the command's timeout.
+	runLoad(t, mesh, 200, "--clients=400", "--conflict-rate=0")
 }
 
 // runShards runs two shards at once, and returns the paths of their histories.
@@ -97,11 +109,13 @@ func TestShardsRollOverOnAgedMesh(t *testing.T) {
 	for _, operation := range recorded.Operations {
 		if epoch := recorded.Committees[operation.Committee].Epoch; operation.Kind == history.KindNew {
 			countsByEpoch[epoch]++
+			startedCount, _ := slices.BinarySearch([]time.Duration{300 * time.Millisecond, 700 * time.Millisecond}, operation.Scheduled-recorded.TimedStart+1)
+			meshtest.RequireEqual(t, "epoch", epoch, uint64(4+startedCount))
 			lastGroups[operation.Group] = lastGroups[operation.Group] || epoch == 6
 		}
 	}
-	if expected := map[uint64]int{4: 30, 5: 40, 6: 30}; !maps.Equal(countsByEpoch, expected) {
-		t.Errorf("new certificates by epoch are %v, expected %v", countsByEpoch, expected)
+	if len(countsByEpoch) != 3 {
+		t.Errorf("new certificates by epoch are %v, expected epochs 4 to 6", countsByEpoch)
 	}
 	if !lastGroups[0] || !lastGroups[1] {
 		t.Errorf("the last epoch's operations have groups %v, expected both", lastGroups)

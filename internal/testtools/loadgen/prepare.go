@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/operations/ca"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	"github.com/wilhaven/qcmesh/internal/rpc/router"
 	"github.com/wilhaven/qcmesh/internal/testtools/history"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
@@ -143,15 +145,18 @@ func (r *Run) connectClients(ctx context.Context, authority *ca.CA) error {
 	fmt.Fprintf(r.progress, "Connecting %d clients to %d groups\n", len(r.clients), r.History.GroupCount)
 	var connectors errgroup.Group
 	connectors.SetLimit(connectConcurrency)
-	for _, c := range r.clients {
-		connectors.Go(func() error {
+	dials := make([]router.Dials, len(r.clients))
+	for index, c := range r.clients {
+		connectors.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, r.config.Timeout)
 			defer cancel()
-			return c.Connect(ctx)
+			dials[index], err = router.GetClientInternals(c).Router.StartConnecting(ctx)
+			return err
 		})
 	}
 	if err := connectors.Wait(); err != nil {
 		fmt.Fprintf(r.progress, "Warning: not every connection is open: %v\n", err)
 	}
-	return ctx.Err()
+	// All clients wait together for the verifiers that are slow or down.
+	return slices.Concat(dials...).Wait(ctx)
 }

@@ -102,9 +102,10 @@ func SleepUntil(ctx context.Context, deadline time.Time) error {
 	return ctx.Err()
 }
 
-// tryEndpoints calls attempt with a few random endpoints, until it succeeds.
+// tryEndpoints calls attempt with random endpoints, until it succeeds. It tries more than
+// the minority of a group, because those may all be down.
 func (r *Run) tryEndpoints(ctx context.Context, attempt func(ctx context.Context, endpoint string) error) (err error) {
-	const attemptCount = 3
+	const attemptCount = 12
 	for _, node := range rand.Perm(len(r.endpoints))[:min(attemptCount, len(r.endpoints))] {
 		err = attempt(ctx, r.endpoints[node])
 		if err == nil {

@@ -1,8 +1,10 @@
 package loadgen
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -111,6 +113,36 @@ func TestSeedFixesTheScheduleButNotTheKeys(t *testing.T) {
 	signer := first.History.Committees[0].Members[0]
 	if first.History.Committees[0].Name == second.History.Committees[0].Name || first.keys[signer].publicKey == second.keys[signer].publicKey {
 		t.Error("the second run reuses a committee name or a key")
+	}
+}
+
+func TestGapsBetweenArrivalsAreExponential(t *testing.T) {
+	const count, meanGap = 10_000, time.Millisecond
+	var offsets []time.Duration
+	for index := range 2 {
+		w := newTestWorkload(t, func(c *Config) {
+			c.Duration, c.ConflictRate, c.ShardIndex, c.ShardCount, c.StartAt = count*meanGap, 0, index, 2, time.Unix(2e9, 0)
+		})
+		if !slices.IsSortedFunc(w.timed, func(a, b request) int { return cmp.Compare(a.offset, b.offset) }) {
+			t.Fatalf("the schedule of shard %d is not in send order", index)
+		}
+		for _, r := range w.timed {
+			if r.kind == history.KindNew {
+				offsets = append(offsets, r.offset)
+			}
+		}
+	}
+	slices.Sort(offsets)
+	for _, factor := range []float64{0.1, 1, 3} {
+		var longerShare float64
+		for index := 1; index < count; index++ {
+			if float64(offsets[index]-offsets[index-1]) > factor*float64(meanGap) {
+				longerShare += 1.0 / count
+			}
+		}
+		if expected := math.Exp(-factor); math.Abs(longerShare-expected) > 0.015 {
+			t.Errorf("%.3f of the gaps exceed %v times the mean, expected %.3f", longerShare, factor, expected)
+		}
 	}
 }
 
