@@ -22,4 +22,4 @@ and the store is set aside only if it has records under an epoch ID that now mea
 A wrong guess: that only the entries need withholding. The Paxos register follows the log's size, so it would have dropped its accepted value. It is withheld with them.
 
 **Cost.** If all stores of a group look salvaged, the start needs every owner. If their tails differ too, and no other node has the longest, the group needs a restore.
-If every owner has the same abandoned tail, it becomes the log.
+If every owner had the same abandoned tail, it became the log, until [the Paxos registers replaced that rule](../bugs/unanimous-abandoned-tail.md).

@@ -49,7 +49,7 @@ func (r *Recovery) GetStatus() Status {
 	case r.needsRestore():
 		status.WaitingFor, status.NeedsRestore = r.describeLoss(), true
 	case r.log.HasWithheldTail() && r.judgeAnchor() == quorum.Trusted:
-		status.WaitingFor = "every owner, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
+		status.WaitingFor = "the owners of group 0, or a node with the same registry entries: an earlier release wrote the last ones, and a restore may have abandoned them; keep this disk"
 	case r.needsResume() && r.run.unlistedWitness != nil:
 		status.WaitingFor, status.NeedsRestore = r.formatRestoreCommand()+": "+r.describeUnlistedReport(), true
 	case r.needsResume():

@@ -77,7 +77,7 @@ func (l *Log) flood(message wire.Message, isOrigin bool) {
 func (l *Log) buildGossip() *wire.Gossip {
 	return &wire.Gossip{
 		Checkpoint: l.host.Registry.Checkpoint(), UnixMilli: uint64(l.host.Now.UnixMilli()),
-		AddressBookVersion: l.addressBook.book.Version, AddressBookHash: l.hashAddressBooks(), WithheldEnd: l.tail.end,
+		AddressBookVersion: l.addressBook.book.Version, AddressBookHash: l.hashAddressBooks(), VotedEnd: l.tail.votedEnd,
 	}
 }
 

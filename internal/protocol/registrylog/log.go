@@ -93,7 +93,7 @@ func (l *Log) FinishLoading(inherited []certificate.Evidence) {
 	l.saveSalvageState()
 	l.saveConfiguredBook()
 	l.adoptProofs(inherited)
-	l.appendUnanimousTail() // A group of one has nobody to ask.
+	l.appendVotedTail() // A group of one has nobody to ask.
 }
 
 // canVote reports whether this node counts in majorities.

@@ -2,6 +2,7 @@ package registrylog
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
@@ -16,80 +17,106 @@ import (
 // are abandoned, but no hash shows where they begin, and a prune erases their order on the disk. So a start withholds all
 // of them. They stay in the store, and the disk is not trusted, until one of these has settled the doubt:
 //
-//   - A node without such a tail has the same entries, or every owner has the same tail.
+//   - A node without such a tail has the same entries.
+//   - The Paxos registers of a majority of the registry group have reached them. One of those owners has voted for the
+//     restore's entry, so its register is later than every abandoned entry.
 //   - A checked log has another entry, or the node has recovered without them. The store then keeps its records.
 //
 // See journal/decisions/withheld-log-tail.md.
 type tailState struct {
-	// end is the checkpoint of the log with the withheld entries, or zero if there are none.
-	end registry.Checkpoint
-	// acceptor is the Paxos register for the entry after them, which the shorter log would reset.
+	// log is the registry with the withheld entries, or nil if there are none.
+	log *registry.State
+	// acceptor is the stored Paxos register, which the shorter log would reset.
 	acceptor wire.AcceptorState
-	// answered has the other owners that have gossiped, and holders those whose last gossip had the same tail. logSizes is by slot.
-	answered, holders quorum.Slots
-	logSizes          [topology.MaxReplicas]uint64
+	// votedEnd is the prefix of log that acceptor has reached, and at least the one that ends with the restore.
+	votedEnd registry.Checkpoint
+	// answered has the other owners that have gossiped.
+	answered quorum.Slots
+	// logSizes is from their last gossip, by slot. So is votedSizes, which is 0 for a votedEnd that log lacks.
+	logSizes, votedSizes [topology.MaxReplicas]uint64
+	// registryAnswered has the owners of the registry group whose last gossip had neither a tail nor a longer log.
+	registryAnswered quorum.Slots
 }
 
 // withholdTail loads the registry again, up to the last restore, if the log that it has now may end with abandoned entries.
 func (l *Log) withholdTail() {
 	h, last := l.host, new(StoredEntry)
-	end, restoreID := h.Registry.Checkpoint(), h.Registry.GetRestoreID(topology.RegistryGroup)
-	if restoreID == 0 || l.successor.mustErase || !h.Store.MayHaveBeenSalvaged() || !h.Load(getEntryKey(end.Size-1), last) || last.isLinked() {
+	log, restoreID := h.Registry, h.Registry.GetRestoreID(topology.RegistryGroup)
+	if restoreID == 0 || l.successor.mustErase || !h.Store.MayHaveBeenSalvaged() || !h.Load(getEntryKey(log.Size()-1), last) || last.isLinked() {
 		return
 	}
-	acceptor := *l.advanceAcceptor()
+	if l.acceptor.Index > log.Size() {
+		l.advanceAcceptor() // The register is for an entry behind a lost one.
+	}
 	h.Registry, l.snapshots = registry.NewState(h.Genesis), snapshotState{mustEraseHeader: true}
 	l.recentEntries, l.unsavedPlacements = nil, nil
 	for entry := new(StoredEntry); h.Registry.GetRestoreID(topology.RegistryGroup) != restoreID && h.Load(getEntryKey(h.Registry.Size()), entry); {
 		l.replayEntry(entry.Data)
 	}
-	if h.Registry.Size() < end.Size {
-		l.tail = tailState{end: end, acceptor: acceptor}
+	if h.Registry.Size() < log.Size() {
+		l.tail = tailState{log: log, acceptor: l.acceptor}
+		l.tail.votedSizes[h.Slot] = max(h.Registry.Size(), l.tail.getVotedSize())
+		l.tail.votedEnd = log.CheckpointAt(l.tail.votedSizes[h.Slot])
 	}
+}
+
+// getVotedSize returns the number of entries that precede the register's index, and counts the one at that index if the register has it.
+func (s *tailState) getVotedSize() uint64 {
+	if index := s.acceptor.Index; s.hasPrefix(s.log.CheckpointAt(index).Extend(s.acceptor.Value)) {
+		return index + 1
+	}
+	return s.acceptor.Index
+}
+
+func (s *tailState) hasPrefix(prefix registry.Checkpoint) bool {
+	return prefix.Size <= s.log.Size() && s.log.CheckpointAt(prefix.Size) == prefix
 }
 
 // HasWithheldTail reports whether the registry may lack entries that this disk has acknowledged.
-func (l *Log) HasWithheldTail() bool { return l.tail.end.Size > 0 }
+func (l *Log) HasWithheldTail() bool { return l.tail.log != nil }
 
-// IsTailUnconfirmable reports whether every owner has gossiped, and none can confirm or refute the withheld entries.
+// IsTailUnconfirmable reports whether every owner and the registry group have gossiped, and none can confirm or refute the withheld entries.
 func (l *Log) IsTailUnconfirmable() bool {
 	h, s := l.host, &l.tail
-	for _, size := range s.logSizes {
-		if size > h.Registry.Size() {
-			return false
-		}
-	}
-	return l.HasWithheldTail() && s.answered.Count() == h.Layout.Replicas-1
+	return l.HasWithheldTail() && s.answered.Count() == h.Layout.Replicas-1 && slices.Max(s.logSizes[:]) <= h.Registry.Size() &&
+		(h.Group == topology.RegistryGroup || s.registryAnswered.Count() >= h.Layout.Majority())
 }
 
-// compareTail appends the withheld entries if m, from sender, confirms them.
+// compareTail appends the withheld entries that m, from sender, confirms.
 func (l *Log) compareTail(sender topology.NodeID, m *wire.Gossip) {
 	h, s := l.host, &l.tail
 	if !l.HasWithheldTail() || sender == h.ID {
 		return
 	}
-	if slot := h.Layout.Slot(sender); h.Layout.Group(sender) == h.Group {
-		s.answered, s.holders, s.logSizes[slot] = s.answered|bitset.Only(slot), s.holders&^bitset.Only(slot), m.Checkpoint.Size
-		if m.WithheldEnd == s.end {
-			s.holders |= bitset.Only(slot)
+	switch slot := h.Layout.Slot(sender); h.Layout.Group(sender) {
+	case h.Group:
+		s.answered, s.logSizes[slot], s.votedSizes[slot] = s.answered|bitset.Only(slot), m.Checkpoint.Size, 0
+		if s.hasPrefix(m.VotedEnd) {
+			s.votedSizes[slot] = m.VotedEnd.Size
+		}
+	case topology.RegistryGroup:
+		if s.registryAnswered &^= bitset.Only(slot); m.VotedEnd.Size == 0 && m.Checkpoint.Size <= h.Registry.Size() {
+			s.registryAnswered |= bitset.Only(slot)
 		}
 	}
-	if m.Checkpoint == s.end {
-		l.appendTail()
+	if m.Checkpoint == s.log.Checkpoint() {
+		l.appendTail(m.Checkpoint.Size)
 	}
-	l.appendUnanimousTail()
+	l.appendVotedTail()
 }
 
-// appendUnanimousTail covers a group whose stores have all written so much that they look salvaged.
-func (l *Log) appendUnanimousTail() {
-	if l.tail.holders.Count() == l.host.Layout.Replicas-1 {
-		l.appendTail()
+// appendVotedTail covers a registry group whose stores have all written so much that they look salvaged.
+func (l *Log) appendVotedTail() {
+	if h, sizes := l.host, l.tail.votedSizes; h.Group == topology.RegistryGroup {
+		slices.Sort(sizes[:])
+		l.appendTail(sizes[len(sizes)-h.Layout.Majority()])
 	}
 }
 
-func (l *Log) appendTail() {
+// appendTail appends withheld entries until the log has size entries.
+func (l *Log) appendTail(size uint64) {
 	h := l.host
-	for entry := new(StoredEntry); l.HasWithheldTail() && h.Load(getEntryKey(h.Registry.Size()), entry) && h.Err() == nil; {
+	for entry := new(StoredEntry); h.Registry.Size() < size && h.Load(getEntryKey(h.Registry.Size()), entry) && h.Err() == nil; {
 		l.appendEntry(entry.Data)
 	}
 }
@@ -102,7 +129,7 @@ func (l *Log) matchTail(data []byte) (isStored bool) {
 	case !l.HasWithheldTail():
 	case !h.Load(getEntryKey(h.Registry.Size()), withheld) || !bytes.Equal(withheld.Data, data):
 		l.abandonTail()
-	case h.Registry.Size()+1 < l.tail.end.Size:
+	case h.Registry.Size()+1 < l.tail.log.Size():
 		return true
 	default:
 		l.acceptor, l.tail = l.tail.acceptor, tailState{}
@@ -116,7 +143,7 @@ func (l *Log) abandonTail() {
 	if !l.HasWithheldTail() {
 		return
 	}
-	h.Logger.Warn("dropping registry entries that a restore has abandoned", "first", h.Registry.Size(), "end", l.tail.end.Size)
+	h.Logger.Warn("dropping registry entries that a restore has abandoned", "first", h.Registry.Size(), "end", l.tail.log.Size())
 	l.tail, l.salvage.orphans = tailState{}, nil
 	l.scanSalvagedStore()
 	l.saveScanResults()

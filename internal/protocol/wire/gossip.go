@@ -15,8 +15,8 @@ type Gossip struct {
 	UnixMilli uint64
 	// AddressBookHash tells two books of one version apart.
 	AddressBookHash uint64
-	// WithheldEnd is the end of an earlier release's entries that the sender's disk has after Checkpoint, or zero.
-	WithheldEnd registry.Checkpoint
+	// VotedEnd is zero unless the sender withholds entries of an earlier release. It is then the prefix of its stored log that its Paxos register has reached.
+	VotedEnd registry.Checkpoint
 }
 
 func (*Gossip) Kind() Kind { return kindGossip }
@@ -26,10 +26,10 @@ func (m *Gossip) Code(c *codec.Coder) {
 	codec.Uint(c, &m.AddressBookVersion)
 	codec.Uint(c, &m.UnixMilli)
 	codec.Uint64(c, &m.AddressBookHash)
-	if codec.Uint(c, &m.WithheldEnd.Size); m.WithheldEnd.Size > 0 {
-		c.Array(m.WithheldEnd.Head[:])
+	if codec.Uint(c, &m.VotedEnd.Size); m.VotedEnd.Size > 0 {
+		c.Array(m.VotedEnd.Head[:])
 	} else if c.IsDecoding() {
-		m.WithheldEnd = registry.Checkpoint{}
+		m.VotedEnd = registry.Checkpoint{}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
@@ -159,7 +160,7 @@ func TestEntryAfterAnAbandonedTailCostsNoRecord(t *testing.T) {
 // stopWithRealTails returns the disks of a restored mesh of an earlier release, whose logs end with chosen entries.
 func (s *scenario) stopWithRealTails(beforeStop func()) (disks []image) {
 	s.rollBackMesh(s.backUpMesh(), s.nodes...)
-	s.applyUpdate(s.orderRestores(1))
+	s.applyUpdate(s.orderRestores(s.getGroupCount()))
 	s.waitUntilSettled()
 	s.applyUpdate(buildScenarioEpoch(2))
 	s.runFor(longWait)
@@ -220,5 +221,81 @@ func TestWithheldTailKeepsTheValueThatFollowsIt(t *testing.T) {
 		if size := s.nodes[0].getProcess().verifier.Registry.Size(); size <= votes[0].Index {
 			reportViolation("registry", "the log has %d entries, expected the chosen entry %d", size, votes[0].Index)
 		}
+	})
+}
+
+func TestOwnersWithTheSameTailConfirmOnlyItsChosenEntries(t *testing.T) {
+	for _, replicas := range []int{1, 3, 5, 6} {
+		t.Run(fmt.Sprint("replicas=", replicas), func(t *testing.T) {
+			runScenario(t, replicas, 1, func(s *scenario) {
+				disks := s.buildAbandonedTails(func() { s.applyUpdate(buildScenarioEpoch(100)) }, s.nodes...)
+				chosenSize := s.checker.log.Size()
+				s.startFromDisks(disks, s.nodes...)
+				s.runFor(5 * longWait)
+				for _, n := range s.nodes {
+					s.expectLogSize(n, chosenSize)
+				}
+				s.waitForRestoreRequest(s.nodes[0])
+				s.applyUpdate(s.orderRestores(1))
+				s.waitForRecovery(s.nodes...)
+				s.runFor(longWait)
+				s.expectChosenLogEverywhere()
+			})
+		})
+	}
+}
+
+func TestGroupWithOneAbandonedTailFollowsTheRegistryGroup(t *testing.T) {
+	runScenario(t, 3, 2, func(s *scenario) {
+		holders := s.nodes[3:]
+		disks := s.buildAbandonedTails(func() {}, holders...)
+		partition := s.isolateNodes(holders...)
+		s.startFromDisks(disks, holders...)
+		s.runFor(5 * longWait)
+		if status := holders[0].getProcess().verifier.Recovery.GetStatus(); status.NeedsRestore {
+			reportViolation("recovery", "%s waits for %q, expected no restore before the registry group answers", holders[0].id, status.WaitingFor)
+		}
+		s.network.removeFilter(partition)
+		s.waitForRestoreRequest(holders[0])
+		s.expectChosenLogEverywhere()
+		s.proposeAtRegistry()
+		s.waitForRecovery(s.nodes...)
+		s.runFor(longWait)
+		s.expectChosenLogEverywhere()
+	})
+}
+
+func TestMeshThatLooksSalvagedStartsWithoutAMinority(t *testing.T) {
+	runScenario(t, 5, 2, func(s *scenario) {
+		disks := s.stopWithRealTails(func() {})
+		running := slices.Concat(s.nodes[:3], s.nodes[5:8])
+		for _, n := range running {
+			n.restartFrom(hideEntryOrder(disks[n.id]))
+		}
+		s.waitForRecovery(running...)
+		for _, n := range running {
+			s.expectLogSize(n, s.checker.log.Size())
+		}
+	})
+}
+
+// An owner that has missed every vote since the salvage still has its register for the last abandoned entry.
+func TestRegistersOfAMinorityConfirmNoTail(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		disks := s.buildAbandonedTails(func() {}, s.nodes...)
+		register := wire.AcceptorState{Index: s.checker.log.Size()}
+		for disks[0].findRecord(storage.Key{Space: host.SpaceRegistryLog, Round: register.Index}) != nil {
+			register.Index++
+		}
+		for index := range disks[:2] {
+			disks[index].findRecord(storage.Key{Space: host.SpaceAcceptor}).value = codec.Append(nil, &register)
+		}
+		chosenSize := s.checker.log.Size()
+		s.startFromDisks(disks, s.nodes...)
+		if s.runFor(5 * longWait); s.checker.log.Size() != chosenSize {
+			reportViolation("registry", "a log has %d entries, expected the %d chosen ones", s.checker.log.Size(), chosenSize)
+		}
+		s.waitForRestoreRequest(s.nodes[0])
+		s.applyUpdate(s.orderRestores(1))
 	})
 }

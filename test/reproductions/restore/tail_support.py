@@ -7,7 +7,7 @@ def get_log_size(mesh, node):
     return int(mesh.get_status(node).get("checkpoint", {}).get("size", 0))
 
 
-def upgrade_mesh_with_abandoned_tails(work_directory, survivors, has_damage=True):
+def upgrade_mesh_with_abandoned_tails(work_directory, survivors, has_damage=True, must_withhold=True):
     """Returns the upgraded mesh, which waits for `resume`, and the size of its log. Only survivors kept their disks in the restore."""
     harness.QCMESH = os.environ.get("RELEASE") or build_release(work_directory, "a884166")
     mesh = Mesh(f"{work_directory}/mesh")
@@ -47,7 +47,7 @@ def upgrade_mesh_with_abandoned_tails(work_directory, survivors, has_damage=True
     install_current_release(mesh, NODES)
     mesh.start_nodes(NODES)
     require_condition(lambda: mesh.wait_until_held(NODES), "the request for a statement")
-    if has_damage and any(get_log_size(mesh, node) >= size for node in survivors):
+    if has_damage and must_withhold and any(get_log_size(mesh, node) >= size for node in survivors):
         raise RuntimeError(f"nodes {survivors} withhold no entry: log sizes {[get_log_size(mesh, node) for node in NODES]}, and {size} before the upgrade")
     return mesh, size
 
