@@ -89,6 +89,7 @@ linters:
             - github.com/wilhaven/qcmesh/internal/base
             - github.com/wilhaven/qcmesh/internal/model
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
+            - github.com/wilhaven/qcmesh/internal/protocol/collector/
         rpc:
           files: ["${base-path}/internal/rpc/**", "!$test", "!**/router/**", "!**/transporttest/**"]
           list-mode: lax
@@ -109,7 +110,7 @@ linters:
             - github.com/wilhaven/qcmesh/internal/base
             - github.com/wilhaven/qcmesh/internal/model
             - github.com/wilhaven/qcmesh/internal/protocol/clientwire
-            - github.com/wilhaven/qcmesh/internal/protocol/collector
+            - github.com/wilhaven/qcmesh/internal/protocol/collector$
             - github.com/wilhaven/qcmesh/internal/rpc
             - github.com/wilhaven/qcmesh/receipt
         public:
@@ -120,7 +121,7 @@ linters:
             - github.com/wilhaven/qcmesh/certificate
             - github.com/wilhaven/qcmesh/internal/base
             - github.com/wilhaven/qcmesh/internal/model
-            - github.com/wilhaven/qcmesh/internal/protocol/collector
+            - github.com/wilhaven/qcmesh/internal/protocol/collector$
             - github.com/wilhaven/qcmesh/internal/rpc
             - github.com/wilhaven/qcmesh/proto/
             - github.com/wilhaven/qcmesh/receipt

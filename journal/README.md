@@ -90,6 +90,7 @@ Decisions:
 
 - [Hedging, retries and overload](decisions/hedging-and-overload.md)
 - [One overload policy](decisions/isolation.md)
+- [Who owns the Go client's state](decisions/collector-ownership.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
 

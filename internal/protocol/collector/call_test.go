@@ -11,6 +11,7 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -117,7 +118,7 @@ func TestCancelAndCloseEndACallOnceInEveryState(t *testing.T) {
 				h.endorse(selectRequests[*clientwire.VoteRequest](requests), clientwire.LoadNormal)
 				h.advanceTime(time.Hour)
 				require.Equal(t, "the number of later requests", len(h.requests), 0)
-				require.Equal(t, "the number of timers and attempts", len(h.timers)+len(h.byID), 0)
+				require.Equal(t, "the number of timers and attempts", len(h.clock.ListHandlers())+len(h.attempts.byID), 0)
 			})
 		}
 	}
@@ -171,15 +172,15 @@ func TestCoordinatorIsAbandonedOnlyWhenUnresponsive(t *testing.T) {
 	slow := h.startCall(false, time.Minute)
 	require.Equal(t, "the number of requests", len(h.takeRequests()), 1)
 	for range 3 {
-		h.advanceTime(coordinatorTimeout / 2)
+		h.advanceTime(linkpool.CoordinatorTimeout / 2)
 		h.startCall(false, time.Minute)
 		to := h.takeRequests()[0]
 		h.deliverFrame(to.link, codec.Append(nil, &clientwire.Response{ID: to.id, Result: new(certificate.NewHold(certificate.ReasonOverloaded))}))
 	}
-	lastAnswerAt := h.now
+	lastAnswerAt := h.clock.Now()
 	h.endorse(h.waitForRequests(), clientwire.LoadNormal)
 	h.requireReason(slow, certificate.ReasonQuorumMet)
-	if elapsed := h.now.Sub(lastAnswerAt); elapsed < coordinatorTimeout || elapsed >= 2*coordinatorTimeout {
-		t.Errorf("the call asked for votes after %v without an answer, expected %v to %v", elapsed, coordinatorTimeout, 2*coordinatorTimeout)
+	if elapsed := h.clock.Now().Sub(lastAnswerAt); elapsed < linkpool.CoordinatorTimeout || elapsed >= 2*linkpool.CoordinatorTimeout {
+		t.Errorf("the call asked for votes after %v without an answer, expected %v to %v", elapsed, linkpool.CoordinatorTimeout, 2*linkpool.CoordinatorTimeout)
 	}
 }

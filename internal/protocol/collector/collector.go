@@ -9,40 +9,25 @@
 //
 // A call (call.go) takes these steps, and repeats them after a hold if it may retry:
 //
-//  1. Find the key's group (directory.go, lookup.go).
-//  2. Wait for room in the window for that group (flow.go).
-//  3. Ask the owners (attempt.go, link.go, progress.go), or one coordinator (coordinated.go).
+//  1. Find the key's group (packages directory and lookup).
+//  2. Wait for room in the window for that group (package flow).
+//  3. Ask the owners (attempt.go, progress.go), or one coordinator (coordinated.go), on the links of package linkpool.
 //  4. Count their votes (count.go), and repair a disagreement (repair.go).
 package collector
 
 import (
-	"errors"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"time"
 
-	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/lookup"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
-
-// ErrRejected is wrapped by the error of a call that no verifier will serve.
-var ErrRejected = errors.New("request rejected")
-
-// Environment performs a collector's I/O. No method blocks or calls the collector.
-type Environment interface {
-	// Open starts to connect link. The driver later calls HandleConnect,
-	// HandleFrame and HandleClose for it.
-	Open(link *Link)
-	// Send queues a frame, also before link is connected. It does not retain frame.
-	Send(link *Link, frame []byte)
-	// Close closes link. The collector ignores its later events.
-	Close(link *Link)
-	// IsStalled reports whether the network is known to lose the packets of link.
-	IsStalled(link *Link) bool
-}
 
 // Config holds a collector's inputs.
 type Config struct {
@@ -53,54 +38,69 @@ type Config struct {
 	IsCoordinated bool
 }
 
-// Collector holds the calls and connections of one identity.
+// Collector holds the calls of one identity.
 type Collector struct {
 	Config
-	now      time.Time
-	isClosed bool
-	timers   timerHeap
-	groups   map[topology.GroupID]*group
-	// endpointLinks serve lookups at the seeds, and calls with an Endpoint.
-	endpointLinks map[linkAddress]*Link
-	lookups       lookupState
-	// attempts has the open attempts, and byID indexes them.
-	attempts   []*attempt
-	byID       map[clientwire.RequestID]*attempt
-	requestIDs requestIDSource
-	// verifiedProofs spares the calls that share a new equivocator a second check.
-	verifiedProofs map[certificate.Evidence]struct{}
+	clock          *timing.Clock
+	pool           *linkpool.Pool
+	flows          *flow.Controller
+	lookups        *lookup.Resolver
+	attempts       attemptTable
+	requestIDs     requestIDSource
+	proofs         proofCache
+	isClosed       bool
 	finished       []*Call
 	lastResultAt   time.Time
 	signatureCheck *SignatureCheck
 
 	// These are reused, so that a call allocates little more than its result.
-	idleAttempts []*attempt
-	coder        codec.Coder
-	decoder      clientwire.Decoder
-	voteRequest  clientwire.VoteRequest
-	frame        []byte
+	coder       codec.Coder
+	decoder     clientwire.Decoder
+	voteRequest clientwire.VoteRequest
+	frame       []byte
 }
 
 // New returns a collector without connections.
 func New(config Config) *Collector {
-	return &Collector{
-		Config:         config,
-		requestIDs:     newRequestIDSource(config.Random),
-		groups:         make(map[topology.GroupID]*group),
-		endpointLinks:  make(map[linkAddress]*Link),
-		byID:           make(map[clientwire.RequestID]*attempt),
-		verifiedProofs: make(map[certificate.Evidence]struct{}),
-	}
+	c := &Collector{Config: config, clock: new(timing.Clock), requestIDs: newRequestIDSource(config.Random), proofs: make(proofCache)}
+	c.attempts.byID = make(map[clientwire.RequestID]*attempt)
+	c.pool = linkpool.New(c.clock, config.Directory, config.Environment, config.Random)
+	c.flows = flow.NewController(c.clock, config.Random)
+	c.lookups = lookup.NewResolver(lookup.Config{
+		Clock: c.clock, Directory: config.Directory, Pool: c.pool, Random: config.Random,
+		IssueID: c.requestIDs.issueID, HandleAddresses: c.applyNewerAddresses,
+	})
+	return c
 }
 
 // SetTime sets the time of the following events.
-func (c *Collector) SetTime(now time.Time) { c.now = now }
+func (c *Collector) SetTime(now time.Time) { c.clock.SetTime(now) }
 
-func (c *Collector) isDue(deadline time.Time) bool { return !c.now.Before(deadline) }
+// GetNextTick returns when Tick must run, or false if nothing waits.
+func (c *Collector) GetNextTick() (time.Time, bool) { return c.clock.GetNextTick() }
+
+// Tick handles the timeouts that are due.
+func (c *Collector) Tick() { c.clock.Tick() }
+
+// Refresh reads the addresses and the placements that are not entirely sealed. It
+// calls done once, during an event.
+func (c *Collector) Refresh(done func(error)) { c.lookups.Refresh(done) }
+
+// RefreshIfStale keeps the directory current while no calls arrive.
+func (c *Collector) RefreshIfStale() { c.lookups.RefreshIfStale() }
+
+// Connect opens the links that a call for a key of the group would use, and
+// returns them. The group must be one of Directory.ListGroups.
+func (c *Collector) Connect(id topology.GroupID) []*Link {
+	return c.pool.GetOrAddGroup(id, topology.Layout{Replicas: c.Directory.GetReplicas()}).Connect(c.IsCoordinated)
+}
+
+// CloseIdleLink frees a file descriptor for another connection of the process, if any link is idle.
+func (c *Collector) CloseIdleLink() { c.pool.CloseIdleLink() }
 
 // Start begins call.
 func (c *Collector) Start(call *Call) {
-	call.timer.owner = call
+	call.collector, call.timer.Handler = c, (*pendingCall)(call)
 	c.route(call)
 }
 
@@ -110,14 +110,12 @@ func (c *Collector) Cancel(call *Call, cause error) { c.finish(call, cause) }
 // Close ends the open calls, and makes later ones fail. The driver closes the links.
 func (c *Collector) Close() {
 	c.isClosed = true
-	for _, pending := range slices.Clone(c.timers) { // every open call has a timer
-		if call, isCall := pending.owner.(*Call); isCall {
-			c.finish(call, net.ErrClosed)
+	for _, handler := range c.clock.ListHandlers() { // every open call has a timer
+		if call, isCall := handler.(*pendingCall); isCall {
+			c.finish((*Call)(call), net.ErrClosed)
 		}
 	}
-	for _, open := range slices.Clone(c.lookups.open) {
-		c.endLookup(open, outcome{err: net.ErrClosed})
-	}
+	c.lookups.Close()
 }
 
 // TakeFinished appends to calls those that have finished since it was last called.
@@ -129,4 +127,12 @@ func (c *Collector) TakeFinished(calls []*Call) []*Call {
 }
 
 // CountOpenAttempts returns the number of calls that wait for verifiers' replies.
-func (c *Collector) CountOpenAttempts() int { return len(c.attempts) }
+func (c *Collector) CountOpenAttempts() int { return len(c.attempts.open) }
+
+// IsDraining reports whether closing now could keep a decided certificate from an
+// owner that did not vote in time, typically because its handshake is still running.
+// Such an owner would lack the key until anti-entropy, and might endorse a second digest
+// meanwhile. That is safe, but refusals would list that digest as possibly accepted.
+func (c *Collector) IsDraining() bool {
+	return !c.clock.IsDue(c.lastResultAt.Add(maxDrainTime)) && c.pool.HasOpenVoteRequests()
+}

@@ -26,7 +26,7 @@ func TestCallTakesTheDescriptorsOfAnotherGroup(t *testing.T) {
 		h.HandleClose(to.link, syscall.EMFILE)
 		h.endEvent()
 	}
-	require.Equal(t, "open links of the other group", h.groups[1].countOpenLinks(), 2)
+	require.Equal(t, "open links of the other group", h.pool.GetGroup(1).CountOpenLinks(), 2)
 	h.endorse(h.waitForRequests()[:3], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 }

@@ -7,6 +7,9 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -26,12 +29,12 @@ func (h *harness) answerRounds(roundCount int, load clientwire.Load) {
 
 func TestFullWindowSendsTheNewestCallNext(t *testing.T) {
 	h := newConnectedHarness(t)
-	calls := h.startCalls(initialWindow + 10)
-	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), initialWindow)
+	calls := h.startCalls(flow.InitialWindow + 10)
+	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), flow.InitialWindow)
 	h.endorse(h.takeRequests()[:testReplicas], clientwire.LoadNormal)
 	h.answerRounds(1, clientwire.LoadNormal)
 	require.Equal(t, "isDone of the newest waiting call", calls[len(calls)-1].isDone, true)
-	require.Equal(t, "isDone of the oldest waiting call", calls[initialWindow].isDone, false)
+	require.Equal(t, "isDone of the oldest waiting call", calls[flow.InitialWindow].isDone, false)
 }
 
 func TestWindowShrinksUnderCongestionAndGrowsAgain(t *testing.T) {
@@ -53,7 +56,7 @@ func TestGroupWithoutAMajorityGetsOneAttemptAtATime(t *testing.T) {
 			h := newConnectedHarness(t)
 			calls := h.startCalls(200)
 			failFor := func(duration time.Duration) (attemptCount int) {
-				for end := h.now.Add(duration); h.now.Before(end); {
+				for end := h.clock.Now().Add(duration); h.clock.Now().Before(end); {
 					requests := h.waitForRequests()
 					votes := selectRequests[*clientwire.VoteRequest](requests)
 					attemptCount += len(votes) / testReplicas
@@ -66,11 +69,11 @@ func TestGroupWithoutAMajorityGetsOneAttemptAtATime(t *testing.T) {
 			if count := failFor(20 * time.Second); count < 13 || count > 40 {
 				t.Errorf("200 calls made %d attempts in 20 s, expected 13 to 40", count)
 			}
-			for start := h.now; slices.ContainsFunc(calls, func(call *testCall) bool { return !call.isDone }); {
+			for start := h.clock.Now(); slices.ContainsFunc(calls, func(call *testCall) bool { return !call.isDone }); {
 				requests := h.waitForRequests()
 				h.answerLookups(selectRequests[*clientwire.Lookup](requests))
 				h.endorse(selectRequests[*clientwire.VoteRequest](requests), clientwire.LoadNormal)
-				if elapsed := h.now.Sub(start); elapsed > 3*maxRetryDelay/2 {
+				if elapsed := h.clock.Now().Sub(start); elapsed > 3*timing.MaxRetryDelay/2 {
 					t.Fatalf("a call is still open %v after the group recovered", elapsed)
 				}
 			}
@@ -88,12 +91,12 @@ func TestOverloadedKeyDoesNotPauseItsGroup(t *testing.T) {
 
 func TestBacklogDropsEndedCallsAboveALongOne(t *testing.T) {
 	h := newConnectedHarness(t)
-	h.startCalls(initialWindow + 1)
+	h.startCalls(flow.InitialWindow + 1)
 	for range 10_000 {
 		h.startCall(true, time.Microsecond)
 		h.advanceTime(time.Microsecond)
 	}
-	if count := len(h.groups[0].flows[""].backlog); count > 100 {
+	if count := h.getFlowStatus().BacklogLength; count > 100 {
 		t.Errorf("the backlog has %d elements for one waiting call, expected at most 100", count)
 	}
 }
@@ -108,13 +111,13 @@ func TestUnresponsiveOwnerIsSkippedAndThenDialedAgain(t *testing.T) {
 		return requests[testReplicas-1:]
 	}
 	var unanswered []request
-	for range 2 * maxLag {
+	for range 2 * linkpool.MaxLag {
 		unanswered = append(unanswered, runCall()...)
 	}
-	require.Equal(t, "the number of requests to the unresponsive owner", len(unanswered), maxLag+1)
-	h.advanceTime(linkTimeout)
+	require.Equal(t, "the number of requests to the unresponsive owner", len(unanswered), linkpool.MaxLag+1)
+	h.advanceTime(linkpool.LinkTimeout)
 	require.Equal(t, "the number of requests when the link closes", len(runCall()), 0)
-	h.advanceTime(maxRetryDelay)
+	h.advanceTime(timing.MaxRetryDelay)
 	require.Equal(t, "whether the next request has a new link", runCall()[0].link != unanswered[0].link, true)
 }
 
@@ -135,10 +138,10 @@ func TestOwnerThatHasJustFailedIsDialedOnlyIfNeeded(t *testing.T) {
 
 func TestVerifierForgetsTheFlowOfAnIdleClient(t *testing.T) {
 	h := newConnectedHarness(t)
-	call := &Call{Certificate: h.startCall(true, 0).Certificate, Client: "client/a", Deadline: h.now.Add(time.Second), Done: func(*certificate.Result, error) {}}
+	call := &Call{Certificate: h.startCall(true, 0).Certificate, Client: "client/a", Deadline: h.clock.Now().Add(time.Second), Done: func(*certificate.Result, error) {}}
 	h.Start(call)
 	h.answerRounds(1, clientwire.LoadNormal)
-	require.Equal(t, "the number of flows", len(h.groups[0].flows), 2)
-	h.advanceTime(flowRetention)
-	require.Equal(t, "the number of flows later", len(h.groups[0].flows), 1)
+	require.Equal(t, "the number of flows", h.flows.CountFlows(), 2)
+	h.advanceTime(flow.Retention)
+	require.Equal(t, "the number of flows later", h.flows.CountFlows(), 1)
 }

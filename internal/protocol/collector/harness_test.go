@@ -13,6 +13,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -48,6 +49,10 @@ func newHarness(t *testing.T, replicas, seedCount int) *harness {
 	for id := range topology.NodeID(seedCount) {
 		seeds = append(seeds, id.String())
 	}
+	return newHarnessWithSeeds(t, replicas, seeds...)
+}
+
+func newHarnessWithSeeds(t *testing.T, replicas int, seeds ...string) *harness {
 	h := &harness{t: t, replicas: cmp.Or(replicas, testReplicas), addressBookVersion: 1}
 	h.Collector = New(Config{Directory: NewDirectory(seeds, replicas), Environment: environment{h}, Random: rand.New(rand.NewPCG(1, 2))})
 	h.SetTime(time.Unix(1_800_000_000, 0))
@@ -58,7 +63,12 @@ func newHarness(t *testing.T, replicas, seedCount int) *harness {
 func newConnectedHarness(t *testing.T) *harness { return connectHarness(t, testReplicas) }
 
 func connectHarness(t *testing.T, replicas int) *harness {
-	h := newHarness(t, replicas, replicas)
+	return newHarness(t, replicas, replicas).getFirstVerdict()
+}
+
+func (h *harness) getFlowStatus() flow.Status { return h.flows.GetOrAddFlow(flow.Key{}).GetStatus() }
+
+func (h *harness) getFirstVerdict() *harness {
 	h.Refresh(func(error) {})
 	h.answerLookups(h.takeRequests())
 	call := h.startCall(true, time.Minute)
@@ -115,7 +125,7 @@ func (h *harness) endEvent() {
 
 // advanceTime runs each timer at its deadline.
 func (h *harness) advanceTime(duration time.Duration) {
-	end := h.now.Add(duration)
+	end := h.clock.Now().Add(duration)
 	for next, isWaiting := h.GetNextTick(); isWaiting && !next.After(end); next, isWaiting = h.GetNextTick() {
 		h.SetTime(next)
 		h.endEvent()
@@ -131,7 +141,7 @@ func (h *harness) waitForRequests() []request {
 		if !isWaiting {
 			h.t.Fatal("the collector has no timer, expected it to send a request")
 		}
-		h.advanceTime(next.Sub(h.now))
+		h.advanceTime(next.Sub(h.clock.Now()))
 	}
 	return h.takeRequests()
 }
@@ -153,7 +163,7 @@ func (h *harness) startCallInEpoch(epoch uint64, retries bool, timeout time.Dura
 		Certificate: &certificate.Certificate{
 			Key: certificate.Key{Committee: "payments", Epoch: epoch, Round: uint64(h.requestIDs.count)}, Signatures: make([]certificate.Signature, 1),
 		},
-		Deadline: h.now.Add(timeout), Retries: retries,
+		Deadline: h.clock.Now().Add(timeout), Retries: retries,
 		Done: func(*certificate.Result, error) {
 			require.Equal(h.t, "isDone before Done", call.isDone, false)
 			call.isDone = true
@@ -171,7 +181,7 @@ func (h *harness) getNode(link *Link) topology.NodeID {
 }
 
 func (h *harness) deliverFrame(link *Link, frame []byte) {
-	if !link.isConnected {
+	if !link.IsConnected() {
 		h.requireNoError(h.HandleConnect(link, h.getNode(link), 0))
 	}
 	h.requireNoError(h.HandleFrame(link, frame))

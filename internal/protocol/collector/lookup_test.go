@@ -10,6 +10,8 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/directory"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/lookup"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -17,7 +19,7 @@ func TestCallsShareALookupThatEndsAtItsFirstReply(t *testing.T) {
 	h := newHarness(t, 0, testReplicas)
 	h.startCalls(10)
 	lookups := h.takeRequests()
-	require.Equal(t, "the number of lookup requests", len(lookups), lookupFanOut)
+	require.Equal(t, "the number of lookup requests", len(lookups), lookup.FanOut)
 	h.answerLookups(lookups[2:])
 	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 10)
 }
@@ -72,7 +74,7 @@ func TestFalseGroupSizeDoesNotMakeThreeOfSixVotesAVerdict(t *testing.T) {
 	h := newHarness(t, 0, 6)
 	call := h.startCall(false, time.Minute)
 	h.answerLookups(h.takeRequests()[:1])
-	require.Equal(t, "the assumed size", h.Directory.getReplicas(), 5)
+	require.Equal(t, "the assumed size", h.Directory.GetReplicas(), 5)
 	h.replicas = 6
 	h.endorse(h.takeRequests(), clientwire.LoadNormal)
 	require.ErrorContains(t, call.err, "invalid vote")
@@ -111,11 +113,11 @@ func TestRefreshReadsAllPages(t *testing.T) {
 func TestRevokedNodeCannotHideItsRevocation(t *testing.T) {
 	for _, isCoordinated := range []bool{false, true} {
 		for revoked := range topology.NodeID(testReplicas) {
-			h := newHarness(t, testReplicas, 1)
-			h.IsCoordinated, h.Directory.seeds = isCoordinated, []string{revoked.String()}
-			interval := minRefreshInterval
+			h := newHarnessWithSeeds(t, testReplicas, revoked.String())
+			h.IsCoordinated = isCoordinated
+			interval := directory.MinRefreshInterval
 			if isCoordinated {
-				interval = maxRefreshInterval // a coordinator's response has no address book version
+				interval = directory.MaxRefreshInterval // a coordinator's response has no address book version
 			}
 			for range 10 {
 				h.startCall(false, time.Minute)
@@ -128,7 +130,7 @@ func TestRevokedNodeCannotHideItsRevocation(t *testing.T) {
 			h.startCall(false, time.Minute)
 			h.startCallInEpoch(2, false, time.Minute)
 			for _, to := range h.takeRequests() {
-				if to.link.isConnected && to.link.Node == revoked {
+				if to.link.IsConnected() && to.link.Node == revoked {
 					t.Errorf("isCoordinated %t: %T went to %s on the connection with its revoked key", isCoordinated, to.message, revoked)
 				}
 			}
@@ -168,7 +170,7 @@ func TestCoordinatedClientRefreshesOnceAfterALookupLinkCloses(t *testing.T) {
 	lookups := h.takeRequests()
 	h.answerLookups(lookups)
 	countLookups := func() int {
-		h.advanceTime(minRefreshInterval)
+		h.advanceTime(directory.MinRefreshInterval)
 		call, to := h.startCall(false, time.Minute), h.takeRequests()[0]
 		result := &certificate.Result{Verdict: certificate.VerdictAccept, Reason: certificate.ReasonQuorumMet}
 		h.deliverFrame(to.link, codec.Append(nil, &clientwire.Response{ID: to.id, Result: result}))

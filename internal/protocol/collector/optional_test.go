@@ -6,6 +6,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/flow"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -47,7 +48,7 @@ func TestDeclinedRequestsAreNotRepeatedWhileAllOwnersAreEquallySlow(t *testing.T
 	h.endorse(required[1:], clientwire.LoadNormal)
 	h.requireReason(call, certificate.ReasonQuorumMet)
 	h.requireVoteRequests(0, 0)
-	require.Equal(t, "whether the window has shrunk", h.groups[0].flows[""].window < initialWindow, false)
+	require.Equal(t, "whether the window has shrunk", h.getFlowStatus().Window < flow.InitialWindow, false)
 }
 
 func TestDeclinedRequestsAreRepeatedWhenNeeded(t *testing.T) {

@@ -10,15 +10,17 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/directory"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
 func TestSilentOwnerDoesNotPreventARedial(t *testing.T) {
 	h := newConnectedHarness(t)
 	for slot := range 2 {
-		o := &h.groups[0].owners[slot]
-		h.HandleClose(o.voteLink, syscall.ECONNRESET)
-		o.redialAt = h.now.Add(time.Minute)
+		for range 4 { // the backoff then exceeds progressCheckInterval
+			h.HandleClose(h.pool.GetGroup(0).OpenVoteLink(slot, true), syscall.ECONNRESET)
+		}
 	}
 	call := h.startCall(false, time.Minute)
 	h.endorse(h.takeRequests()[:2], clientwire.LoadNormal)
@@ -33,7 +35,7 @@ func TestOnlyStalledLinksAreReplaced(t *testing.T) {
 	for _, to := range h.takeRequests()[:3] {
 		h.stalledLinks = append(h.stalledLinks, to.link)
 	}
-	h.advanceTime(minStallTime)
+	h.advanceTime(linkpool.MinStallTime)
 	requests := h.takeRequests()
 	require.Equal(t, "the number of repeated requests", len(requests), 3)
 	h.endorse(requests, clientwire.LoadNormal)
@@ -61,8 +63,8 @@ func TestGroupWithoutLinksTakesDescriptorsFromAnIdleOne(t *testing.T) {
 			requireError(t, call, syscall.EMFILE)
 			continue
 		}
-		require.Equal(t, "the idle group's link count", h.groups[1].countOpenLinks(), 3)
-		h.advanceTime(descriptorReleaseDelay)
+		require.Equal(t, "the idle group's link count", h.pool.GetGroup(1).CountOpenLinks(), 3)
+		h.advanceTime(linkpool.DescriptorReleaseDelay)
 		h.endorse(h.takeRequests(), clientwire.LoadNormal)
 		h.requireReason(call, certificate.ReasonQuorumMet)
 	}
@@ -129,21 +131,21 @@ func TestIdleCoordinatorLinkGivesUpItsDescriptor(t *testing.T) {
 		h := newHarness(t, testReplicas, 1)
 		h.Refresh(func(error) {})
 		h.answerLookups(h.takeRequests())
-		idle := h.getOrAddGroup(1, topology.Layout{Replicas: testReplicas}).openVerifyLink(h.Collector, 0)
+		idle := h.pool.GetOrAddGroup(1, topology.Layout{Replicas: testReplicas}).OpenVerifyLink(0)
 		h.requireNoError(h.HandleConnect(idle, idle.Node, 0))
 		h.startCall(false, time.Minute)
 		for _, to := range h.takeRequests()[1:] {
 			h.HandleClose(to.link, cause)
 			h.endEvent()
 		}
-		require.Equal(t, "the idle link is closed", idle.isClosed, true)
+		require.Equal(t, "the idle link is closed", !idle.IsOpen(), true)
 	}
 }
 
 func TestIdleClientRefreshesItsDirectory(t *testing.T) {
 	h := newHarness(t, testReplicas, 1)
 	countRequests := func() int {
-		h.advanceTime(maxRefreshInterval)
+		h.advanceTime(directory.MaxRefreshInterval)
 		h.RefreshIfStale()
 		return len(h.takeRequests())
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/model/attestation"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 )
 
 // VoteChecker verifies one vote of a receipt, as receipt.Checker does.
@@ -44,15 +45,15 @@ func (c *Collector) deferToSignatureCheck(link *Link, vote *clientwire.Vote) boo
 	if vote.Verdict != certificate.VerdictAccept {
 		return false
 	}
-	a, _ := c.findAwaiting(link, vote.ID)
+	a, _ := c.attempts.findAwaiting(link, vote.ID)
 	if a == nil || a.phase != phaseVoting || !a.call.IncludeReceipt {
 		return false
 	}
 	check, attested := &SignatureCheck{link: link, vote: *vote}, new(clientwire.Attestation)
 	check.vote.Marks, check.vote.Signers, check.vote.Attestation, check.vote.Attested = nil, bytes.Clone(vote.Signers), nil, attested
 	check.err = codec.Decode(bytes.Clone(vote.Attestation), attested)
-	attested.FillFromVote(a.call.Certificate, a.flow.group.layout, link.Node, vote)
-	attested.Vote.KeyGeneration = uint64(link.keyGeneration)
+	attested.FillFromVote(a.call.Certificate, a.group.Layout, link.Node, vote)
+	attested.Vote.KeyGeneration = uint64(link.GetKeyGeneration())
 	a.checks.waiting = append(a.checks.waiting, check)
 	c.startSignatureCheck(a)
 	return true
@@ -62,7 +63,7 @@ func (c *Collector) deferToSignatureCheck(link *Link, vote *clientwire.Vote) boo
 // The end of each check calls it again, so none waits forever.
 func (c *Collector) startSignatureCheck(a *attempt) {
 	q := &a.checks
-	if len(q.waiting) > 0 && (q.runningCount == 0 || a.voted.Count()+q.runningCount < a.flow.group.layout.Majority()) {
+	if len(q.waiting) > 0 && (q.runningCount == 0 || a.voted.Count()+q.runningCount < a.group.Layout.Majority()) {
 		c.signatureCheck, q.waiting = q.waiting[0], q.waiting[1:]
 		q.runningCount++
 	}
@@ -81,11 +82,11 @@ func (c *Collector) TakeSignatureCheck() *SignatureCheck {
 func (c *Collector) HandleSignatureCheck(check *SignatureCheck) {
 	if check.err == nil {
 		c.handleVote(check.link, &check.vote)
-	} else if a, slot := c.takeAnswer(check.link, check.vote.ID); a != nil {
+	} else if a, slot := c.attempts.takeAnswer(check.link, check.vote.ID); a != nil {
 		a.serving |= bitset.Only(slot)
-		c.failSlot(a, slot, outcome{err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)}, clientwire.LoadNormal)
+		c.failSlot(a, slot, outcome.Outcome{Err: fmt.Errorf("%s sent no valid signature for the receipt: %w", check.link.Node, check.err)}, clientwire.LoadNormal)
 	}
-	if a := c.byID[check.vote.ID]; a != nil {
+	if a := c.attempts.byID[check.vote.ID]; a != nil {
 		a.checks.runningCount--
 		c.startSignatureCheck(a)
 	}

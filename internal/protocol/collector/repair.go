@@ -43,19 +43,19 @@ func (a *attempt) getUsableVotes() (usable quorum.Slots) {
 }
 
 func (c *Collector) handleProofs(link *Link, m *clientwire.Proofs) {
-	a, _ := c.findAwaiting(link, m.ID)
+	a, _ := c.attempts.findAwaiting(link, m.ID)
 	if a == nil || a.phase != phaseVoting {
 		return
 	}
 	for index := range min(len(m.Evidence), certificate.MaxMembers) {
-		c.addProof(a, &m.Evidence[index])
+		a.addProof(c.proofs, &m.Evidence[index])
 	}
 	c.advanceVoting(a)
 }
 
 // addProof keeps one proof per signer. A conflict on the call's own key replaces
 // another proof, because it lets owners refuse while the registry group is down.
-func (c *Collector) addProof(a *attempt, proof *certificate.Evidence) {
+func (a *attempt) addProof(cache proofCache, proof *certificate.Evidence) {
 	r, signed := &a.repair, a.call.Certificate
 	var positions clientwire.Positions
 	for position := range signed.Signatures {
@@ -67,7 +67,7 @@ func (c *Collector) addProof(a *attempt, proof *certificate.Evidence) {
 	isNew := index < 0 && len(r.Proofs) < certificate.MaxMembers || index >= 0 && proof.Key == signed.Key && r.Proofs[index].Key != signed.Key
 	// A client does not know its mesh's name, and owners ignore a proof from another mesh.
 	// Such a proof must not make every honest vote unusable.
-	if positions == 0 || !isNew || !attestation.HasValidSignature(signed, proof.Mesh, proof.PublicKey) || !c.verifyProof(proof) {
+	if positions == 0 || !isNew || !attestation.HasValidSignature(signed, proof.Mesh, proof.PublicKey) || !cache.verifyProof(proof) {
 		return
 	}
 	if index < 0 {
@@ -78,17 +78,20 @@ func (c *Collector) addProof(a *attempt, proof *certificate.Evidence) {
 	r.accused, r.informed = r.accused|positions, 0
 }
 
-func (c *Collector) verifyProof(proof *certificate.Evidence) (isValid bool) {
-	if _, isVerified := c.verifiedProofs[*proof]; isVerified {
+// proofCache spares the calls that share a new equivocator a second check.
+type proofCache map[certificate.Evidence]struct{}
+
+func (cache proofCache) verifyProof(proof *certificate.Evidence) (isValid bool) {
+	if _, isVerified := cache[*proof]; isVerified {
 		return true
 	}
 	if proof.Verify() != nil {
 		return false
 	}
-	if len(c.verifiedProofs) == maxVerifiedProofs {
-		clear(c.verifiedProofs)
+	if len(cache) == maxVerifiedProofs {
+		clear(cache)
 	}
-	c.verifiedProofs[*proof] = struct{}{}
+	cache[*proof] = struct{}{}
 	return true
 }
 
@@ -98,7 +101,7 @@ func (c *Collector) verifyProof(proof *certificate.Evidence) (isValid bool) {
 func (c *Collector) repairVotes(a *attempt) {
 	r := &a.repair
 	outdated := a.voted &^ a.getUsableVotes() &^ r.informed
-	if a.voted.Count() >= a.flow.group.layout.Majority() {
+	if a.voted.Count() >= a.group.Layout.Majority() {
 		longest := a.votes[findLongestLog(a.votes, a.voted)].Checkpoint.Size
 		r.RegistrySize = max(r.RegistrySize, longest)
 		outdated = a.voted &^ r.informed

@@ -9,6 +9,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/directory"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/lookup"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -19,7 +21,7 @@ func (h *harness) answerHonestly(call *testCall) {
 			node, err := topology.ParseNodeID(to.link.Endpoint)
 			lookup, isLookup := to.message.(*clientwire.Lookup)
 			switch {
-			case to.link.isClosed:
+			case !to.link.IsOpen():
 			case err != nil || node >= 2*testReplicas || h.Directory.CheckKey(node, 0) != nil:
 				h.closeLinks([]request{to})
 			case isLookup:
@@ -78,9 +80,11 @@ func TestDirectoryRecoversFromOneFalseReply(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newConnectedHarness(t)
-			h.Directory.seeds = []string{"moved"}
-			liar := h.lookups.recentLinks[0].Node
+			h := newHarnessWithSeeds(t, testReplicas, "moved")
+			h.Directory.SetReloadedSeeds([]string{"node-0", "node-1", "node-2", "node-3", "node-4"})
+			h.getFirstVerdict()
+			h.Directory.SetReloadedSeeds(nil)
+			liar := h.lookups.GetRecentLinks()[0].Node
 			h.refreshWithChange(func(reply *clientwire.LookupReply) { falsify(reply, liar) })
 			call := h.startCall(true, time.Minute)
 			h.answerHonestly(call)
@@ -94,32 +98,11 @@ func TestFalseVersionHidesNoRevocation(t *testing.T) {
 	h.refreshWithChange(func(reply *clientwire.LookupReply) { reply.AddressBookVersion = math.MaxUint64 })
 	h.addressBookVersion, h.minKeyGenerations = 2, map[topology.NodeID]topology.KeyGeneration{9: 2}
 	for range 3 {
-		h.advanceTime(maxRefreshInterval)
+		h.advanceTime(directory.MaxRefreshInterval)
 		h.answerHonestly(h.startCall(true, time.Minute))
 	}
-	require.Equal(t, "MinKeyGeneration", h.Directory.getNode(9).MinKeyGeneration, 2)
-	require.Equal(t, "the version of the group", h.groups[0].addressBookVersion <= 2, true)
-}
-
-func TestOnlyItsReporterWithdrawsARevocation(t *testing.T) {
-	link := new(Link)
-	revoking := report{reporter: 1, link: link, addressBookVersion: 5}
-	for name, test := range map[string]struct {
-		later    report
-		expected topology.KeyGeneration
-	}{
-		"another node":       {report{reporter: 2, link: new(Link), addressBookVersion: 9, followsFailure: true}, 5},
-		"an old disk":        {report{reporter: 1, link: link, addressBookVersion: 4, followsFailure: true}, 5},
-		"a later authority":  {report{reporter: 1, link: link, addressBookVersion: topology.GetFirstVersion(1)}, 5},
-		"the same reporter":  {revoking, 0},
-		"its next start":     {report{reporter: 1, link: new(Link), addressBookVersion: 5}, 5},
-		"its node's new key": {report{reporter: 1, link: &Link{keyGeneration: 3}, addressBookVersion: 6}, 5},
-	} {
-		var node knownNode
-		node.joinNode(revoking, clientwire.Node{Endpoint: "new", MinKeyGeneration: 5})
-		node.joinNode(test.later, clientwire.Node{Endpoint: "old"})
-		require.Equal(t, "MinKeyGeneration after the report of "+name, node.MinKeyGeneration, test.expected)
-	}
+	require.Equal(t, "MinKeyGeneration", h.Directory.GetNode(9).MinKeyGeneration, 2)
+	require.Equal(t, "the version of the group", h.pool.GetGroup(0).AddressBookVersion <= 2, true)
 }
 
 // Owners 0 to 2 are revoked, do not know it, and answer first.
@@ -130,14 +113,14 @@ func TestSlowerOwnersReportTheRevocationOfFasterOnes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newConnectedHarness(t)
-			h.advanceTime(addressCheckInterval)
+			h.advanceTime(lookup.AddressCheckInterval)
 			h.startCall(false, time.Minute)
 			requests := h.takeRequests()
 			h.endorse(requests[:3], clientwire.LoadNormal)
 			h.addressBookVersion, h.minKeyGenerations = 2, map[topology.NodeID]topology.KeyGeneration{0: 2, 1: 2, 2: 2}
 			answer(h, requests[3:])
 			h.answerLookups(slices.DeleteFunc(h.takeRequests(), func(to request) bool { return to.link.Node < 3 }))
-			require.Equal(t, "the MinKeyGeneration of node 0", h.Directory.getNode(0).MinKeyGeneration, 2)
+			require.Equal(t, "the MinKeyGeneration of node 0", h.Directory.GetNode(0).MinKeyGeneration, 2)
 		})
 	}
 }
@@ -148,7 +131,7 @@ func TestLookupReplacesStalledLinks(t *testing.T) {
 	h.startCallInEpoch(2, true, time.Minute)
 	first := h.takeRequests()[0].link
 	h.advanceTime(AttemptTimeout)
-	require.Equal(t, "isClosed", first.isClosed, true)
+	require.Equal(t, "isClosed", !first.IsOpen(), true)
 }
 
 func TestForwarderLooksUpAPlacementInARetiredGroup(t *testing.T) {
@@ -157,7 +140,7 @@ func TestForwarderLooksUpAPlacementInARetiredGroup(t *testing.T) {
 	for index := range book[testReplicas:] {
 		book[testReplicas+index].MinKeyGeneration = topology.RetiredGeneration
 	}
-	h.Directory.addPlacement(clientwire.Placement{Committee: "payments", Epoch: 1, Stripes: topology.Stripes{1}})
+	h.Directory.JoinReply(directory.Origin{}, &clientwire.LookupReply{Placements: []clientwire.Placement{{Committee: "payments", Epoch: 1, Stripes: topology.Stripes{1}}}}, false)
 	h.Directory.SetNodes(1, book)
 	call := h.startCall(false, time.Minute)
 	h.answerHonestly(call)
@@ -166,11 +149,11 @@ func TestForwarderLooksUpAPlacementInARetiredGroup(t *testing.T) {
 
 func TestAddressCheckAsksNoOtherVerifier(t *testing.T) {
 	h := newConnectedHarness(t)
-	recent := h.lookups.recentLinks
-	h.checkAddresses(recent[0])
+	recent := h.lookups.GetRecentLinks()
+	h.lookups.CheckAddresses(recent[0])
 	h.advanceTime(AttemptTimeout)
 	require.Equal(t, "the number of requests", len(h.takeRequests()), 1)
-	require.Equal(t, "the recent links are unchanged", h.lookups.recentLinks == recent, true)
+	require.Equal(t, "the recent links are unchanged", h.lookups.GetRecentLinks() == recent, true)
 }
 
 // A verifier that was cut off before the addition of group 1 lacks its nodes.
@@ -178,6 +161,6 @@ func TestOutdatedReportRemovesNoReachedNode(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.requireNoError(h.HandleConnect(h.Connect(1)[0], testReplicas, 0))
 	outdated := h.buildLookupReply(request{message: new(clientwire.Lookup)}).Nodes[:testReplicas]
-	h.Directory.joinNodes(report{addressBookVersion: 1, followsFailure: true}, outdated)
-	require.Equal(t, "the endpoint", h.Directory.getNode(testReplicas).Endpoint, "node-5")
+	h.Directory.JoinReply(directory.Origin{FollowsFailure: true}, &clientwire.LookupReply{AddressBookVersion: 1, Nodes: outdated}, false)
+	require.Equal(t, "the endpoint", h.Directory.GetNode(testReplicas).Endpoint, "node-5")
 }

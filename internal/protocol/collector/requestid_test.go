@@ -15,7 +15,7 @@ func TestRevertedCollectorCountsNoVoteOnAnotherCertificate(t *testing.T) {
 	first := original.startCall(false, time.Minute)
 	conflict := *first.Certificate
 	conflict.HeadDigest[0]++
-	call := &testCall{Call: Call{Certificate: &conflict, Deadline: reverted.now.Add(time.Minute)}}
+	call := &testCall{Call: Call{Certificate: &conflict, Deadline: reverted.clock.Now().Add(time.Minute)}}
 	call.Done = func(*certificate.Result, error) { call.isDone = true }
 	reverted.Start(&call.Call)
 	requests, delayed := reverted.takeRequests(), original.takeRequests()

@@ -8,6 +8,8 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/lookup"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
 
@@ -18,7 +20,7 @@ func TestFailureOfOneKeyDoesNotPauseItsGroup(t *testing.T) {
 		h := newConnectedHarness(t)
 		h.startCall(false, time.Minute)
 		h.abstain(h.takeRequests(), abstention)
-		require.Equal(t, "the flow's failure", h.groups[0].flows[""].failure, outcome{})
+		require.Equal(t, "the flow's failure", h.getFlowStatus().PauseCause, outcome.Outcome{})
 	}
 }
 
@@ -54,7 +56,7 @@ func TestUnknownCommitteeAnswersOnlyCallsFromBeforeTheLookup(t *testing.T) {
 func TestSilentGroupDoesNotBlockALookup(t *testing.T) {
 	h := newConnectedHarness(t)
 	h.startCallInEpoch(2, false, time.Minute)
-	h.advanceTime(lookupHedgeDelay)
+	h.advanceTime(lookup.HedgeDelay)
 	h.answerLookups(slices.DeleteFunc(h.takeRequests(), func(to request) bool { return h.getNode(to.link) < testReplicas }))
 	require.Equal(t, "the number of open attempts", h.CountOpenAttempts(), 1)
 }

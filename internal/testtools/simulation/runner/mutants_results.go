@@ -18,15 +18,15 @@ func init() {
 			{"protocol/collector/count.go", "\tisSplitView :=", "\tif (a.EpochCount == 0) != (b.EpochCount == 0) {\nreturn true\n}\nisSplitView :="},
 		}},
 		mutant{"result: a new deadline after a failed coordinator", []edit{
-			{"protocol/collector/coordinated.go", "c.startVoting(a)", "a.deadline = c.limitToAttempt(a.call.Deadline); c.setTimer(&a.call.timer, a.deadline); c.startVoting(a)"},
+			{"protocol/collector/coordinated.go", "c.startVoting(a)", "a.deadline = c.limitToAttempt(a.call.Deadline); c.clock.SetTimer(&a.call.timer, a.deadline); c.startVoting(a)"},
 		}},
 		mutant{"result: a group size taken from the configuration", []edit{
-			{"protocol/collector/groupsize.go", "return int(s.confirmed.Load())", "return cmp.Or(s.configured, int(s.confirmed.Load()))"},
-			{"protocol/collector/groupsize.go", "case replicas != cmp.Or(s.configured, replicas):", "case false:"},
+			{"protocol/collector/directory/groupsize.go", "return int(s.confirmed.Load())", "return cmp.Or(s.configured, int(s.confirmed.Load()))"},
+			{"protocol/collector/directory/groupsize.go", "case replicas != cmp.Or(s.configured, replicas):", "case false:"},
 			{"protocol/collector/count.go", "vote.Replicas != layout.Replicas || ", ""},
 		}},
 		mutant{"result: a reported group size that outranks the certified one", []edit{
-			{"protocol/collector/groupsize.go", "s.isCertified = true", "s.isCertified = false"},
+			{"protocol/collector/directory/groupsize.go", "s.isCertified = true", "s.isCertified = false"},
 		}},
 		mutant{"result: signed votes that name no request", []edit{
 			{"protocol/coordinator/attest.go", "RequestID: o.AttemptID", "RequestID: 0"},

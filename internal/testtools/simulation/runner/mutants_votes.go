@@ -18,7 +18,7 @@ func init() {
 			{"protocol/coordinator/vote.go", " && c.unsyncedVotes[count].position <= h.GetDurableEnd()", ""},
 		}},
 		mutant{"a vote counted for the wrong node", []edit{
-			{"protocol/collector/link.go", "node != link.Node", "false"},
+			{"protocol/collector/linkpool/link.go", "node != link.Node", "false"},
 		}},
 		mutant{"an owner that stores a client's unverified conflicts", []edit{
 			{"protocol/coordinator/check.go", "if err == nil {", "if err == nil || index >= 0 {"},
@@ -34,7 +34,7 @@ func init() {
 	)
 	progressMutants = append(progressMutants,
 		mutant{"a repair that waits for unresponsive owners", []edit{
-			{"protocol/collector/repair.go", "a.voted.Count() >= a.flow.group.layout.Majority()", "a.getAwaited() == 0 && a.voted != 0"},
+			{"protocol/collector/repair.go", "a.voted.Count() >= a.group.Layout.Majority()", "a.getAwaited() == 0 && a.voted != 0"},
 		}},
 		mutant{"an uncounted vote that fences", []edit{
 			{"protocol/collector/repair.go", "a.votes[slot].Counted&a.repair.accused == 0", "a.votes[slot].Counted&a.repair.accused == 0 && !a.isFenced(slot)"},

@@ -1,4 +1,4 @@
-package collector
+package directory
 
 import (
 	"cmp"
@@ -14,8 +14,8 @@ const unnamedReporter = ^topology.NodeID(0)
 // report is the origin of a list of nodes. Any one verifier's report may be false.
 type report struct {
 	reporter topology.NodeID
-	// link is nil for unnamedReporter.
-	link               *Link
+	// link identifies the connection. It is nil for unnamedReporter.
+	link               any
 	addressBookVersion uint64
 	// followsFailure means that the known addresses have led to no majority.
 	followsFailure bool
@@ -96,7 +96,8 @@ func (n *knownNode) setAddress(r report, endpoint, previousEndpoint string) {
 	n.addressBookVersion, n.reporter, n.isConfirmed = r.addressBookVersion, r.reporter, false
 }
 
-func (d *Directory) markReached(node topology.NodeID) {
+// MarkReached records that a handshake has shown the certificate of node.
+func (d *Directory) MarkReached(node topology.NodeID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	known := d.nodes[node]

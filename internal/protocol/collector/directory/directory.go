@@ -1,4 +1,5 @@
-package collector
+// Package directory holds what a client knows of the mesh: addresses, revoked keys, placements and the group size.
+package directory
 
 import (
 	"cmp"
@@ -10,6 +11,13 @@ import (
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+)
+
+// A directory forgets a committee's lowest epoch beyond maxEpochsPerCommittee,
+// and all placements beyond maxCommittees. Either costs one lookup.
+const (
+	maxEpochsPerCommittee = 4
+	maxCommittees         = 1 << 16
 )
 
 // Directory is what a client knows of the mesh's nodes and placements. It is safe
@@ -37,9 +45,9 @@ type Directory struct {
 	refresh            refreshSchedule
 }
 
-// NewDirectory returns a directory that is filled from the verifiers at seeds.
+// New returns a directory that is filled from the verifiers at seeds.
 // A node passes its mesh's group size as trustedReplicas, and a client passes 0.
-func NewDirectory(seeds []string, trustedReplicas int) *Directory {
+func New(seeds []string, trustedReplicas int) *Directory {
 	seeds = slices.Compact(slices.Sorted(slices.Values(seeds)))
 	return &Directory{
 		seeds: seeds, GroupSize: newGroupSize(trustedReplicas),
@@ -47,6 +55,9 @@ func NewDirectory(seeds []string, trustedReplicas int) *Directory {
 		retiredEndpoints: make(map[string]topology.NodeID),
 	}
 }
+
+// HasSeeds is false on a verifier, which fills its directory with SetNodes.
+func (d *Directory) HasSeeds() bool { return len(d.seeds) > 0 }
 
 // SetReloadedSeeds replaces the seeds that lookups use in addition to the first ones.
 func (d *Directory) SetReloadedSeeds(seeds []string) {
@@ -62,8 +73,8 @@ func (d *Directory) ListSeeds() []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(d.seeds, d.reloadedSeeds))))
 }
 
-// getReplicas returns the group size, or 0 while it is not confirmed.
-func (d *Directory) getReplicas() int { return d.GroupSize.getReplicas() }
+// GetReplicas returns the group size, or 0 while it is not confirmed.
+func (d *Directory) GetReplicas() int { return d.GroupSize.GetReplicas() }
 
 // SetNodes joins the addresses of an address book.
 func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node) {
@@ -72,30 +83,32 @@ func (d *Directory) SetNodes(addressBookVersion uint64, nodes []clientwire.Node)
 	d.joinNodes(report{reporter: unnamedReporter, addressBookVersion: addressBookVersion}, nodes)
 }
 
-// joinReply adds the reply of link to l.
-func (d *Directory) joinReply(l *lookup, link *Link, reply *clientwire.LookupReply) {
+// Origin is the verifier that sent a reply.
+type Origin struct {
+	Node topology.NodeID
+	// Link identifies the connection, and must be comparable.
+	Link any
+	// FollowsFailure means that the known addresses have led to no majority.
+	FollowsFailure bool
+}
+
+// JoinReply adds the reply to a lookup.
+func (d *Directory) JoinReply(origin Origin, reply *clientwire.LookupReply, isPage bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.joinNodes(report{link.Node, link, reply.AddressBookVersion, l.followsFailure}, reply.Nodes)
+	d.joinNodes(report{origin.Node, origin.Link, reply.AddressBookVersion, origin.FollowsFailure}, reply.Nodes)
 	for _, placement := range reply.Placements {
 		d.addPlacement(placement)
 	}
-	if !l.isPage() {
+	if !isPage {
 		return
 	}
-	d.nextEpochID = min(reply.NextEpochID, noPlacements-1)
+	d.nextEpochID = min(reply.NextEpochID, NoPlacements-1)
 	if len(reply.Nodes) > 0 {
 		d.addressBookVersion = reply.AddressBookVersion
 	} else if reply.AddressBookVersion < d.addressBookVersion {
 		d.addressBookVersion = 0 // A false version would hide every later address book.
 	}
-}
-
-// joinAnnouncement adds the nodes that link has sent ahead of a vote.
-func (d *Directory) joinAnnouncement(link *Link, announcement *clientwire.LookupReply) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.joinNodes(report{reporter: link.Node, link: link, addressBookVersion: announcement.AddressBookVersion}, announcement.Nodes)
 }
 
 func (d *Directory) addPlacement(added clientwire.Placement) {
@@ -122,8 +135,8 @@ func (d *Directory) FindStripes(key certificate.Key) topology.Stripes {
 	return nil
 }
 
-// forgetEpoch drops a placement that an owner has contradicted, as after a compaction or a restore.
-func (d *Directory) forgetEpoch(key certificate.Key) {
+// ForgetEpoch drops a placement that an owner has contradicted, as after a compaction or a restore.
+func (d *Directory) ForgetEpoch(key certificate.Key) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if known, isKnown := d.placements[key.Committee]; isKnown {
@@ -131,8 +144,8 @@ func (d *Directory) forgetEpoch(key certificate.Key) {
 	}
 }
 
-// getNode returns a node whose Endpoint is empty if it is unknown.
-func (d *Directory) getNode(id topology.NodeID) clientwire.Node {
+// GetNode returns a node whose Endpoint is empty if it is unknown.
+func (d *Directory) GetNode(id topology.NodeID) clientwire.Node {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.nodes[id].Node
@@ -140,14 +153,14 @@ func (d *Directory) getNode(id topology.NodeID) clientwire.Node {
 
 // CheckKey returns an error if the TLS key of node with that generation is revoked.
 func (d *Directory) CheckKey(node topology.NodeID, generation topology.KeyGeneration) error {
-	if lowest := d.getNode(node).MinKeyGeneration; generation < lowest {
+	if lowest := d.GetNode(node).MinKeyGeneration; generation < lowest {
 		return fmt.Errorf("the key of %s is revoked: it has generation %d, expected at least %d", node, generation, lowest)
 	}
 	return nil
 }
 
-// listNodeIDs returns the known nodes. The caller must not modify the result.
-func (d *Directory) listNodeIDs() []topology.NodeID {
+// ListNodeIDs returns the known nodes. The caller must not modify the result.
+func (d *Directory) ListNodeIDs() []topology.NodeID {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	return d.nodeIDs
@@ -156,17 +169,10 @@ func (d *Directory) listNodeIDs() []topology.NodeID {
 // ListGroups returns, in order, the groups of the known nodes.
 func (d *Directory) ListGroups() []topology.GroupID {
 	groups := make(map[topology.GroupID]bool)
-	if layout := (topology.Layout{Replicas: d.getReplicas()}); layout.Replicas > 0 {
-		for _, id := range d.listNodeIDs() {
+	if layout := (topology.Layout{Replicas: d.GetReplicas()}); layout.Replicas > 0 {
+		for _, id := range d.ListNodeIDs() {
 			groups[layout.Group(id)] = true
 		}
 	}
 	return slices.Sorted(maps.Keys(groups))
-}
-
-func (d *Directory) isEndpointRetired(endpoint string) bool {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	node, isKnown := d.retiredEndpoints[endpoint]
-	return isKnown && d.nodes[node].MinKeyGeneration.IsRetired()
 }

@@ -1,20 +1,18 @@
-package collector
+package directory
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/outcome"
 )
 
 // uncertifiedReplicas is the only size that a mesh may have while no node certificate states one.
 // The first release issued such certificates.
 const uncertifiedReplicas = 5
-
-var errUncertifiedReplicas = errors.New("no node certificate states the group size; run `qcmesh identity renew`")
 
 // GroupSize is what a client knows of the number of owners in a group. A size that is too small would
 // make a minority of votes a verdict, so it comes from the CA, which states it in node certificates.
@@ -36,8 +34,8 @@ func newGroupSize(certified int) *GroupSize {
 	return s
 }
 
-// getReplicas returns the group size, or 0 while it is not confirmed.
-func (s *GroupSize) getReplicas() int { return int(s.confirmed.Load()) }
+// GetReplicas returns the group size, or 0 while it is not confirmed.
+func (s *GroupSize) GetReplicas() int { return int(s.confirmed.Load()) }
 
 // RequireReplicas makes any size but configured an error that names setting. 0 allows any size.
 func (s *GroupSize) RequireReplicas(configured int, setting string) {
@@ -62,15 +60,15 @@ func (s *GroupSize) AddCertified(node topology.NodeID, replicas int) error {
 	return nil
 }
 
-// checkReported checks the size in a lookup reply of node. After an error the reply must not be used.
-func (s *GroupSize) checkReported(node topology.NodeID, replicas int) error {
+// CheckReported checks the size in a lookup reply of node. After an error the reply must not be used.
+func (s *GroupSize) CheckReported(node topology.NodeID, replicas int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := s.checkReplicas(replicas, node.String()+" reports"); err != nil || s.isCertified {
 		return err
 	}
 	if replicas != uncertifiedReplicas {
-		return fmt.Errorf("%s reports groups of %d, but %w", node, replicas, errUncertifiedReplicas)
+		return fmt.Errorf("%s reports groups of %d, but %w", node, replicas, outcome.ErrUncertifiedReplicas)
 	}
 	s.confirmed.Store(uncertifiedReplicas)
 	return nil
@@ -79,10 +77,10 @@ func (s *GroupSize) checkReported(node topology.NodeID, replicas int) error {
 // checkReplicas compares replicas with the certified size or, without one, with the configured size.
 func (s *GroupSize) checkReplicas(replicas int, source string) error {
 	switch {
-	case s.isCertified && replicas != s.getReplicas():
-		return fmt.Errorf("%s groups of %d, but another node's certificate states %d", source, replicas, s.getReplicas())
+	case s.isCertified && replicas != s.GetReplicas():
+		return fmt.Errorf("%s groups of %d, but another node's certificate states %d", source, replicas, s.GetReplicas())
 	case replicas != cmp.Or(s.configured, replicas):
-		return fmt.Errorf("%w: %s is %d, but %s groups of %d; correct or remove that setting", ErrRejected, s.setting, s.configured, source, replicas)
+		return fmt.Errorf("%w: %s is %d, but %s groups of %d; correct or remove that setting", outcome.ErrRejected, s.setting, s.configured, source, replicas)
 	}
 	return nil
 }

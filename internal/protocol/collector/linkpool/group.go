@@ -1,0 +1,116 @@
+package linkpool
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
+)
+
+// Group holds the links to one group of owners.
+type Group struct {
+	ID     topology.GroupID
+	Layout topology.Layout
+	// AttemptCount is the number of open attempts, which the collector maintains.
+	AttemptCount int
+	// AddressBookVersion is at most that of the directory's addresses of the owners.
+	AddressBookVersion uint64
+
+	pool   *Pool
+	owners []owner
+	// coordinatorSlot is the first choice in coordinated mode.
+	coordinatorSlot int
+}
+
+type owner struct {
+	voteLink, verifyLink *Link
+	// After a failure the owner is not dialed until redialAt, which also spreads the
+	// handshakes of all clients after a restart.
+	redialAt     time.Time
+	dialedAt     time.Time
+	failureCount int
+	lastError    error
+}
+
+func (o *owner) delayRedial(p *Pool, cause error) {
+	o.redialAt, o.lastError = p.clock.Now().Add(timing.DrawBackoff(p.random, 2*timing.FirstRetryDelay, o.failureCount)), cause
+	o.failureCount++
+}
+
+// UpdateAddressBookVersion reads AddressBookVersion from the directory.
+func (g *Group) UpdateAddressBookVersion() {
+	g.AddressBookVersion = g.pool.directory.GetAddressBookVersion(g.Layout.Owner(g.ID, 0))
+}
+
+// GetConnectedLink returns the vote link of the owner at slot, or nil unless it is connected.
+func (g *Group) GetConnectedLink(slot int) *Link {
+	if link := g.owners[slot].voteLink; link.IsOpen() && link.isConnected {
+		return link
+	}
+	return nil
+}
+
+// GetDialedAt returns the time of the last dial to the owner at slot.
+func (g *Group) GetDialedAt(slot int) time.Time { return g.owners[slot].dialedAt }
+
+// CloseIfFailed closes the vote link of the owner at slot if it is unusable or stalled.
+func (g *Group) CloseIfFailed(slot int) {
+	g.pool.CloseIfUnusable(g.owners[slot].voteLink)
+	g.pool.CloseIfStalled(g.owners[slot].voteLink)
+}
+
+// OpenVoteLink returns the link to the owner at slot, and opens one if there is none. It returns
+// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently.
+func (g *Group) OpenVoteLink(slot int, isNeeded bool) *Link {
+	link := g.openOwnerLink(slot, &g.owners[slot].voteLink, clientwire.VoteProtocol, isNeeded)
+	if link != nil && link.openCount >= g.AttemptCount+MaxLag {
+		return nil
+	}
+	return link
+}
+
+// OpenVerifyLink returns the link on which the owner at slot coordinates, or nil if that owner has failed recently.
+func (g *Group) OpenVerifyLink(slot int) *Link {
+	return g.openOwnerLink(slot, &g.owners[slot].verifyLink, clientwire.VerifyProtocol, false)
+}
+
+func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded bool) *Link {
+	g.pool.CloseIfUnusable(*link)
+	if (*link).IsOpen() {
+		return *link
+	}
+	o, id := &g.owners[slot], g.Layout.Owner(g.ID, slot)
+	endpoint := g.pool.directory.GetNode(id).Endpoint
+	hasMoved := *link != nil && (*link).Endpoint != endpoint
+	if endpoint == "" || !isNeeded && !hasMoved && !g.pool.clock.IsDue(o.redialAt) {
+		return nil
+	}
+	address := Address{endpoint, protocol}
+	if seed := g.pool.endpointLinks[address]; seed != nil && protocol == clientwire.VoteProtocol && (!seed.isConnected || seed.Node == id) {
+		if g.pool.CloseIfUnusable(seed); !seed.isClosed { // A lookup has already dialed this owner.
+			delete(g.pool.endpointLinks, address)
+			*link, seed.Node, seed.owner = seed, id, o
+			return seed
+		}
+	}
+	*link, o.dialedAt = &Link{Address: address, Node: id, owner: o}, g.pool.clock.Now()
+	g.pool.environment.Open(*link)
+	return *link
+}
+
+// Connect opens the links that a call would use, and returns them.
+func (g *Group) Connect(isCoordinated bool) (links []*Link) {
+	for slot := range g.owners {
+		var link *Link
+		if !isCoordinated {
+			link = g.OpenVoteLink(slot, false)
+		} else if slot == g.coordinatorSlot {
+			link = g.OpenVerifyLink(slot)
+		}
+		if link != nil {
+			links = append(links, link)
+		}
+	}
+	return links
+}
