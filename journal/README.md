@@ -361,6 +361,7 @@ Bugs:
 - [A resolved update still blocked the copy that had it](bugs/resolved-update-blocks-other-copy.md)
 - [A retried move deleted the only journal](bugs/retried-move-deleted-the-journal.md)
 - [A start without the journal moved the store off it](bugs/start-without-journal-moved-the-store.md)
+- [A mount hid acknowledged fences](bugs/mount-hid-acknowledged-fences.md)
 - [A script could stop every committee without a confirmation](bugs/unconfirmed-apply.md)
 
 ## Rehearsals and backups

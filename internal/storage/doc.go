@@ -72,7 +72,7 @@
 // 8-byte integer, and a list starts with its length. Every version keeps the magic, the version
 // field and the checksum where they are.
 //
-//	"qcmeshkv" | version | store ID | log end | log hash |
+//	"qcmeshkv" | version | store ID | log end | log hash | journal salt |
 //	origin | index checkpoint | prune pending |
 //	list of segments (base | end | salt | list of holes (start | end)) |
 //	list of runs (salt | entry count | space count) |
@@ -82,7 +82,7 @@
 // The fork point is the manifest that an Open found without a journal that continues it. It stays until
 // ReleaseJournal. If that journal returns earlier, Open removes the log after the fork point.
 //
-// Version 3 has the salt and the size (0 after Close) of SALT.journal in place of the log version. That
+// Version 3 has the salt and the size (0 after Close) of SALT.journal in place of the log version and the journal salt. That
 // journal is in the data directory, and has only small commits, once each:
 //
 //	position (8) | segment salt (8) | length (4) | records | checksum (4)

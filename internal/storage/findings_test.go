@@ -81,7 +81,7 @@ func TestRollbackOfTheJournalLosesNoCheckpoint(t *testing.T) {
 		store := openMemoryStore(t, combineDirectories(fileSystem, old.fileSystem))
 		if old.expected.durableCount < len(load.puts) && len(old.expected.puts) < len(load.puts) {
 			mismatchCount++
-			require.Equal(t, "findings", store.GetFindings(), JournalMismatched)
+			require.Equal(t, "findings", store.GetFindings(), JournalMismatched|JournalObsolete)
 		}
 		require.Equal(t, "count of Puts", load.verifyPrefix(store), len(load.puts))
 		store.closeStore()
@@ -112,9 +112,9 @@ func TestFindingsLastUntilTheJournalIsReleased(t *testing.T) {
 	}{
 		"missing journal":         {combineDirectories(latest, newMemoryFS(1)), load.copyHistory(), JournalMissing},
 		"old data":                {combineDirectories(old, latest), oldHistory, JournalMismatched},
-		"old journal":             {combineDirectories(latest, old), load.copyHistory(), JournalMismatched},
+		"old journal":             {combineDirectories(latest, old), load.copyHistory(), JournalMismatched | JournalObsolete},
 		"booted backup":           {combineDirectories(level, latest), levelHistory, JournalMismatched},
-		"booted backup ahead":     {combineDirectories(booted, latest), bootedLoad.copyHistory(), JournalMismatched},
+		"booted backup ahead":     {combineDirectories(booted, latest), bootedLoad.copyHistory(), JournalMismatched | JournalObsolete},
 		"copied journal":          {overlayJournals(combineDirectories(latest, newMemoryFS(1)), latest), load.copyHistory(), JournalCopied},
 		"second, older journal":   {overlayJournals(latest.simulateCrash(1), old), load.copyHistory(), JournalCopied},
 		"backup copied over both": {overlayJournals(combineDirectories(old, latest), old), oldHistory, JournalCopied | JournalMismatched},
@@ -148,6 +148,33 @@ func TestMissingJournalIsInherited(t *testing.T) {
 	requireLastingFindings(t, combineDirectories(old, fileSystem), history{}, JournalMissing|JournalMismatched)
 }
 
+// An obsolete journal can be ahead of the store, whose positions start again after a refill.
+func TestObsoleteJournalIsToldFromOneThatIsAhead(t *testing.T) {
+	replaced := formatMemoryFS(t, 1)
+	newWorkload(1, 30).runStore(t, replaced, 20)
+	fileSystem, load := formatMemoryFS(t, 2), newWorkload(2, 30)
+	var copies []*memoryFS
+	for range 3 {
+		load.runStore(t, fileSystem, 2)
+		copies = append(copies, fileSystem.simulateCrash(1))
+	}
+	getFindings := func(data, journal *memoryFS) Findings {
+		store := openMemoryStore(t, combineDirectories(data, journal))
+		defer store.closeStore()
+		return store.GetFindings()
+	}
+	damaged := copies[1].simulateCrash(1)
+	flipByte(damaged, manifestName, 20)
+	for name, data := range map[string]*memoryFS{"intact": copies[1], "damaged": damaged} {
+		require.Equal(t, name+" manifest, later journal", getFindings(data, copies[2]), JournalMismatched)
+		require.Equal(t, name+" manifest, earlier journal", getFindings(data, copies[0]), JournalMismatched|JournalObsolete)
+		require.Equal(t, name+" manifest, replaced journal", getFindings(data, replaced), JournalMismatched|JournalObsolete)
+	}
+	interim := combineDirectories(copies[1], copies[0])
+	load.runStore(t, interim, 2)
+	require.Equal(t, "findings after a further loss of the data", getFindings(newMemoryFS(1), interim), JournalMismatched|JournalObsolete)
+}
+
 func TestLatestDataCanBePutBackUntilTheRelease(t *testing.T) {
 	stateKey := Key{Space: 9}
 	for name, scenario := range map[string]struct {
@@ -159,7 +186,7 @@ func TestLatestDataCanBePutBackUntilTheRelease(t *testing.T) {
 	}{
 		"holding":  {func(w *workload, s *testStore) { w.writeSingleCommits(s, 1) }, 0, [][]byte{[]byte("second")}, true},
 		"copying":  {func(w *workload, s *testStore) { w.writeSingleCommits(s, 20) }, 0, nil, false},
-		"released": {func(_ *workload, s *testStore) { require.NoError(t, s.ReleaseJournal()) }, JournalMismatched, nil, true},
+		"released": {func(_ *workload, s *testStore) { require.NoError(t, s.ReleaseJournal()) }, JournalMismatched | JournalObsolete, nil, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fileSystem, load := formatMemoryFS(t, 1), newWorkload(1, 30)
@@ -242,7 +269,7 @@ func TestJournalThatIsPutBackAfterTheReleaseMismatches(t *testing.T) {
 	store := openMemoryStore(t, unmounted)
 	defer store.closeStore()
 	require.NoError(t, store.ReleaseJournal())
-	verifyImageWithFindings(t, crashImage{"nothing", combineDirectories(unmounted.simulateCrash(0), original), history{}}, OriginFormatted, JournalMismatched)
+	verifyImageWithFindings(t, crashImage{"nothing", combineDirectories(unmounted.simulateCrash(0), original), history{}}, OriginFormatted, JournalMismatched|JournalObsolete)
 }
 
 func TestSalvagedStoreStillMatchesItsJournal(t *testing.T) {

@@ -117,10 +117,10 @@ func TestJournalThatIsBehindTheSegmentNeverRevertsTheStore(t *testing.T) {
 	load.writeSingleCommits(store, 1)
 	store.closeStore()
 	fileSystem.setFile(manifestName, old.getFile(manifestName))
-	for start := range 2 {
+	for start, expectedFindings := range []Findings{JournalMismatched, JournalMismatched | JournalObsolete} {
 		fileSystem = combineDirectories(fileSystem, old)
 		store = openMemoryStore(t, fileSystem)
-		require.Equal(t, fmt.Sprint("findings at start ", start), store.GetFindings(), JournalMismatched)
+		require.Equal(t, fmt.Sprint("findings at start ", start), store.GetFindings(), expectedFindings)
 		require.Equal(t, "count of Puts", load.verifyPrefix(store), len(load.puts))
 		store.closeStore()
 	}

@@ -31,7 +31,7 @@ func (j *journalFile) getName() string { return j.names.Load()[0] }
 // createJournal writes the whole file, so that a commit changes no file metadata. The file gets a
 // journal's name only with first, its first frame.
 func createJournal(directory *storeDirectory, owner []byte, first *frame) (*journalFile, error) {
-	j := &journalFile{journalHeader: journalHeader{rand.Uint64(), owner}, directory: directory}
+	j := &journalFile{journalHeader: journalHeader{rand.Uint64() | 1, owner}, directory: directory}
 	j.names.Store(&[2]string{temporaryJournalName, temporaryJournalName})
 	var err error
 	if j.file, err = directory.createFile(temporaryJournalName); err != nil {

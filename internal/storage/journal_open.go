@@ -21,6 +21,9 @@ const (
 	JournalCopied
 	// JournalUpgraded means that the store had an earlier format version, and that Open found no journal of it or of a later state.
 	JournalUpgraded
+	// JournalObsolete implies JournalMismatched, and means that the store has run with a later journal than all that Open
+	// found. That one may return in their place, as when its volume is mounted, and then lacks all commits since.
+	JournalObsolete
 
 	// interimFindings mark a journal that continues a stale store.
 	interimFindings = JournalMissing | JournalMismatched
@@ -182,6 +185,24 @@ func (j *foundJournal) listAllCommits() (commits []journaledCommit) {
 	return commits
 }
 
+// isObsolete reports whether the store of loaded was last written with another journal, or with a later copy of this one.
+// It is false for a journal with JournalMissing, which already states that.
+func (j *foundJournal) isObsolete(loaded *manifest, files *listing) bool {
+	switch {
+	case j.newest.findings&JournalMissing != 0:
+		return false
+	case loaded.isDecoded():
+		return loaded.journalSalt != 0 && (j.salt != loaded.journalSalt || j.newest.version.end < loaded.logVersion.end)
+	}
+	for _, found := range slices.Backward(files.segments) {
+		if isWritten(found) {
+			hasSegment := slices.ContainsFunc(files.segments, func(other segment) bool { return other.salt == j.newest.segmentSalt })
+			return !hasSegment || alignToSector(j.newest.version.end) < found.end
+		}
+	}
+	return false
+}
+
 // compareLog selects the journal that continues the log of loaded, which has no segment if the manifest is unreadable.
 func (s *journalSet) compareLog(loaded *manifest, files *listing) {
 	for _, candidate := range s.readable {
@@ -203,9 +224,12 @@ func (s *journalSet) compareLog(loaded *manifest, files *listing) {
 		s.findings = JournalMissing
 	default:
 		s.findings = JournalMismatched
+		if !slices.ContainsFunc(s.readable, func(found *foundJournal) bool { return !found.isObsolete(loaded, files) }) {
+			s.findings |= JournalObsolete
+		}
 	}
 	for _, other := range s.readable {
-		s.findings |= other.newest.findings & JournalMissing
+		s.findings |= other.newest.findings & (JournalMissing | JournalObsolete)
 		switch {
 		case len(s.commits) > 0:
 		case !loaded.isDecoded():

@@ -365,7 +365,7 @@ func TestScrubberVerifiesTheJournal(t *testing.T) {
 	clear(fileSystem.names[name].disk[location.start:location.end])
 	fileSystem.mutex.Unlock()
 	require.Equal(t, "the failure is errJournalChanged", errors.Is(store.waitForFailure(), errJournalChanged), true)
-	verifyImageWithFindings(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginFormatted, JournalMismatched)
+	verifyImageWithFindings(t, crashImage{"nothing", fileSystem, load.copyHistory()}, OriginFormatted, JournalMismatched|JournalObsolete)
 }
 
 func TestJournalTakesANewNameAtEachStartCheckpointAndStop(t *testing.T) {

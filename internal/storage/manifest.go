@@ -28,6 +28,7 @@ type manifest struct {
 	version       uint64 // As decoded. encodeManifest always writes formatVersion.
 	id            storeID
 	logVersion    logVersion    // That of the last checkpoint.
+	journalSalt   uint64        // That of the journal that has led to logVersion; 0 if there was none.
 	legacyJournal legacyJournal // As decoded.
 	origin        Origin
 	checkpoint    Position  // The runs cover every record before it.
@@ -141,7 +142,7 @@ func encodeManifest(m *manifest) []byte {
 	if m.prunePending {
 		prunePending = 1
 	}
-	data = appendFields(data, formatVersion, uint64(m.id), uint64(m.logVersion.end), m.logVersion.hash)
+	data = appendFields(data, formatVersion, uint64(m.id), uint64(m.logVersion.end), m.logVersion.hash, m.journalSalt)
 	data = appendFields(data, uint64(m.origin), uint64(m.checkpoint), prunePending, uint64(len(m.segments)))
 	for _, listed := range m.segments {
 		data = appendFields(data, uint64(listed.base), uint64(listed.end), listed.salt, uint64(len(listed.holes)))
@@ -255,6 +256,7 @@ func decodeManifest(block []byte) (*manifest, error) {
 	case formatVersion:
 		result.id = storeID(decoder.readField("store ID", 0, math.MaxUint32))
 		result.logVersion = decoder.readLogVersion(0)
+		result.journalSalt = decoder.readField("journal salt", 0, math.MaxUint64)
 	default:
 		return nil, fmt.Errorf("format version is %d, but this program reads only versions %d to %d", result.version, unjournaledFormatVersion, formatVersion)
 	}

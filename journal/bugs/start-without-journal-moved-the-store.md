@@ -28,4 +28,4 @@ The fork point also stores where the segments' files ended. Otherwise a journal 
 ## Limit
 
 The fences and reservations that the node acknowledged meanwhile are read from the new journal. If the mount hides that, they are lost. A node without a journal
-counts in no recovery, so this concerns only a node that ran on a mismatching journal, which was then swapped for the right one.
+counts in no recovery, so this concerns only a node that ran on a mismatching journal, which was then swapped for the right one. [That is fixed since](mount-hid-acknowledged-fences.md).

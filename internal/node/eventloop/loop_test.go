@@ -33,10 +33,11 @@ func (c verdictChannel) Respond(result *certificate.Result) { c <- result.Verdic
 
 func (c verdictChannel) Redirect(topology.GroupID, time.Time) { c <- 0 }
 
-func initSingleNode(t *testing.T) (*config.Node, *meshdirectory.Mesh) {
+// initFirstNode returns node 0 of a new mesh of one group.
+func initFirstNode(t *testing.T, nodeCount int) (*config.Node, *meshdirectory.Mesh) {
 	t.Helper()
 	directory := t.TempDir()
-	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 1, Replicas: 1, Mesh: meshdirectory.DefaultMesh, BasePort: 7000}))
+	meshtest.RequireNoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: nodeCount, Replicas: nodeCount, Mesh: meshdirectory.DefaultMesh, BasePort: 7000}))
 	mesh, err := meshdirectory.LoadMesh(directory)
 	meshtest.RequireNoError(t, err)
 	node, err := config.Load(directory, 0)
@@ -47,7 +48,7 @@ func initSingleNode(t *testing.T) (*config.Node, *meshdirectory.Mesh) {
 // startSingleNode returns once the loop serves. The context ends with the test.
 func startSingleNode(t *testing.T, archive host.Archive) (context.Context, *Loop, *meshdirectory.Mesh) {
 	t.Helper()
-	node, mesh := initSingleNode(t)
+	node, mesh := initFirstNode(t, 1)
 
 	// A single node has no peers, so the loop opens no connection.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), 20*time.Second)

@@ -1,17 +1,23 @@
 package eventloop
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/wilhaven/qcmesh/internal/base/codec"
 	"github.com/wilhaven/qcmesh/internal/model/quorum"
 	"github.com/wilhaven/qcmesh/internal/node/anchor"
 	"github.com/wilhaven/qcmesh/internal/operations/demo"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/protocol"
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 	"github.com/wilhaven/qcmesh/internal/testtools/require"
 )
@@ -61,7 +67,7 @@ func TestCommitCountRevealsACheckpointOfTheMemory(t *testing.T) {
 // The activation and the first acceptances are only in the journal until their checkpoint, so the data directory does not show them.
 func TestFirstStartThatLosesItsJournalIsNewOnlyUntilTheRelease(t *testing.T) {
 	for _, isReleased := range []bool{false, true} {
-		node, _ := initSingleNode(t)
+		node, _ := initFirstNode(t, 1)
 		config := Config{Node: node, FileSystem: storage.OSFS{}, Archive: discardingArchive{}, Logger: slog.New(slog.DiscardHandler)}
 		loop, err := New(t.Context(), config)
 		require.NoError(t, err)
@@ -77,5 +83,66 @@ func TestFirstStartThatLosesItsJournalIsNewOnlyUntilTheRelease(t *testing.T) {
 			loop.Close()
 			require.Equal(t, "the disk is replaced", isReplaced, isReleased)
 		}
+	}
+}
+
+// The directory below the anchor's mount point has an earlier journal of the node. A rename stands for the mount.
+func TestNodeThatCountsInARecoveryKeepsItsFencesAcrossAMount(t *testing.T) {
+	const peerSlot, fence = 1, quorum.Incarnation(7)
+	for name, scenario := range map[string]struct{ isVolumeACopy, isDataSwapped bool }{
+		"volume started empty":          {false, false},
+		"volume started as a copy":      {true, false},
+		"old data, and an empty volume": {false, true},
+		"old data, and a copied volume": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, _ := initFirstNode(t, 6)
+			anchorDirectory, dataDirectory := node.GetAnchorDirectory(), node.DataDirectory
+			runNode := func(run func(v *protocol.Verifier)) {
+				loop, err := New(t.Context(), Config{Node: node, FileSystem: storage.OSFS{}, Archive: discardingArchive{}, Logger: slog.New(slog.DiscardHandler)})
+				require.NoError(t, err)
+				defer loop.Close()
+				run(loop.verifier)
+			}
+			// It leaves the journal as a completed recovery does.
+			releaseJournal := func() {
+				identity := host.NewIdentity(node.Genesis, node.ID)
+				store, err := storage.Open(dataDirectory, storage.Options{JournalDirectory: anchorDirectory, Owner: codec.Append(nil, &identity)})
+				require.NoError(t, err)
+				store.Put(storage.Key{Space: host.SpaceReplica, Round: math.MaxUint32}, 0, nil)
+				require.NoError(t, errors.Join(store.ReleaseJournal(), store.Close()))
+			}
+			swapDirectory := func(path string) {
+				require.NoError(t, unix.Renameat2(unix.AT_FDCWD, path, unix.AT_FDCWD, path+".hidden", unix.RENAME_EXCHANGE))
+			}
+			toggleMounts := func() {
+				if swapDirectory(anchorDirectory); scenario.isDataSwapped {
+					swapDirectory(dataDirectory)
+				}
+			}
+
+			releaseJournal()
+			require.NoError(t, os.Mkdir(anchorDirectory+".hidden", 0o700))
+			if scenario.isVolumeACopy {
+				require.NoError(t, os.CopyFS(anchorDirectory+".hidden", os.DirFS(anchorDirectory)))
+			}
+			swapDirectory(anchorDirectory)
+			releaseJournal()
+			require.NoError(t, os.CopyFS(dataDirectory+".hidden", os.DirFS(dataDirectory)))
+			releaseJournal()
+
+			toggleMounts()
+			var readSet quorum.ReadSet
+			runNode(func(v *protocol.Verifier) {
+				v.Recovery.Handle(host.Peer{Node: v.Layout.Owner(v.Group, peerSlot)}, &wire.Fence{Reserve: wire.Reserve{Incarnation: fence}})
+				require.Equal(t, "fence", v.Vector[peerSlot], fence)
+				readSet.Add(v.Recovery.GetStatus().Trust)
+			})
+			toggleMounts()
+			runNode(func(v *protocol.Verifier) {
+				require.Equal(t, "state of the anchor", v.Machine.GetAnchor().State, host.AnchorMatched)
+				require.Equal(t, "the node has counted, and has forgotten its fence", readSet.OriginalCount > 0 && v.Vector[peerSlot] < fence, false)
+			})
+		})
 	}
 }

@@ -21,7 +21,7 @@ const MaxPauseDuration = 2 * time.Second
 type AnchorState uint8
 
 const (
-	// AnchorMissing means that the anchor directory had no journal, as on a new machine.
+	// AnchorMissing means that the anchor directory had no journal, as on a new machine, or lacked the store's last one.
 	AnchorMissing AnchorState = iota
 	// AnchorMismatched means that the store's log does not end within the journal, with the journal's hash.
 	AnchorMismatched
