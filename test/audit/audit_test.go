@@ -30,7 +30,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"groups of six":                         {"--nodes", "12"},
 		"groups of six with undeclared anchors": {"--nodes", "12", "--undeclared-anchors"},
 	} {
-		t.Run(name, func(t *testing.T) { runAudit(t, flags) })
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runAudit(t, flags)
+		})
 	}
 }
 

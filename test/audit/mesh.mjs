@@ -43,8 +43,17 @@ async function reservePorts(portCount) {
   throw new Error(`no ${portCount} consecutive free ports in ${PORT_BLOCK_COUNT} blocks from port ${FIRST_PORT}`);
 }
 
-const isProcessStopped = (pid) => fs.readdirSync(`/proc/${pid}/task`)
-  .every((thread) => fs.readFileSync(`/proc/${pid}/task/${thread}/stat`, 'utf8').includes(') T '));
+// A thread can exit between the listing and the read. The caller then polls again.
+function isThreadStopped(pid, threadId) {
+  try {
+    return fs.readFileSync(`/proc/${pid}/task/${threadId}/stat`, 'utf8').includes(') T ');
+  } catch (error) {
+    if (error.code === 'ENOENT' || error.code === 'ESRCH') return false;
+    throw error;
+  }
+}
+
+const isProcessStopped = (pid) => fs.readdirSync(`/proc/${pid}/task`).every((threadId) => isThreadStopped(pid, threadId));
 
 const nodeProcesses = new Set();
 process.on('exit', () => nodeProcesses.forEach((child) => child.kill('SIGKILL')));
