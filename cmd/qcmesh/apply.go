@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,6 +24,7 @@ type applyResult struct {
 	DryRun         bool                  `json:"dryRun"`
 	LineageCount   int                   `json:"lineageCount"`
 	CommitteeCount int                   `json:"committeeCount"`
+	RevokeCount    int                   `json:"revokeCount"`
 	SealCount      int                   `json:"sealCount"`
 	PruneCount     int                   `json:"pruneCount"`
 	Warnings       []string              `json:"warnings"`
@@ -33,13 +35,13 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply FILE",
 		Short: "Validate a registry file, sign its updates and wait until they are stored",
-		Long: "Validate a registry file, sign its updates and wait until they are stored. The command prints the committee\n" +
-			"epochs that lose weight or records and, if there is one and it runs from a terminal, asks before it signs anything.\n" +
-			"Without a terminal it needs --yes to take an unsealed epoch below its threshold, or to prune all of such an epoch or of a committee's highest.",
+		Long: "Validate a registry file, sign its updates and wait until they are stored. The command prints the revoked signers and the\n" +
+			"committee epochs that lose weight or records and, if there is one and it runs from a terminal, asks before it signs anything.\n" +
+			"Without a terminal it needs --yes to leave a new or unsealed epoch below its threshold, or to prune all of such an epoch or of a committee's highest.",
 		Args: cobra.ExactArgs(1),
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "print what would change, and change nothing")
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before committees lose weight or records")
+	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask before signers are revoked, or committees lose weight or records")
 	isAssumedUnused := command.Flags().Bool(assumeUnusedFlag, false, "register epoch numbers that a rollback may have erased; one that was in use can accept a second digest")
 	return global.bindRegistryAdmin(command, func(ctx context.Context, mesh *admin.Admin, arguments []string) error {
 		path := arguments[0]
@@ -48,7 +50,10 @@ func newApplyCommand(global *globalOptions) *cobra.Command {
 			return err
 		}
 		update := &file.Update
-		result := applyResult{DryRun: *isDryRun, LineageCount: len(update.Lineage), CommitteeCount: len(update.Committees), SealCount: len(update.Seals), PruneCount: len(update.Prunes)}
+		result := applyResult{
+			DryRun: *isDryRun, LineageCount: len(update.Lineage), CommitteeCount: len(update.Committees),
+			RevokeCount: len(update.RevokedSigners), SealCount: len(update.Seals), PruneCount: len(update.Prunes),
+		}
 		var warnings []string
 		if *isDryRun {
 			result.Changes, warnings, err = mesh.PreviewUpdate(ctx, update)
@@ -87,17 +92,18 @@ func readRegistryFile(path string) (*registryfile.File, error) {
 // reviewEffects prints the permanent losses among effects, and returns nil if the file may be applied.
 func reviewEffects(ctx context.Context, effects *registryfile.Effects, isConfirmed, isInputConsumed bool) error {
 	losses := effects.ListLosses()
+	printRevocations(os.Stderr, "The file revokes", effects.Revocations)
 	printLosses(losses)
 	printRanges(os.Stderr, "The file seals", effects.Seals)
 	printRanges(os.Stderr, "The file prunes", effects.Prunes)
 	printOutages(os.Stderr, effects.Outages)
 	switch {
-	case isConfirmed || len(losses)+len(effects.Prunes) == 0:
+	case isConfirmed || len(losses)+len(effects.Revocations)+len(effects.Prunes)+len(effects.Outages) == 0:
 		return nil
 	case len(effects.Outages) > 0:
 		return requireConfirmation(ctx, fmt.Sprintf("the file permanently stops %d committee epochs", len(effects.Outages)), isInputConsumed)
 	}
-	return confirmOnTerminal(ctx, "A parent or a prune can never be undone. Apply the file?", isInputConsumed)
+	return confirmOnTerminal(ctx, "A parent, a revocation or a prune can never be undone. Apply the file?", isInputConsumed)
 }
 
 func printLosses(losses []registryfile.WeightChange) {
@@ -107,13 +113,17 @@ func printLosses(losses []registryfile.WeightChange) {
 			before = fmt.Sprintf("has attainable weight %d", *loss.WeightBefore)
 		}
 		fmt.Fprintf(os.Stderr, "Committee %q epoch %d loses weight: it %s, and will have weight %d against threshold %d, because %s.\n",
-			loss.Committee, loss.Epoch, before, loss.WeightAfter, loss.Threshold, loss.Cause)
+			loss.Committee, loss.Epoch, before, loss.WeightAfter, loss.Threshold, loss.DescribeCauses())
 	}
 }
 
 func (r applyResult) print(w io.Writer) {
 	if !r.DryRun {
-		fmt.Fprintf(w, "Stored: %d lineage, %d committee, %d seal and %d prune lines.\n", r.LineageCount, r.CommitteeCount, r.SealCount, r.PruneCount)
+		revokeLines := ""
+		if r.RevokeCount > 0 {
+			revokeLines = fmt.Sprintf(" %d revoke,", r.RevokeCount)
+		}
+		fmt.Fprintf(w, "Stored: %d lineage, %d committee,%s %d seal and %d prune lines.\n", r.LineageCount, r.CommitteeCount, revokeLines, r.SealCount, r.PruneCount)
 		return
 	}
 	changes := r.Changes
@@ -127,10 +137,22 @@ func (r applyResult) print(w io.Writer) {
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%s\t%d\t%d\t%s\n", change.Committee, change.Epoch, change.MemberCount, before, change.WeightAfter, change.Threshold, change.Cause)
 	}
+	printRevocations(w, "Would revoke", changes.Revocations)
 	printRanges(w, "Would seal", changes.Seals)
 	printRanges(w, "Would prune", changes.Prunes)
 	printOutages(w, changes.Outages)
 	fmt.Fprintf(w, "Would add or extend %d lineage IDs; %d committee epochs would lose weight. Nothing was applied.\n", changes.NewLineageCount, len(changes.ListLosses()))
+}
+
+func printRevocations(w io.Writer, prefix string, revocations []registryfile.Revocation) {
+	for _, revocation := range revocations {
+		signers := fmt.Sprintf("%d signers (%s)", len(revocation.Signers), cmp.Or(formatNames(revocation.Signers), "none"))
+		if revocation.IsEarlier {
+			fmt.Fprintf(w, "%s %s, which it declares as descendants of the revoked %q.\n", prefix, signers, revocation.ID)
+		} else {
+			fmt.Fprintf(w, "%s %q and all its present and future descendants, which stops %s.\n", prefix, revocation.ID, signers)
+		}
+	}
 }
 
 func printRanges(w io.Writer, prefix string, ranges []registryfile.RoundRange) {

@@ -88,7 +88,7 @@ func (g *globalOptions) bindObserverWith(open openObserverFunc, command *cobra.C
 }
 
 // bindEvidenceReader saves every proof in the journal, and passes them to run.
-func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(*qcmeshv1.ListEvidenceResponse) error) *cobra.Command {
+func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(context.Context, *admin.Observer, *qcmeshv1.ListEvidenceResponse) error) *cobra.Command {
 	return g.bindJournaledObserver(admin.OpenObserver, command, func(ctx context.Context, mesh *admin.Observer, journal *journalFollower, _ []string) error {
 		list, err := mesh.FetchEvidence(ctx)
 		if err != nil {
@@ -98,7 +98,7 @@ func (g *globalOptions) bindEvidenceReader(command *cobra.Command, run func(*qcm
 			journal.requestCompletion()
 		}
 		saveProofs(g.directory, list.Evidence)
-		return run(list)
+		return run(ctx, mesh, list)
 	})
 }
 

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -24,18 +26,34 @@ func newEvidenceCommand(global *globalOptions) *cobra.Command {
 
 func formatBase64(value []byte) string { return base64.StdEncoding.EncodeToString(value) }
 
+func formatEvidenceState(state qcmeshv1.EvidenceState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "EVIDENCE_STATE_"))
+}
+
 func formatEvidenceRow(proof *qcmeshv1.Evidence) string {
-	state := strings.ToLower(strings.TrimPrefix(proof.State.String(), "EVIDENCE_STATE_"))
-	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s", proof.Id, state, proof.Committee, proof.Epoch, proof.Round, formatBase64(proof.PublicKey))
+	return fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%s", proof.Id, formatEvidenceState(proof.State), proof.Committee, proof.Epoch, proof.Round, formatBase64(proof.PublicKey))
 }
 
 func newEvidenceListCommand(global *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "List the signers with evidence against them", Args: cobra.NoArgs}
-	return global.bindEvidenceReader(command, func(list *qcmeshv1.ListEvidenceResponse) error {
+	command := &cobra.Command{Use: "list", Short: "List the signers with evidence against them, and the revoked ones", Args: cobra.NoArgs}
+	return global.bindEvidenceReader(command, func(ctx context.Context, mesh *admin.Observer, list *qcmeshv1.ListEvidenceResponse) error {
+		revocations, err := mesh.FetchRevocations(ctx)
+		if err != nil {
+			return err
+		}
+		if len(revocations) > 0 {
+			list.RevocationList = &qcmeshv1.RevocationList{Revocations: revocations}
+		}
 		return global.printResult(list, func(w io.Writer) {
 			fmt.Fprintln(w, "SIGNER\tSTATE\tCOMMITTEE\tEPOCH\tROUND\tPUBLIC KEY")
 			for _, proof := range list.Evidence {
 				fmt.Fprintln(w, formatEvidenceRow(proof))
+			}
+			if len(revocations) > 0 {
+				fmt.Fprintln(w, "\nREVOKED\tSTATE\tBY THE REVOCATION OF\tPUBLIC KEY")
+			}
+			for _, revoked := range revocations {
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", revoked.Id, formatEvidenceState(revoked.State), revoked.RevokedId, cmp.Or(formatBase64(revoked.PublicKey), "none"))
 			}
 		})
 	})
@@ -45,7 +63,7 @@ func newEvidenceExportCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Write proofs as JSON, for \"evidence verify\" and \"restore\"", Args: cobra.NoArgs}
 	signer := command.Flags().String("signer", "", signerFlagUsage+" (default all)")
 	outputPath := command.Flags().String("output", "", "`file` for the proofs, which keeps those that it has (default standard output)")
-	return global.bindEvidenceReader(command, func(list *qcmeshv1.ListEvidenceResponse) error {
+	return global.bindEvidenceReader(command, func(_ context.Context, _ *admin.Observer, list *qcmeshv1.ListEvidenceResponse) error {
 		if *signer == "" {
 			return exportEvidence(*outputPath, list)
 		}

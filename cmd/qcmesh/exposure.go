@@ -23,13 +23,13 @@ func newExposureCommand(global *globalOptions) *cobra.Command {
 		Use:   "exposure {--signer SIGNERS | --all}",
 		Short: "List the possibly accepted releases that carry any of some signers",
 		Long: "List the possibly accepted releases that carry any of the selected signers, one row per release. The remaining\n" +
-			"weight omits those signers and every signer with evidence. The exit status is 3 if the list is incomplete,\n" +
-			"or 4 if it lacks only entirely pruned epochs.",
+			"weight omits those signers, and every signer that is revoked or has evidence. The exit status is 3 if the list\n" +
+			"is incomplete, or 4 if it lacks only entirely pruned epochs.",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&query.Signers, "signer", nil, "lineage IDs or base64 public keys of the `signers`; may be repeated")
-	flags.BoolVar(&query.AllAccused, "all", false, "select every signer with evidence against it, and the members that a later parent made related")
+	flags.StringSliceVar(&query.Signers, "signer", nil, "lineage IDs or base64 public keys of the `signers`; one that is revoked or has no key includes its descendants; may be repeated")
+	flags.BoolVar(&query.AllAccused, "all", false, "select every signer that is revoked or has evidence against it, and the members that a later parent made related")
 	flags.BoolVar(&query.QuorumLostOnly, "quorum-lost", false, "list only the releases whose remaining weight is below the threshold")
 	isCSV := flags.Bool("csv", false, "print the releases as CSV")
 	return global.bindReader(command, func(ctx context.Context, mesh *admin.Admin, _ []string) error {

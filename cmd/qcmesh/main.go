@@ -78,6 +78,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(global),
 		newRecordCommand(global),
 		newCommitteeCommand(global),
+		newSignerCommand(global),
 		newLineageCommand(global),
 		newEvidenceCommand(global),
 		newTopologyCommand(global),

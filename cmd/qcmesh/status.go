@@ -40,6 +40,21 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
+func printRegistrySummary(w io.Writer, summary *admin.RegistrySummary) {
+	if summary == nil {
+		fmt.Fprintln(w, "Revoked signers and disabled epochs are unknown: no ready owner of group 0 reported them.")
+		return
+	}
+	fmt.Fprintf(w, "Revoked signers:\t%d stored, %d pending\n", summary.RevokedSignerCount, summary.PendingRevokedSignerCount)
+	fmt.Fprintf(w, "Disabled epochs:\t%d\n", summary.DisabledEpochCount)
+	for _, epoch := range summary.DisabledEpochs {
+		fmt.Fprintf(w, "  committee %q epoch %d has attainable weight %d, below its threshold of %d\n", epoch.Committee, epoch.Epoch, epoch.AttainableWeight, epoch.Threshold)
+	}
+	if omittedCount := int(summary.DisabledEpochCount) - len(summary.DisabledEpochs); omittedCount > 0 {
+		fmt.Fprintf(w, "  `qcmesh committee` lists the other %d\n", omittedCount)
+	}
+}
+
 func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintln(w, "GROUP\tNODES\tHEALTH\tREADY\tLEAST FREE DISK")
 	for _, group := range status.Groups {
@@ -84,4 +99,5 @@ func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintf(w, "Nodes:\t%d of %d ready\n", status.ReadyCount, status.NodeCount)
 	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)
 	fmt.Fprintf(w, "Evidence:\t%d stored, %d pending\n", status.StoredEvidenceCount, status.PendingEvidenceCount)
+	printRegistrySummary(w, status.RegistrySummary)
 }

@@ -43,6 +43,9 @@ type evidencePage struct {
 }
 
 func (s *server) ListEvidence(ctx context.Context, request *qcmeshv1.ListEvidenceRequest) (*qcmeshv1.ListEvidenceResponse, error) {
+	if request.ListRevocations {
+		return s.listRevocations(ctx, request.PageToken)
+	}
 	offsetText, _, _ := strings.Cut(request.PageToken, ".")
 	parsed, err := parsePageToken(offsetText)
 	if err != nil {
@@ -88,10 +91,7 @@ func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evid
 	add := func(evidence certificate.Evidence, isStored bool) {
 		message := apiconvert.EvidenceToProto(&evidence)
 		message.Id, _ = v.Registry.FindSignerID(evidence.PublicKey)
-		message.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_PENDING
-		if isStored {
-			message.State = qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED
-		}
+		message.State = getEvidenceState(isStored)
 		page.response.Evidence = append(page.response.Evidence, message)
 	}
 	remaining := page.logged[min(offset, len(page.logged)):]
@@ -105,6 +105,13 @@ func buildEvidencePage(v *protocol.Verifier, offset int, isLoggedOnly bool) evid
 		}
 	}
 	return page
+}
+
+func getEvidenceState(isStored bool) qcmeshv1.EvidenceState {
+	if isStored {
+		return qcmeshv1.EvidenceState_EVIDENCE_STATE_STORED
+	}
+	return qcmeshv1.EvidenceState_EVIDENCE_STATE_PENDING
 }
 
 // watchExpiryMargin is the time for the status of a stream to reach its caller.

@@ -32,7 +32,7 @@ func parseMarkSelection(request *qcmeshv1.ScanMarksRequest) (func(*registry.Stat
 	var signer certificate.PublicKey
 	err := apiconvert.CopyField(signer[:], request.PublicKey, "publicKey")
 	return func(state *registry.State) markSelector {
-		return signerSelector{state.ListUnprunedEpochsOfSigner(signer), signer}
+		return signerSelector{state.ListUnprunedEpochsOfSigners(signer), signer}
 	}, err
 }
 

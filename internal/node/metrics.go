@@ -64,7 +64,7 @@ func (s *server) newMetricsHandler() http.Handler {
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, &committeeCollector{server: s},
+	registry.MustRegister(s.verdicts.duration, statusCollector{s}, limitCollector{s.policy}, summaryCollector{s},
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	probe := func(needsReady bool) http.HandlerFunc {

@@ -42,6 +42,11 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 	if err != nil {
 		return nil, err
 	}
+	if request.GetSummarizeRegistry() {
+		if status.RegistrySummary, err = s.summarizeRegistry(); err != nil {
+			return nil, err
+		}
+	}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		status.Version = build.Main.Version
 	}

@@ -49,7 +49,9 @@ func TestExposureOfSeveralSigners(t *testing.T) {
 	mesh.RunCommand(exitError, "evidence", "exposure", "--all", "--csv", "--json").RequireText("at most one")
 
 	disabled := `{"committee": {"name": "new", "epoch": 1, "threshold": 2, "members": ["-A1/B2/signer-03", "-A1/B2/signer-04"]}}`
-	mesh.RunCommand(exitSuccess, "registry", "apply", meshtest.WriteFile(t, "registry.jsonl", disabled)).RequireText("cannot reach its threshold of 2", "evidence against 1")
+	disabledPath := meshtest.WriteFile(t, "registry.jsonl", disabled)
+	mesh.RunCommand(exitError, "registry", "apply", disabledPath).RequireText("below its threshold of 2", "evidence against 1", "needs --yes")
+	mesh.RunCommand(exitSuccess, "registry", "apply", "--yes", disabledPath).RequireText("cannot reach its threshold of 2", "evidence against 1")
 
 	auditorDirectory := t.TempDir()
 	mesh.RunCommand(exitSuccess, "identity", "issue", "auditor/risk", "--output", filepath.Join(auditorDirectory, "client"))

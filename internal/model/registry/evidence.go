@@ -27,7 +27,7 @@ func (s *State) applyEvidence(proof *certificate.Evidence) {
 	logged := &LoggedEvidence{Evidence: *proof}
 	s.evidence = append(s.evidence, logged)
 	setMapEntry(&s.evidenceBySigner, proof.PublicKey, logged)
-	barrier, selection := &pendingBarrier{evidence: logged}, s.selectSigner(proof.PublicKey)
+	barrier, selection := &pendingBarrier{evidence: logged}, s.selectSignersByKey(proof.PublicKey)
 	s.addAffectedSigners(barrier, &selection)
 	s.openBarrier(barrier)
 }
@@ -36,7 +36,7 @@ func (s *State) applyEvidence(proof *certificate.Evidence) {
 // one while the barrier was pending.
 func (s *State) storeEvidence(logged *LoggedEvidence) {
 	logged.Stored = true
-	for _, committee := range s.selectSigner(logged.PublicKey).committees {
+	for _, committee := range s.selectSignersByKey(logged.PublicKey).committees {
 		s.views.markStale(committee)
 	}
 }

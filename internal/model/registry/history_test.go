@@ -175,7 +175,7 @@ func describeEpochs(state *registry.State) (descriptions []string) {
 			}
 			counted := state.Resolve(state.FindEpoch(name, number)).SelectIndependent(bitset.Only(len(epoch.Members)) - 1)
 			descriptions = append(descriptions, fmt.Sprint(epoch.ID, name, number, listMemberIDs(&epoch), epoch.Stripes, epoch.Version,
-				epoch.Accused, epoch.Quarantined, epoch.RestoredGroups, epoch.IsSealed(4), epoch.IsPruned(4), counted))
+				epoch.Accused, epoch.Quarantined, epoch.Revoked, epoch.StoredRevoked, epoch.RestoredGroups, epoch.IsSealed(4), epoch.IsPruned(4), counted))
 		}
 	}
 	return descriptions
@@ -203,7 +203,7 @@ func TestSnapshotsEqualAReplay(t *testing.T) {
 func TestSnapshotOfAnotherMeshOrFormatIsRejected(t *testing.T) {
 	log, _, _, _ := buildThreeEpochs(t)
 	otherFormat := log.AppendSnapshot(nil)
-	otherFormat[0]++
+	otherFormat[0] += 2
 	for name, data := range map[string][]byte{"format": otherFormat, "mesh": registrytest.NewLog(t, 5).AppendSnapshot(nil)} {
 		if _, err := registry.LoadSnapshot(log.Genesis, data); err == nil {
 			t.Errorf("a snapshot of another %s was loaded", name)
@@ -230,7 +230,7 @@ func TestPrunedEpochsOfAnUnchangedCommitteeTakeNoSpace(t *testing.T) {
 func TestRoutineUpdateSuffix(t *testing.T) {
 	for update, isRoutine := range map[*registry.Update]bool{
 		{}: true, buildPrune("eur", 0): true, {Drains: []topology.GroupID{0}}: true,
-		{Revocations: []string{"bank"}}: false, {Restores: []registry.Restore{{ID: 1 << 7}}}: false,
+		{Revocations: []string{"bank"}}: false, buildRevoke("a"): false, {Restores: []registry.Restore{{ID: 1 << 7}}}: false,
 	} {
 		hasSuffix := strings.HasSuffix(string(codec.Append(nil, update)), registry.RoutineUpdateSuffix)
 		require.Equal(t, fmt.Sprintf("suffix of %+v", update), hasSuffix, isRoutine)

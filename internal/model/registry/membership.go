@@ -111,11 +111,14 @@ func (s *State) selectSigners(nodes []lineage.Node) signerSelection {
 	return selection
 }
 
-func (s *State) selectSigner(publicKey certificate.PublicKey) signerSelection {
-	if node, found := s.graph.FindSigner(publicKey); found {
-		return s.selectSigners([]lineage.Node{node})
+func (s *State) selectSignersByKey(publicKeys ...certificate.PublicKey) signerSelection {
+	var nodes []lineage.Node
+	for _, publicKey := range publicKeys {
+		if node, found := s.graph.FindSigner(publicKey); found {
+			nodes = append(nodes, node)
+		}
 	}
-	return s.selectSigners(nil)
+	return s.selectSigners(nodes)
 }
 
 func (s *signerSelection) matchesDefinition(packed packedDefinition) bool {

@@ -191,7 +191,7 @@ func TestHeadChainsGenesisAndEntries(t *testing.T) {
 	}
 	log.Apply(buildFullUpdate())
 	entry := log.Entries[0]
-	for _, malformed := range [][]byte{nil, {3, 0, 0, 0}, entry[:len(entry)-1], append(slices.Clone(entry), 0)} {
+	for _, malformed := range [][]byte{nil, {4, 0, 0, 0}, entry[:len(entry)-1], append(slices.Clone(entry), 0)} {
 		if err := log.Append(malformed); !errors.Is(err, codec.ErrMalformed) {
 			t.Fatalf("Append(%x) = %v, expected ErrMalformed", malformed, err)
 		}

@@ -36,8 +36,8 @@ type archivedUpdate struct {
 	// holders has the slots of the owners with any file of it, and loggers those whose logs have held it.
 	holders, loggers bitset.Set
 	// logSize is the size of the shortest log that may have it.
-	logSize                       uint64
-	isSuperseded, onlyAddsParents bool
+	logSize                         uint64
+	isSuperseded, onlyLowersWeights bool
 }
 
 // checkDisputedUpdates fails unless each disputed update is in the longest checked log, or one of its holders is in options.ConfirmedLogs.
@@ -58,7 +58,7 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 	for hash, update := range s.updates {
 		isConfirmed := slices.ContainsFunc(s.listOwners(update.holders), func(owner topology.NodeID) bool { return slices.Contains(options.ConfirmedLogs, owner) })
 		isIgnored := update.isSuperseded && update.loggers.Count() < a.layout.Majority()
-		if isIgnored || !a.needsConfirmation(update.onlyAddsParents, update.holders.Count()) || isConfirmed || index.updateNames[hash] != "" {
+		if isIgnored || !a.needsConfirmation(update.onlyLowersWeights, update.holders.Count()) || isConfirmed || index.updateNames[hash] != "" {
 			delete(s.updates, hash)
 			usesConfirmation = usesConfirmation || isConfirmed
 		}
@@ -79,9 +79,9 @@ func (a *Admin) checkDisputedUpdates(ctx context.Context, statuses []statusReply
 }
 
 // needsConfirmation reports whether an update with facts, which holderCount registry owners have, needs the operator's word.
-// A new parent only lowers weights. But it is permanent, so it needs a majority, which every chosen update once had.
-func (a *Admin) needsConfirmation(onlyAddsParents bool, holderCount int) bool {
-	return !onlyAddsParents || holderCount < a.layout.Majority()
+// A new parent or the revocation of a signer only lowers weights. But it is permanent, so it needs a majority, which every chosen update once had.
+func (a *Admin) needsConfirmation(onlyLowersWeights bool, holderCount int) bool {
+	return !onlyLowersWeights || holderCount < a.layout.Majority()
 }
 
 // hasFacts is false for the updates that commands send to wait for a barrier or to announce a key. No replay repeats a restore.
@@ -90,7 +90,8 @@ func hasFacts(update registry.Update) bool {
 	return !bytes.Equal(codec.Append(nil, &update), codec.Append(nil, new(registry.Update)))
 }
 
-func onlyAddsParents(update registry.Update) bool {
+func onlyLowersWeights(update registry.Update) bool {
+	update.RevokedSigners = nil
 	update.Lineage = slices.DeleteFunc(slices.Clone(update.Lineage), func(declaration registry.Declaration) bool { return !declaration.HasPublicKey() })
 	return !hasFacts(update)
 }
@@ -123,7 +124,7 @@ func (s *archiveSurvey) findUpdate(signed authority.Signed) *archivedUpdate {
 	if s.updates[hash] == nil && s.index.updateNames[hash] == "" {
 		var update registry.Update
 		if s.admin.mesh.Genesis.Anchor.Open(signed, &update) == nil && hasFacts(update) {
-			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.hasCurrentSignature(signed), onlyAddsParents: onlyAddsParents(update)}
+			s.updates[hash] = &archivedUpdate{logSize: 1, isSuperseded: !s.admin.hasCurrentSignature(signed), onlyLowersWeights: onlyLowersWeights(update)}
 		}
 	}
 	return s.updates[hash]

@@ -45,6 +45,19 @@ func (o *Observer) FetchEvidence(ctx context.Context) (*qcmeshv1.ListEvidenceRes
 	}
 }
 
+// FetchRevocations is a majority read of the revoked lineage IDs, and of the signers that descend from them.
+func (o *Observer) FetchRevocations(ctx context.Context) (revocations []*qcmeshv1.Revocation, err error) {
+	for token := ""; ; {
+		page, err := callAny(ctx, o, o.listOwners(topology.RegistryGroup), nodeClient.ListEvidence, &qcmeshv1.ListEvidenceRequest{PageToken: token, ListRevocations: true})
+		if err != nil {
+			return nil, fmt.Errorf("list revocations: %w", err)
+		}
+		if revocations, token = append(revocations, page.GetRevocationList().GetRevocations()...), page.NextPageToken; token == "" {
+			return revocations, nil
+		}
+	}
+}
+
 // WatchEvidence calls visit with the logged proofs after resumeToken, and then with each new one. It polls,
 // so that each read can use another verifier. It outlasts any outage, and follows the mesh's addresses and
 // the files of meshDirectory. It returns only when ctx ends, visit fails or a verifier rejects the request.

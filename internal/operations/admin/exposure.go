@@ -13,6 +13,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -20,9 +21,9 @@ import (
 
 // ExposureQuery selects the signers of an Exposure.
 type ExposureQuery struct {
-	// Signers are lineage IDs or base64 public keys.
+	// Signers are lineage IDs or base64 public keys. One that is revoked, or has no key, also selects its descendants.
 	Signers []string
-	// AllAccused adds every signer with evidence against it, and the members that
+	// AllAccused adds every signer that is revoked or has evidence against it, and the members that
 	// became related after their epoch was registered.
 	AllAccused bool
 	// QuorumLostOnly omits the releases whose remaining weight meets the threshold.
@@ -69,7 +70,7 @@ type Release struct {
 	Round      uint64 `json:"round,string"`
 	HeadDigest string `json:"headDigest"`
 	// RemainingWeight is the weight of the recorded signers, without those in
-	// ExposureQuery.Signers and without any that has evidence against it.
+	// ExposureQuery.Signers and without any that is revoked or has evidence against it.
 	RemainingWeight int `json:"remainingWeight"`
 	Threshold       int `json:"threshold"`
 	// Time and Client come from the earliest mark.
@@ -119,6 +120,7 @@ func (a *Admin) FetchExposure(ctx context.Context, query ExposureQuery) (*Exposu
 	var lateRelatives map[EpochName]relatives
 	if query.AllAccused {
 		maps.Copy(isSelected, view.isAccused)
+		maps.Copy(isSelected, selectSignerKeys(state.Lineage(), slices.Collect(maps.Keys(maps.Collect(state.GetLineageRevocations(0))))))
 		lateRelatives, err = a.fetchLateRelatives(ctx, state)
 		if err != nil {
 			return nil, err
@@ -181,19 +183,23 @@ func (a *Admin) scanExposedGroups(ctx context.Context, state *registry.State, sc
 	return slices.DeleteFunc(groups, func(group topology.GroupID) bool { return isComplete[group] })
 }
 
-// resolveSigners returns the set of the public keys of names.
+// resolveSigners returns the set of the public keys that names, an ExposureQuery.Signers, selects.
 func resolveSigners(state *registry.State, names []string) (map[certificate.PublicKey]bool, error) {
-	isSelected := map[certificate.PublicKey]bool{}
+	graph, isSelected := state.Lineage(), map[certificate.PublicKey]bool{}
 	for _, name := range names {
-		var publicKey certificate.PublicKey
-		node, found := state.Lineage().FindNode(ResolveLineageID(state, name))
-		if found {
-			publicKey, found = state.Lineage().GetPublicKey(node)
+		node, err := findLineageNode(state, name)
+		if err != nil {
+			return nil, err
 		}
-		if !found {
-			return nil, fmt.Errorf("signer %q is neither the lineage ID nor the base64 public key of a registered signer", name)
+		nodes := []lineage.Node{node}
+		if _, isSigner := graph.GetPublicKey(node); !isSigner || state.GetLineageRevocation(node).IsLogged() {
+			nodes = graph.ListDescendants(nodes)
 		}
-		isSelected[publicKey] = true
+		added := selectSignerKeys(graph, nodes)
+		if len(added) == 0 {
+			return nil, fmt.Errorf("lineage ID %q has no public key, and no signer descends from it", name)
+		}
+		maps.Copy(isSelected, added)
 	}
 	return isSelected, nil
 }
@@ -258,8 +264,7 @@ func (s *exposureScan) listReleases(view *RegistryView, isQuorumLostOnly bool) [
 	releases := []*Release{}
 	for _, mark := range s.marks {
 		epoch, members := s.epochs[mark.EpochId], bitset.Set(mark.MemberBits)
-		accused := epoch.Accused | selectMembers(epoch.Epoch, view.isAccused)
-		weight := view.Resolve(epoch.Epoch).SelectIndependent(members &^ accused &^ epoch.selected).Count()
+		weight := view.Resolve(epoch.Epoch).SelectIndependent(members &^ view.selectExcluded(epoch.Epoch) &^ epoch.selected).Count()
 		if isQuorumLostOnly && weight >= epoch.Threshold {
 			continue
 		}

@@ -112,7 +112,7 @@ func (s skippedEntry) isBlocking() bool {
 // writeFacts saves the entry as a registry file, from which the operator can repeat its facts.
 func (s skippedEntry) writeFacts() error {
 	var content bytes.Buffer
-	if err := registryfile.Write(&content, &registry.Update{Lineage: s.update.Lineage, Seals: s.update.Seals, Prunes: s.update.Prunes}); err != nil {
+	if err := registryfile.Write(&content, &registry.Update{Lineage: s.update.Lineage, RevokedSigners: s.update.RevokedSigners, Seals: s.update.Seals, Prunes: s.update.Prunes}); err != nil {
 		return err
 	}
 	if path := s.getSiblingPath(factsSuffix); !atomicfile.IsPresent(path) {
@@ -126,7 +126,7 @@ func checkSkippedResolved(skipped []skippedEntry) error {
 	var failures []error
 	for _, entry := range skipped {
 		if entry.isBlocking() {
-			failures = append(failures, fmt.Errorf("%w: %s; correct and apply the parents and seals in %s, then create the empty file %s; "+
+			failures = append(failures, fmt.Errorf("%w: %s; correct and apply the parents, revocations and seals in %s, then create the empty file %s; "+
 				"until then no epoch can be registered", ErrUpdateLost, entry.describe(), entry.getSiblingPath(factsSuffix), entry.getSiblingPath(resolvedSuffix)),
 				entry.writeFacts())
 		}
@@ -158,6 +158,6 @@ func (a *Admin) checkRegistrations(state *registry.State, update *registry.Updat
 	}
 	hash := formatUpdateHash(unresolved[0])
 	return fmt.Errorf("%w: another copy of the admin directory could not replay update %s; merge that copy's journal, or repeat the update's "+
-		"parents and seals and create the empty file %s; until then no epoch can be registered",
+		"parents, revocations and seals and create the empty file %s; until then no epoch can be registered",
 		ErrUpdateLost, hash, filepath.Join(a.getJournalDirectory(), fmt.Sprintf("0-0-%s%s", hash, resolvedSuffix)))
 }

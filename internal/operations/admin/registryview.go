@@ -7,12 +7,15 @@ import (
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
 	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/rpc/apiconvert"
+	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
 // RegistryView is the registry together with the proofs that are not in its log yet.
 type RegistryView struct {
 	*registry.State
 	isAccused map[certificate.PublicKey]bool
+	// proofs is the listing that preceded State. Each has a public key of the right length.
+	proofs []*qcmeshv1.Evidence
 }
 
 // FetchRegistryView is FetchRegistry for a report. Like FetchEvidence, it fails during
@@ -33,7 +36,7 @@ func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(conte
 	if err := a.SaveProofs(proofs.Evidence); err != nil { // The report names their signers.
 		a.ReportProgress("warning: the journal lacks proofs: %v", err)
 	}
-	view := &RegistryView{State: state, isAccused: map[certificate.PublicKey]bool{}}
+	view := &RegistryView{State: state, isAccused: map[certificate.PublicKey]bool{}, proofs: proofs.Evidence}
 	for _, proof := range state.ListEvidence() {
 		view.isAccused[proof.PublicKey] = true
 	}
@@ -45,6 +48,11 @@ func (a *Admin) fetchRegistryViewWith(ctx context.Context, fetchState func(conte
 		view.isAccused[publicKey] = true
 	}
 	return view, nil
+}
+
+// selectExcluded returns the members of epoch that are accused or revoked.
+func (v *RegistryView) selectExcluded(epoch *registry.Epoch) bitset.Set {
+	return epoch.Accused | epoch.Revoked | selectMembers(epoch, v.isAccused)
 }
 
 // selectMembers returns the members of epoch whose keys are in isSelected.

@@ -148,9 +148,14 @@ func (r *replayer) replayImpliedSeals(lost *registry.Update) error {
 	return r.apply(&registry.Update{Seals: seals})
 }
 
-// replayRevocations applies those of an invalid update. They depend on no other fact, and a registry file cannot express them.
+// replayRevocations applies those of an invalid update that depend on none of its other facts: of identities, and of declared lineage IDs.
 func (r *replayer) replayRevocations(skipped *registry.Update) error {
 	update := &registry.Update{Revocations: skipped.Revocations}
+	for _, id := range skipped.RevokedSigners {
+		if _, isDeclared := r.state.Lineage().FindNode(id); isDeclared {
+			update.RevokedSigners = append(update.RevokedSigners, id)
+		}
+	}
 	if status, _ := r.state.CheckUpdate(update); status != registry.UpdateNew {
 		return nil
 	}

@@ -136,7 +136,7 @@ func (p *logApprover) countUnknownUpdates(ctx context.Context, statuses []status
 		}
 		var update registry.Update
 		if p.admin.mesh.Genesis.Anchor.Open(signed, &update) != nil ||
-			hasFacts(update) && p.admin.needsConfirmation(onlyAddsParents(update), p.countHolders(statuses, reader, logged.LogSize)) {
+			hasFacts(update) && p.admin.needsConfirmation(onlyLowersWeights(update), p.countHolders(statuses, reader, logged.LogSize)) {
 			count++
 		}
 	}

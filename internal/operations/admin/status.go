@@ -87,6 +87,8 @@ type Status struct {
 	PendingEvidenceCount uint32        `json:"pendingEvidenceCount"`
 	StoredEvidenceCount  uint32        `json:"storedEvidenceCount"`
 	Groups               []GroupStatus `json:"groups"`
+	// RegistrySummary is nil if no ready owner of the registry group answered. JSON then omits its fields.
+	*RegistrySummary
 	// ProtocolMismatch is set if a node speaks another peer protocol than this binary.
 	ProtocolMismatch string `json:"protocolMismatch,omitempty"`
 	// AddressBookError is set if a node has a newer address book that is unusable, so that groups may be missing.
@@ -128,7 +130,7 @@ func (o *Observer) FetchStatus(ctx context.Context) *Status {
 	o, replies, err := o.surveyMesh(ctx)
 	replies = slices.DeleteFunc(replies, func(status statusReply) bool { return errors.Is(status.err, errRetired) })
 	status := &Status{NodeCount: len(replies), Registry: compareCheckpoints(replies), ProtocolMismatch: describeProtocolMismatch(replies)}
-	status.Notes = o.listRollbackNotes(replies)
+	status.Notes, status.RegistrySummary = o.listRollbackNotes(replies), o.fetchRegistrySummary(ctx, replies)
 	if err != nil {
 		status.AddressBookError = err.Error()
 	}

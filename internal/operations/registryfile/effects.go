@@ -1,7 +1,9 @@
 package registryfile
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/wilhaven/qcmesh/internal/base/bitset"
@@ -13,13 +15,23 @@ import (
 type Effects struct {
 	// NewLineageCount counts the IDs that are new, or get a key or a parent.
 	NewLineageCount int `json:"newLineageCount"`
-	// Committees has the new epochs, and the unsealed ones in which an ancestor of a member gets a parent.
+	// Committees has the new epochs, and the unsealed ones in which an ancestor of a member gets a parent or is revoked.
 	Committees []WeightChange `json:"committees"`
-	Seals      []RoundRange   `json:"seals"`
-	Prunes     []RoundRange   `json:"prunes"`
-	// Outages describes the changes that stop a committee: each unsealed epoch that new parents
-	// leave below its threshold, and each prune of unsealed rounds or of all of a committee's highest epoch.
+	// Revocations has each ID that the update revokes, and each revoked one to which it adds a descendant signer.
+	Revocations []Revocation `json:"revocations,omitempty"`
+	Seals       []RoundRange `json:"seals"`
+	Prunes      []RoundRange `json:"prunes"`
+	// Outages describes the changes that stop a committee: each unsealed epoch that is new or
+	// loses weight, and is below its threshold, and each prune of unsealed rounds or of all of a committee's highest epoch.
 	Outages []string `json:"outages,omitempty"`
+}
+
+// Revocation lists the signers that an update stops because they are, or descend from, the revoked ID.
+type Revocation struct {
+	ID      string   `json:"id"`
+	Signers []string `json:"signers"`
+	// IsEarlier reports that the registry log has the revocation of ID already.
+	IsEarlier bool `json:"earlier"`
 }
 
 // WeightChange compares the attainable weight of a committee epoch before and after an update.
@@ -31,13 +43,15 @@ type WeightChange struct {
 	// WeightBefore is nil for a new epoch.
 	WeightBefore *int `json:"attainableWeightBefore"`
 	WeightAfter  int  `json:"attainableWeightAfter"`
-	// LosesWeight reports that the update's parents lower the weight. For a new epoch,
-	// that is in comparison with the lineage from before the update.
+	// LosesWeight reports that the update's parents or revocations lower the weight. For a new epoch,
+	// that is in comparison with the registry from before the update.
 	LosesWeight bool `json:"losesWeight"`
 	// MayHaveBeenUsed reports a new epoch whose number may have been in use before a rollback.
 	MayHaveBeenUsed bool `json:"mayHaveBeenUsed,omitempty"`
 	// UnusedEpoch is a number to register instead of such a one, or 0 if none is left.
 	UnusedEpoch uint64 `json:"unusedEpoch,omitempty,string"`
+	// RevokedCount counts the members that are revoked after the update, and have no evidence against them.
+	RevokedCount int `json:"revokedCount,omitempty"`
 	// Cause names the shared ancestors, if there are any.
 	Cause string `json:"cause,omitempty"`
 
@@ -60,11 +74,11 @@ func (e *Effects) ListLosses() []WeightChange {
 func describeEffects(state *registry.State, preview *registry.Preview) *Effects {
 	added := &preview.Remainder
 	effects := &Effects{
-		NewLineageCount: len(added.Lineage), Committees: []WeightChange{},
+		NewLineageCount: len(added.Lineage), Committees: []WeightChange{}, Revocations: listRevocations(state, preview),
 		Seals: describeRanges(added.Seals), Prunes: describeRanges(added.Prunes),
 	}
 	for _, committee := range added.Committees {
-		change := compareWeights(state, preview.Lineage, committee)
+		change := compareWeights(state, preview, committee)
 		change.WeightBefore, change.MayHaveBeenUsed = nil, state.MayHaveLostEpoch(committee.Name, committee.Epoch)
 		if change.MayHaveBeenUsed {
 			if unused, isFound := state.FindUnusedEpoch(committee.Name); isFound {
@@ -74,21 +88,53 @@ func describeEffects(state *registry.State, preview *registry.Preview) *Effects 
 		effects.Committees = append(effects.Committees, change)
 	}
 	for _, committee := range preview.Reweighted {
-		effects.Committees = append(effects.Committees, compareWeights(state, preview.Lineage, committee))
+		effects.Committees = append(effects.Committees, compareWeights(state, preview, committee))
 	}
-	effects.Outages = slices.Concat(listDisablingLosses(effects.ListLosses(), added.Seals), listHighestEpochPrunes(state, added))
+	effects.Outages = slices.Concat(listDisabledEpochs(effects.Committees, added.Seals), listHighestEpochPrunes(state, added))
 	return effects
 }
 
-// listDisablingLosses omits the epochs that seals cover entirely.
-func listDisablingLosses(losses []WeightChange, seals []registry.Range) (outages []string) {
+func listRevocations(state *registry.State, preview *registry.Preview) []Revocation {
+	before, after := state.Lineage(), preview.Lineage
+	byID := map[string]Revocation{}
+	for node := range lineage.Node(after.NodeCount()) {
+		revocation := preview.GetLineageRevocation(node)
+		if !revocation.IsLogged() {
+			continue
+		}
+		publicKey, isSigner := after.GetPublicKey(node)
+		_, wasSigner := before.FindSigner(publicKey)
+		wasRevoked := state.GetLineageRevocation(node).IsLogged()
+		isStopped := isSigner && (!wasSigner || !wasRevoked)
+		if !isStopped && (wasRevoked || revocation.Cause != node) {
+			continue
+		}
+		id := after.GetID(revocation.Cause)
+		signers := byID[id].Signers
+		if isStopped {
+			signers = append(signers, after.GetID(node))
+		}
+		byID[id] = Revocation{ID: id, Signers: signers, IsEarlier: state.GetLineageRevocation(revocation.Cause).IsLogged()}
+	}
+	revocations := slices.SortedFunc(maps.Values(byID), func(a, b Revocation) int { return cmp.Compare(a.ID, b.ID) })
+	for index := range revocations {
+		revocations[index].Signers = append([]string{}, revocations[index].Signers...)
+		slices.Sort(revocations[index].Signers)
+	}
+	return revocations
+}
+
+// listDisabledEpochs omits the epochs that seals cover entirely.
+func listDisabledEpochs(changes []WeightChange, seals []registry.Range) (outages []string) {
 	isSealed := make(map[registry.Range]bool, len(seals))
 	for _, seal := range seals {
 		isSealed[seal] = true
 	}
-	for _, loss := range losses {
-		if loss.WeightAfter < loss.Threshold && !isSealed[registry.Range{Committee: loss.Committee, Epoch: loss.Epoch, ThroughRound: registry.AllRounds}] {
-			outages = append(outages, fmt.Sprintf("leaves committee %q epoch %d with weight %d, below its threshold of %d", loss.Committee, loss.Epoch, loss.WeightAfter, loss.Threshold))
+	for _, change := range changes {
+		isAffected := change.LosesWeight || change.WeightBefore == nil
+		if isAffected && change.WeightAfter < change.Threshold && !isSealed[registry.Range{Committee: change.Committee, Epoch: change.Epoch, ThroughRound: registry.AllRounds}] {
+			outages = append(outages, fmt.Sprintf("leaves committee %q epoch %d with weight %d, below its threshold of %d, because %s",
+				change.Committee, change.Epoch, change.WeightAfter, change.Threshold, change.DescribeCauses()))
 		}
 	}
 	return outages
@@ -116,8 +162,9 @@ func listHighestEpochPrunes(state *registry.State, added *registry.Update) (outa
 }
 
 // compareWeights counts a member that state lacks as independent before the update.
-func compareWeights(state *registry.State, updated *lineage.Graph, committee registry.Committee) WeightChange {
-	var eligible, knownEligible bitset.Set
+func compareWeights(state *registry.State, preview *registry.Preview, committee registry.Committee) WeightChange {
+	updated, unknownCount := preview.Lineage, 0
+	var unaccused, eligible bitset.Set
 	var nodes, knownNodes []lineage.Node
 	for index, id := range committee.Members {
 		node, _ := updated.FindNode(id)
@@ -125,19 +172,23 @@ func compareWeights(state *registry.State, updated *lineage.Graph, committee reg
 		if publicKey, _ := updated.GetPublicKey(node); state.FindEvidence(publicKey) != nil {
 			continue
 		}
-		eligible |= bitset.Only(index)
-		if known, found := state.Lineage().FindNode(id); found {
-			knownEligible |= bitset.Only(len(knownNodes))
+		if unaccused |= bitset.Only(index); !preview.GetLineageRevocation(node).IsLogged() {
+			eligible |= bitset.Only(index)
+		}
+		if known, found := state.Lineage().FindNode(id); !found {
+			unknownCount++
+		} else if !state.GetLineageRevocation(known).IsLogged() {
 			knownNodes = append(knownNodes, known)
 		}
 	}
-	before := state.Lineage().Relate(knownNodes).SelectIndependent(knownEligible).Count() + eligible.Count() - len(knownNodes)
+	before := state.Lineage().Relate(knownNodes).SelectIndependent(bitset.Only(len(knownNodes))-1).Count() + unknownCount
 	relations := updated.Relate(nodes)
 	counted := relations.SelectIndependent(eligible)
 	return WeightChange{
 		Committee: committee.Name, Epoch: committee.Epoch, MemberCount: len(nodes), Threshold: committee.Threshold,
 		WeightBefore: &before, WeightAfter: counted.Count(), LosesWeight: counted.Count() < before,
-		Cause: describeSharedAncestors(relations, counted, eligible&^counted), accusedCount: len(nodes) - eligible.Count(),
+		Cause:        describeSharedAncestors(relations, counted, eligible&^counted),
+		RevokedCount: (unaccused &^ eligible).Count(), accusedCount: len(nodes) - unaccused.Count(),
 	}
 }
 

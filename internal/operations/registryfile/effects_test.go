@@ -86,3 +86,40 @@ func TestOutagesAreDisablingParentsAndPrunesOfHighestEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestEffectsOfRevocationsAndOfNewEpochsBelowTheirThresholds(t *testing.T) {
+	log := registrytest.NewLog(t, 1)
+	defineEpoch := func(epoch uint64, members ...string) []registry.Committee {
+		return []registry.Committee{{Name: "eur", Epoch: epoch, Threshold: 2, Members: members}}
+	}
+	log.Apply(&registry.Update{
+		Lineage: []registry.Declaration{
+			{ID: "hsm"}, {ID: "stolen"}, {ID: "unused"}, declareSigner("a", "hsm"), declareSigner("b"), declareSigner("c"), declareSigner("d", "hsm"), declareSigner("e", "stolen"),
+		},
+		Committees: defineEpoch(1, "a", "b", "c"), RevokedSigners: []string{"stolen"},
+	})
+	sealed := []registry.Range{{Committee: "eur", Epoch: 2, ThroughRound: registry.AllRounds}}
+	for name, test := range map[string]struct {
+		update   registry.Update
+		expected string
+	}{
+		"ancestor":           {registry.Update{RevokedSigners: []string{"hsm"}}, "[{hsm [a d] false}], 1 losses, 0 outages"},
+		"two members":        {registry.Update{RevokedSigners: []string{"c", "b"}}, "[{b [b] false} {c [c] false}], 1 losses, 1 outages"},
+		"no descendants":     {registry.Update{RevokedSigners: []string{"unused"}}, "[{unused [] false}], 0 losses, 0 outages"},
+		"already revoked":    {registry.Update{RevokedSigners: []string{"stolen", "e"}}, "[], 0 losses, 0 outages"},
+		"late parent":        {registry.Update{Lineage: []registry.Declaration{{ID: "b", Parents: []string{"e"}}}}, "[{stolen [b] true}], 1 losses, 0 outages"},
+		"key of a revoked":   {registry.Update{Lineage: []registry.Declaration{declareSigner("stolen")}}, "[{stolen [stolen] true}], 0 losses, 0 outages"},
+		"new with a revoked": {registry.Update{Committees: defineEpoch(2, "b", "e")}, "[], 0 losses, 1 outages"},
+		"new with clones":    {registry.Update{Committees: defineEpoch(2, "a", "d")}, "[], 0 losses, 1 outages"},
+		"new and sealed":     {registry.Update{Committees: defineEpoch(2, "a", "d"), Seals: sealed}, "[], 0 losses, 0 outages"},
+	} {
+		var actual string
+		_, _, err := Plan(log.State, &test.update, func(effects *Effects) error {
+			actual = fmt.Sprintf("%v, %d losses, %d outages", effects.Revocations, len(effects.ListLosses()), len(effects.Outages))
+			return nil
+		})
+		if err != nil || actual != test.expected {
+			t.Errorf("%s: effects are %q with error %v, expected %q", name, actual, err, test.expected)
+		}
+	}
+}

@@ -6,6 +6,7 @@
 //
 //	{"lineage": {"id": ID, "parents": [ID, ...], "publicKey": BASE64}}
 //	{"committee": {"name": NAME, "epoch": N, "threshold": N, "members": [ID, ...], "stripeCount": N}}
+//	{"revoke": {"signer": ID}}
 //	{"seal": {"committee": NAME, "epoch": N, "throughRound": N}}
 //	{"prune": {"committee": NAME, "epoch": N, "throughRound": N}}
 //
@@ -101,12 +102,12 @@ func parseLine(line string, update *registry.Update) (registry.ItemKind, error) 
 	if !json.Valid([]byte(line)) {
 		return "", describeSyntaxError(line)
 	}
-	outer := readObject("line", gjson.Parse(line), "lineage", "committee", "seal", "prune")
+	outer := readObject("line", gjson.Parse(line), "lineage", "committee", "revoke", "seal", "prune")
 	if outer.err != nil {
 		return "", outer.err
 	}
 	if len(outer.names) != 1 {
-		return "", fmt.Errorf("line has the fields %q, expected exactly one of lineage, committee, seal, prune", outer.names)
+		return "", fmt.Errorf("line has the fields %q, expected exactly one of lineage, committee, revoke, seal, prune", outer.names)
 	}
 	var item *object
 	name, value := outer.names[0], outer.values[0]
@@ -118,6 +119,9 @@ func parseLine(line string, update *registry.Update) (registry.ItemKind, error) 
 	case registry.KindCommittee:
 		item = readObject(name, value, "name", "epoch", "threshold", "members", "stripeCount")
 		update.Committees = append(update.Committees, readCommittee(item))
+	case registry.KindRevoke:
+		item = readObject(name, value, "signer")
+		update.RevokedSigners = append(update.RevokedSigners, item.readName("signer"))
 	case registry.KindSeal:
 		item = readObject(name, value, rangeFieldNames...)
 		update.Seals = append(update.Seals, readRange(item))

@@ -17,7 +17,7 @@ import (
 // Pending facts are included, so that the caller waits for their barriers.
 //
 // There is a warning for each committee epoch that cannot reach its threshold,
-// if update defines it or adds to its members' ancestry. There is also one for each
+// if update defines it, revokes a member or adds to a member's ancestry. There is also one for each
 // committee whose highest epoch update defines again after a restore has sealed it.
 //
 // If review is not nil, Plan calls it with the effects of a valid update, and fails if it does.
@@ -34,7 +34,7 @@ func Plan(state *registry.State, update *registry.Update, review func(*Effects) 
 			return nil, nil, err
 		}
 	}
-	warnings = listWarnings(state, preview.Lineage, slices.Concat(update.Committees, preview.Reweighted))
+	warnings = listWarnings(state, preview, slices.Concat(update.Committees, preview.Reweighted))
 	warnings = append(warnings, listRestoredEpochs(state, update.Committees)...)
 	return splitUpdate(&preview.Remainder, state.Lineage()), warnings, nil
 }

@@ -35,8 +35,8 @@ func (s *splitter) reserveItem(item codec.Value) *registry.Update {
 }
 
 // splitUpdate orders the facts of a registry.Preview's remainder so that each
-// follows those that it depends on. All lineage precedes all committees, so an
-// interrupted apply never leaves a new committee with incomplete ancestry.
+// follows those that it depends on. All lineage and revocations precede all committees, so an
+// interrupted apply never leaves a new committee with more weight than the file gives it.
 func splitUpdate(remainder *registry.Update, declared *lineage.Graph) []*registry.Update {
 	if remainder.Suspension.ID != 0 {
 		return []*registry.Update{remainder} // Its facts apply together or not at all.
@@ -54,6 +54,10 @@ func splitUpdate(remainder *registry.Update, declared *lineage.Graph) []*registr
 		part.Revocations = append(part.Revocations, name)
 	}
 	s.addLineage(remainder.Lineage, declared)
+	for index, id := range remainder.RevokedSigners {
+		part := s.reserveItem(&registry.Update{RevokedSigners: remainder.RevokedSigners[index : index+1]})
+		part.RevokedSigners = append(part.RevokedSigners, id)
+	}
 	for _, committee := range remainder.Committees {
 		part := s.reserveItem(&committee)
 		part.Committees = append(part.Committees, committee)

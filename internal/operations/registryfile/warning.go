@@ -12,8 +12,8 @@ import (
 )
 
 // listWarnings describes, once each, the committees that cannot reach their
-// thresholds. All members must be in graph.
-func listWarnings(state *registry.State, graph *lineage.Graph, committees []registry.Committee) []string {
+// thresholds after the update of preview.
+func listWarnings(state *registry.State, preview *registry.Preview, committees []registry.Committee) []string {
 	var warnings []string
 	isChecked := make(map[string]bool)
 	for _, committee := range committees {
@@ -22,9 +22,9 @@ func listWarnings(state *registry.State, graph *lineage.Graph, committees []regi
 			continue
 		}
 		isChecked[title] = true
-		if change := compareWeights(state, graph, committee); change.WeightAfter < change.Threshold {
+		if change := compareWeights(state, preview, committee); change.WeightAfter < change.Threshold {
 			warnings = append(warnings, fmt.Sprintf("%s cannot reach its threshold of %d: its %d members have a weight of at most %d, because %s",
-				title, change.Threshold, change.MemberCount, change.WeightAfter, change.describeCauses()))
+				title, change.Threshold, change.MemberCount, change.WeightAfter, change.DescribeCauses()))
 		}
 	}
 	return warnings
@@ -44,11 +44,14 @@ func listRestoredEpochs(state *registry.State, committees []registry.Committee) 
 	return warnings
 }
 
-// describeCauses explains why WeightAfter is below MemberCount.
-func (c *WeightChange) describeCauses() string {
+// DescribeCauses explains why WeightAfter is below MemberCount.
+func (c *WeightChange) DescribeCauses() string {
 	var causes []string
 	if c.accusedCount > 0 {
 		causes = append(causes, fmt.Sprintf("there is evidence against %d", c.accusedCount))
+	}
+	if c.RevokedCount > 0 {
+		causes = append(causes, fmt.Sprintf("revocations exclude %d", c.RevokedCount))
 	}
 	if c.Cause != "" {
 		causes = append(causes, c.Cause)

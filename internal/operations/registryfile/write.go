@@ -36,7 +36,7 @@ func Write(w io.Writer, update *registry.Update) error {
 	isRestored := func(committee registry.Committee) bool { return committee.Restored }
 	if update.GroupCount != 0 || len(update.Drains)+len(update.Revocations)+len(update.Restores) > 0 || !update.Rollback.IsEmpty() ||
 		slices.ContainsFunc(update.Committees, isRestored) {
-		return errors.New("a registry file cannot express group counts, drains, revocations or restores")
+		return errors.New("a registry file cannot express group counts, drains, revoked identities or restores")
 	}
 	buffered := bufio.NewWriter(w)
 	encoder := json.NewEncoder(buffered)
@@ -54,6 +54,9 @@ func Write(w io.Writer, update *registry.Update) error {
 			}
 			writeLine(registry.KindLineage, fields)
 		}
+	}
+	for _, id := range update.RevokedSigners {
+		writeLine(registry.KindRevoke, map[string]string{"signer": id})
 	}
 	for _, committee := range update.Committees {
 		writeLine(registry.KindCommittee, committeeFields{

@@ -94,8 +94,10 @@ type checker struct {
 	mutex    sync.Mutex
 	findings *Findings
 	// By signer. The first pass writes these under mutex; later ones only read.
-	equivocatedSince []earliest // a second digest was sent
-	storedSince      []earliest // a response showed the evidence as stored
+	equivocatedSince    []earliest // a second digest was sent
+	storedSince         []earliest // a response showed the evidence as stored
+	revocationSentSince []earliest // a command to revoke the signer or an ancestor started
+	revokedSince        []earliest // such a command succeeded, or a response showed the signer as revoked
 }
 
 // validateShards checks that histories are different shards of one run.
@@ -130,6 +132,8 @@ func newChecker(histories []*History, clockSkew time.Duration, findings *Finding
 		hasUnrecordedRestore: hasUnrecordedRestore(histories),
 		equivocatedSince:     make([]earliest, len(histories[0].Lineage)),
 		storedSince:          make([]earliest, len(histories[0].Lineage)),
+		revocationSentSince:  make([]earliest, len(histories[0].Lineage)),
+		revokedSince:         make([]earliest, len(histories[0].Lineage)),
 	}
 	for _, committee := range c.Committees {
 		c.relations = append(c.relations, findRelations(c.Lineage, committee))
@@ -185,6 +189,7 @@ func (c *checker) visitKeys(visit func(events []event)) {
 func (c *checker) checkRules() {
 	c.visitKeys(c.collectEvidence)
 	c.checkListings()
+	c.collectRevocations()
 	c.visitKeys(func(events []event) {
 		for _, event := range events {
 			c.checkAccusations(event)

@@ -26,18 +26,18 @@ func (c *checker) checkVerdict(e event) {
 }
 
 // checkQuarantine checks that a decided answer excludes every signer whose
-// evidence had been shown as stored when the request started.
+// evidence or revocation had been shown as stored when the request started.
 func (c *checker) checkQuarantine(e event) {
 	for index := range e.getEligible().All() {
 		signer := c.Committees[e.Committee].Members[index]
-		if !c.isAnyBefore(c.storedSince[signer], e.getStart()) {
+		if !c.isAnyBefore(c.storedSince[signer], e.getStart()) && !c.isAnyBefore(c.revokedSince[signer], e.getStart()) {
 			continue
 		}
 		rule := RuleSameVerdict
 		if e.IsAccepted() {
 			rule = RuleQuarantine
 		}
-		c.reportEvent(rule, e, "member %d (%q) is eligible, but an earlier response showed its evidence as stored",
+		c.reportEvent(rule, e, "member %d (%q) is eligible, but an earlier response showed its evidence or revocation as stored",
 			index, c.Lineage[signer].ID)
 	}
 }

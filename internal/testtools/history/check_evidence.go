@@ -12,7 +12,7 @@ import (
 func (c *checker) isPartial() bool { return len(c.histories) < c.histories[0].ShardCount }
 
 // collectEvidence notes, from the events of one key, when signers equivocated
-// and when answers showed them as quarantined. An unanswered request counts as
+// and when answers showed them as quarantined or revoked. An unanswered request counts as
 // sent, because it may have reached an owner.
 func (c *checker) collectEvidence(events []event) {
 	var signed Members
@@ -29,6 +29,7 @@ func (c *checker) collectEvidence(events []event) {
 		signed |= e.Valid
 		c.recordObservation(c.equivocatedSince, e.Committee, equivocators, e.getStart())
 		c.recordObservation(c.storedSince, e.Committee, e.Quarantined, e.getEnd())
+		c.recordObservation(c.revokedSince, e.Committee, e.Revoked, e.getEnd())
 	}
 }
 
@@ -48,10 +49,14 @@ func (c *checker) mayHaveEquivocated(signer int, limit instant) bool {
 		slices.ContainsFunc(c.equivocatedSince[signer], func(sent instant) bool { return !c.isBefore(limit, sent) })
 }
 
-// checkAccusations checks that an answer accuses only signers that equivocated.
+// checkAccusations checks that an answer accuses only signers that equivocated or were revoked.
 func (c *checker) checkAccusations(e event) {
 	for index := range e.getAccused().All() {
-		if signer := c.Committees[e.Committee].Members[index]; !c.mayHaveEquivocated(signer, e.getEnd()) {
+		switch signer := c.Committees[e.Committee].Members[index]; {
+		case !e.Quarantined.Has(index) && c.mayBeRevoked(signer, e.getEnd()):
+		case e.Revoked.Has(index):
+			c.reportEvent(RuleFalseEvidence, e, "member %d (%q) is shown as revoked, but no command had revoked it", index, c.Lineage[signer].ID)
+		case !c.mayHaveEquivocated(signer, e.getEnd()):
 			c.reportEvent(RuleFalseEvidence, e, "member %d (%q) is accused, but had not equivocated", index, c.Lineage[signer].ID)
 		}
 	}

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	formatLine         = "qcmesh/history/v1\n"
+	formatLine, firstFormatLine = "qcmesh/history/v2\n", "qcmesh/history/v1\n"
+
 	operationsPerBlock = 4096
 	maxBlockBytes      = 1 << 20
 )
@@ -25,7 +26,19 @@ type block []Operation
 
 func (b *block) Code(c *codec.Coder) { codec.Slice(c, (*[]Operation)(b), codeOperation) }
 
+// firstFormatBlock is a block after firstFormatLine.
+type firstFormatBlock block
+
+func (b *firstFormatBlock) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]Operation)(b), codeFirstFormatOperation)
+}
+
 func codeOperation(o *Operation, c *codec.Coder) {
+	codeFirstFormatOperation(o, c)
+	codec.Uint(c, &o.Revoked)
+}
+
+func codeFirstFormatOperation(o *Operation, c *codec.Coder) {
 	sendLag, responseTime := o.Start-o.Scheduled, o.End-o.Start
 	codec.Uint(c, &o.Scheduled)
 	codec.Uint(c, &sendLag)
@@ -82,11 +95,17 @@ var FileFormat = outputfile.Format{Name: "a history", Recognize: func(path strin
 		return err
 	}
 	defer file.Close()
-	if line, _ := bufio.NewReader(file).ReadSlice('\n'); string(line) != formatLine {
-		return fmt.Errorf("the first line is not %q", formatLine)
-	}
-	return nil
+	_, err = readFormatLine(bufio.NewReader(file))
+	return err
 }}
+
+func readFormatLine(reader *bufio.Reader) (isFirstFormat bool, err error) {
+	line, _ := reader.ReadSlice('\n')
+	if string(line) != formatLine && string(line) != firstFormatLine {
+		return false, fmt.Errorf("the first line is %.40q, expected %q", line, formatLine)
+	}
+	return string(line) == firstFormatLine, nil
+}
 
 // WriteFile writes the history to path. It replaces only another history.
 func (h *History) WriteFile(path string) error { return FileFormat.Write(path, h.Write) }
@@ -108,8 +127,9 @@ func ReadFile(path string) (*History, error) {
 // Read is the inverse of Write. It rejects truncated input.
 func Read(input io.Reader) (*History, error) {
 	reader := bufio.NewReader(input)
-	if line, _ := reader.ReadSlice('\n'); string(line) != formatLine {
-		return nil, fmt.Errorf("the first line is %.40q, expected %q", line, formatLine)
+	isFirstFormat, err := readFormatLine(reader)
+	if err != nil {
+		return nil, err
 	}
 	history := new(History)
 	header, err := reader.ReadBytes('\n')
@@ -119,7 +139,7 @@ func Read(input io.Reader) (*History, error) {
 	if err != nil {
 		return nil, fmt.Errorf("header: %w", err)
 	}
-	if err := history.readOperations(reader); err != nil {
+	if err := history.readOperations(reader, isFirstFormat); err != nil {
 		return nil, fmt.Errorf("block after %d operations: %w", len(history.Operations), err)
 	}
 	if _, err := reader.ReadByte(); err == nil {
@@ -131,9 +151,13 @@ func Read(input io.Reader) (*History, error) {
 	return history, nil
 }
 
-func (h *History) readOperations(reader io.Reader) error {
+func (h *History) readOperations(reader io.Reader, isFirstFormat bool) error {
 	var buffer []byte
 	var operations block
+	var decoded codec.Value = &operations
+	if isFirstFormat {
+		decoded = (*firstFormatBlock)(&operations)
+	}
 	for {
 		var length uint32
 		if err := binary.Read(reader, binary.BigEndian, &length); err != nil || length == 0 {
@@ -146,7 +170,7 @@ func (h *History) readOperations(reader io.Reader) error {
 		if _, err := io.ReadFull(reader, buffer); err != nil {
 			return err
 		}
-		if err := codec.Decode(buffer, &operations); err != nil {
+		if err := codec.Decode(buffer, decoded); err != nil {
 			return err
 		}
 		h.Operations = append(h.Operations, operations...)
@@ -174,6 +198,11 @@ func (h *History) validate() error {
 		if len(committee.Members) > certificate.MaxMembers || slices.ContainsFunc(committee.Members, isUndeclared) {
 			return fmt.Errorf("committee %q has members %v, expected at most %d declared signers",
 				committee.Name, committee.Members, certificate.MaxMembers)
+		}
+	}
+	for _, revocation := range h.Revocations {
+		if isUndeclared(revocation.Lineage) {
+			return fmt.Errorf("a revocation has lineage index %d, expected 0 to %d", revocation.Lineage, len(h.Lineage)-1)
 		}
 	}
 	for index := range h.Operations {

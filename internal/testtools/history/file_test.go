@@ -18,7 +18,7 @@ func TestFileRoundTrip(t *testing.T) {
 	expected := newHistory(acceptedX, refusedY)
 	for round := range uint64(2 * operationsPerBlock) {
 		expected.Operations = append(expected.Operations,
-			Operation{1, 2, 3, round, 1, 4, 5, 6, 7, 8, KindProbe, Answer{1, 2, 3, 4, true, 5, 6, 7, 8, 9, ForeignDigest}})
+			Operation{1, 2, 3, round, 1, 4, 5, 6, 7, 8, KindProbe, Answer{1, 2, 3, 4, true, 5, 6, 7, 8, 9, 10, ForeignDigest}})
 	}
 	expected.Listings = []Listing{{1, 2, []ListedEvidence{newStoredProof(4)}}}
 	actual, err := Read(bytes.NewReader(encodeHistory(t, expected)))

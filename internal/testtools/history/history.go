@@ -6,10 +6,12 @@
 //
 // A history file is:
 //
-//	"qcmesh/history/v1\n"
+//	"qcmesh/history/v2\n"
 //	History as one line of JSON, without the operations
 //	blocks: uint32 big-endian length | codec slice of operations
 //	uint32 0
+//
+// Read also takes version 1, whose operations lack Answer.Revoked.
 package history
 
 import (
@@ -37,10 +39,11 @@ type History struct {
 	Population
 	Listings []Listing
 	Outages  []Outage
-	// Seals is complete if RecordsSeals is set. Otherwise the registry was not read, and an
+	// Seals and Revocations are complete if RecordsSeals is set. Otherwise the registry was not read, and an
 	// operator may have run a restore that the history does not know.
-	Seals        []Seal `json:",omitempty"`
-	RecordsSeals bool   `json:",omitempty"`
+	Seals        []Seal       `json:",omitempty"`
+	Revocations  []Revocation `json:",omitempty"`
+	RecordsSeals bool         `json:",omitempty"`
 	Usage        []NodeUsage
 	// GeneratorCPU is the CPU time of the generator process in the timed part.
 	GeneratorCPU time.Duration
@@ -187,8 +190,8 @@ type Answer struct {
 	Weight, Threshold uint8
 	HistoryIncomplete bool
 	// The members by reported status.
-	Counted, SharedLineage, Quarantined, EvidencePending, InvalidSignature Members
-	PossiblyAccepted                                                       DigestSet
+	Counted, SharedLineage, Quarantined, EvidencePending, InvalidSignature, Revoked Members
+	PossiblyAccepted                                                                DigestSet
 }
 
 // IsAccepted reports whether the verdict is an acceptance.
@@ -200,7 +203,7 @@ func (a *Answer) IsRefused() bool { return a.Verdict == certificate.VerdictRefus
 // IsDecided reports whether the verdict is final.
 func (a *Answer) IsDecided() bool { return a.IsAccepted() || a.IsRefused() }
 
-func (a *Answer) getAccused() Members  { return a.Quarantined | a.EvidencePending }
+func (a *Answer) getAccused() Members  { return a.Quarantined | a.EvidencePending | a.Revoked }
 func (a *Answer) getEligible() Members { return a.Counted | a.SharedLineage }
 
 // IsSingleAttempt reports whether the request is not retried after a hold.

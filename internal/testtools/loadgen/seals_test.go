@@ -40,3 +40,29 @@ func TestSealedAnswersAreExcusedOnlyWhereTheRegistryHasASeal(t *testing.T) {
 	meshtest.RequireNoError(t, run.History.WriteFile(path))
 	meshtest.RunCommand(t, 1, "check", path).RequireText(string(history.RuleFalseRefusal), "no command had sealed the key")
 }
+
+func TestRevokedAnswersAreExcusedOnlyWhereTheRegistryHasARevocation(t *testing.T) {
+	t.Parallel()
+	mesh, config := meshtest.StartMesh(t, 5), loadgen.DefaultConfig()
+	config.Rate, config.Duration, config.WarmUp, config.Timeout = 100, time.Second, 0, meshtest.Timeout
+	config.CommitteeCount, config.SignerCount, config.ClientCount = 20, 100, 4
+	run, err := loadgen.Prepare(t.Context(), mesh.Directory, config, io.Discard)
+	meshtest.RequireNoError(t, err)
+	defer run.Close()
+	update := new(registry.Update)
+	for _, committee := range run.History.Committees {
+		update.RevokedSigners = append(update.RevokedSigners, run.History.Lineage[committee.Members[0]].ID)
+	}
+	mesh.ApplyUpdate(update)
+	meshtest.RequireNoError(t, run.Execute(t.Context()))
+	run.RecordSeals(t.Context())
+
+	for _, isRecorded := range []bool{true, false} {
+		if !isRecorded {
+			run.History.Revocations = nil
+		}
+		report, err := history.Check([]*history.History{run.History}, history.Options{})
+		meshtest.RequireNoError(t, err)
+		meshtest.RequireEqual(t, "the history passes", report.ViolationCount == 0, isRecorded)
+	}
+}

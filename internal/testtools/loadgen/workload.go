@@ -197,11 +197,12 @@ func (w *Workload) fillCertificate(output *certificate.Certificate, r *request) 
 // entry that is missing, misplaced or of an unexpected status joins no set,
 // which the checker reports.
 func recordAnswer(operation *history.Operation, sent *certificate.Certificate, result *certificate.Result) {
-	var byStatus [certificate.SignerStatusRevoked + 1]history.Members
+	const unknownStatus = certificate.SignerStatusRevoked + 1
+	var byStatus [unknownStatus + 1]history.Members
 	index := 0
 	for member := range (operation.Valid | operation.Forged).All() {
 		if index < len(result.Signers) && result.Signers[index].PublicKey == sent.Signatures[index].PublicKey {
-			byStatus[min(result.Signers[index].Status, certificate.SignerStatusRevoked)] |= 1 << member
+			byStatus[min(result.Signers[index].Status, unknownStatus)] |= 1 << member
 		}
 		index++
 	}
@@ -213,6 +214,7 @@ func recordAnswer(operation *history.Operation, sent *certificate.Certificate, r
 		Quarantined:      byStatus[certificate.SignerStatusQuarantined],
 		EvidencePending:  byStatus[certificate.SignerStatusEvidencePending],
 		InvalidSignature: byStatus[certificate.SignerStatusInvalidSignature],
+		Revoked:          byStatus[certificate.SignerStatusRevoked],
 	}
 	for _, digest := range result.PossiblyAcceptedDigests {
 		if id := history.DigestID(binary.BigEndian.Uint32(digest[:])); digest == deriveDigest(operation.Committee, operation.Round, id) {

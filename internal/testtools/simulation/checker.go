@@ -127,7 +127,10 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 			isJustified = k.stored.accused&signer != 0
 		case certificate.SignerStatusEvidencePending:
 			k.mesh.mark(pendingEvidence)
-			isJustified = k.equivocators&signer != 0
+			isJustified = (k.equivocators|k.logged.revoked)&signer != 0
+		case certificate.SignerStatusRevoked:
+			k.mesh.mark(revokedSigner)
+			isJustified = k.stored.revoked&signer != 0
 		case certificate.SignerStatusSharedLineage:
 			k.mesh.mark(sharedLineage)
 			isJustified = k.logged.related[signer.First()]&c.valid&^signer != 0
@@ -148,6 +151,9 @@ func (k *checker) checkSigners(c *call) (counted signerSet) {
 func (k *checker) checkWeight(c *call, counted signerSet) {
 	if quarantined := counted & c.start.weighed.accused; quarantined != 0 {
 		reportViolation("P3", "%s counted the quarantined signer %d for %s", c.decider, quarantined.First(), c.submission)
+	}
+	if revoked := counted & c.start.weighed.revoked; revoked != 0 {
+		reportViolation("P3", "%s counted the revoked signer %d for %s", c.decider, revoked.First(), c.submission)
 	}
 	if proven := counted & c.decider.getProvenSigners(); proven != 0 {
 		reportViolation("pending evidence", "%s counted signer %d for %s, although it had a proof", c.decider, proven.First(), c.submission)

@@ -26,6 +26,7 @@ const (
 	refusalAfterAcceptance
 	lostQuorum
 	quarantinedSigner
+	revokedSigner
 	pendingEvidence
 	sharedLineage
 	sealedKey
@@ -100,6 +101,7 @@ var situationNames = [situationCount]string{
 	refusalAfterAcceptance:  "a refusal listed another, accepted digest",
 	lostQuorum:              "a marked digest lost its quorum",
 	quarantinedSigner:       "a certificate had a quarantined signer",
+	revokedSigner:           "a certificate had a revoked signer",
 	pendingEvidence:         "an answer preceded the storing of its evidence",
 	sharedLineage:           "shared lineage lowered a weight",
 	sealedKey:               "a sealed key was refused",

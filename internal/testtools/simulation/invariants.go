@@ -84,6 +84,7 @@ func (k *checker) updateFacts() {
 		}
 		return status == registry.UpdateStored
 	})
+	k.addStoredRevocations()
 	for _, evidence := range k.log.ListEvidence() {
 		signer := findSignerByKey(evidence.PublicKey)
 		if k.getOrAddHistory(evidence.Key).equivocators&signer == 0 {

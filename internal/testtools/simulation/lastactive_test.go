@@ -43,8 +43,9 @@ func TestEarlierCopyOfARecordKeepsNoMinorityMark(t *testing.T) {
 
 func TestFurtherEntryDuringARestartKeepsNoMinorityMark(t *testing.T) {
 	for name, updates := range map[string][2]*registry.Update{
-		"seal":   {buildSealUpdate(scenarioKey.Round), buildSealUpdate(scenarioKey.Round + 1)},
-		"parent": {buildParentUpdate("image", certificateX.valid), buildParentUpdate("vendor", selectSigners(10, 11))},
+		"seal":       {buildSealUpdate(scenarioKey.Round), buildSealUpdate(scenarioKey.Round + 1)},
+		"parent":     {buildParentUpdate("image", certificateX.valid), buildParentUpdate("vendor", selectSigners(10, 11))},
+		"revocation": {buildRevokeUpdate(signers[1].id), buildRevokeUpdate(signers[11].id)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 5, 1, func(s *scenario) {
@@ -63,8 +64,9 @@ func TestFurtherEntryDuringARestartKeepsNoMinorityMark(t *testing.T) {
 // One endorser returns to an image with the earlier entry, which does not refuse the acceptance. Two owners first see it after the later entry.
 func TestEntryAfterAnImageVoidsNoAcceptance(t *testing.T) {
 	for name, updates := range map[string][2]*registry.Update{
-		"seal":   {buildSealUpdate(scenarioKey.Round - 1), buildSealUpdate(scenarioKey.Round)},
-		"parent": {buildParentUpdate("vendor", selectSigners(10, 11)), buildParentUpdate("image", certificateX.valid)},
+		"seal":       {buildSealUpdate(scenarioKey.Round - 1), buildSealUpdate(scenarioKey.Round)},
+		"parent":     {buildParentUpdate("vendor", selectSigners(10, 11)), buildParentUpdate("image", certificateX.valid)},
+		"revocation": {buildRevokeUpdate(signers[11].id), buildRevokeUpdate(signers[1].id)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, 5, 1, func(s *scenario) {
@@ -131,8 +133,9 @@ func TestInterruptedRecoveryKeepsNoMinorityMark(t *testing.T) {
 // before a salvage. Two owners first see the acceptance after that fact.
 func TestInterruptedRecoveryVoidsNoAcceptance(t *testing.T) {
 	facts := map[string]func(*scenario){
-		"seal":   func(s *scenario) { s.applyAtFirstOwner(buildSealUpdate(scenarioKey.Round)) },
-		"parent": func(s *scenario) { s.applyAtFirstOwner(buildParentUpdate("image", certificateX.valid)) },
+		"seal":       func(s *scenario) { s.applyAtFirstOwner(buildSealUpdate(scenarioKey.Round)) },
+		"parent":     func(s *scenario) { s.applyAtFirstOwner(buildParentUpdate("image", certificateX.valid)) },
+		"revocation": func(s *scenario) { s.applyAtFirstOwner(buildRevokeUpdate(signers[1].id)) },
 		"evidence": func(s *scenario) {
 			s.nodes[0].getProcess().submitProofs(s.declareEquivocation(1))
 			s.runFor(longWait)

@@ -23,7 +23,7 @@ func (s markSet) hasMark(key certificate.Key, digest certificate.Digest) bool {
 }
 
 // checkWrite sees each value that p writes. The first write of a mark is no copy, so it must be
-// an endorsement: the key is not sealed, and the signers without evidence reach the threshold.
+// an endorsement: the key is not sealed, and the signers without evidence or a revocation reach the threshold.
 func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 	if p.verifier == nil {
 		return
@@ -47,7 +47,7 @@ func (s markSet) checkWrite(p *process, storageKey storage.Key, value []byte) {
 			continue
 		}
 		s[markID{key, mark.Digest}] = true
-		eligible := mark.Members &^ written.GetConflicting() &^ epoch.Accused
+		eligible := mark.Members &^ written.GetConflicting() &^ epoch.Accused &^ epoch.Revoked
 		if eligible.Count() < epoch.Threshold || epoch.IsSealed(key.Round) {
 			reportViolation("possiblyAcceptedDigests", "%s marked digest %x for %s with the eligible members %b, expected %d and no seal",
 				p, mark.Digest[:2], key, eligible, epoch.Threshold)

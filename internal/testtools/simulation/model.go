@@ -14,9 +14,9 @@ import (
 // the verifier. Its lineage has one level: signers and their parents. A copy is
 // a snapshot, because updates only grows.
 type facts struct {
-	accused signerSet
-	updates []*registry.Update
-	related [signerCount]signerSet
+	accused, revoked signerSet
+	updates          []*registry.Update
+	related          [signerCount]signerSet
 }
 
 func (f *facts) addUpdate(update *registry.Update) {
@@ -24,6 +24,7 @@ func (f *facts) addUpdate(update *registry.Update) {
 		return
 	}
 	f.updates = append(f.updates, update)
+	f.revoked |= f.selectRevoked()
 	// Each update of buildParentUpdate has its own parent.
 	var siblings signerSet
 	for _, declaration := range update.Lineage {
@@ -38,7 +39,7 @@ func (f *facts) addUpdate(update *registry.Update) {
 
 // computeWeight returns the size of the largest subset without related signers.
 func (f *facts) computeWeight(candidates signerSet) int {
-	return refweight.Compute(f.related[:], candidates&^f.accused)
+	return refweight.Compute(f.related[:], candidates&^f.accused&^f.revoked)
 }
 
 // getThreshold returns 0 if key's committee epoch is not registered.

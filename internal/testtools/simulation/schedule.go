@@ -22,7 +22,7 @@ type Outcome struct {
 
 // RunSchedule runs the random schedule of seed: requests under faults, and then
 // a repaired mesh that must settle and decide every certificate. Some schedules
-// then restore a group or the mesh, and repeat both phases; others retire groups. If replicas is 0, the seed
+// then restore a group or the mesh, and repeat both phases; others retire groups or revoke signers. If replicas is 0, the seed
 // chooses the group size. If trace is not nil, it receives one line per event. Schedules may run concurrently.
 func RunSchedule(seed uint64, replicas int, trace io.Writer) Outcome {
 	random := rand.New(rand.NewPCG(seed, seed))
@@ -93,6 +93,11 @@ func (m *mesh) runSchedule() {
 			w.runRetirement()
 		case m.drawBool(0.1):
 			w.runFalseVotes()
+		case m.drawBool(0.2):
+			w.runRevocations()
+			if !m.bound.isExceeded && m.drawBool(0.25) {
+				w.runRestoreAndFaults()
+			}
 		}
 		return
 	}

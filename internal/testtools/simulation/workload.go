@@ -29,6 +29,8 @@ type workload struct {
 	committees  []committee
 	submissions []submission
 	parentCount int
+	// requiredKinds are in every mix.
+	requiredKinds []func(*workload)
 }
 
 var requestKinds = []func(*workload){
@@ -48,7 +50,7 @@ var requestKinds = []func(*workload){
 
 // start sends requests during the next duration, in a mix of its own.
 func (w *workload) start(duration time.Duration) {
-	mix := []func(*workload){(*workload).submitCertificate, (*workload).submitAgain}
+	mix := append([]func(*workload){(*workload).submitCertificate, (*workload).submitAgain}, w.requiredKinds...)
 	for range 1 + w.random.IntN(5) {
 		mix = append(mix, drawElement(w.random, requestKinds...))
 	}
@@ -159,9 +161,11 @@ func (w *workload) readRecord() {
 
 func (w *workload) registerCommittee() { w.sendUpdate(w.addCommittee().update) }
 
+func formatParentID(number int) string { return fmt.Sprintf("image-%d", number) }
+
 func (w *workload) buildParentUpdate(childCount int) *registry.Update {
 	w.parentCount++
-	return buildParentUpdate(fmt.Sprintf("image-%d", w.parentCount), w.drawSubset(workloadSigners, childCount))
+	return buildParentUpdate(formatParentID(w.parentCount), w.drawSubset(workloadSigners, childCount))
 }
 
 func (w *workload) declareParent() { w.sendUpdate(w.buildParentUpdate(2)) }

@@ -1485,6 +1485,50 @@ func (x *Revocation) GetState() EvidenceState {
 	return EvidenceState_EVIDENCE_STATE_UNSPECIFIED
 }
 
+type RevocationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationList) Reset() {
+	*x = RevocationList{}
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationList) ProtoMessage() {}
+
+func (x *RevocationList) ProtoReflect() protoreflect.Message {
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
+func (*RevocationList) Descriptor() ([]byte, []int) {
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RevocationList) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 type ListEvidenceResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Evidence []*Evidence            `protobuf:"bytes,1,rep,name=evidence,proto3" json:"evidence,omitempty"`
@@ -1496,14 +1540,14 @@ type ListEvidenceResponse struct {
 	// then the first one again.
 	Restarted *bool `protobuf:"varint,4,opt,name=restarted,proto3,oneof" json:"restarted,omitempty"`
 	// Only with list_revocations.
-	Revocations   []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RevocationList *RevocationList `protobuf:"bytes,5,opt,name=revocation_list,json=revocationList,proto3" json:"revocation_list,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1559,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[15]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1572,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{15}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListEvidenceResponse) GetEvidence() []*Evidence {
@@ -1559,9 +1603,9 @@ func (x *ListEvidenceResponse) GetRestarted() bool {
 	return false
 }
 
-func (x *ListEvidenceResponse) GetRevocations() []*Revocation {
+func (x *ListEvidenceResponse) GetRevocationList() *RevocationList {
 	if x != nil {
-		return x.Revocations
+		return x.RevocationList
 	}
 	return nil
 }
@@ -1577,7 +1621,7 @@ type WatchEvidenceRequest struct {
 
 func (x *WatchEvidenceRequest) Reset() {
 	*x = WatchEvidenceRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1633,7 @@ func (x *WatchEvidenceRequest) String() string {
 func (*WatchEvidenceRequest) ProtoMessage() {}
 
 func (x *WatchEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[16]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1646,7 @@ func (x *WatchEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*WatchEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{16}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchEvidenceRequest) GetResumeToken() string {
@@ -1627,7 +1671,7 @@ type WatchEvidenceResponse struct {
 
 func (x *WatchEvidenceResponse) Reset() {
 	*x = WatchEvidenceResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1683,7 @@ func (x *WatchEvidenceResponse) String() string {
 func (*WatchEvidenceResponse) ProtoMessage() {}
 
 func (x *WatchEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[17]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1696,7 @@ func (x *WatchEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*WatchEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{17}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchEvidenceResponse) GetEvidence() []*Evidence {
@@ -1687,7 +1731,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1743,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[18]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1756,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{18}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetRecordRequest) GetCommittee() string {
@@ -1749,7 +1793,7 @@ type Statement struct {
 
 func (x *Statement) Reset() {
 	*x = Statement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1805,7 @@ func (x *Statement) String() string {
 func (*Statement) ProtoMessage() {}
 
 func (x *Statement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[19]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1818,7 @@ func (x *Statement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Statement.ProtoReflect.Descriptor instead.
 func (*Statement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{19}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Statement) GetPublicKey() []byte {
@@ -1821,7 +1865,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1877,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[20]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1890,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{20}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mark) GetHeadDigest() []byte {
@@ -1890,7 +1934,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +1946,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[21]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +1959,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{21}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRecordResponse) GetOwners() []string {
@@ -1966,7 +2010,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2022,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[22]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2035,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{22}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetTopologyRequest) GetPlacementOffset() uint32 {
@@ -2024,7 +2068,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2080,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[23]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2093,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{23}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Node) GetId() string {
@@ -2100,7 +2144,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2156,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[24]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2169,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{24}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Placement) GetCommittee() string {
@@ -2171,7 +2215,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2227,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[25]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2240,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{25}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetTopologyResponse) GetMesh() string {
@@ -2267,7 +2311,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2323,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[26]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2336,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{26}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetStatusRequest) GetProbePeers() bool {
@@ -2325,7 +2369,7 @@ type RegistrySummary struct {
 
 func (x *RegistrySummary) Reset() {
 	*x = RegistrySummary{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2381,7 @@ func (x *RegistrySummary) String() string {
 func (*RegistrySummary) ProtoMessage() {}
 
 func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[27]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2394,7 @@ func (x *RegistrySummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrySummary.ProtoReflect.Descriptor instead.
 func (*RegistrySummary) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{27}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RegistrySummary) GetRevokedSignerCount() uint32 {
@@ -2393,7 +2437,7 @@ type DisabledEpoch struct {
 
 func (x *DisabledEpoch) Reset() {
 	*x = DisabledEpoch{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2449,7 @@ func (x *DisabledEpoch) String() string {
 func (*DisabledEpoch) ProtoMessage() {}
 
 func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[28]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2462,7 @@ func (x *DisabledEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DisabledEpoch.ProtoReflect.Descriptor instead.
 func (*DisabledEpoch) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{28}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DisabledEpoch) GetCommittee() string {
@@ -2459,7 +2503,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2515,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[29]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2528,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{29}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Checkpoint) GetSize() uint64 {
@@ -2578,7 +2622,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2634,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[30]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2647,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{30}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusResponse) GetNodeId() string {
@@ -2877,7 +2921,7 @@ type Observation struct {
 
 func (x *Observation) Reset() {
 	*x = Observation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2933,7 @@ func (x *Observation) String() string {
 func (*Observation) ProtoMessage() {}
 
 func (x *Observation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[31]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2946,7 @@ func (x *Observation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Observation.ProtoReflect.Descriptor instead.
 func (*Observation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{31}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Observation) GetNodeId() string {
@@ -2938,7 +2982,7 @@ type KeyRevocation struct {
 
 func (x *KeyRevocation) Reset() {
 	*x = KeyRevocation{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +2994,7 @@ func (x *KeyRevocation) String() string {
 func (*KeyRevocation) ProtoMessage() {}
 
 func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[32]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3007,7 @@ func (x *KeyRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRevocation.ProtoReflect.Descriptor instead.
 func (*KeyRevocation) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{32}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyRevocation) GetNodeId() string {
@@ -3006,7 +3050,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3062,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_qcmesh_v1_verifier_proto_msgTypes[33]
+	mi := &file_qcmesh_v1_verifier_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3075,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{33}
+	return file_qcmesh_v1_verifier_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Usage) GetCpuSeconds() float64 {
@@ -3217,13 +3261,15 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
 	"revoked_id\x18\x03 \x01(\tR\trevokedId\x12.\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x18.qcmesh.v1.EvidenceStateR\x05state\"\x92\x02\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x18.qcmesh.v1.EvidenceStateR\x05state\"I\n" +
+	"\x0eRevocationList\x127\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x15.qcmesh.v1.RevocationR\vrevocations\"\x9d\x02\n" +
 	"\x14ListEvidenceResponse\x12/\n" +
 	"\bevidence\x18\x01 \x03(\v2\x13.qcmesh.v1.EvidenceR\bevidence\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12&\n" +
 	"\fresume_token\x18\x03 \x01(\tH\x00R\vresumeToken\x88\x01\x01\x12!\n" +
-	"\trestarted\x18\x04 \x01(\bH\x01R\trestarted\x88\x01\x01\x127\n" +
-	"\vrevocations\x18\x05 \x03(\v2\x15.qcmesh.v1.RevocationR\vrevocationsB\x0f\n" +
+	"\trestarted\x18\x04 \x01(\bH\x01R\trestarted\x88\x01\x01\x12B\n" +
+	"\x0frevocation_list\x18\x05 \x01(\v2\x19.qcmesh.v1.RevocationListR\x0erevocationListB\x0f\n" +
 	"\r_resume_tokenB\f\n" +
 	"\n" +
 	"_restarted\"9\n" +
@@ -3423,7 +3469,7 @@ func file_qcmesh_v1_verifier_proto_rawDescGZIP() []byte {
 }
 
 var file_qcmesh_v1_verifier_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_qcmesh_v1_verifier_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(Verdict)(0),                  // 0: qcmesh.v1.Verdict
 	(Reason)(0),                   // 1: qcmesh.v1.Reason
@@ -3444,25 +3490,26 @@ var file_qcmesh_v1_verifier_proto_goTypes = []any{
 	(*Evidence)(nil),              // 16: qcmesh.v1.Evidence
 	(*ListEvidenceRequest)(nil),   // 17: qcmesh.v1.ListEvidenceRequest
 	(*Revocation)(nil),            // 18: qcmesh.v1.Revocation
-	(*ListEvidenceResponse)(nil),  // 19: qcmesh.v1.ListEvidenceResponse
-	(*WatchEvidenceRequest)(nil),  // 20: qcmesh.v1.WatchEvidenceRequest
-	(*WatchEvidenceResponse)(nil), // 21: qcmesh.v1.WatchEvidenceResponse
-	(*GetRecordRequest)(nil),      // 22: qcmesh.v1.GetRecordRequest
-	(*Statement)(nil),             // 23: qcmesh.v1.Statement
-	(*Mark)(nil),                  // 24: qcmesh.v1.Mark
-	(*GetRecordResponse)(nil),     // 25: qcmesh.v1.GetRecordResponse
-	(*GetTopologyRequest)(nil),    // 26: qcmesh.v1.GetTopologyRequest
-	(*Node)(nil),                  // 27: qcmesh.v1.Node
-	(*Placement)(nil),             // 28: qcmesh.v1.Placement
-	(*GetTopologyResponse)(nil),   // 29: qcmesh.v1.GetTopologyResponse
-	(*GetStatusRequest)(nil),      // 30: qcmesh.v1.GetStatusRequest
-	(*RegistrySummary)(nil),       // 31: qcmesh.v1.RegistrySummary
-	(*DisabledEpoch)(nil),         // 32: qcmesh.v1.DisabledEpoch
-	(*Checkpoint)(nil),            // 33: qcmesh.v1.Checkpoint
-	(*GetStatusResponse)(nil),     // 34: qcmesh.v1.GetStatusResponse
-	(*Observation)(nil),           // 35: qcmesh.v1.Observation
-	(*KeyRevocation)(nil),         // 36: qcmesh.v1.KeyRevocation
-	(*Usage)(nil),                 // 37: qcmesh.v1.Usage
+	(*RevocationList)(nil),        // 19: qcmesh.v1.RevocationList
+	(*ListEvidenceResponse)(nil),  // 20: qcmesh.v1.ListEvidenceResponse
+	(*WatchEvidenceRequest)(nil),  // 21: qcmesh.v1.WatchEvidenceRequest
+	(*WatchEvidenceResponse)(nil), // 22: qcmesh.v1.WatchEvidenceResponse
+	(*GetRecordRequest)(nil),      // 23: qcmesh.v1.GetRecordRequest
+	(*Statement)(nil),             // 24: qcmesh.v1.Statement
+	(*Mark)(nil),                  // 25: qcmesh.v1.Mark
+	(*GetRecordResponse)(nil),     // 26: qcmesh.v1.GetRecordResponse
+	(*GetTopologyRequest)(nil),    // 27: qcmesh.v1.GetTopologyRequest
+	(*Node)(nil),                  // 28: qcmesh.v1.Node
+	(*Placement)(nil),             // 29: qcmesh.v1.Placement
+	(*GetTopologyResponse)(nil),   // 30: qcmesh.v1.GetTopologyResponse
+	(*GetStatusRequest)(nil),      // 31: qcmesh.v1.GetStatusRequest
+	(*RegistrySummary)(nil),       // 32: qcmesh.v1.RegistrySummary
+	(*DisabledEpoch)(nil),         // 33: qcmesh.v1.DisabledEpoch
+	(*Checkpoint)(nil),            // 34: qcmesh.v1.Checkpoint
+	(*GetStatusResponse)(nil),     // 35: qcmesh.v1.GetStatusResponse
+	(*Observation)(nil),           // 36: qcmesh.v1.Observation
+	(*KeyRevocation)(nil),         // 37: qcmesh.v1.KeyRevocation
+	(*Usage)(nil),                 // 38: qcmesh.v1.Usage
 }
 var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	4,  // 0: qcmesh.v1.Certificate.signatures:type_name -> qcmesh.v1.Signature
@@ -3480,38 +3527,39 @@ var file_qcmesh_v1_verifier_proto_depIdxs = []int32{
 	15, // 12: qcmesh.v1.Evidence.statements:type_name -> qcmesh.v1.EvidenceStatement
 	3,  // 13: qcmesh.v1.Evidence.state:type_name -> qcmesh.v1.EvidenceState
 	3,  // 14: qcmesh.v1.Revocation.state:type_name -> qcmesh.v1.EvidenceState
-	16, // 15: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	18, // 16: qcmesh.v1.ListEvidenceResponse.revocations:type_name -> qcmesh.v1.Revocation
-	16, // 17: qcmesh.v1.WatchEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
-	23, // 18: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
-	24, // 19: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
-	27, // 20: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
-	28, // 21: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
-	32, // 22: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
-	33, // 23: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
-	37, // 24: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
-	36, // 25: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
-	35, // 26: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
-	31, // 27: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
-	7,  // 28: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
-	12, // 29: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
-	17, // 30: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
-	20, // 31: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
-	22, // 32: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
-	26, // 33: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
-	30, // 34: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
-	8,  // 35: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
-	13, // 36: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
-	19, // 37: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
-	21, // 38: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
-	25, // 39: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
-	29, // 40: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
-	34, // 41: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
-	35, // [35:42] is the sub-list for method output_type
-	28, // [28:35] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 15: qcmesh.v1.RevocationList.revocations:type_name -> qcmesh.v1.Revocation
+	16, // 16: qcmesh.v1.ListEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	19, // 17: qcmesh.v1.ListEvidenceResponse.revocation_list:type_name -> qcmesh.v1.RevocationList
+	16, // 18: qcmesh.v1.WatchEvidenceResponse.evidence:type_name -> qcmesh.v1.Evidence
+	24, // 19: qcmesh.v1.GetRecordResponse.statements:type_name -> qcmesh.v1.Statement
+	25, // 20: qcmesh.v1.GetRecordResponse.marks:type_name -> qcmesh.v1.Mark
+	28, // 21: qcmesh.v1.GetTopologyResponse.nodes:type_name -> qcmesh.v1.Node
+	29, // 22: qcmesh.v1.GetTopologyResponse.placements:type_name -> qcmesh.v1.Placement
+	33, // 23: qcmesh.v1.RegistrySummary.disabled_epochs:type_name -> qcmesh.v1.DisabledEpoch
+	34, // 24: qcmesh.v1.GetStatusResponse.checkpoint:type_name -> qcmesh.v1.Checkpoint
+	38, // 25: qcmesh.v1.GetStatusResponse.usage:type_name -> qcmesh.v1.Usage
+	37, // 26: qcmesh.v1.GetStatusResponse.key_revocations:type_name -> qcmesh.v1.KeyRevocation
+	36, // 27: qcmesh.v1.GetStatusResponse.observations:type_name -> qcmesh.v1.Observation
+	32, // 28: qcmesh.v1.GetStatusResponse.registry_summary:type_name -> qcmesh.v1.RegistrySummary
+	7,  // 29: qcmesh.v1.VerifierService.Verify:input_type -> qcmesh.v1.VerifyRequest
+	12, // 30: qcmesh.v1.VerifierService.VerifyStream:input_type -> qcmesh.v1.VerifyStreamRequest
+	17, // 31: qcmesh.v1.VerifierService.ListEvidence:input_type -> qcmesh.v1.ListEvidenceRequest
+	21, // 32: qcmesh.v1.VerifierService.WatchEvidence:input_type -> qcmesh.v1.WatchEvidenceRequest
+	23, // 33: qcmesh.v1.VerifierService.GetRecord:input_type -> qcmesh.v1.GetRecordRequest
+	27, // 34: qcmesh.v1.VerifierService.GetTopology:input_type -> qcmesh.v1.GetTopologyRequest
+	31, // 35: qcmesh.v1.VerifierService.GetStatus:input_type -> qcmesh.v1.GetStatusRequest
+	8,  // 36: qcmesh.v1.VerifierService.Verify:output_type -> qcmesh.v1.VerifyResponse
+	13, // 37: qcmesh.v1.VerifierService.VerifyStream:output_type -> qcmesh.v1.VerifyStreamResponse
+	20, // 38: qcmesh.v1.VerifierService.ListEvidence:output_type -> qcmesh.v1.ListEvidenceResponse
+	22, // 39: qcmesh.v1.VerifierService.WatchEvidence:output_type -> qcmesh.v1.WatchEvidenceResponse
+	26, // 40: qcmesh.v1.VerifierService.GetRecord:output_type -> qcmesh.v1.GetRecordResponse
+	30, // 41: qcmesh.v1.VerifierService.GetTopology:output_type -> qcmesh.v1.GetTopologyResponse
+	35, // 42: qcmesh.v1.VerifierService.GetStatus:output_type -> qcmesh.v1.GetStatusResponse
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_qcmesh_v1_verifier_proto_init() }
@@ -3523,14 +3571,14 @@ func file_qcmesh_v1_verifier_proto_init() {
 		(*VerifyStreamResponse_Response)(nil),
 		(*VerifyStreamResponse_Error)(nil),
 	}
-	file_qcmesh_v1_verifier_proto_msgTypes[15].OneofWrappers = []any{}
+	file_qcmesh_v1_verifier_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_qcmesh_v1_verifier_proto_rawDesc), len(file_qcmesh_v1_verifier_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

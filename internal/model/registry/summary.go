@@ -1,0 +1,83 @@
+package registry
+
+import (
+	"github.com/wilhaven/qcmesh/internal/base/bitset"
+	"github.com/wilhaven/qcmesh/internal/model/lineage"
+)
+
+// maxListedDisabledEpochs bounds Summary.DisabledEpochs.
+const maxListedDisabledEpochs = 20
+
+// Summary describes the signers that are revoked, and the epochs that are disabled: not
+// entirely sealed, and unable to reach their thresholds.
+type Summary struct {
+	// RevokedSignerCount counts stored revocations, descendants included.
+	RevokedSignerCount, PendingRevokedSignerCount int
+	DisabledEpochCount                            int
+	// DisabledEpochs has the first ones, in the order of registration.
+	DisabledEpochs []DisabledEpoch
+}
+
+// DisabledEpoch is an element of a Summary.
+type DisabledEpoch struct {
+	Committee                   string
+	Epoch                       uint64
+	AttainableWeight, Threshold int
+}
+
+// Summarizer builds a Summary in short steps, between which the state may change.
+type Summarizer struct {
+	Summary
+	nextNode lineage.Node
+	nextID   uint32
+	// weights saves work, because consecutive epochs of a committee usually have one definition.
+	weights map[packedDefinition]int
+}
+
+// ExamineNext examines one revocation or epoch, and reports whether the Summary is complete.
+func (m *Summarizer) ExamineNext(s *State) (isDone bool) {
+	for node, revocation := range s.GetLineageRevocations(m.nextNode) {
+		m.nextNode = node + 1
+		if _, isSigner := s.graph.GetPublicKey(node); isSigner && revocation.Stored {
+			m.RevokedSignerCount++
+		} else if isSigner {
+			m.PendingRevokedSignerCount++
+		}
+		return false
+	}
+	m.nextNode = lineage.Node(len(s.revokedLineage))
+	index, _ := s.epochs.findRowIndex(m.nextID)
+	if index == len(s.epochs.rows) {
+		return true
+	}
+	row := &s.epochs.rows[index]
+	if m.nextID = row.id + 1; !row.isSealed() {
+		m.addOpenEpoch(s, row)
+	}
+	return false
+}
+
+func (m *Summarizer) addOpenEpoch(s *State, row *epochRow) {
+	d := row.definition.unpack()
+	weight, isKnown := m.weights[row.definition]
+	if !isKnown {
+		weight = s.computeAttainableWeight(&d)
+		setMapEntry(&m.weights, row.definition, weight)
+	}
+	if weight >= int(d.threshold) {
+		return
+	}
+	if m.DisabledEpochCount++; m.DisabledEpochCount <= maxListedDisabledEpochs {
+		m.DisabledEpochs = append(m.DisabledEpochs, DisabledEpoch{s.epochs.getCommittee(row).name, row.number, weight, int(d.threshold)})
+	}
+}
+
+func (s *State) computeAttainableWeight(d *definition) int {
+	var eligible bitset.Set
+	for index, node := range d.getMembers() {
+		if publicKey, _ := s.graph.GetPublicKey(node); s.FindEvidence(publicKey) == nil && !s.GetLineageRevocation(node).IsLogged() {
+			eligible |= bitset.Only(index)
+		}
+	}
+	return s.graph.Relate(d.getMembers()).SelectIndependent(eligible).Count()
+}
