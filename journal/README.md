@@ -297,7 +297,7 @@ Bugs:
 - [A rotation at unready nodes undid a retirement](bugs/rotation-before-readiness-undoes-retirement.md)
 - [A rotation deleted a true revocation from client/](bugs/rotation-deletes-client-revocation.md)
 - [An offline rotation from a backup dropped an active group](bugs/rotation-drops-group.md)
-- [A thief's group outlasts the rotation after a topology change (open)](bugs/rotation-keeps-adopted-group.md)
+- [A thief's group outlasts the rotation after a topology change](bugs/rotation-keeps-adopted-group.md)
 - [A rotation ends a revocation that it has not seen](bugs/rotation-misses-minority-revocation.md)
 - [A rotation undid a revocation in a group that its backup lacked](bugs/rotation-misses-unlisted-group.md)
 - [A rotation and a replacement required each other](bugs/rotation-needs-lost-key.md)

@@ -44,7 +44,7 @@ func newRotateCommand(global *globalOptions) *cobra.Command {
 	command.Flags().StringVar(&options.RecoveryKeyPath, "recovery-key", "", "`file` of the enrolled recovery key")
 	command.Flags().StringVar(&options.NextRecoveryKeyPath, "next-recovery-key", "", "also replace the recovery key with this `file`, created if absent")
 	command.Flags().BoolVar(&options.DiscardNewerAddressBook, "discard-address-book", false, "override a newer address book that a stolen key signed")
-	reinstated := command.Flags().StringSlice("reinstate", nil, "`nodes` that get new keys for their existing disks, if their keys are revoked")
+	reinstated := command.Flags().StringSlice("reinstate", nil, "`nodes` that get new keys for their existing disks, if their keys are revoked or from another copy of the admin directory")
 	options.Confirm = addConfirmationFlag(command, "continue even if keys become revoked, or revocations or groups of the discarded address book stay")
 	requireFlags(command, "recovery-key")
 	return global.bindAdminWith(admin.OpenWithoutAuthorityKey, command, func(ctx context.Context, mesh *admin.Admin, _ []string) (err error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/admin"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
@@ -20,10 +21,19 @@ func addTimeoutFlag(command *cobra.Command) *admin.Options {
 	return options
 }
 
-const withoutQuorumFlag = "without-quorum"
+const (
+	withoutQuorumFlag = "without-quorum"
+	adoptFlag         = "adopt"
+)
+
+// addAdoptFlag is for a command that can save another copy's address book in the admin directory.
+func addAdoptFlag(command *cobra.Command) {
+	command.Flags().StringSlice(adoptFlag, nil, "`nodes` that you added, replaced or retired with another copy of the admin directory")
+}
 
 // addQuorumFlag is for a command that changes the address book.
 func addQuorumFlag(command *cobra.Command) {
+	addAdoptFlag(command)
 	command.Flags().Bool(withoutQuorumFlag, false, "proceed although no majority of group 0 answers; use only the newest copy of the admin directory")
 }
 
@@ -68,7 +78,11 @@ func bindOpened(command *cobra.Command, run runFunc[*admin.Admin], open func(con
 		}
 		defer mesh.Close()
 		mesh.Options = *options
-		mesh.WithoutQuorum, _ = command.Flags().GetBool(withoutQuorumFlag) // Most commands lack the flag.
+		mesh.WithoutQuorum, _ = command.Flags().GetBool(withoutQuorumFlag) // Most commands lack both flags.
+		adopted, _ := command.Flags().GetStringSlice(adoptFlag)
+		if mesh.AdoptedNodes, err = parseEach(adopted, topology.ParseNodeID); err != nil {
+			return fmt.Errorf("--%s: %w", adoptFlag, err)
+		}
 		return run(command.Context(), mesh, arguments)
 	}
 	return command

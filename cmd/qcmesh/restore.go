@@ -30,6 +30,7 @@ func newRestoreCommand(global *globalOptions) *cobra.Command {
 			"This permanently seals every committee epoch that they served. Register new epochs afterwards.",
 		Args: cobra.NoArgs,
 	}
+	addAdoptFlag(command)
 	flags := command.Flags()
 	flags.StringSliceVar(&groupTexts, "group", nil, "also restore these `groups`")
 	flags.BoolVar(&options.AllGroups, "all", false, "restore every group, as required after a rollback of the whole mesh")

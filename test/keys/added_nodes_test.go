@@ -18,5 +18,5 @@ func TestAdminDirectoryFromBeforeAnAdditionFindsTheAddedNodes(t *testing.T) {
 	old.runCommand(exitError, "topology", "retire", "1").RequireText("drain")
 	old.runCommand(exitSuccess, "restore", "--group", "1", "--dry-run", "--confirm-stopped", "node-7")
 	mesh.KillNodes(7)
-	old.runCommand(exitSuccess, "topology", "replace", "node-7").RequireText("has adopted version")
+	old.runCommand(exitSuccess, "topology", "replace", "node-7", "--adopt", secondGroup).RequireText("has adopted version")
 }

@@ -23,5 +23,5 @@ func TestRotationKeepsAClientRevocationThatASilentNodeMayHave(t *testing.T) {
 	}
 	meshtest.RequireEqual(t, "revocation while all nodes answer", rotateWithClientRevocation(), false)
 	mesh.KillNodes(0)
-	meshtest.RequireEqual(t, "revocation while node-0 is stopped", rotateWithClientRevocation("--yes"), true)
+	meshtest.RequireEqual(t, "revocation while node-0 is stopped", rotateWithClientRevocation("--yes", "--adopt", "node-4"), true)
 }

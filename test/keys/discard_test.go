@@ -70,8 +70,8 @@ func TestDiscardedBookKeepsAGroupWithEpochs(t *testing.T) {
 	mesh.StartNodes(meshtest.ListOwners(1)...)
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	mesh.RegisterCommittee("eur")
-	old.rotateAuthority(exitError).RequireText("groups [1] stay", "--yes")
-	old.rotateAuthority(exitSuccess, "--yes")
+	old.rotateAuthority(exitError, "--adopt", secondGroup).RequireText("groups [1] stay", "--yes")
+	old.rotateAuthority(exitSuccess, "--yes", "--adopt", secondGroup)
 	var result admin.Topology
 	meshtest.RunCommand(t, exitSuccess, "--directory", old.directory, "topology", "--json").DecodeJSON(&result)
 	require.Equal(t, "state of group 1", result.Groups[1].State, admin.GroupActive)

@@ -45,7 +45,7 @@ func TestBackupWithAHigherVersionKeepsRevocationsInARotation(t *testing.T) {
 				old.runCommand(exitError, "topology", "activate").RequireText("out of date")
 				old.runCommand(exitError, rotation...).RequireText("out of date", "--discard-address-book")
 			}
-			old.rotateAuthority(exitSuccess, "--yes")
+			old.rotateAuthority(exitSuccess, "--yes", "--adopt", "node-4")
 			require.Equal(t, "revocation of node-4", old.readKeys(4).MinGeneration >= backup{t: t, directory: mesh.Directory}.readKeys(4).MinGeneration, true)
 		})
 	}
@@ -70,11 +70,11 @@ func TestEitherAdminDirectoryMergesDivergentAddressBooks(t *testing.T) {
 				operator.directory = copyAdminDirectory(t, mesh)
 			}
 			mesh.KillNodes(2)
-			operator.runCommand(exitSuccess, "topology", "replace", "node-2")
+			operator.runCommand(exitSuccess, "topology", "replace", "node-2", "--adopt", "node-3,node-4")
 			// reader adopts the book of the nodes that had rejected that of node-3.
 			mesh.KillNodes(3)
 			reader := backup{t: t, directory: copyAdminDirectory(t, mesh)}
-			reader.runCommand(exitSuccess, "topology", "activate")
+			reader.runCommand(exitSuccess, "topology", "activate", "--adopt", "node-2,node-3")
 			for _, node := range []topology.NodeID{2, 3, 4} {
 				require.Equal(t, "revocation of "+node.String(), reader.readKeys(node).IsRevoked(0), true)
 			}

@@ -75,7 +75,7 @@ func TestDivergentRevocationSurvivesARestartAndARotation(t *testing.T) {
 	mesh.KillNodes(0)
 	mesh.StartNodes(0)
 	waitForRevocation()
-	current.rotateAuthority(exitSuccess, "--yes").RequireText("[node-3] stay revoked")
+	current.rotateAuthority(exitSuccess, "--yes", "--adopt", "node-3").RequireText("[node-3] stay revoked")
 	require.Equal(t, "keys of node-3", current.readKeys(3).MinGeneration, old.readKeys(3).MinGeneration)
 }
 
@@ -115,7 +115,7 @@ func TestOfflineRotationDropsNoActiveGroup(t *testing.T) {
 	old.rotateOffline(mesh, meshtest.ListOwners(0)...)
 	old.copyAddressBook(mesh, meshtest.ListOwners(0)...)
 	mesh.StartNodes(nodes...)
-	old.rotateAuthority(exitSuccess, "--yes").RequireText("groups [1] stay", "Generation: 3")
+	old.rotateAuthority(exitSuccess, "--yes", "--adopt", secondGroup).RequireText("groups [1] stay", "Generation: 3")
 }
 
 func TestOutdatedCopyKeepsTheRevocationsOfTheClientDirectory(t *testing.T) {

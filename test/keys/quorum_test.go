@@ -121,7 +121,7 @@ func TestRotationKeepsTheRevocationsOfAStoppedGroupThatItsBackupLacks(t *testing
 		output := current.runCommand(exitSuccess, "identity", "revoke", node, "--force")
 		require.Equal(t, "incompleteness of the revocation of "+node, strings.Contains(output.Stderr, "the revocation is incomplete"), node == "node-9")
 	}
-	old.rotateAuthority(exitSuccess, "--yes")
+	old.rotateAuthority(exitSuccess, "--yes", "--adopt", secondGroup)
 	require.Equal(t, "revocations", []bool{old.readKeys(4).IsRevoked(0), old.readKeys(9).IsRevoked(replaced)}, []bool{true, true})
 }
 
@@ -134,7 +134,7 @@ func TestRevocationWithALateClockCoversTheKeyOfAnotherCopy(t *testing.T) {
 	mesh.KillNodes(0, 1, 2)
 	old.runCommand(exitError, "topology", "replace", "node-4", "--timeout", "1s").RequireText("nodes of group 0 answer")
 	startUnreadyNodes(t, mesh, 1, 2, 3)
-	old.runCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
+	old.runCommand(exitSuccess, "identity", "revoke", "node-4", "--force", "--adopt", "node-4")
 	require.Equal(t, "revocation of the other copy's key", old.readKeys(4).IsRevoked(current.readKeys(4).MinGeneration), true)
 }
 

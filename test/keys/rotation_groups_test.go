@@ -41,7 +41,7 @@ func TestRotationAsksAGroupThatItsBackupLacks(t *testing.T) {
 	mesh.KillNodes(5, 6, 7, 8)
 	startUnreadyNodes(t, mesh, 0, 1, 2, 3, 4, 5, 6, 7, 8)
 	require.NoError(t, mesh.WaitUntilReady(meshtest.NewContext(t), meshtest.ListOwners(0)...))
-	old.rotateAuthority(exitSuccess, "--yes")
+	old.rotateAuthority(exitSuccess, "--yes", "--adopt", secondGroup)
 	require.Equal(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{9})
 }
 
@@ -138,7 +138,7 @@ func TestRotationRevokesNoRunningGroupThatItsBackupLacks(t *testing.T) {
 	old := addUsedGroup(t, mesh)
 	mesh.KillNodes(2, 3, 4)
 	require.NoError(t, os.Remove(filepath.Join(meshdirectory.GetAdminDirectory(old.directory), "authority-key.pem")))
-	old.rotateAuthority(exitError, "--yes", "--timeout", "3s", "--without-quorum", "--reinstate", "node-0,node-1").RequireText("generation 2", "groups [0] without a majority")
+	old.rotateAuthority(exitError, "--yes", "--adopt", secondGroup, "--timeout", "3s", "--without-quorum", "--reinstate", "node-0,node-1").RequireText("generation 2", "groups [0] without a majority")
 	require.Equal(t, "nodes without a key", old.listKeylessOwners(0), []topology.NodeID{2, 3, 4})
 	require.Equal(t, "count of revoked nodes in group 1", len(old.listRevokedOwners(1)), 0)
 }
@@ -151,7 +151,7 @@ func TestRotationKeepsTheRevokedMajorityOfAGroupThatItsBackupLacks(t *testing.T)
 	for _, node := range []string{"node-7", "node-8", "node-9"} {
 		mesh.RunCommand(exitSuccess, "identity", "revoke", node, "--force", "--yes")
 	}
-	old.rotateAuthority(exitSuccess, "--yes")
+	old.rotateAuthority(exitSuccess, "--yes", "--adopt", secondGroup)
 	require.Equal(t, "revoked nodes", old.listRevokedOwners(1), []topology.NodeID{7, 8, 9})
 }
 
@@ -163,7 +163,7 @@ func TestRotationKeepsAClientRevocationThatASilentInactiveGroupMayHave(t *testin
 	clientDirectory := meshdirectory.GetClientDirectory(old.directory)
 	require.NoError(t, os.CopyFS(clientDirectory, os.DirFS(meshdirectory.GetClientDirectory(mesh.Directory))))
 	writeFile(t, filepath.Join(clientDirectory, credentials.RevokedNodesFile), []byte(`{"formatVersion": 1, "minKeyGenerations": {"node-4": 5}}`))
-	old.rotateAuthority(exitSuccess, "--yes")
+	old.rotateAuthority(exitSuccess, "--yes", "--adopt", "node-4")
 	require.Equal(t, "revoked nodes", old.listRevokedOwners(0), []topology.NodeID{4})
 }
 
@@ -192,8 +192,9 @@ func TestRepeatedRotationRetiresTheDiscardedGroupUnlessItHasRecords(t *testing.T
 				_, err = owner.Apply(t.Context(), demo.NewCommittee(meshdirectory.DefaultMesh, "eur").BuildUpdate())
 				require.NoError(t, errors.Join(err, owner.Close()))
 				expectedText = "groups [1] of the discarded address book stay"
+				old.rotateAuthority(exitError, "--yes").RequireText(secondGroup)
 			}
-			old.rotateAuthority(exitSuccess).RequireText(expectedText)
+			old.rotateAuthority(exitSuccess, "--adopt", secondGroup).RequireText(expectedText)
 			require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), !hasRecords)
 			require.Equal(t, "warnings of a later rotation", strings.Contains(old.rotateAuthority(exitSuccess).Stderr, "discarded address book"), false)
 		})
@@ -210,7 +211,7 @@ func TestRotationKeepsTheReplacementsOfASilentAddedGroup(t *testing.T) {
 	}
 	mesh.StartNodes(4)
 	mesh.KillNodes(5, 6, 7)
-	old.rotateAuthority(exitSuccess, "--yes", "--reinstate", "node-8")
+	old.rotateAuthority(exitSuccess, "--yes", "--adopt", "node-4,node-5,node-6,node-7,node-9", "--reinstate", "node-8")
 	require.Equal(t, "nodes with a revoked key", slices.Concat(old.listRevokedOwners(0), old.listRevokedOwners(1)), []topology.NodeID{4, 8, 9})
 	require.Equal(t, "revocations of the replacements", []bool{old.readKeys(4).AwaitsReplacement, old.readKeys(9).AwaitsReplacement}, []bool{false, false})
 }
@@ -225,7 +226,7 @@ func TestRotationWithAWrongRecoveryKeyRecordsNoDiscardedGroup(t *testing.T) {
 	wrong := backup{t, filepath.Join(t.TempDir(), "wrong.pem"), old.directory}
 	meshtest.RunCommand(t, exitSuccess, "keygen", "--output", wrong.recoveryPath)
 	wrong.rotateAuthority(exitError).RequireText("recovery key")
-	old.runCommand(exitSuccess, "topology", "activate")
+	old.runCommand(exitSuccess, "topology", "activate", "--adopt", secondGroup)
 	old.runCommand(exitSuccess, "authority", "rotate", "--recovery-key", old.recoveryPath)
 	require.Equal(t, "retirement of group 1", old.readKeys(5).MinGeneration.IsRetired(), false)
 }

@@ -66,3 +66,22 @@ func (b *AddressBook) Merge(layout Layout, other *AddressBook) (*AddressBook, er
 	}
 	return merged, nil
 }
+
+// ListForeignNodes returns the nodes that other adds, moves or retires, or for which it admits another key than b does. A revocation alone admits none.
+func (b *AddressBook) ListForeignNodes(other *AddressBook) (nodes []NodeID) {
+	for index, address := range other.Nodes {
+		if index >= len(b.Nodes) || b.Nodes[index].isChangedBy(address) {
+			nodes = append(nodes, NodeID(index))
+		}
+	}
+	return nodes
+}
+
+func (a Address) isChangedBy(next Address) bool {
+	if a.IsRetired() || next.IsRetired() {
+		return a.IsRetired() != next.IsRetired()
+	}
+	isMoved := a.API != next.API || a.Peer != next.Peer || a.Metrics != next.Metrics || a.Site != next.Site
+	hasSameKey := !a.Keys.AwaitsReplacement && a.Keys.MinGeneration == next.Keys.MinGeneration && a.Keys.Hash == next.Keys.Hash
+	return isMoved || !next.Keys.AwaitsReplacement && !hasSameKey
+}

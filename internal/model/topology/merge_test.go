@@ -1,6 +1,9 @@
 package topology
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestMergeKeepsNewestKeysAndRejectsConflicts(t *testing.T) {
 	layout, replaced := Layout{Replicas: 3}, Address{Peer: "new", Keys: KeyState{MinGeneration: 2}}
@@ -28,5 +31,34 @@ func TestNodeWithTwoKeysOfOneGenerationGetsNeither(t *testing.T) {
 	}
 	if merged, err = buildBook(KeyHash{}).Merge(Layout{Replicas: 3}, second); err != nil || merged.GetKeys(0) != second.GetKeys(0) {
 		t.Errorf("the merge with a book without hashes is %+v with the error %v, expected the keys %+v", merged, err, second.GetKeys(0))
+	}
+}
+
+func TestListForeignNodes(t *testing.T) {
+	listed := Address{API: "api", Peer: "peer", Keys: KeyState{MinGeneration: 2, Hash: KeyHash{1}, MayStillRun: true}}
+	for name, test := range map[string]struct {
+		change    func(own, other *Address)
+		isForeign bool
+	}{
+		"unchanged":            {func(_, _ *Address) {}, false},
+		"confirmed as stopped": {func(_, other *Address) { other.Keys.MayStillRun = false }, false},
+		"revoked":              {func(_, other *Address) { other.Keys = KeyState{MinGeneration: 3, AwaitsReplacement: true} }, false},
+		"moved and revoked":    {func(_, other *Address) { other.Peer, other.Keys.AwaitsReplacement = "other", true }, true},
+		"API moved":            {func(_, other *Address) { other.API = "other" }, true},
+		"replaced":             {func(_, other *Address) { other.Keys.MinGeneration = 3 }, true},
+		"hash added":           {func(own, _ *Address) { own.Keys.Hash = KeyHash{} }, true},
+		"hash removed":         {func(_, other *Address) { other.Keys.Hash = KeyHash{} }, true},
+		"revocation withdrawn": {func(own, _ *Address) { own.Keys.AwaitsReplacement = true }, true},
+		"retired":              {func(_, other *Address) { other.Keys.MinGeneration = RetiredGeneration }, true},
+	} {
+		own, other := &AddressBook{Nodes: []Address{listed}}, &AddressBook{Nodes: []Address{listed, listed}}
+		test.change(&own.Nodes[0], &other.Nodes[0])
+		expected := []NodeID{1}
+		if test.isForeign {
+			expected = []NodeID{0, 1}
+		}
+		if actual := own.ListForeignNodes(other); !slices.Equal(actual, expected) {
+			t.Errorf("%s: the foreign nodes are %v, expected %v", name, actual, expected)
+		}
 	}
 }

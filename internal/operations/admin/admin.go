@@ -33,6 +33,8 @@ type Options struct {
 	ReportProgress func(format string, arguments ...any)
 	// WithoutQuorum lets a change of the address book proceed without a majority of the registry group.
 	WithoutQuorum bool
+	// AdoptedNodes are the nodes whose keys, addresses and retirement the admin directory may take from another copy's address book.
+	AdoptedNodes []topology.NodeID
 }
 
 // Observer reads a mesh through its public API.

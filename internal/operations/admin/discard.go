@@ -24,6 +24,8 @@ type rotationPlan struct {
 	retiredGroups []topology.GroupID
 	// keptGroups were unusedGroups of an interrupted rotation, and may have records by now.
 	keptGroups []topology.GroupID
+	// foreignNodes have a valid key in book that the admin directory did not issue.
+	foreignNodes []topology.NodeID
 	// reinstated get a new key of the minimum generation that book has for them.
 	reinstated []topology.NodeID
 	// droppedGeneration is the highest minimum key generation of the nodes that a discarded book has, and book lacks.
@@ -79,7 +81,7 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 	var questions []string
 	if len(plan.usedGroups) > 0 {
 		questions = append(questions, fmt.Sprintf("groups %v stay at the discarded address book's addresses, because they may have records; "+
-			"unless those machines are yours, replace their nodes and restore them before you restart the mesh", plan.usedGroups))
+			"replace and restore the nodes whose machines are not yours before you restart the mesh", plan.usedGroups))
 	}
 	isReinstated := func(node topology.NodeID) bool { return slices.Contains(options.ReinstatedNodes, node) }
 	if revoked := slices.DeleteFunc(plan.keepRevocations(joinAddressBooks(books)), isReinstated); len(revoked) > 0 {
@@ -93,20 +95,23 @@ func (a *Admin) planRotation(ctx context.Context, options RotationOptions, recov
 		}
 		questions = append(questions, question)
 	}
+	if err := a.reviewForeignKeys(plan, discarded, options.ReinstatedNodes); err != nil {
+		return nil, err
+	}
 	if len(questions) > 0 {
 		if err := options.Confirm(ctx, strings.Join(questions, "; and ")); err != nil {
 			return nil, err
 		}
 	}
-	plan.reinstateNodes(&a.mesh.AddressBook, options.ReinstatedNodes)
+	plan.reinstateNodes(options.ReinstatedNodes)
 	return plan, ctx.Err()
 }
 
-// reinstateNodes plans a new key for each of nodes that has no valid key from own, the admin directory's book.
-func (p *rotationPlan) reinstateNodes(own *topology.AddressBook, nodes []topology.NodeID) {
+// reinstateNodes plans a new key for each of nodes that has no valid key from the admin directory.
+func (p *rotationPlan) reinstateNodes(nodes []topology.NodeID) {
 	for index := range p.book.Nodes {
 		node, keys := topology.NodeID(index), &p.book.Nodes[index].Keys
-		if slices.Contains(nodes, node) && !keys.MinGeneration.IsRetired() && (keys.AwaitsReplacement || keys.MinGeneration > own.GetKeys(node).MinGeneration) {
+		if slices.Contains(nodes, node) && !keys.MinGeneration.IsRetired() && (keys.AwaitsReplacement || slices.Contains(p.foreignNodes, node)) {
 			// A thief who replaced the node has the key of the minimum generation.
 			*keys = topology.KeyState{MinGeneration: keys.MinGeneration + 1, MayStillRun: true}
 			p.reinstated = append(p.reinstated, node)

@@ -106,7 +106,7 @@ func (a *Admin) mergeAddressBooks(ctx context.Context, statuses []statusReply) (
 	if !isMerged {
 		return false, nil
 	}
-	if err := a.mesh.SaveMergedAddressBook(merged); err != nil {
+	if err := a.mesh.SaveMergedAddressBook(merged, a.reviewAdoption); err != nil {
 		return false, err
 	}
 	a.useOwnAddressBook()

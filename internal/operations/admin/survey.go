@@ -100,7 +100,7 @@ func (o *Observer) fetchSignedAddresses(ctx context.Context, nodes []topology.No
 func (a *Admin) adoptAddressBook(ctx context.Context) ([]statusReply, error) {
 	current, statuses, err := a.surveyMesh(ctx)
 	if previous := a.mesh.AddressBook.Version; err == nil && current.book.version > previous {
-		if err := a.mesh.AdoptAddressBook(current.book.signed); err != nil {
+		if err := a.mesh.AdoptAddressBook(current.book.signed, a.reviewAdoption); err != nil {
 			return nil, err
 		}
 		a.Observer = *current

@@ -43,15 +43,18 @@ func LockAdminDirectory(ctx context.Context, meshDirectory string, timeout time.
 	return func() { _ = lock.Close() }, nil
 }
 
-// AdoptAddressBook replaces the admin directory's book with signed, a newer one from the mesh.
+// AdoptAddressBook replaces the admin directory's book with signed, a newer one from the mesh, unless review fails.
 // The caller holds the lock of LockAdminDirectory.
-func (m *Mesh) AdoptAddressBook(signed authority.Signed) error {
+func (m *Mesh) AdoptAddressBook(signed authority.Signed, review func(*topology.AddressBook) error) error {
 	book, err := topology.OpenAddressBook(m.Genesis.Anchor, m.Authority.Chain, signed)
 	if err != nil {
 		return err
 	}
 	if generation := len(authority.GetChain(signed)); generation != len(m.Authority.Chain) {
 		return fmt.Errorf("the admin directory is out of date: it has authority generation %d, and the mesh has %d; %s", len(m.Authority.Chain), generation, StaleAdminAdvice)
+	}
+	if err := review(book); err != nil {
+		return err
 	}
 	if m.IsReadOnly {
 		m.AddressBook = *book
@@ -67,7 +70,7 @@ func (m *Mesh) AdoptAddressBook(signed authority.Signed) error {
 	return nil
 }
 
-// SaveMergedAddressBook writes the nodes of merged with a version above merged.Version.
-func (m *Mesh) SaveMergedAddressBook(merged *topology.AddressBook) error {
-	return m.AdoptAddressBook(m.Authority.Sign(&topology.AddressBook{Version: merged.Version + 1, Nodes: merged.Nodes}))
+// SaveMergedAddressBook adopts the nodes of merged with a version above merged.Version.
+func (m *Mesh) SaveMergedAddressBook(merged *topology.AddressBook, review func(*topology.AddressBook) error) error {
+	return m.AdoptAddressBook(m.Authority.Sign(&topology.AddressBook{Version: merged.Version + 1, Nodes: merged.Nodes}), review)
 }
