@@ -1,6 +1,7 @@
 package receipts
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/client"
+	"github.com/wilhaven/qcmesh/internal/model/topology"
 	"github.com/wilhaven/qcmesh/internal/operations/meshdirectory"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 	"github.com/wilhaven/qcmesh/internal/testtools/meshtest"
@@ -67,4 +69,46 @@ func TestReplacedMachinesThatKeepRunningSignNoValidReceipt(t *testing.T) {
 
 	meshtest.RequireNoError(t, os.WriteFile(revokedPath, []byte("{"), 0o600))
 	meshtest.RunCommand(t, exitError, "receipt", "verify", earlierPath, "--ca", getCAPath(mesh)).RequireText(credentials.RevokedNodesFile)
+}
+
+// The nodes' clocks are an hour ahead of the one that dates the removal, and the command cannot reach them. Its
+// file equals that of a removal an hour earlier with correct clocks, after which the machines kept running.
+func TestLimitUnreachableMachinesWithClocksAheadLoseTheirLastReceipts(t *testing.T) {
+	t.Parallel()
+	mesh, path := meshtest.StartMesh(t, 6), filepath.Join(t.TempDir(), "receipt.json")
+	signed := meshtest.SignFirst(mesh.RegisterCommittee("eur"), 1)
+	mesh.KillNodes(4, 5)
+	mesh.RunCommand(exitSuccess, "verify", meshtest.WriteFile(t, "certificate.json", formatCertificate(signed)), "--receipt", path, "--timeout", meshtest.Timeout.String())
+	mesh.KillNodes(0, 1, 2, 3)
+	files, err := meshdirectory.LoadMesh(mesh.Directory)
+	meshtest.RequireNoError(t, err)
+	files.ClockLag = -time.Hour
+	meshtest.RequireNoError(t, files.RevokeNode(0))
+	meshtest.RequireNoError(t, files.RevokeNode(1))
+	meshtest.RunCommand(t, exitNegative, "receipt", "verify", path, "--ca", getCAPath(mesh)).
+		RequireText("vote of node-0", "vote of node-1", "its clock was not measured then", "that clock was at least")
+
+	// The documented remedy: the operator states the leads.
+	revokedPath := filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), credentials.RevokedNodesFile)
+	file, err := credentials.ReadRevokedNodesFile(revokedPath)
+	meshtest.RequireNoError(t, err)
+	file.ClockLeadsMs = map[string]map[topology.KeyGeneration]int64{}
+	for name, minGeneration := range file.MinKeyGenerations {
+		file.ClockLeadsMs[name] = map[topology.KeyGeneration]int64{minGeneration: time.Hour.Milliseconds()}
+	}
+	content, err := json.Marshal(file)
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireNoError(t, os.WriteFile(revokedPath, content, 0o600))
+	meshtest.RunCommand(t, exitSuccess, "receipt", "verify", path, "--ca", getCAPath(mesh))
+}
+
+func TestRevocationMeasuresTheClockOfARunningNode(t *testing.T) {
+	t.Parallel()
+	mesh := meshtest.StartMesh(t, 6)
+	mesh.KillNodes(4)
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-4", "--force")
+	mesh.RunCommand(exitSuccess, "identity", "revoke", "node-5", "--force")
+	file, err := credentials.ReadRevokedNodesFile(filepath.Join(meshdirectory.GetClientDirectory(mesh.Directory), credentials.RevokedNodesFile))
+	meshtest.RequireNoError(t, err)
+	meshtest.RequireEqual(t, "clock leads", file.ClockLeadsMs, map[string]map[topology.KeyGeneration]int64{"node-5": {file.MinKeyGenerations["node-5"]: 0}})
 }

@@ -37,6 +37,8 @@ type reply[Response any] struct {
 	node     topology.NodeID
 	response *Response
 	err      error
+	// receivedAt is the local time at which the call returned.
+	receivedAt time.Time
 }
 
 // callAny sends an idempotent request to nodes in order until one answers. It
@@ -59,7 +61,7 @@ func fetchFirstReply[Request, Response any](ctx context.Context, o *Observer, no
 	if err != nil && !isPermanent(err) && ctx.Err() != nil {
 		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
 	}
-	return reply[Response]{node, response, err}
+	return reply[Response]{node, response, err, time.Now()}
 }
 
 // isPermanent reports whether a node has rejected the request itself.
@@ -77,7 +79,7 @@ func callEach[Request, Response any](ctx context.Context, o *Observer, nodes []t
 	for index, node := range nodes {
 		calls.Go(func() {
 			response, err := call(o.getNodeClient(node), ctx, request)
-			replies[index] = reply[Response]{node, response, err}
+			replies[index] = reply[Response]{node, response, err, time.Now()}
 		})
 	}
 	calls.Wait()

@@ -12,6 +12,11 @@ import (
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
+func newClockReply(node topology.NodeID, lead time.Duration) statusReply {
+	now := time.Now()
+	return statusReply{node: node, receivedAt: now, response: &qcmeshv1.GetStatusResponse{UnixTimeMs: uint64(now.Add(lead).UnixMilli())}}
+}
+
 func TestRemovalTimeFollowsTheClocksOfMostNodes(t *testing.T) {
 	const day = 24 * time.Hour
 	for name, test := range map[string]struct {
@@ -33,7 +38,7 @@ func TestRemovalTimeFollowsTheClocksOfMostNodes(t *testing.T) {
 			start := time.Now()
 			_, err = a.waitForQuorum(t.Context(), func(context.Context) (statuses []statusReply, err error) {
 				for index, lead := range test.leads {
-					statuses = append(statuses, statusReply{node: topology.NodeID(index), response: &qcmeshv1.GetStatusResponse{UnixTimeMs: uint64(time.Now().Add(lead).UnixMilli())}})
+					statuses = append(statuses, newClockReply(topology.NodeID(index), lead))
 				}
 				return statuses, nil
 			})
@@ -41,10 +46,44 @@ func TestRemovalTimeFollowsTheClocksOfMostNodes(t *testing.T) {
 			require.NoError(t, a.mesh.RevokeNode(4))
 			file, err := credentials.ReadRevokedNodesFile(meshdirectory.GetClientDirectory(directory) + "/" + credentials.RevokedNodesFile)
 			require.NoError(t, err)
-			removedAt, _ := file.FindRemovalTime(4, 0, start.Add(-day))
-			if actual := removedAt.Sub(start); (actual - test.expected).Abs() > 10*time.Minute {
+			removal, _ := file.FindRemoval(4, 0, start.Add(-day))
+			if actual := removal.Time.Sub(start); (actual - test.expected).Abs() > 10*time.Minute {
 				t.Errorf("the removal time is %s after the start, expected %s", actual, test.expected)
 			}
 		})
+	}
+}
+
+func TestRemovalRecordsTheClockLeadOfTheRemovedMachine(t *testing.T) {
+	t.Parallel()
+	directory, start := t.TempDir(), time.Now()
+	require.NoError(t, meshdirectory.Init(meshdirectory.Options{Directory: directory, NodeCount: 5}))
+	a, err := Open(directory)
+	require.NoError(t, err)
+	a.WithoutQuorum = true
+	revokeNodes := func(statuses []statusReply, nodes ...topology.NodeID) {
+		_, err := a.waitForQuorum(t.Context(), func(context.Context) ([]statusReply, error) { return statuses, nil })
+		require.NoError(t, err)
+		for _, node := range nodes {
+			require.NoError(t, a.mesh.RevokeNode(node))
+		}
+	}
+	revokeNodes([]statusReply{newClockReply(0, time.Hour), newClockReply(1, -time.Hour)}, 0, 1, 2)
+	// The clock of a later machine changes no earlier removal.
+	replacement := newClockReply(0, 3*time.Hour)
+	replacement.response.KeyGeneration = uint64(a.mesh.AddressBook.GetKeys(0).MinGeneration)
+	revokeNodes([]statusReply{replacement, newClockReply(2, time.Hour)}, 0)
+	file, err := credentials.ReadRevokedNodesFile(meshdirectory.GetClientDirectory(directory) + "/" + credentials.RevokedNodesFile)
+	require.NoError(t, err)
+	for _, test := range []struct {
+		node       topology.NodeID
+		generation uint64
+		isMeasured bool
+		lead       time.Duration
+	}{{0, 0, true, time.Hour}, {0, replacement.response.KeyGeneration, true, 3 * time.Hour}, {1, 0, true, 0}, {2, 0, false, 0}} {
+		removal, _ := file.FindRemoval(test.node, topology.KeyGeneration(test.generation), start)
+		if removal.IsClockMeasured != test.isMeasured || removal.ClockLead.Round(time.Second) != test.lead || removal.Time.Sub(start).Abs() > 10*time.Minute {
+			t.Errorf("the removal is %+v, expected %+v at about %s", removal, test, start)
+		}
 	}
 }

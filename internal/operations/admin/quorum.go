@@ -37,6 +37,7 @@ func (a *Admin) waitForQuorum(ctx context.Context, fetch func(context.Context) (
 		return nil
 	})
 	a.mesh.ClockLag = a.measureClockLag(statuses, time.Now())
+	a.mesh.NodeClocks = measureNodeClocks(statuses, a.mesh.ClockLag)
 	return statuses, cmp.Or(err, timeoutErr)
 }
 

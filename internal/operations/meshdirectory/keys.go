@@ -184,7 +184,7 @@ func (m *Mesh) writeRevokedNodes(clientDirectory string) error {
 	}
 	// Without an earlier file every removal gets the present time, which rejects no valid receipt.
 	earlier, _ := credentials.ReadRevokedNodesFile(filepath.Join(GetClientDirectory(m.Directory), credentials.RevokedNodesFile))
-	content, err := earlier.FormatSuccessor(m.AddressBook.Nodes, known, m.readClock())
+	content, err := earlier.FormatSuccessor(m.AddressBook.Nodes, known, m.readClock(), m.NodeClocks)
 	if err != nil {
 		return err
 	}

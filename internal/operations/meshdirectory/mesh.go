@@ -35,6 +35,8 @@ type Mesh struct {
 	ReportedGenerations map[topology.NodeID]topology.KeyGeneration
 	// ClockLag is how far this machine's clock is behind most nodes'. Key generations and removal times include it.
 	ClockLag time.Duration
+	// NodeClocks has the clocks of the nodes that have answered. A removal records that of the removed machine.
+	NodeClocks map[topology.NodeID]credentials.NodeClock
 	// FetchedBooks are signed address books of nodes. Client directories also get their revocations.
 	FetchedBooks []*topology.AddressBook
 	// interruptedVersionCount is the number of versions that the current change skips, because interrupted commands have reserved them.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"time"
@@ -19,6 +20,7 @@ const (
 	// RevokedNodesFile lets a client reject revoked nodes before it has reached any other.
 	RevokedNodesFile          = "revoked-nodes.json"
 	revokedNodesFormatVersion = 1
+	maxClockLeadMs            = math.MaxInt64 / int64(time.Millisecond)
 )
 
 // RevokedNodes is the content of a RevokedNodesFile. The zero value revokes nothing.
@@ -27,12 +29,32 @@ type RevokedNodes struct {
 	MinKeyGenerations map[string]topology.KeyGeneration `json:"minKeyGenerations"`
 	// RemovalTimes has, for each minimum that a node has had, a time by which the keys below it were removed.
 	RemovalTimes map[string]map[topology.KeyGeneration]time.Time `json:"removalTimes,omitempty"`
+	// ClockLeadsMs has, for each of those removals at which the machine answered, how far its clock was ahead, in milliseconds.
+	ClockLeadsMs map[string]map[topology.KeyGeneration]int64 `json:"clockLeadsMs,omitempty"`
+}
+
+// NodeClock says how far the clock of the machine with a node's key of KeyGeneration is ahead of the clock that dates removals.
+type NodeClock struct {
+	KeyGeneration topology.KeyGeneration
+	Lead          time.Duration
+}
+
+// Removal describes the revocation, replacement or retirement of a node's key.
+type Removal struct {
+	// Time is the earliest known time by which the key was removed.
+	Time time.Time
+	// ClockLead is how far the clock of the key's machine was then ahead. It is 0 unless IsClockMeasured is set.
+	ClockLead       time.Duration
+	IsClockMeasured bool
 }
 
 // FormatSuccessor returns the content of the file that follows r, with the revocations of addresses
-// and known, or nil if there are none. A revocation that r lacks gets the time now.
-func (r *RevokedNodes) FormatSuccessor(addresses []topology.Address, known map[string]topology.KeyGeneration, now time.Time) ([]byte, error) {
-	file := RevokedNodes{revokedNodesFormatVersion, map[string]topology.KeyGeneration{}, map[string]map[topology.KeyGeneration]time.Time{}}
+// and known, or nil if there are none. A revocation that r lacks gets the time now, and the lead in clocks of the machine that it removes.
+func (r *RevokedNodes) FormatSuccessor(addresses []topology.Address, known map[string]topology.KeyGeneration, now time.Time, clocks map[topology.NodeID]NodeClock) ([]byte, error) {
+	file := RevokedNodes{
+		FormatVersion: revokedNodesFormatVersion, MinKeyGenerations: map[string]topology.KeyGeneration{},
+		RemovalTimes: map[string]map[topology.KeyGeneration]time.Time{}, ClockLeadsMs: map[string]map[topology.KeyGeneration]int64{},
+	}
 	maps.Copy(file.MinKeyGenerations, known)
 	for index, address := range addresses {
 		if name := topology.NodeID(index).String(); address.Keys.MinGeneration > known[name] {
@@ -47,18 +69,29 @@ func (r *RevokedNodes) FormatSuccessor(addresses []topology.Address, known map[s
 		maps.Copy(times, r.RemovalTimes[name])
 		maps.DeleteFunc(times, func(generation topology.KeyGeneration, _ time.Time) bool { return generation > minGeneration }) // reinstated
 		file.RemovalTimes[name] = times
+		leads := map[topology.KeyGeneration]int64{}
+		node, _ := topology.ParseNodeID(name)
+		clock, hasAnswered := clocks[node]
+		if _, isRecorded := r.RemovalTimes[name][minGeneration]; !isRecorded && hasAnswered && clock.KeyGeneration < minGeneration {
+			leads[minGeneration] = clock.Lead.Milliseconds()
+		}
+		maps.Copy(leads, r.ClockLeadsMs[name])
+		maps.DeleteFunc(leads, func(generation topology.KeyGeneration, _ int64) bool { return generation > minGeneration })
+		if len(leads) > 0 {
+			file.ClockLeadsMs[name] = leads
+		}
 	}
 	content, err := json.MarshalIndent(file, "", "  ")
 	return append(content, '\n'), err
 }
 
-// FindRemovalTime returns the earliest known time by which the key of node with generation was removed.
-// That key's certificate is valid from notBefore.
-func (r *RevokedNodes) FindRemovalTime(node topology.NodeID, generation topology.KeyGeneration, notBefore time.Time) (removedAt time.Time, isKnown bool) {
+// FindRemoval returns the removal of the key of node with generation. That key's certificate is valid from notBefore.
+func (r *RevokedNodes) FindRemoval(node topology.NodeID, generation topology.KeyGeneration, notBefore time.Time) (removal Removal, isKnown bool) {
 	var candidates []time.Time
+	firstMinimum := r.MinKeyGenerations[node.String()] // Later minimums have removed other machines.
 	for minGeneration, recorded := range r.RemovalTimes[node.String()] {
 		if generation < minGeneration {
-			candidates = append(candidates, recorded)
+			candidates, firstMinimum = append(candidates, recorded), min(firstMinimum, minGeneration)
 		}
 	}
 	// Earlier releases recorded no time. Their generation is from the clock, unless it precedes the certificate.
@@ -68,9 +101,10 @@ func (r *RevokedNodes) FindRemovalTime(node topology.NodeID, generation topology
 		}
 	}
 	if len(candidates) == 0 {
-		return time.Time{}, false
+		return Removal{}, false
 	}
-	return slices.MinFunc(candidates, time.Time.Compare), true
+	leadMs, isMeasured := r.ClockLeadsMs[node.String()][firstMinimum]
+	return Removal{slices.MinFunc(candidates, time.Time.Compare), time.Duration(leadMs) * time.Millisecond, isMeasured}, true
 }
 
 // ApplyRevokedNodes returns config with the restrictions of the RevokedNodesFile in directory, if there is one.
@@ -106,6 +140,13 @@ func ReadRevokedNodesFile(path string) (RevokedNodes, error) {
 	for name := range file.MinKeyGenerations {
 		if _, err := topology.ParseNodeID(name); err != nil {
 			return RevokedNodes{}, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	for name, leads := range file.ClockLeadsMs {
+		for _, leadMs := range leads {
+			if leadMs < 0 || leadMs > maxClockLeadMs {
+				return RevokedNodes{}, fmt.Errorf("%s: clockLeadsMs of %q is %d, expected 0 to %d", path, name, leadMs, maxClockLeadMs)
+			}
 		}
 	}
 	return file, nil

@@ -14,7 +14,7 @@ func TestRevokedNodesKeepTheTimeOfEachRemoval(t *testing.T) {
 	path, start := filepath.Join(t.TempDir(), RevokedNodesFile), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	var file RevokedNodes
 	writeAtHour := func(hour time.Duration, minGeneration topology.KeyGeneration) {
-		content, err := file.FormatSuccessor([]topology.Address{{Keys: topology.KeyState{MinGeneration: minGeneration}}}, nil, start.Add(hour*time.Hour))
+		content, err := file.FormatSuccessor([]topology.Address{{Keys: topology.KeyState{MinGeneration: minGeneration}}}, nil, start.Add(hour*time.Hour), nil)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		file, err = ReadRevokedNodesFile(path)
@@ -24,8 +24,8 @@ func TestRevokedNodesKeepTheTimeOfEachRemoval(t *testing.T) {
 		t.Helper()
 		actual := map[topology.KeyGeneration]time.Duration{}
 		for _, generation := range []topology.KeyGeneration{0, 5, 9} {
-			if removedAt, isKnown := file.FindRemovalTime(0, generation, start); isKnown {
-				actual[generation] = removedAt.Sub(start) / time.Hour
+			if removal, isKnown := file.FindRemoval(0, generation, start); isKnown {
+				actual[generation] = removal.Time.Sub(start) / time.Hour
 			}
 		}
 		require.Equal(t, "the hours of the removals", actual, expected)
