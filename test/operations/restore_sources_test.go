@@ -77,6 +77,8 @@ func TestRestoreCollectsEpochsAndProofsFromEveryRegistryOwner(t *testing.T) {
 	meshtest.RequireEqual(t, "weight", mesh.RequireReason(meshtest.SignFirst(committee, 1), certificate.ReasonBelowThreshold).Weight, 4)
 }
 
+const adoptSecondGroup = "--adopt=node-5,node-6,node-7,node-8,node-9"
+
 func TestCommandsOfAnOldAdminDirectoryIncludeAddedGroups(t *testing.T) {
 	t.Parallel()
 	mesh := meshtest.StartMesh(t, 5)
@@ -87,7 +89,7 @@ func TestCommandsOfAnOldAdminDirectoryIncludeAddedGroups(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "activate")
 	mesh.ApplyUpdate(&registry.Update{Drains: []topology.GroupID{0}})
 	committee := mesh.RegisterCommittee("eur")
-	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all").RequireText("adopted version 2", "Restored groups [0 1]")
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--all", adoptSecondGroup).RequireText("adopted version 2", "Restored groups [0 1]")
 	requireSealedUntilNextEpoch(t, mesh, committee, 1, 1)
 }
 
@@ -221,7 +223,7 @@ func TestAddedGroupDoesNotReviveTheRollbackAlarm(t *testing.T) {
 	mesh.RunCommand(exitSuccess, "topology", "add", "--nodes", "5")
 	mesh.StartNodes(meshtest.ListOwners(1)...)
 	mesh.RunCommand(exitSuccess, "topology", "activate")
-	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0", confirmRegistryOwners)
+	meshtest.RunCommand(t, exitSuccess, "--directory", oldCopy, "restore", "--group", "0", confirmRegistryOwners, adoptSecondGroup)
 }
 
 func TestRestoreNamesAnEpochThatWasNotLost(t *testing.T) {

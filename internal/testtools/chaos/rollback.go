@@ -196,11 +196,11 @@ func (i *injector) waitUntilRestoreIsRequested(ctx context.Context, targets []*n
 	})
 }
 
-// listRestoreArguments confirms every replaced machine, because none runs between stages.
+// listRestoreArguments confirms every replaced machine, because none runs between stages. It adopts the replacements, which an old admin/ lacks.
 func (i *injector) listRestoreArguments() []string {
 	arguments := []string{"restore", "--timeout", progressTimeout.String()}
 	for id := range i.replacedNodes {
-		arguments = append(arguments, "--confirm-stopped", id.String())
+		arguments = append(arguments, "--confirm-stopped", id.String(), "--adopt", id.String())
 	}
 	return arguments
 }
