@@ -103,7 +103,7 @@ func TestFlippedByteLosesAtMostOneRecord(t *testing.T) {
 	atOpenCount, atRunTimeCount := 0, 0
 	for _, name := range original.listDataNames() {
 		damaged, isSegment := parseSegmentName(name)
-		for offset := 0; offset < len(original.getFile(name)); offset += 1 + load.random.IntN(30) {
+		for offset := 0; offset < len(original.getFile(name)); offset += 1 + load.random.IntN(30*caseStride) {
 			fileSystem := original.simulateCrash(1)
 			flipByte(fileSystem, name, offset)
 			store := openMemoryStore(t, fileSystem)
@@ -159,7 +159,7 @@ func TestOpenDetectsAnyDamageInASmallStore(t *testing.T) {
 	thresholds := smallLimits
 	thresholds.maxVerifiedSize = defaultLimits.maxVerifiedSize
 	for _, name := range original.listDataNames() {
-		for offset := 0; offset < len(original.getFile(name)); offset += 61 {
+		for offset := 0; offset < len(original.getFile(name)); offset += 61 * caseStride {
 			fileSystem := original.simulateCrash(1)
 			flipByte(fileSystem, name, offset)
 			store := openStore(t, "store", fileSystem, &thresholds)

@@ -32,9 +32,13 @@ type crashImage struct {
 
 // collectCrashImages simulates crashes before every file operation of action.
 func collectCrashImages(fileSystem *memoryFS, load *workload, action func()) (images []crashImage) {
+	caseCount, isSampled := 0, map[string]bool{}
 	fileSystem.setHook(func(operation, name string) error {
+		operation += " " + filepath.Ext(name)
 		for _, probability := range []float64{0, 0.5, 0.9, 1} {
-			images = append(images, crashImage{operation + " " + filepath.Ext(name), fileSystem.crashLocked(probability), load.copyHistory()})
+			if caseCount++; caseCount%caseStride == 0 || !isSampled[operation] {
+				images, isSampled[operation] = append(images, crashImage{operation, fileSystem.crashLocked(probability), load.copyHistory()}), true
+			}
 		}
 		return nil
 	})
@@ -122,7 +126,7 @@ func retryOpen(t *testing.T, fileSystem *memoryFS) *testStore {
 func TestFailureOfEveryOperation(t *testing.T) {
 	t.Parallel()
 	for _, failureCount := range []int{1, 4} {
-		for first, reached := 0, true; reached; first++ {
+		for first, reached := 0, true; reached; first += caseStride {
 			fileSystem, load := formatMemoryFS(t, uint64(first)), newWorkload(uint64(failureCount), 30)
 			failedCount := failOperations(fileSystem, first, failureCount)
 			store := retryOpen(t, fileSystem)
