@@ -99,6 +99,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has under 5 GiB free, or will fill its disk within 3 days."
 
+      - alert: QcmeshClientsRefused
+        expr: increase(qcmesh_client_refusals_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} refuses clients at its connection limit. qcmesh status says whether it needs more file descriptors or memory."
+
       - alert: QcmeshCertificateExpiry
         expr: qcmesh_tls_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -169,3 +169,16 @@ tests:
         eval_time: 14m
         exp_samples:
           - {labels: '{alertname="QcmeshUnknownCommittee"}', value: 1}
+
+  - name: a refused client alerts for five minutes
+    interval: 1m
+    input_series:
+      - {series: 'qcmesh_client_refusals_total{job="production", node="node-0"}', values: 0x4 1x20}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="QcmeshClientsRefused", alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{node="node-0"}', value: 1}
+      - expr: count by (node) (ALERTS{alertname="QcmeshClientsRefused", alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []

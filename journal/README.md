@@ -89,6 +89,8 @@ Bugs:
 Decisions:
 
 - [Hedging, retries and overload](decisions/hedging-and-overload.md)
+- [Ten thousand clients per verifier](decisions/client-connections.md)
+- [Session tickets](decisions/session-tickets.md)
 - [One overload policy](decisions/isolation.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)

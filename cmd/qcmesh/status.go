@@ -62,6 +62,9 @@ func printStatus(w io.Writer, status *admin.Status) {
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
 			}
+			if node.ConnectionRefusal != "" {
+				fmt.Fprintf(w, "%s at %s has refused a client in the last five minutes: %s\n", node.ID, node.Endpoint, node.ConnectionRefusal)
+			}
 			if node.CertificateFileError != "" {
 				fmt.Fprintf(w, "%s at %s cannot use its TLS files; repair them before a restart: %s\n", node.ID, node.Endpoint, node.CertificateFileError)
 			}

@@ -11,10 +11,10 @@ import (
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
 )
 
-// newPolicy divides the descriptors that clients may use, and takes a few more for administrators.
-func newPolicy() *admission.Policy {
+// newPolicy divides the connections that clients may have, and takes a few more for administrators.
+func newPolicy(limit connectionLimit) *admission.Policy {
 	return admission.NewPolicy(admission.Config{
-		ThreadCount: runtime.GOMAXPROCS(0), ConnectionCount: api.GetConnectionLimit(), AdministratorConnectionCount: 2 * getReserveSize(),
+		ThreadCount: runtime.GOMAXPROCS(0), ConnectionCount: limit.count, AdministratorConnectionCount: 2 * getReserveSize(),
 		IsAdministrator: func(name string) bool { return credentials.FromName(name).Role == credentials.RoleAdministrator },
 	})
 }
@@ -54,7 +54,8 @@ func (l anonymousListener) Accept() (net.Conn, error) {
 		}
 		name := getAddressAccountName(l.port, conn.RemoteAddr().String())
 		if l.server.connections.AddConnection(&api.TrackedConnection{
-			Conn: conn, Account: l.server.policy.GetAccount(name), Reserve: l.reserve.GetAccount(name), MaxIdle: l.maxIdle, Close: func() { conn.Close() },
+			Conn: conn, Account: l.server.policy.GetAccount(name), Reserve: l.reserve.GetAccount(name), IsAnonymous: true,
+			MaxIdle: l.maxIdle, Close: func() { conn.Close() },
 		}) {
 			return conn, nil
 		}

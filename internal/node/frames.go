@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -44,9 +45,15 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 		tls: conn, conn: s.loop.NewConn(&transport.Protocol{Name: state.NegotiatedProtocol, MaxFrameBytes: clientwire.MaxRequestBytes, MaxQueuedBytes: maxQueuedResponseBytes}),
 	}
 	framed.conn.SetLimits(framed)
-	// After a refusal, Serve finds the connection closed and finishes it.
-	s.connections.AddConnection(&api.TrackedConnection{Conn: conn, Leaf: state.PeerCertificates[0], Account: framed.account, MaxIdle: api.MaxIdleConnections, Close: framed.conn.Close})
+	refusal := s.admitConnection(&api.TrackedConnection{
+		Conn: conn, Leaf: bytes.Clone(state.PeerCertificates[0].Raw), Account: framed.account, MaxIdle: api.MaxIdleConnections, Close: framed.conn.Close,
+	})
 	s.clientConnectionCount.Add(1)
+	if refusal != nil {
+		framed.conn.Send(func(frame []byte) []byte { return clientwire.AppendRefusal(frame, refusal.Error()) })
+		framed.conn.Serve(ctx, conn, refusedSession{framed})
+		return
+	}
 	switch state.NegotiatedProtocol {
 	case clientwire.VoteProtocol:
 		framed.conn.Serve(ctx, conn, newVoteSession(framed))
@@ -55,6 +62,14 @@ func (s *server) serveFrames(ctx context.Context, conn *tls.Conn) {
 	default:
 		framed.conn.Serve(ctx, conn, outdatedSession{framed, state.NegotiatedProtocol})
 	}
+}
+
+// refusedSession ignores the requests of a refused client. Closing its connection at once could discard the reason.
+type refusedSession struct{ *framedConnection }
+
+func (s refusedSession) HandleFrame([]byte) error {
+	s.chargeRejection()
+	return nil
 }
 
 // checkExpiry returns an error if the caller's certificate has expired. A timer normally closes

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -34,8 +35,12 @@ func (s *server) limitRequests(next http.Handler) http.Handler {
 func (s *server) authorize(next http.Handler, roles ...credentials.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := getCredential(r.Context())
-		if time.Now().After(caller.replaceAt) {
+		if time.Now().After(caller.replaceAt) || caller.refusal != nil {
 			w.Header().Set("Connection", "close") // over HTTP/2, net/http sends GOAWAY instead
+		}
+		if caller.refusal != nil {
+			api.WriteError(w, r, connect.CodeUnavailable, fmt.Errorf("%w: %w", clientwire.ErrRefused, caller.refusal))
+			return
 		}
 		err := s.checkCredential(caller)
 		if err == nil {

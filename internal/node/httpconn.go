@@ -41,6 +41,8 @@ type credential struct {
 	replaceAt time.Time
 	// err is set if the certificate names no valid identity.
 	err error
+	// refusal is set if the connection exceeds a limit. Each request then gets that error.
+	refusal error
 }
 
 func getCredential(ctx context.Context) *credential {
@@ -59,8 +61,7 @@ func (s *server) checkCredential(c *credential) error {
 	return errors.Join(s.loop.CheckCaller(c.Identity), credentials.CheckExpiry(c.leaf, time.Now()))
 }
 
-// admitHTTPConnection returns conn for net/http, or closes it and returns nil if it
-// exceeds its identity's shares. conn must have completed its handshake.
+// admitHTTPConnection returns conn for net/http. conn must have completed its handshake.
 func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 	state := conn.ConnectionState()
 	leaf, notAfter := state.PeerCertificates[0], transport.GetChainExpiry(&state)
@@ -77,11 +78,9 @@ func (s *server) admitHTTPConnection(conn *tls.Conn) net.Conn {
 		conn.NetConn().Close() // first, because writing the TLS alert may block
 		admitted.Close()
 	}
-	if !s.connections.AddConnection(&api.TrackedConnection{
-		Conn: admitted, Leaf: leaf, Account: account, MemoryBytes: getConnectionMemory(conn), MaxIdle: api.MaxIdleConnections, Close: abort,
-	}) {
-		return nil
-	}
+	admitted.credential.refusal = s.admitConnection(&api.TrackedConnection{
+		Conn: admitted, Leaf: leaf.Raw, Account: account, MemoryBytes: getConnectionMemory(conn), MaxIdle: api.MaxIdleConnections, Close: abort,
+	})
 	admitted.expiry = time.AfterFunc(time.Until(notAfter), func() { admitted.Close() })
 	s.clientConnectionCount.Add(1)
 	return admitted

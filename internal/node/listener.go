@@ -56,7 +56,7 @@ func (l *protocolListener) dispatchConnection(conn *tls.Conn) {
 		}
 		accepted = l.server.admitHTTPConnection(conn)
 	}
-	if accepted != nil && !l.deliverResult(acceptResult{conn: accepted}) {
+	if !l.deliverResult(acceptResult{conn: accepted}) {
 		accepted.Close()
 	}
 }

@@ -59,8 +59,10 @@ func limitGarbage(previousLimit int64) (limit int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	limit = max(softMemoryLimitBytes, int64(samples[0].Value.Uint64()+samples[1].Value.Uint64())*5/4)
-	if limit != previousLimit && os.Getenv("GOMEMLIMIT") == "" {
+	if limit != previousLimit && isMemoryLimitAutomatic() {
 		debug.SetMemoryLimit(limit) // stops the world
 	}
 	return limit
 }
+
+func isMemoryLimitAutomatic() bool { return os.Getenv("GOMEMLIMIT") == "" }

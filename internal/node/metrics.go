@@ -133,6 +133,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		{"peer_messages_sent_total", "Messages sent to other nodes.", counter, float64(status.Usage.SentPeerMessageCount)},
 		{"peer_connections", "Open connections to and from other nodes.", gauge, float64(status.Usage.PeerConnectionCount)},
 		{"client_connections", "Open connections on the API port.", gauge, float64(status.Usage.ClientConnectionCount)},
+		{"client_refusals_total", "Connections refused to identities that had none, at a limit of the node.", counter, float64(c.server.refusals.count.Load())},
 		{"tls_certificate_usable", "1 if the TLS certificate in use is valid now and for the node's address.", gauge, flag[credentials.InUse == nil]},
 		{"tls_files_usable", "0 if the node could not adopt the cert.pem, key.pem and ca.pem on its disk.", gauge, flag[credentials.Files == nil]},
 		{"tls_certificate_expiry_timestamp_seconds", "Expiry of the node's TLS certificate.", gauge, float64(c.server.config.Credentials.NotAfter().Unix())},

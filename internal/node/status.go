@@ -48,7 +48,7 @@ func (s *server) GetStatus(ctx context.Context, request *qcmeshv1.GetStatusReque
 	status.PeerProtocol, status.KeyGeneration = wire.Protocol, uint64(s.config.Credentials.Identity().KeyGeneration)
 	status.HasAnchorPath, status.AnchorDeclared = s.config.AnchorPath != "", s.config.IsAnchorDeclared()
 	describeCredentials(status, s.config.Credentials.Check())
-	status.SnapshotSignals = s.loop.GetSnapshotSignals()
+	status.SnapshotSignals, status.ConnectionRefusal = s.loop.GetSnapshotSignals(), s.refusals.getRecentReason()
 	stats := s.loop.GetStats()
 	status.FreeDiskBytes, status.UsedDiskBytes = stats.FreeDiskBytes, stats.DiskBytes
 	status.Usage = &qcmeshv1.Usage{

@@ -11,7 +11,7 @@ var publicPackages = []string{"./certificate", "./client", "./receipt", "./signi
 func TestPublicPackagesLinkNoAssemblyOrServerCode(t *testing.T) {
 	t.Parallel()
 	forbidden := regexp.MustCompile(`^` + regexp.QuoteMeta(modulePath) +
-		`/(internal/(storage|node|gateway|operations|testtools|base/atomicfile)\b|.*\.s\b)|prometheus|cobra|google.golang.org/grpc`)
+		`/(internal/(storage|node|gateway|operations|testtools|base/atomicfile|rpc/tlsbuffer)\b|.*\.s\b)|prometheus|cobra|google.golang.org/grpc`)
 	for _, system := range []string{"linux", "darwin", "windows"} {
 		// go list also fails if a package has no files for the system.
 		arguments := []string{"env", "GOOS=" + system, "GOARCH=amd64", "go", "list", "-deps", "-f", "{{.ImportPath}} {{.SFiles}}"}

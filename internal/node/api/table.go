@@ -57,14 +57,16 @@ type TrackedConnection struct {
 	Account *admission.Account
 	// Reserve, if set, replaces Account when that has no room.
 	Reserve *admission.Account
+	// IsAnonymous is set if Account is that of an address.
+	IsAnonymous bool
 	// MemoryBytes is set for a connection that carries the API over HTTP.
 	MemoryBytes int
 	// MaxIdle bounds the idle connections of Account.
 	MaxIdle int
 	// IsExpectingRequest, if set, keeps an idle connection from being replaced by one of Account while it returns true.
 	IsExpectingRequest func(idleTime time.Duration) bool
-	// Leaf is nil for a connection without an identity.
-	Leaf *x509.Certificate
+	// Leaf is the DER of the client's certificate, or nil without one. Parsed, it would be almost half of an idle connection's memory.
+	Leaf []byte
 	// Close must not wait for the other end.
 	Close func()
 
@@ -118,11 +120,20 @@ func (c *TrackedConnection) acquireResources() (isAcquired bool) {
 	if !c.Account.Acquire(admission.Connections, 1) {
 		return false
 	}
-	isAcquired = c.MemoryBytes == 0 || c.Account.Acquire(admission.ConnectionMemory, c.MemoryBytes)
+	resource, amount := c.getMemoryCharge()
+	isAcquired = amount == 0 || c.Account.Acquire(resource, amount)
 	if !isAcquired {
 		c.Account.Release(admission.Connections, 1)
 	}
 	return isAcquired
+}
+
+// getMemoryCharge returns what c holds besides one of admission.Connections.
+func (c *TrackedConnection) getMemoryCharge() (resource admission.Resource, amount int) {
+	if c.IsAnonymous {
+		return admission.AnonymousConnections, 1
+	}
+	return admission.ConnectionMemory, c.MemoryBytes
 }
 
 // chooseReplaced returns nil if added may replace no connection. A framed one of another account
@@ -159,29 +170,39 @@ func (t *ConnectionTable) RemoveConnection(conn net.Conn) {
 	}
 }
 
+// MarkProgress makes an idle connection the last of its account to be replaced.
+func (t *ConnectionTable) MarkProgress(conn net.Conn) { t.addRequests(conn, 0) }
+
 // CloseByCertificate closes the authenticated connections whose certificate isRejected.
 func (t *ConnectionTable) CloseByCertificate(isRejected func(*x509.Certificate) bool) {
-	t.mutex.Lock()
-	all := slices.Collect(maps.Values(t.byConn))
-	t.mutex.Unlock()
-	for _, tracked := range all {
-		if tracked.Leaf != nil && isRejected(tracked.Leaf) {
+	for _, tracked := range t.listConnections() {
+		if tracked.Leaf == nil {
+			continue
+		}
+		if leaf, err := x509.ParseCertificate(tracked.Leaf); err != nil || isRejected(leaf) {
 			tracked.Close()
 		}
 	}
 }
 
 // ListCertificates returns the distinct certificates of the authenticated connections.
-func (t *ConnectionTable) ListCertificates() []*x509.Certificate {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	bySignature := map[string]*x509.Certificate{}
-	for _, tracked := range t.byConn {
-		if tracked.Leaf != nil {
-			bySignature[string(tracked.Leaf.Signature)] = tracked.Leaf
+func (t *ConnectionTable) ListCertificates() (certificates []*x509.Certificate) {
+	isListed := map[string]bool{"": true}
+	for _, tracked := range t.listConnections() {
+		if !isListed[string(tracked.Leaf)] {
+			isListed[string(tracked.Leaf)] = true
+			if leaf, err := x509.ParseCertificate(tracked.Leaf); err == nil { // the handshake has parsed it
+				certificates = append(certificates, leaf)
+			}
 		}
 	}
-	return slices.Collect(maps.Values(bySignature))
+	return certificates
+}
+
+func (t *ConnectionTable) listConnections() []*TrackedConnection {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.byConn))
 }
 
 type tableKey struct{}
@@ -248,7 +269,7 @@ func (t *ConnectionTable) remove(tracked *TrackedConnection) {
 	t.markBusy(tracked)
 	delete(t.byConn, tracked.Conn)
 	tracked.Account.Release(admission.Connections, 1)
-	tracked.Account.Release(admission.ConnectionMemory, tracked.MemoryBytes)
+	tracked.Account.Release(tracked.getMemoryCharge())
 }
 
 func closeConnections(connections []*TrackedConnection) {

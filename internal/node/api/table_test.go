@@ -1,7 +1,6 @@
 package api
 
 import (
-	"crypto/x509"
 	"fmt"
 	"net"
 	"slices"
@@ -30,7 +29,7 @@ func newTableFixture() *tableFixture {
 
 func (f *tableFixture) add(name string, number, maxIdle int) (isAdded bool) {
 	return f.AddConnection(&TrackedConnection{
-		Conn: numberedConn{number: number}, Account: f.policy.GetAccount(name), MaxIdle: maxIdle, MemoryBytes: f.memoryBytes, Leaf: new(x509.Certificate),
+		Conn: numberedConn{number: number}, Account: f.policy.GetAccount(name), MaxIdle: maxIdle, MemoryBytes: f.memoryBytes, Leaf: []byte(name),
 		Close: func() { f.closed = append(f.closed, number) },
 	})
 }
@@ -108,4 +107,27 @@ func TestConnectionThatExpectsARequestProtectsNoLaterOne(t *testing.T) {
 	f.byConn[numberedConn{number: 0}].IsExpectingRequest = func(time.Duration) bool { return true }
 	f.add("pool", 8, 100)
 	f.requireClosed(t, 1)
+}
+
+func TestConnectionThatMakesProgressOutlastsOlderAndNewerOnes(t *testing.T) {
+	f := newTableFixture()
+	for number := range 3 {
+		f.add("address", number, 3)
+	}
+	f.MarkProgress(numberedConn{number: 0})
+	f.add("address", 3, 3)
+	f.add("address", 4, 3)
+	f.requireClosed(t, 1, 2)
+}
+
+func TestAnonymousConnectionsAreBoundedBelowALargeConnectionLimit(t *testing.T) {
+	f := &tableFixture{policy: admission.NewPolicy(admission.Config{ConnectionCount: 1 << 20})}
+	account := f.policy.GetAccount("address")
+	share := account.GetShare(admission.AnonymousConnections)
+	for number := range share + 1 {
+		f.AddConnection(&TrackedConnection{
+			Conn: numberedConn{number: number}, Account: account, IsAnonymous: true, MaxIdle: 1 << 20, Close: func() { f.closed = append(f.closed, number) },
+		})
+	}
+	f.requireClosed(t, 0)
 }

@@ -47,6 +47,7 @@ type NodeStatus struct {
 	Ready                bool   `json:"ready"`
 	WaitingFor           string `json:"waitingFor,omitempty"`
 	CertificateFileError string `json:"certificateFileError,omitempty"`
+	ConnectionRefusal    string `json:"connectionRefusal,omitempty"`
 	KnownStale           bool   `json:"knownStale"`
 	NeedsResume          bool   `json:"needsResume"`
 	NeedsRestore         bool   `json:"needsRestore"`
@@ -156,8 +157,8 @@ func (o *Observer) summarizeGroup(owners []statusReply) GroupStatus {
 			Ready: response.GetReady(), WaitingFor: response.GetWaitingFor(), KnownStale: response.GetKnownStale(),
 			RegistrySize: response.GetCheckpoint().GetSize(), Version: response.GetVersion(),
 			PendingEvidenceCount: response.GetPendingEvidenceCount(), StoredEvidenceCount: response.GetStoredEvidenceCount(),
-			CertificateFileError: response.GetCertificateFileError(),
-			FreeDiskBytes:        response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
+			CertificateFileError: response.GetCertificateFileError(), ConnectionRefusal: response.GetConnectionRefusal(),
+			FreeDiskBytes: response.GetFreeDiskBytes(), UsedDiskBytes: response.GetUsedDiskBytes(),
 			SnapshotSignals: response.GetSnapshotSignals(), AnchorDeclared: response.GetAnchorDeclared(), DiskTrust: response.GetDiskTrust(),
 			NeedsResume: response.GetNeedsResume(), NeedsRestore: response.GetNeedsRestore(),
 		}

@@ -23,10 +23,10 @@ import (
 const contentionPeriod = 10 * time.Second
 
 // Config describes a verifier's process. Zero values select one thread and
-// the maximum number of connections.
+// a default number of connections.
 type Config struct {
 	ThreadCount int
-	// ConnectionCount is how many file descriptors clients may use.
+	// ConnectionCount is how many connections clients may have.
 	ConnectionCount int
 	// IsAdministrator, if set, selects the identities that have their own pools, with
 	// AdministratorConnectionCount connections. Only their certificates count as a client's do.

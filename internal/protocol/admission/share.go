@@ -23,6 +23,7 @@ const (
 	Reads
 	UnreadBodies
 	ConnectionMemory
+	AnonymousConnections
 	resourceCount
 )
 
@@ -35,7 +36,7 @@ var resources = [resourceCount]struct {
 	name, unit         string
 	capacity, maxShare int64
 }{
-	Connections:  {"connections", "connections", 16384, 0},
+	Connections:  {"connections", "connections", 16384, 0}, // unless Config.ConnectionCount is set
 	Memory:       {"memory_bytes", "bytes of buffers", 384 << 20, 128 << 20},
 	Calls:        {"calls", "open calls", 16384, 0},
 	Streams:      {"streams", "open streams", 3072, 256}, // so that idle streams leave Memory for calls
@@ -48,6 +49,8 @@ var resources = [resourceCount]struct {
 	UnreadBodies: {"unread_body_bytes", "bytes of unread request bodies", 144 << 20, 0},
 	// Connections have a pool of their own, so that an admitted one can make a call.
 	ConnectionMemory: {"connection_bytes", "bytes of connection buffers", 256 << 20, 96 << 20},
+	// They also count as Connections, but take more memory than that pool allows for.
+	AnonymousConnections: {"anonymous_connections", "connections without an identity", 16384, 0},
 }
 
 // memoryBudgetBytes bounds the pools of memoryWeights together. Their capacities sum to more, so that each can use what the others leave.
@@ -80,7 +83,7 @@ func (s *poolSet) setCapacities(connectionCount int) {
 	for resource := range s {
 		s[resource].capacity = resources[resource].capacity
 	}
-	s[Connections].capacity = min(s[Connections].capacity, cmp.Or(int64(connectionCount), s[Connections].capacity))
+	s[Connections].capacity = cmp.Or(int64(connectionCount), s[Connections].capacity)
 }
 
 // SharesPools reports whether a connection that other releases makes room for one of a.

@@ -8,7 +8,8 @@
 //	VoteRequest   Proofs (any number), then one Vote or Abstention
 //	Lookup        one LookupReply or Abstention
 //
-// In VerifyProtocol a Request gets one Response.
+// In VerifyProtocol a Request gets one Response. In both, a verifier that is at its
+// connection limit sends only a refusal: a zero byte, and the reason as text.
 package clientwire
 
 import (

@@ -128,11 +128,10 @@ func (c *Credentials) NotAfter() time.Time {
 // the mesh's current CAs. The caller checks its role and revocation, and must not clone it.
 func (c *Credentials) ServerConfig() *tls.Config {
 	config := &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		ClientAuth: tls.RequireAndVerifyClientCert,
-		ClientCAs:  c.GetTrust().Pool,
-		// Connections last until a restart, which would also lose the ticket keys.
-		SessionTicketsDisabled: true,
+		MinVersion:             tls.VersionTLS13,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ClientCAs:              c.GetTrust().Pool,
+		SessionTicketsDisabled: true, // see EnableResumption
 		VerifyPeerCertificate:  c.verifyMesh,
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.keyPair.Load(), nil },
 	}

@@ -25,7 +25,7 @@ func (s *sharedPoller) adoptConn(c *Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.poller == nil {
-		poller, err := NewPoller()
+		poller, err := NewPoller(nil)
 		if err != nil {
 			go c.finish(err)
 			return

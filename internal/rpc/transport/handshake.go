@@ -16,6 +16,8 @@ const maxHandshakeBytes = 16 << 10
 // HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections. A
 // handshake needs a permit while it computes, and returns it while it waits for the other end.
 type HandshakeLimiter struct {
+	// AfterEntry, if set, gets the connection under TLS when its handshake gets its first permit.
+	AfterEntry func(net.Conn)
 	// AfterHandshake, if set, gets the connection under TLS when its handshake has ended or failed.
 	AfterHandshake func(net.Conn)
 
@@ -75,15 +77,19 @@ type limitedHandshake struct {
 }
 
 // read returns the permit while it waits for input. Unless it fails, it holds one again afterwards.
-func (h *limitedHandshake) read(conn net.Conn, buffer []byte) (int, error) {
+func (h *limitedHandshake) read(s *socket, buffer []byte) (int, error) {
 	h.release()
 	if h.receivedBytes >= maxHandshakeBytes {
 		return 0, fmt.Errorf("the TLS handshake is incomplete after %d bytes, expected at most %d", h.receivedBytes, maxHandshakeBytes)
 	}
-	count, err := conn.Read(buffer)
+	count, err := s.Conn.Read(buffer)
+	isFirst := h.receivedBytes == 0
 	h.receivedBytes += count
 	if err == nil {
 		err = h.acquire()
+	}
+	if err == nil && isFirst && h.limiter.AfterEntry != nil {
+		h.limiter.AfterEntry(s)
 	}
 	if err == nil {
 		err = h.limiter.beforeComputation(h.ctx)

@@ -53,10 +53,10 @@ type Poller struct {
 	isClosed bool
 }
 
-// NewPoller returns a poller without connections.
-func NewPoller() (*Poller, error) {
+// NewPoller returns a poller without connections. records may be nil.
+func NewPoller(records RecordBuffers) (*Poller, error) {
 	p := &Poller{sockets: make(map[int32]*polledSocket), watched: make(map[int32]func())}
-	p.buffers = &readBuffers{plaintext: make([]byte, maxRecordBytes)}
+	p.buffers = &readBuffers{plaintext: make([]byte, maxRecordBytes), records: records}
 	if err := p.openDescriptors(); err != nil {
 		p.closeDescriptors()
 		return nil, fmt.Errorf("create a poller: %w", err)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/rpc/tlsbuffer"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport/transporttest"
 )
@@ -24,7 +25,7 @@ type pollerServer struct {
 }
 
 func startPollerServer(t *testing.T) *pollerServer {
-	poller, err := transport.NewPoller()
+	poller, err := transport.NewPoller(new(tlsbuffer.Lender))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,16 +1,32 @@
 package transport
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 )
 
+// RecordBuffers lends memory to each connection for the time of a read.
+type RecordBuffers interface {
+	LendTo(conn *tls.Conn)
+	ReclaimFrom(conn *tls.Conn)
+}
+
+// readBuffers is the memory with which a reader reads its connections.
+type readBuffers struct {
+	plaintext []byte
+	// records is nil if each connection keeps its own.
+	records RecordBuffers
+}
+
 // receive decrypts ciphertext and passes its frames to the handler. Only the connection's reader calls it.
 func (c *Conn) receive(ciphertext []byte, buffers *readBuffers) error {
 	defer c.handler.HandleIdle()
 	c.socket.input = ciphertext
-	buffers.lendTo(c.tls)
+	if buffers.records != nil {
+		buffers.records.LendTo(c.tls)
+	}
 	previousFrameCount := c.splitter.frameCount
 	for plaintext := buffers.plaintext; ; {
 		count, readErr := c.tls.Read(plaintext)
@@ -19,7 +35,9 @@ func (c *Conn) receive(ciphertext []byte, buffers *readBuffers) error {
 			return err
 		}
 		if errors.Is(readErr, errNoInput) {
-			buffers.reclaimFrom(c.tls)
+			if buffers.records != nil {
+				buffers.records.ReclaimFrom(c.tls)
+			}
 			if c.socket.records.unreadBytes > 0 {
 				c.transmitControlMessages()
 			}

@@ -98,9 +98,3 @@ func TestFailedDialReachesTheHandler(t *testing.T) {
 		}
 	})
 }
-
-func TestTLSConnHasTheBuffersThatReadersReplace(t *testing.T) {
-	if !transport.HasTLSBufferFields() {
-		t.Error("tls.Conn lacks the bytes.Buffer fields rawInput and hand, so idle connections keep their buffers")
-	}
-}

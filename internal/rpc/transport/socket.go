@@ -72,7 +72,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 func (s *socket) readCiphertext(buffer []byte) (int, error) {
 	switch {
 	case s.handshake != nil:
-		return s.handshake.read(s.Conn, buffer)
+		return s.handshake.read(s, buffer)
 	case !s.isFraming.Load():
 		return s.Conn.Read(buffer)
 	case len(s.input) == 0:

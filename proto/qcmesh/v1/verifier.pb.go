@@ -2293,6 +2293,9 @@ type GetStatusResponse struct {
 	KeyRevocations []*KeyRevocation `protobuf:"bytes,32,rep,name=key_revocations,json=keyRevocations,proto3" json:"key_revocations,omitempty"`
 	// Why the node cannot use the TLS files on its disk, if it cannot.
 	CertificateFileError string `protobuf:"bytes,33,opt,name=certificate_file_error,json=certificateFileError,proto3" json:"certificate_file_error,omitempty"`
+	// Names the limit at which the node has refused a client in the last five
+	// minutes, if it has.
+	ConnectionRefusal string `protobuf:"bytes,130,opt,name=connection_refusal,json=connectionRefusal,proto3" json:"connection_refusal,omitempty"`
 	// The node waits for `qcmesh restore` to begin or finish.
 	NeedsRestore bool `protobuf:"varint,34,opt,name=needs_restore,json=needsRestore,proto3" json:"needs_restore,omitempty"`
 	// The latest reports that this node knows of its peers, and of the nodes that
@@ -2517,6 +2520,13 @@ func (x *GetStatusResponse) GetKeyRevocations() []*KeyRevocation {
 func (x *GetStatusResponse) GetCertificateFileError() string {
 	if x != nil {
 		return x.CertificateFileError
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetConnectionRefusal() string {
+	if x != nil {
+		return x.ConnectionRefusal
 	}
 	return ""
 }
@@ -3028,7 +3038,7 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
-	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\x9d\v\n" +
+	"\thead_hash\x18\x02 \x01(\fR\bheadHash\"\xcd\v\n" +
 	"\x11GetStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x125\n" +
@@ -3059,7 +3069,8 @@ const file_qcmesh_v1_verifier_proto_rawDesc = "" +
 	"\rpeer_protocol\x18\x1e \x01(\tR\fpeerProtocol\x12%\n" +
 	"\x0ekey_generation\x18\x1f \x01(\x04R\rkeyGeneration\x12A\n" +
 	"\x0fkey_revocations\x18  \x03(\v2\x18.qcmesh.v1.KeyRevocationR\x0ekeyRevocations\x124\n" +
-	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12#\n" +
+	"\x16certificate_file_error\x18! \x01(\tR\x14certificateFileError\x12.\n" +
+	"\x12connection_refusal\x18\x82\x01 \x01(\tR\x11connectionRefusal\x12#\n" +
 	"\rneeds_restore\x18\" \x01(\bR\fneedsRestore\x12:\n" +
 	"\fobservations\x18( \x03(\v2\x16.qcmesh.v1.ObservationR\fobservations\x12&\n" +
 	"\x0fhas_anchor_path\x18F \x01(\bR\rhasAnchorPath\x12-\n" +

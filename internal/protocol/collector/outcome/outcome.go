@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/wilhaven/qcmesh/certificate"
+	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 )
 
 // ErrRejected is wrapped by the error of a call that no verifier will serve.
@@ -78,7 +79,7 @@ func (o Outcome) GetRank() Rank {
 	switch {
 	case errors.Is(o.Err, ErrRejected):
 		return RankRejected
-	case errors.Is(o.Err, ErrUncertifiedReplicas), IsDescriptorError(o.Err):
+	case errors.Is(o.Err, ErrUncertifiedReplicas), errors.Is(o.Err, clientwire.ErrRefused), IsDescriptorError(o.Err):
 		return RankSpecific
 	case o.Result == nil:
 		return RankUnreachable

@@ -1,4 +1,11 @@
-package transport
+// Package tlsbuffer lets a verifier's idle connections share their TLS buffers. No public package may import it.
+//
+// A tls.Conn keeps two private buffers at their largest size: 4 KiB after the handshake, and
+// up to 36 KiB after one full record. That would be most of an idle connection's memory, and
+// crypto/tls has no way to release them. A Lender therefore replaces them while they are
+// empty. If a release of Go lacks the fields, connections only take more memory, and a test fails.
+// journal/decisions/client-connections.md has the measurements.
+package tlsbuffer
 
 import (
 	"bytes"
@@ -7,10 +14,6 @@ import (
 	"unsafe"
 )
 
-// A tls.Conn keeps two private buffers at their largest size: 4 KiB after the handshake, and
-// up to 36 KiB after one full record. That would be most of an idle connection's memory, and
-// crypto/tls has no way to release them. The reader therefore replaces them while they are
-// empty. If a release of Go lacks the fields, connections only take more memory, and a test fails.
 var recordBufferField, handshakeBufferField = findBufferField("rawInput"), findBufferField("hand")
 
 // bufferField is a bytes.Buffer in tls.Conn that only Read and Handshake use.
@@ -37,21 +40,21 @@ func (f bufferField) moveIfEmpty(conn *tls.Conn, replacement bytes.Buffer) bytes
 	return replacement
 }
 
-// readBuffers is the memory that a reader lends to the connection that it is reading.
-type readBuffers struct {
-	plaintext []byte
+// Lender implements transport.RecordBuffers for one Poller. The zero value is ready for use.
+type Lender struct {
 	// records is empty. A connection keeps its memory while it has an incomplete record.
 	records bytes.Buffer
 }
 
-func (b *readBuffers) lendTo(conn *tls.Conn) {
-	b.records = recordBufferField.moveIfEmpty(conn, b.records)
+// LendTo precedes the reads of conn.
+func (l *Lender) LendTo(conn *tls.Conn) {
+	l.records = recordBufferField.moveIfEmpty(conn, l.records)
 }
 
-// reclaimFrom requires that the last Read of conn failed, so that no plaintext is left in the record buffer.
-func (b *readBuffers) reclaimFrom(conn *tls.Conn) {
-	if reclaimed := recordBufferField.moveIfEmpty(conn, bytes.Buffer{}); reclaimed.Cap() > b.records.Cap() {
-		b.records = reclaimed
+// ReclaimFrom requires that the last Read of conn failed, so that no plaintext is left in the record buffer.
+func (l *Lender) ReclaimFrom(conn *tls.Conn) {
+	if reclaimed := recordBufferField.moveIfEmpty(conn, bytes.Buffer{}); reclaimed.Cap() > l.records.Cap() {
+		l.records = reclaimed
 	}
 	handshakeBufferField.moveIfEmpty(conn, bytes.Buffer{})
 }
