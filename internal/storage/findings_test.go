@@ -165,8 +165,10 @@ func TestObsoleteJournalIsToldFromOneThatIsAhead(t *testing.T) {
 	}
 	damaged := copies[1].simulateCrash(1)
 	flipByte(damaged, manifestName, 20)
+	require.Equal(t, "intact manifest, later journal", getFindings(copies[1], copies[2]), JournalMismatched)
+	require.Equal(t, "damaged manifest, own journal", getFindings(damaged, copies[1]), JournalMismatched)
+	require.Equal(t, "damaged manifest, later journal", getFindings(damaged, copies[2]), JournalMismatched|JournalObsolete)
 	for name, data := range map[string]*memoryFS{"intact": copies[1], "damaged": damaged} {
-		require.Equal(t, name+" manifest, later journal", getFindings(data, copies[2]), JournalMismatched)
 		require.Equal(t, name+" manifest, earlier journal", getFindings(data, copies[0]), JournalMismatched|JournalObsolete)
 		require.Equal(t, name+" manifest, replaced journal", getFindings(data, replaced), JournalMismatched|JournalObsolete)
 	}

@@ -194,13 +194,12 @@ func (j *foundJournal) isObsolete(loaded *manifest, files *listing) bool {
 	case loaded.isDecoded():
 		return loaded.journalSalt != 0 && (j.salt != loaded.journalSalt || j.newest.version.end < loaded.logVersion.end)
 	}
-	for _, found := range slices.Backward(files.segments) {
-		if isWritten(found) {
-			hasSegment := slices.ContainsFunc(files.segments, func(other segment) bool { return other.salt == j.newest.segmentSalt })
-			return !hasSegment || alignToSector(j.newest.version.end) < found.end
-		}
+	if !slices.ContainsFunc(files.segments, isWritten) {
+		return false
 	}
-	return false
+	// Without a manifest, only a journal that continues the last segment is known to be the store's.
+	last := files.segments[len(files.segments)-1]
+	return last.salt != j.newest.segmentSalt || last.end < j.newest.base.end || last.end > alignToSector(j.newest.version.end)
 }
 
 // compareLog selects the journal that continues the log of loaded, which has no segment if the manifest is unreadable.

@@ -24,5 +24,4 @@ from an earlier incarnation. The fence of the later one then makes it replaced, 
 
 The price: a node whose anchor directory alone was rolled back is replaced instead of stale, like one that lost it.
 
-Without a readable manifest, the salt and the end of the segments stand in for it. They miss an obsolete journal that is ahead of a `data/` which was rolled back before the journal was replaced.
-That store has no fork point, so it matches no journal that returns, unless a second mount swaps `data/` too.
+Without a readable manifest, the journal must continue the last segment: it has that salt, and the segment ends between its last checkpoint and its last commit.
