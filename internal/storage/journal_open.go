@@ -198,7 +198,13 @@ func (j *foundJournal) isObsolete(loaded *manifest, files *listing) bool {
 		return false
 	}
 	// Without a manifest, only a journal that continues the last segment is known to be the store's.
-	last := files.segments[len(files.segments)-1]
+	// An interrupted salvage leaves an empty segment with a new salt.
+	var last segment
+	for _, found := range files.segments {
+		if isWritten(found) || found.salt == j.newest.segmentSalt {
+			last = found
+		}
+	}
 	return last.salt != j.newest.segmentSalt || last.end < j.newest.base.end || last.end > alignToSector(j.newest.version.end)
 }
 
