@@ -1,18 +1,17 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/protocol/collector"
+	"github.com/wilhaven/qcmesh/internal/rpc/dial"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
 const (
-	dialTimeout = 10 * time.Second
 	// maxServiceConnections bounds the connections and dials to one verifier. A dial outlives its
 	// call, so each call to a verifier that hangs would otherwise take a file descriptor.
 	maxServiceConnections = 2
@@ -25,45 +24,36 @@ const (
 )
 
 // dialWithEviction lets the connections of Service and those of votes share too few file descriptors.
-func (c *Client) dialWithEviction(dial func() (net.Conn, error)) (net.Conn, error) {
-	conn, err := dial()
+func (c *Client) dialWithEviction(open func() (net.Conn, error)) (net.Conn, error) {
+	conn, err := open()
 	for count := 0; count < maxEvictionCount && collector.IsDescriptorError(err); count++ {
 		c.router.CloseIdleLink()
 		if count > 0 {
 			go c.http.CloseIdleConnections() // TLS may wait for the other end
 		}
 		time.Sleep(evictionDelay)
-		conn, err = dial()
+		conn, err = open()
 	}
 	return conn, err
 }
 
 // dialTLS opens a connection for Client.Service that closes when lifetime ends, or just before the
 // verifier's certificate expires, also during a call. It modifies config.
-func dialTLS(ctx, lifetime context.Context, network, address string, config *tls.Config) (net.Conn, error) {
+func dialTLS(ctx, lifetime context.Context, address string, config *tls.Config) (net.Conn, error) {
 	if lifetime.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	host, _, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	config.ServerName = cmp.Or(config.ServerName, host)
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
 	open, closeSocket := context.WithCancel(lifetime)
-	context.AfterFunc(open, func() { _ = socket.Close() })
-	go func() {
-		transport.WaitForPacketLoss(open, socket, maxUnacknowledgedTime)
+	connection, err := new(dial.Dialer).Dial(ctx, address, func(ctx context.Context, socket net.Conn) (*tls.Conn, error) {
+		context.AfterFunc(open, func() { _ = socket.Close() })
+		go func() {
+			transport.WaitForPacketLoss(open, socket, maxUnacknowledgedTime)
+			closeSocket()
+		}()
+		return dial.NewTLSHandshake(address, config)(ctx, &boundSocket{socket, open.Done(), closeSocket})
+	})
+	if err != nil {
 		closeSocket()
-	}()
-	connection := tls.Client(&boundSocket{socket, open.Done(), closeSocket}, config)
-	if err := connection.HandshakeContext(ctx); err != nil {
-		_ = connection.Close()
 		return nil, err
 	}
 	replaceAt := transport.ChooseReplacementTime(time.Now(), transport.GetChainExpiry(new(connection.ConnectionState())))

@@ -88,6 +88,7 @@ Bugs:
 
 Decisions:
 
+- [One dialer, and lookups that no caller can end](decisions/dialing.md)
 - [Hedging, retries and overload](decisions/hedging-and-overload.md)
 - [One overload policy](decisions/isolation.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)

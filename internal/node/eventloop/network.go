@@ -16,6 +16,7 @@ import (
 	"github.com/wilhaven/qcmesh/internal/protocol/host"
 	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
+	"github.com/wilhaven/qcmesh/internal/rpc/dial"
 	"github.com/wilhaven/qcmesh/internal/rpc/transport"
 )
 
@@ -204,6 +205,8 @@ func (n *network) serve(conn *tls.Conn) error {
 	// A revoked node keeps its link only to receive the address book that stops it.
 	if err := n.loop.published.nodeKeys.CheckNode(peer); err != nil {
 		n.loop.Logger.Warn("ignoring the messages of a revoked node", "address", conn.RemoteAddr().String(), "error", err)
+	} else if addresses := n.loop.GetAddressBook().Nodes; int(node) < len(addresses) {
+		dial.AddFallback(addresses[node].Peer, conn.RemoteAddr())
 	}
 	accepted := n.newLink(host.Peer{Node: node, Link: n.lastLinkID.Add(2) | 1})
 	accepted.leaf, accepted.key = state.PeerCertificates[0], describeKey(state.PeerCertificates[0], peer)

@@ -4,7 +4,6 @@ package admin
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math"
 	"net/http"
@@ -122,13 +121,6 @@ func openObserver(ctx context.Context, meshDirectory string, options Options, ne
 		return nil, err
 	}
 	return observer, nil
-}
-
-func newHTTPClient(config *tls.Config) *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		TLSClientConfig: config, ForceAttemptHTTP2: true, TLSHandshakeTimeout: DefaultTimeout,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 10 * time.Second},
-	}}
 }
 
 // Close closes the connections.

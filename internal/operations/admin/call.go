@@ -70,12 +70,12 @@ func isPermanent(err error) bool {
 
 // callEach sends request once to each node, and returns the replies in order.
 func callEach[Request, Response any](ctx context.Context, o *Observer, nodes []topology.NodeID, call method[Request, Response], request *Request) []reply[Response] {
-	ctx, cancel := context.WithTimeout(ctx, min(o.Timeout, surveyTimeout+time.Duration(len(nodes))*surveyTimeoutPerNode))
-	defer cancel()
 	replies := make([]reply[Response], len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
+			ctx, cancel := o.startCallTimeout(ctx, surveyTimeout+time.Duration(len(nodes))*surveyTimeoutPerNode, node)
+			defer cancel()
 			response, err := call(o.getNodeClient(node), ctx, request)
 			replies[index] = reply[Response]{node, response, err}
 		})

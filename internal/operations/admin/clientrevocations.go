@@ -24,7 +24,7 @@ func (a *Admin) fetchSignedBooks(ctx context.Context) (books []*topology.Address
 	observer := a.Observer
 	observer.http = newHTTPClient(rejectRevokedServers(tlsCredentials.ClientConfig(), a.addresses))
 	defer observer.http.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(ctx, bookFetchTimeout)
+	ctx, cancel := a.startCallTimeout(ctx, bookFetchTimeout, a.listNodes()...)
 	defer cancel()
 	for _, group := range a.listGroups() {
 		for _, result := range callEach(ctx, &observer, a.listOwners(group), nodeClient.GetAddressBook, new(qcmeshv1.GetAddressBookRequest)) {

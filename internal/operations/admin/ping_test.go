@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/rpc/dial"
 	qcmeshv1 "github.com/wilhaven/qcmesh/proto/qcmesh/v1"
 )
 
@@ -25,7 +26,10 @@ func TestSilentConnectionFailsBeforeTheDefaultTimeout(t *testing.T) {
 		defer remote.Close()
 		go func() { _, _ = io.Copy(io.Discard, tls.Server(remote, server.TLS)) }()
 		observer := &Observer{addresses: []topology.Address{{API: "127.0.0.1"}}, http: newHTTPClient(server.Client().Transport.(*http.Transport).TLSClientConfig)}
-		observer.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return local, nil }
+		transport := observer.http.Transport.(*http.Transport)
+		transport.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dial.NewTLSHandshake(address, transport.TLSClientConfig.Clone())(ctx, local)
+		}
 		ctx, cancel := context.WithTimeout(t.Context(), DefaultTimeout)
 		defer cancel()
 		start := time.Now()

@@ -158,7 +158,7 @@ func (a *Admin) CopyRecentUpdates(ctx context.Context) error {
 	}
 	start := index.findLastCheckpoint(registry.NewState(a.mesh.Genesis).Checkpoint())
 	owners, request := a.listOwners(topology.RegistryGroup), &qcmeshv1.ReadRegistryLogRequest{StartIndex: start.Size}
-	timeout, cancel := context.WithTimeout(ctx, min(a.Timeout, recentUpdatesTimeout))
+	timeout, cancel := a.startCallTimeout(ctx, recentUpdatesTimeout, owners...)
 	defer cancel()
 	page, _, err := hedge.CallAny(timeout, hedge.Policy{IsPermanent: isPermanent}, owners, func(ctx context.Context, id topology.NodeID) (*qcmeshv1.ReadRegistryLogResponse, error) {
 		return a.getNodeClient(id).ReadRegistryLog(ctx, request)
@@ -198,7 +198,7 @@ func isUnchangedSince(checkpoint registry.Checkpoint, page *qcmeshv1.ReadRegistr
 
 // copyUnconfirmedUpdates saves what it can from the logs of single registry owners. An unchecked log may be a rehearsal's.
 func (a *Admin) copyUnconfirmedUpdates(ctx context.Context, index *journalIndex, startIndex uint64) {
-	ctx, cancel := context.WithTimeout(ctx, min(a.Timeout, recentUpdatesTimeout))
+	ctx, cancel := a.startCallTimeout(ctx, recentUpdatesTimeout, a.listOwners(topology.RegistryGroup)...)
 	defer cancel()
 	var copies sync.WaitGroup
 	var indexMutex sync.Mutex

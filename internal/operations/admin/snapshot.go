@@ -65,7 +65,7 @@ func (a *Admin) fetchSnapshot(ctx context.Context) (*registry.State, error) {
 // waitForAgreedSnapshot polls the registry owners, which differ while one of them
 // lacks an entry or is still writing, until a majority has the same snapshot.
 func (a *Admin) waitForAgreedSnapshot(ctx context.Context) (snapshotID, []topology.NodeID, error) {
-	ctx, cancel := context.WithTimeout(ctx, min(a.Timeout, surveyTimeout))
+	ctx, cancel := a.startCallTimeout(ctx, surveyTimeout, a.listOwners(topology.RegistryGroup)...)
 	defer cancel()
 	replies := make(chan reply[qcmeshv1.ReadRegistrySnapshotResponse])
 	for _, owner := range a.listOwners(topology.RegistryGroup) {

@@ -16,6 +16,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/base/atomicfile"
@@ -173,6 +174,7 @@ func (ca *CA) buildTemplate(subject credentials.Identity, hosts []string) *x509.
 		}
 	}
 	for _, host := range hosts {
+		host = strings.TrimSuffix(host, ".") // X.509 has no absolute names
 		switch address := net.ParseIP(host); {
 		case address == nil && !slices.Contains(template.DNSNames, host):
 			template.DNSNames = append(template.DNSNames, host)

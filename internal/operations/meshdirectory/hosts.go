@@ -25,7 +25,7 @@ func GetHost(address topology.Address) Host {
 	return Host{Name: name, Site: address.Site}
 }
 
-func (h Host) isLoopback() bool { return h.Name == "localhost" || net.ParseIP(h.Name).IsLoopback() }
+func (h Host) isLoopback() bool { return net.ParseIP(h.getMachineName()).IsLoopback() }
 
 func (h Host) validate() error {
 	if _, err := endpoint.NormalizeHost(h.Name); err != nil {
@@ -60,7 +60,10 @@ func resolveHost(host Host, known []Host) (Host, error) {
 	if err := host.validate(); err != nil {
 		return host, err
 	}
-	host.Name, _ = endpoint.NormalizeHost(host.Name)
+	isAbsolute := strings.HasSuffix(host.Name, ".") // The dot makes a resolver skip its search domains.
+	if host.Name, _ = endpoint.NormalizeHost(host.Name); isAbsolute {
+		host.Name += "."
+	}
 	if index := slices.IndexFunc(known, host.isSameMachine); index >= 0 {
 		host.Name = known[index].Name
 	}

@@ -65,7 +65,7 @@ func ListNodes(meshDirectory, hostName string) ([]topology.NodeID, error) {
 			if err != nil {
 				return nil, err
 			}
-			if GetHost(node.AddressBook.Nodes[id]).Name != hostName {
+			if !GetHost(node.AddressBook.Nodes[id]).isSameMachine(Host{Name: hostName}) {
 				continue
 			}
 		}

@@ -94,6 +94,11 @@ func readFiles(directory string) (*Trust, *tls.Certificate, error) {
 	if !key.PublicKey.Equal(leaf.PublicKey) {
 		return nil, nil, fmt.Errorf("%s: the certificate of %q does not match the private key in %s", path, leaf.Subject.CommonName, KeyFile)
 	}
+	if subject, _ := FromCertificate(leaf); subject.Role == RoleNode {
+		if err := trust.checkNameBytes(); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", filepath.Join(directory, CAFile), err)
+		}
+	}
 	keyPair := &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}
 	// The other end may be a program that trusts only the company's root.
 	for _, intermediate := range slices.DeleteFunc(trust.ListIssuers(leaf), isSelfIssued) {

@@ -63,6 +63,19 @@ func ReadTrust(path string) (*Trust, error) {
 	return trust, nil
 }
 
+// checkNameBytes fails unless the names of the CAs fit in a server's TLS CertificateRequest.
+func (t *Trust) checkNameBytes() error {
+	const maxNameBytes, lengthPrefixBytes = 63 << 10, 2
+	var nameBytes int
+	for _, certificate := range t.Certificates {
+		nameBytes += lengthPrefixBytes + len(certificate.RawSubject)
+	}
+	if nameBytes > maxNameBytes {
+		return fmt.Errorf("the names of its %d CAs have %d bytes, and a TLS handshake allows %d; keep only the mesh's CAs", len(t.Certificates), nameBytes, maxNameBytes)
+	}
+	return nil
+}
+
 // Contains reports whether certificate is one of the CAs.
 func (t *Trust) Contains(certificate *x509.Certificate) bool {
 	return slices.ContainsFunc(t.Certificates, certificate.Equal)

@@ -13,6 +13,9 @@ import (
 // maxHandshakeBytes bounds the memory of an unauthenticated connection. A client sends about 3 KiB.
 const maxHandshakeBytes = 16 << 10
 
+// maxServerHandshakeBytes is that bound for a dialed connection. A server also names the CAs that it trusts, in up to 64 KiB.
+const maxServerHandshakeBytes = maxHandshakeBytes + 64<<10
+
 // HandshakeLimiter keeps a burst of TLS handshakes from delaying established connections. A
 // handshake needs a permit while it computes, and returns it while it waits for the other end.
 type HandshakeLimiter struct {
@@ -55,7 +58,10 @@ func (l *HandshakeLimiter) waitForEntry(ctx context.Context) error {
 
 func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, handshake *limitedHandshake) error {
 	s := conn.NetConn().(*socket)
-	s.handshake = handshake
+	s.handshake, handshake.maxBytes = handshake, maxHandshakeBytes
+	if s.isDialed {
+		handshake.maxBytes = maxServerHandshakeBytes
+	}
 	defer func() {
 		s.handshake.release()
 		s.handshake = nil
@@ -68,17 +74,17 @@ func (l *HandshakeLimiter) runHandshake(conn *tls.Conn, handshake *limitedHandsh
 
 // limitedHandshake is the state of one handshake under a limiter.
 type limitedHandshake struct {
-	ctx                context.Context
-	limiter            *HandshakeLimiter
-	hasEntered, isHeld bool
-	receivedBytes      int
+	ctx                     context.Context
+	limiter                 *HandshakeLimiter
+	hasEntered, isHeld      bool
+	receivedBytes, maxBytes int
 }
 
 // read returns the permit while it waits for input. Unless it fails, it holds one again afterwards.
 func (h *limitedHandshake) read(conn net.Conn, buffer []byte) (int, error) {
 	h.release()
-	if h.receivedBytes >= maxHandshakeBytes {
-		return 0, fmt.Errorf("the TLS handshake is incomplete after %d bytes, expected at most %d", h.receivedBytes, maxHandshakeBytes)
+	if h.receivedBytes >= h.maxBytes {
+		return 0, fmt.Errorf("the TLS handshake is incomplete after %d bytes, expected at most %d", h.receivedBytes, h.maxBytes)
 	}
 	count, err := conn.Read(buffer)
 	h.receivedBytes += count

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/wilhaven/qcmesh/internal/rpc/dial"
 )
 
 // errNoInput ends a tls.Conn's Read when the input is used up. crypto/tls keeps a
@@ -34,6 +36,7 @@ type carrier interface {
 // startFraming. From then on Read and Write only use buffers, which a carrier fills and empties.
 type socket struct {
 	net.Conn
+	isDialed bool
 	// isFraming is atomic, because tls.Conn.Close may write an alert from any goroutine.
 	isFraming atomic.Bool
 	// handshake is set during HandshakeLimiter.Handshake.
@@ -111,7 +114,7 @@ func (s *socket) Close() error {
 // Listen returns a TCP listener whose connections, once wrapped in TLS, may be
 // passed to Conn.Serve or used for any other protocol.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	inner, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(ctx, "tcp", address)
+	inner, err := dial.Listen(ctx, address)
 	if err != nil {
 		return nil, err
 	}
