@@ -30,7 +30,9 @@ func TestSurveyTimeoutStartsAfterTheNameLookup(t *testing.T) {
 		return &deadline, nil
 	}
 	deadlines := make(chan time.Time)
-	go func() { deadlines <- *callEach(t.Context(), observer, observer.listNodes(), getDeadline, nil)[0].response }()
+	go func() {
+		deadlines <- *callEach(t.Context(), observer, observer.listNodes(), getDeadline, nil)[0].response
+	}()
 	for answeredAt := (time.Time{}); ; {
 		select {
 		case <-nameServerQueries:
