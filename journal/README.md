@@ -88,6 +88,7 @@ Bugs:
 
 Decisions:
 
+- [One dialer, and lookups that no caller can end](decisions/dialing.md)
 - [Hedging, retries and overload](decisions/hedging-and-overload.md)
 - [Ten thousand clients per verifier](decisions/client-connections.md)
 - [Session tickets](decisions/session-tickets.md)
