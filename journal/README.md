@@ -347,6 +347,7 @@ Decisions:
 - [One value per Paxos ballot](decisions/one-value-per-ballot.md)
 - [Registry log, barrier and gossip](decisions/registry-log.md)
 - [A registry that does not grow with its history](decisions/registry-snapshots.md)
+- [Revoking a signer or an ancestor](decisions/signer-revocation.md)
 
 Bugs:
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -147,9 +148,12 @@ func (r applyResult) print(w io.Writer) {
 func printRevocations(w io.Writer, prefix string, revocations []registryfile.Revocation) {
 	for _, revocation := range revocations {
 		signers := fmt.Sprintf("%d signers (%s)", len(revocation.Signers), cmp.Or(formatNames(revocation.Signers), "none"))
-		if revocation.IsEarlier {
+		switch {
+		case revocation.IsEarlier:
 			fmt.Fprintf(w, "%s %s, which it declares as descendants of the revoked %q.\n", prefix, signers, revocation.ID)
-		} else {
+		case slices.Equal(revocation.Signers, []string{revocation.ID}):
+			fmt.Fprintf(w, "%s the signer %q.\n", prefix, revocation.ID)
+		default:
 			fmt.Fprintf(w, "%s %q and all its present and future descendants, which stops %s.\n", prefix, revocation.ID, signers)
 		}
 	}

@@ -74,6 +74,28 @@ func BenchmarkAppendLateParent(b *testing.B) {
 	}
 }
 
+// BenchmarkAppendRevocation revokes a root, and so every signer below it, and stores that.
+func BenchmarkAppendRevocation(b *testing.B) {
+	for _, population := range registrytest.BenchmarkPopulations {
+		b.Run(population.String(), func(b *testing.B) {
+			log := buildLargeLog(b, population)
+			snapshot, signed := log.AppendSnapshot(nil), log.Authority.Sign(buildRevoke(log.Lineage().GetID(0)))
+			for b.Loop() {
+				b.StopTimer()
+				log.State, _ = registry.LoadSnapshot(log.Genesis, snapshot)
+				log.ListEpochs()
+				b.StartTimer()
+				log.AppendEntry(registry.Entry{Updates: []authority.Signed{signed}})
+				log.CompleteBarriers()
+			}
+			var summarizer registry.Summarizer
+			for !summarizer.ExamineNext(log.State) {
+			}
+			b.ReportMetric(float64(summarizer.RevokedSignerCount), "revoked-signers")
+		})
+	}
+}
+
 func BenchmarkCheckNewCommittee(b *testing.B) {
 	for _, signerCount := range []int{20_000, 200_000} {
 		b.Run(fmt.Sprint("signers=", signerCount), func(b *testing.B) {
