@@ -21,7 +21,7 @@ def run_test(work_directory):
     mesh.start_nodes([2, 3, 4])
     if not IS_CONTROL:
         wait_for_answers(mesh, [2, 3, 4])
-        run_verbose(operator, "authority", "rotate", *key_arguments, "--timeout", "3s", "--yes")
+        run_verbose(operator, "authority", "rotate", *key_arguments, "--adopt", "node-4", "--timeout", "3s", "--yes")
         copy_book(mesh, operator, [0, 1])
     kept = read_revoked_nodes(f"{operator}/client")
     mesh.start_nodes([0, 1])

@@ -11,7 +11,7 @@ def run_test(work_directory):
     replace_tree(f"{mesh.directory}/admin", f"{other}/admin")
     run_in_directory(other, "topology", "add", "--nodes", 5)
     mesh.stop_nodes([4], signal.SIGTERM)
-    mesh.run_command("topology", "replace", "node-4")
+    mesh.run_command("topology", "replace", "node-4", "--adopt", format_nodes(range(5, 10)))
     mesh.start_until_ready([4])
     mesh.run_command("identity", "revoke", "node-9", "--force", "--yes", "--timeout", "3s")
     print("client/ before:", read_revoked_nodes(f"{mesh.directory}/client"))

@@ -16,7 +16,7 @@ def run_test(work_directory):
     mesh.run_command("topology", "activate")
     if not IS_CONTROL and run_verbose(backup, "authority", "rotate", "--recovery-key", f"{backup}/admin/authority-key.pem", "--discard-address-book").returncode == 0:
         raise RuntimeError("setup: a wrong recovery key rotated the authority key")
-    run_verbose(backup, "topology", "activate")
+    run_verbose(backup, "topology", "activate", "--adopt", format_nodes(range(5, 10)))
     if run_verbose(backup, "authority", "rotate", *key_arguments).returncode:
         raise RuntimeError("setup: the plain rotation failed")
     if retired := mesh.call_method(0, "GetTopology", {})["retiredGroups"]:

@@ -20,7 +20,7 @@ def run_test(work_directory):
         print(result.stderr, os.listdir(f"{backup}/admin"))
         if result.returncode == 0:
             raise RuntimeError("setup: the rotation wrote its address book")
-    run_verbose(backup, "topology", "activate")
+    run_verbose(backup, "topology", "activate", "--adopt", format_nodes(range(5, 10)))
     if run_verbose(backup, "authority", "rotate", *key_arguments).returncode:
         raise RuntimeError("setup: the plain rotation failed")
     if retired := mesh.call_method(0, "GetTopology", {})["retiredGroups"]:

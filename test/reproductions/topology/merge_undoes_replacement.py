@@ -18,7 +18,7 @@ def run_test(work_directory):
         replace_tree(f"{backup_directory}/nodes/node-{node}", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_nodes(nodes)
     mesh.wait_until_ready(nodes, 6)
-    result = subprocess.run([QCMESH, "topology", "activate", "--timeout", "5s", "--directory", backup_directory], text=True, capture_output=True)
+    result = subprocess.run([QCMESH, "topology", "activate", "--adopt", "node-3,node-4", "--timeout", "5s", "--directory", backup_directory], text=True, capture_output=True)
     time.sleep(2)
     print("exit status", result.returncode, result.stderr, "exit statuses:", mesh.get_exit_statuses())
     restart_from_machines(mesh, [3], "stolen")

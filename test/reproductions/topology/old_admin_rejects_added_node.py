@@ -16,7 +16,7 @@ def scenario(work_directory):
     if "node-9" not in run_in_directory(backup, "status").stdout:
         raise RuntimeError("setup: status does not list the added group")
     errors = []
-    for arguments in ("status", "--safe-to-stop", "node-7"), ("restore", "--group", 1, "--dry-run", "--confirm-stopped", "node-7"), ("identity", "revoke", "node-7", "--force"), ("topology", "replace", "node-7"):
+    for arguments in ("status", "--safe-to-stop", "node-7"), ("restore", "--group", 1, "--dry-run", "--confirm-stopped", "node-7"), ("identity", "revoke", "node-7", "--force", "--adopt", "node-5,node-6,node-7,node-8,node-9"), ("topology", "replace", "node-7"):
         if arguments[0] == "topology":
             mesh.stop_nodes([7])
         try:

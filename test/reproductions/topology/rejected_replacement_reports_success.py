@@ -8,7 +8,7 @@ def check_replacement_revokes(work_directory):
     mesh, nodes, copy_directory = Mesh(f"{work_directory}/mesh", 10), range(10), f"{work_directory}/copy"
 
     def replace_from_copy(node):
-        return subprocess.run([QCMESH, "topology", "replace", f"node-{node}", "--without-quorum", "--directory", copy_directory], text=True, capture_output=True)
+        return subprocess.run([QCMESH, "topology", "replace", f"node-{node}", "--without-quorum", "--adopt", ",".join(f"node-{other}" for other in nodes), "--directory", copy_directory], text=True, capture_output=True)
 
     mesh.start_until_ready(nodes)
     shutil.copytree(f"{mesh.directory}/admin", f"{copy_directory}/admin")

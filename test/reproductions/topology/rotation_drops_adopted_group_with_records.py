@@ -16,7 +16,7 @@ def run_test(work_directory):
     for node in added:
         replace_tree(f"{other}/nodes/node-{node}", f"{mesh.directory}/nodes/node-{node}")
     mesh.start_nodes(added)
-    mesh.run_command("topology", "activate")
+    mesh.run_command("topology", "activate", "--adopt", format_nodes(range(5, 10)))
     mesh.load_endpoints()
     mesh.apply_registry([build_epoch_line("eur", 2, signers)])
     round_number = mesh.find_round("eur", 2, 1)

@@ -25,7 +25,7 @@ def run_test(work_directory):
     os.remove(f"{operator}/admin/authority-key.pem")
     print("client/ before:", read_revoked_nodes(f"{operator}/client"))
     for options in ([], ["--reinstate", format_nodes(healthy)], ["--reinstate", format_nodes(range(10))]):
-        if run_verbose(operator, "authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s", *options).returncode == 0:
+        if run_verbose(operator, "authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", format_nodes(range(5, 10)), "--yes", "--timeout", "3s", *options).returncode == 0:
             break
     else:
         return "no rotation succeeded"

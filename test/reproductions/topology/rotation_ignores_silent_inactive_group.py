@@ -25,7 +25,7 @@ def run_test(work_directory):
     print("client/ before:", read_revoked_nodes(f"{operator}/client"))
     mesh.start_nodes(NODES)
     print("group 0 ready:", mesh.wait_until_ready(NODES, 8))
-    result = run_verbose(operator, "authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s")
+    result = run_verbose(operator, "authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", "node-4", "--yes", "--timeout", "3s")
     print("client/ after:", read_revoked_nodes(f"{operator}/client"))
     time.sleep(3)
     describe_nodes(mesh, NODES)

@@ -21,7 +21,7 @@ def run_test(work_directory):
     mesh.start_until_ready([9])
     stopped = [5, 6, 7]
     mesh.stop_nodes(stopped, signal.SIGTERM)
-    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s"]
+    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", format_nodes(range(5, 10)), "--yes", "--timeout", "3s"]
     if (result := run_verbose(backup, *rotation)).returncode:
         if not IS_CONTROL:
             mesh.start_nodes([stopped.pop(0)])

@@ -15,7 +15,7 @@ def run_test(work_directory):
     mesh.start_nodes(range(5, 10))
     mesh.run_command("topology", "activate")
     mesh.apply_registry([build_epoch_line("eur", 2, signers)])
-    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s"]
+    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", format_nodes(range(5, 10)), "--yes", "--timeout", "3s"]
     for node in (7, 8, 9):
         mesh.stop_nodes([node], signal.SIGTERM)
         save_machines(mesh, [node], "stolen")

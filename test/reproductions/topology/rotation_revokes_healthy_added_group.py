@@ -19,7 +19,7 @@ def run_test(work_directory):
     accept_first_digest(mesh, signers, round_number, 2)
     mesh.stop_nodes([2, 3, 4])
     os.remove(f"{backup}/admin/authority-key.pem")
-    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "2s", "--without-quorum", "--reinstate"]
+    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", format_nodes(range(5, 10)), "--yes", "--timeout", "2s", "--without-quorum", "--reinstate"]
     print(run_verbose(backup, *rotation, format_nodes([0, 1, *added] if IS_CONTROL else [0, 1])).stderr[:500])
     copy_keys(mesh, backup, [0, 1])
     time.sleep(3)

@@ -15,7 +15,7 @@ def run_test(work_directory):
     mesh.start_nodes(range(5, 10))
     mesh.run_command("topology", "activate")
     mesh.apply_registry([build_epoch_line("eur", 2, signers)])
-    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s"]
+    rotation = ["authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", format_nodes(range(5, 10)), "--yes", "--timeout", "3s"]
     round_number = mesh.find_round("eur", 2, 1)
     accept_first_digest(mesh, signers, round_number, 2)
     for node in (8, 9):

@@ -31,7 +31,7 @@ def run_test(work_directory):
     mesh.start_nodes(NODES)
     wait_for_answers(mesh, NODES)
     time.sleep(2)
-    run_verbose(operator, "authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s")
+    run_verbose(operator, "authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", format_nodes(range(5, 10)), "--yes", "--timeout", "3s")
     print("client/ after:", read_revoked_nodes(f"{operator}/client"))
     if control != "1":
         mesh.start_nodes(survivors)

@@ -28,7 +28,7 @@ def run_test(work_directory):
         os.remove(f"{backup}/admin/authority-key.pem")
     named = [node for node in range(10) if node not in replaced]
     for options in ([], ["--reinstate", format_nodes(named)]):
-        result = run_verbose(backup, "authority", "rotate", *key_arguments, "--discard-address-book", "--yes", "--timeout", "3s", *options)
+        result = run_verbose(backup, "authority", "rotate", *key_arguments, "--discard-address-book", "--adopt", format_nodes(range(2, 10)), "--yes", "--timeout", "3s", *options)
         print(result.stderr[:700])
         if "generation 2" in result.stdout + result.stderr or result.returncode == 0:
             break
