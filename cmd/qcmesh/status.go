@@ -40,6 +40,21 @@ func newStatusCommand(global *globalOptions) *cobra.Command {
 	})
 }
 
+func printRegistrySummary(w io.Writer, summary *admin.RegistrySummary) {
+	if summary == nil {
+		fmt.Fprintln(w, "Revoked signers and disabled epochs are unknown: no ready owner of group 0 reported them.")
+		return
+	}
+	fmt.Fprintf(w, "Revoked signers:\t%d stored, %d pending\n", summary.RevokedSignerCount, summary.PendingRevokedSignerCount)
+	fmt.Fprintf(w, "Disabled epochs:\t%d\n", summary.DisabledEpochCount)
+	for _, epoch := range summary.DisabledEpochs {
+		fmt.Fprintf(w, "  committee %q epoch %d has attainable weight %d, below its threshold of %d\n", epoch.Committee, epoch.Epoch, epoch.AttainableWeight, epoch.Threshold)
+	}
+	if omittedCount := int(summary.DisabledEpochCount) - len(summary.DisabledEpochs); omittedCount > 0 {
+		fmt.Fprintf(w, "  `qcmesh committee` lists the other %d\n", omittedCount)
+	}
+}
+
 func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintln(w, "GROUP\tNODES\tHEALTH\tREADY\tLEAST FREE DISK")
 	for _, group := range status.Groups {
@@ -61,6 +76,9 @@ func printStatus(w io.Writer, status *admin.Status) {
 				fmt.Fprintf(w, "%s at %s waits for `qcmesh resume` or `qcmesh restore`\n", node.ID, node.Endpoint)
 			} else if !node.Ready {
 				fmt.Fprintf(w, "%s at %s waits for %s\n", node.ID, node.Endpoint, node.WaitingFor)
+			}
+			if node.ConnectionRefusal != "" {
+				fmt.Fprintf(w, "%s at %s has refused a client in the last five minutes: %s\n", node.ID, node.Endpoint, node.ConnectionRefusal)
 			}
 			if node.CertificateFileError != "" {
 				fmt.Fprintf(w, "%s at %s cannot use its TLS files; repair them before a restart: %s\n", node.ID, node.Endpoint, node.CertificateFileError)
@@ -84,4 +102,5 @@ func printStatus(w io.Writer, status *admin.Status) {
 	fmt.Fprintf(w, "Nodes:\t%d of %d ready\n", status.ReadyCount, status.NodeCount)
 	fmt.Fprintf(w, "Registry:\t%s, %d entries\n", status.Registry, status.RegistrySize)
 	fmt.Fprintf(w, "Evidence:\t%d stored, %d pending\n", status.StoredEvidenceCount, status.PendingEvidenceCount)
+	printRegistrySummary(w, status.RegistrySummary)
 }

@@ -94,6 +94,11 @@ func readFiles(directory string) (*Trust, *tls.Certificate, error) {
 	if !key.PublicKey.Equal(leaf.PublicKey) {
 		return nil, nil, fmt.Errorf("%s: the certificate of %q does not match the private key in %s", path, leaf.Subject.CommonName, KeyFile)
 	}
+	if subject, _ := FromCertificate(leaf); subject.Role == RoleNode {
+		if err := trust.checkNameBytes(); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", filepath.Join(directory, CAFile), err)
+		}
+	}
 	keyPair := &tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}
 	// The other end may be a program that trusts only the company's root.
 	for _, intermediate := range slices.DeleteFunc(trust.ListIssuers(leaf), isSelfIssued) {
@@ -128,11 +133,10 @@ func (c *Credentials) NotAfter() time.Time {
 // the mesh's current CAs. The caller checks its role and revocation, and must not clone it.
 func (c *Credentials) ServerConfig() *tls.Config {
 	config := &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		ClientAuth: tls.RequireAndVerifyClientCert,
-		ClientCAs:  c.GetTrust().Pool,
-		// Connections last until a restart, which would also lose the ticket keys.
-		SessionTicketsDisabled: true,
+		MinVersion:             tls.VersionTLS13,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ClientCAs:              c.GetTrust().Pool,
+		SessionTicketsDisabled: true, // see EnableResumption
 		VerifyPeerCertificate:  c.verifyMesh,
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.keyPair.Load(), nil },
 	}
