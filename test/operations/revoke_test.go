@@ -96,8 +96,8 @@ func TestRevocationIsPendingWhileAnAffectedGroupIsDown(t *testing.T) {
 	committee := mesh.RegisterCommittee("eur")
 	path, signed := writeRevokeFile(t, committee.GetMemberID(0)), meshtest.SignFirst(committee, mesh.FindRound(committee, 1))
 	mesh.KillNodes(mesh.ListOwners(1)...)
-	mesh.RequireTimeoutText("is not confirmed", "registry", "apply", path)
-	meshtest.WaitUntil(t, func() error {
+	meshtest.WaitUntil(t, func() error { // The command's timeout may precede the delivery of its update.
+		mesh.RequireTimeoutText("is not confirmed", "registry", "apply", path)
 		if summary := mesh.OpenAdmin().FetchStatus(t.Context()).RegistrySummary; summary == nil || summary.PendingRevokedSignerCount != 1 {
 			return fmt.Errorf("the summary is %+v, expected one pending revocation", summary)
 		}
