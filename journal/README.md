@@ -411,6 +411,9 @@ Bugs:
 - [`registry apply` printed only "Stored" for an epoch that a restore had sealed](bugs/apply-of-restored-epoch.md)
 - [A `registry apply` that spanned a restore registered an erased epoch](bugs/apply-spans-restore.md)
 - [A restore of group 0 cleared an auditor's alarm for all groups](bugs/auditor-alarm-after-partial-restore.md)
+- [A silent revert hid records behind the peers' cursors](bugs/silent-revert-reuses-positions.md)
+- [An intact disk was set aside for an entry that only it had learned](bugs/intact-disk-set-aside.md)
+- [Two simulated schedules exceeded the simulator's own bounds](bugs/simulator-exceeds-its-bounds.md)
 - [All owners confirmed one abandoned registry tail](bugs/unanimous-abandoned-tail.md)
 - [Two emptied disks confirm the abandoned entries of one salvaged store](bugs/emptied-disks-confirm-abandoned-tail.md)
 - [A registry entry defeats the restore that an unconfirmed tail needs](bugs/entry-after-tail-blocks-restore.md)

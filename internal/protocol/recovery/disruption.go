@@ -118,7 +118,7 @@ func (r *Recovery) checkObservedProgress(from host.Peer, m *wire.WitnessReply) {
 	}
 	current, observed := wire.Progress{Incarnation: h.Vector[h.Slot], Position: r.reporter.reportedEnd}, r.witness.getLatestReport(h.Slot)
 	if current.IsBefore(observed) && (observed.Incarnation == current.Incarnation || r.confirmLostSuccessor(observed.Incarnation, from, m)) {
-		r.stopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", observed, current))
+		r.StopResumed(fmt.Sprintf("other nodes have its report of %+v, but it remembers only %+v", observed, current))
 	}
 }
 
@@ -138,9 +138,9 @@ func (r *Recovery) confirmLostSuccessor(successor quorum.Incarnation, from host.
 	return d.successorQuery.answered.Count() >= h.Layout.Majority()-1
 }
 
-// stopResumed marks the disk as stale, because the writes since the resumption may
+// StopResumed stops a process that cause shows to be resumed. It marks the disk as stale, because the writes since the resumption may
 // have moved its end beyond every report. They have also reused positions, so no peer's cursor is valid.
-func (r *Recovery) stopResumed(cause string) {
+func (r *Recovery) StopResumed(cause string) {
 	h, s := r.host, &r.state
 	r.forwardReports(r.getOtherOwners()) // They may have been resumed too.
 	r.records.ForgetBoots(0)

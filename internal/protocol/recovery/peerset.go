@@ -171,12 +171,26 @@ func (r *Recovery) rejectUncheckedLog() bool {
 		r.log.RejectUncheckedEntries(r.getTrustedLogSize(a.peers))
 	case a.uncheckedLogDeadline.IsZero():
 		a.uncheckedLogDeadline = r.host.Now.Add(uncheckedLogTimeout)
-	case r.host.IsDue(a.uncheckedLogDeadline):
-		// The replies may be as old as the wait, so only those to a new attempt decide.
-		r.startAttempt()
-		a.followsUncheckedLogWait = true
+	case !r.host.IsDue(a.uncheckedLogDeadline):
+	case r.judgeAnchor() == quorum.Unvouched:
+		// The disk is probably intact, and no timeout bounds the time in which its peers learn a chosen entry.
+		id := a.id
+		a.uncheckedLogDeadline = r.host.Now.Add(uncheckedLogTimeout)
+		r.log.RefuteLastEntry(func() {
+			if r.state.Recovering && a.id == id && !a.isFencing {
+				r.endUncheckedLogWait()
+			}
+		})
+	default:
+		r.endUncheckedLogWait()
 	}
 	return true
+}
+
+// endUncheckedLogWait begins the attempt that decides, because the replies to this one may be as old as the wait.
+func (r *Recovery) endUncheckedLogWait() {
+	r.startAttempt()
+	r.run.followsUncheckedLogWait = true
 }
 
 // hasUncheckedEntries reports whether this node's untrusted disk has registry entries that the trusted among peers lack, and no order covers them.

@@ -130,6 +130,8 @@ func (r *Recovery) describeWait() string {
 	switch {
 	case r.isReinstalled():
 		return "`qcmesh restore --all`: nodes beyond the address book have a registry log, and this node has none"
+	case isSufficient && r.hasUncheckedEntries(reserved):
+		return "its peers to learn the last entries of its registry log from group 0"
 	case isSufficient:
 		return "the last answers of its peers and witnesses"
 	case r.getResumedPeers() != 0:

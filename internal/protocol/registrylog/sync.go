@@ -26,7 +26,9 @@ type syncState struct {
 	uncounted [topology.MaxReplicas]*wire.SyncReply
 	// restoreID is the highest restore order in the round's replies.
 	restoreID uint64
-	latency   syncLatency
+	// maxChosenSize is the longest log that the replies in tally allow to be chosen.
+	maxChosenSize uint64
+	latency       syncLatency
 }
 
 // Sync calls done once the local log holds every entry that was chosen before
@@ -88,6 +90,7 @@ func (l *Log) driveSync() {
 	if s.request == nil && s.requestedRound > s.startedRound && h.IsDue(s.nextStart) {
 		s.startedRound++
 		s.request, s.since, s.tally, s.restoreID = &wire.Sync{ID: h.NewRequestID()}, h.Now, quorum.Tally{}, 0
+		s.maxChosenSize = 0
 		clear(s.uncounted[:])
 		s.latency.addRound(s.request.ID, h.Now)
 		credit := min(h.Now.Sub(s.nextStart), (maxSyncBurst-1)*syncInterval)
@@ -123,7 +126,10 @@ func (l *Log) countSyncReplies() {
 	for slot, reply := range s.uncounted {
 		if reply != nil && (!reply.HasValue || reply.Checkpoint.Size < l.host.Registry.Size()) {
 			s.tally.Add(slot, &reply.Vector)
-			s.uncounted[slot] = nil
+			s.uncounted[slot], s.maxChosenSize = nil, max(s.maxChosenSize, reply.Checkpoint.Size)
+			if reply.HasValue {
+				s.maxChosenSize = max(s.maxChosenSize, reply.Checkpoint.Size+1)
+			}
 		}
 	}
 }

@@ -11,27 +11,88 @@ import (
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
-const cursorsVersion = 1
+const cursorsVersion = 2
 
-var cursorsKey = storage.Key{Space: host.SpaceReplica, Round: 33}
+var (
+	cursorsKey = storage.Key{Space: host.SpaceReplica, Round: 33}
+	bootsKey   = storage.Key{Space: host.SpaceReplica, Round: 34}
+)
+
+// bootRecord describes one start of this node.
+type bootRecord struct {
+	// start has the log's end at that start.
+	start wire.Cursor
+	// served has, by slot, the highest end of a scan that the start has served to a peer, and at least start.Position. A higher cursor
+	// is from writes that a revert of the process's memory has erased, and the process may have reused their positions.
+	served [topology.MaxReplicas]storage.Position
+}
+
+func newBootRecord(start wire.Cursor, served storage.Position) bootRecord {
+	b := bootRecord{start: start}
+	for slot := range b.served {
+		b.served[slot] = served
+	}
+	return b
+}
+
+func (b *bootRecord) Code(c *codec.Coder) {
+	b.start.Code(c)
+	for slot := range b.served {
+		codec.Uint(c, &b.served[slot])
+	}
+}
+
+// bootHistory is oldest first.
+type bootHistory []bootRecord
+
+func (boots *bootHistory) Code(c *codec.Coder) {
+	codec.Version(c, cursorsVersion)
+	codec.Slice(c, (*[]bootRecord)(boots), (*bootRecord).Code)
+}
+
+// findIndex returns -1 for an unknown boot.
+func (boots *bootHistory) findIndex(boot wire.BootID) int {
+	return slices.IndexFunc(*boots, func(b bootRecord) bool { return b.start.Boot == boot })
+}
 
 // cursorState relates this node's log to its peers'. It is in the same write-ahead log as the records,
 // so a rollback of the disk also rolls back the cursors, and the lost records are copied again.
 type cursorState struct {
-	// boots has the log position at each start, oldest first.
-	boots []wire.Cursor
+	// boots is stored under bootsKey when its length changes. cursorsKey repeats the last element.
+	boots bootHistory
 	// copied says, by slot, how much of each peer's log has been joined.
 	copied [topology.MaxReplicas]wire.Cursor
-	// isUnsaved means that copied has advanced. It is saved at nextSave.
+	// isUnsaved means that copied or the last boot's served has advanced. They are saved at nextSave.
 	isUnsaved bool
 	nextSave  time.Time
 }
 
+// Code needs boots in both directions.
 func (s *cursorState) Code(c *codec.Coder) {
 	codec.Version(c, cursorsVersion)
-	codec.Slice(c, &s.boots, (*wire.Cursor).Code)
+	var last bootRecord
+	if len(s.boots) > 0 {
+		last = s.boots[len(s.boots)-1]
+	}
+	last.Code(c)
+	if index := s.boots.findIndex(last.start.Boot); index >= 0 {
+		s.boots[index] = last
+	}
 	for slot := range s.copied {
 		s.copied[slot].Code(c)
+	}
+}
+
+// loadCursors falls back to the values of an earlier release, which did not record what it had served.
+func (r *Replica) loadCursors(earlierBoots []wire.Cursor, earlierCursors [topology.MaxReplicas]wire.Cursor) {
+	h, s := r.host, &r.cursors
+	if !h.Load(bootsKey, &s.boots) {
+		for _, start := range earlierBoots {
+			s.boots = append(s.boots, newBootRecord(start, h.GetDurableEnd()))
+		}
+	}
+	if !h.Load(cursorsKey, s) {
+		s.copied = earlierCursors
 	}
 }
 
@@ -40,25 +101,48 @@ func (r *Replica) saveCursors() {
 	r.host.PutUnreported(cursorsKey, 0, &r.cursors)
 }
 
+// keepBoots forgets all but the latest keptCount starts, and stores those.
+func (r *Replica) keepBoots(keptCount int) {
+	s := &r.cursors
+	s.boots = s.boots[max(0, len(s.boots)-keptCount):]
+	r.host.PutUnreported(bootsKey, 0, &s.boots)
+	r.saveCursors()
+}
+
 // beginBoot names a new start, which may reuse the log's positions from start on.
 func (r *Replica) beginBoot(start storage.Position) {
-	s := &r.cursors
 	r.boot = wire.BootID(r.host.Random.Uint64() | 1)
-	s.boots = append(s.boots[max(0, len(s.boots)-maxBootCount+1):], wire.Cursor{Boot: r.boot, Position: start})
-	r.saveCursors()
+	r.cursors.boots = append(r.cursors.boots, newBootRecord(wire.Cursor{Boot: r.boot, Position: start}, start))
+	r.keepBoots(maxBootCount)
+}
+
+// recordServedCursor precedes a scan up to cursor for the peer at slot.
+func (r *Replica) recordServedCursor(slot int, cursor wire.Cursor) {
+	s := &r.cursors
+	if index := s.boots.findIndex(cursor.Boot); index >= 0 && s.boots[index].served[slot] < cursor.Position {
+		s.boots[index].served[slot], s.isUnsaved = cursor.Position, true
+	}
+}
+
+// limitToServed returns cursor, which is from the peer at slot, with at most the position that this node remembers serving to it.
+func (r *Replica) limitToServed(slot int, cursor wire.Cursor) wire.Cursor {
+	if index := r.cursors.boots.findIndex(cursor.Boot); index >= 0 {
+		cursor.Position = min(cursor.Position, r.cursors.boots[index].served[slot])
+	}
+	return cursor
 }
 
 // resolveCursor returns the position up to which this log equals the log that a
 // peer read to obtain cursor.
 func (r *Replica) resolveCursor(cursor wire.Cursor) storage.Position {
 	boots := r.cursors.boots
-	switch index := slices.IndexFunc(boots, func(boot wire.Cursor) bool { return boot.Boot == cursor.Boot }); index {
+	switch index := boots.findIndex(cursor.Boot); index {
 	case -1:
 		return 0
 	case len(boots) - 1:
 		return cursor.Position
 	default:
 		// An old disk ends before the cursor, and later starts reuse the positions.
-		return min(cursor.Position, boots[index+1].Position)
+		return min(cursor.Position, boots[index+1].start.Position)
 	}
 }

@@ -13,10 +13,7 @@ func (r recoveredRecords) GetBoot() wire.BootID { return r.boot }
 
 func (r recoveredRecords) BeginBoot() { r.beginBoot(r.host.GetDurableEnd()) }
 
-func (r recoveredRecords) ForgetBoots(keptCount int) {
-	r.cursors.boots = r.cursors.boots[max(0, len(r.cursors.boots)-keptCount):]
-	r.saveCursors()
-}
+func (r recoveredRecords) ForgetBoots(keptCount int) { r.keepBoots(keptCount) }
 
 func (r recoveredRecords) GetCursor(slot int) wire.Cursor { return r.cursors.copied[slot] }
 

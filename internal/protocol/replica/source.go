@@ -15,7 +15,13 @@ func (r *Replica) handleScan(from host.Peer, slot int, m *wire.Scan) {
 	if m.To.Boot != r.boot || m.To.Position > r.host.GetDurableEnd() || m.Limit == 0 || m.Limit > maxScanCount {
 		return
 	}
-	start := min(r.resolveCursor(m.From), m.To.Position)
+	served := r.limitToServed(slot, m.From)
+	if served != m.From && served.Boot == r.boot {
+		r.recovery.StopResumed(fmt.Sprintf("%s has read its log up to position %d, but it remembers serving only %d", from.Node, m.From.Position, served.Position))
+		return
+	}
+	r.recordServedCursor(slot, m.To)
+	start := min(r.resolveCursor(served), m.To.Position)
 	reply := &wire.ScanReply{CopyHeader: wire.CopyHeader{ID: m.ID}, Refill: r.describeRefill(start, m.To)}
 	r.serveCopy(from, &r.servedScanCounts[slot], 1, reply, &reply.CopyHeader, func(job *pacing.Pacer) (err error) {
 		reply.Summaries, reply.Next, err = scanInSteps(r.host.Store, job, reuse.Reset(r.sentSummaries[slot]), start, m.To.Position, int(m.Limit))

@@ -210,3 +210,27 @@ func TestRepliesFromDifferentTimesAskForNoRestore(t *testing.T) {
 		}
 	})
 }
+
+// The marked disk is a third fault beside the dead site, so the group holds until that site returns.
+func TestDiskThatALateReportHasMarkedHoldsItsGroupBesideADeadSite(t *testing.T) {
+	runScenario(t, 6, 2, func(s *scenario) {
+		if !s.hasDeclaredAnchors {
+			return // The recovery does not trust the disk, so a late report marks nothing.
+		}
+		marked, x := s.nodes[0], s.moveToGroup(certificateX, 0)
+		backups := collectImages(s.nodes[:1])
+		s.decideAll(x)
+		s.runFor(witnessDelay)
+		answers := s.dropPackets(hasType[*wire.WitnessReply], matchReceiver(marked))
+		revertMachines(s.nodes[:1], backups)
+		s.waitForRecovery(marked)
+		s.dropPackets(hasType[*wire.Fence], matchSender(marked))
+		s.network.removeFilter(answers)
+		if s.runFor(3 * longWait); !marked.isMarkedByLateReport() {
+			s.t.Fatalf("%s has the status %+v, expected a stale disk", marked.id, marked.getProcess().verifier.Recovery.GetStatus())
+		}
+		s.endFaultsWithoutSite(1)
+		s.runFor(maxOutageDuration)
+		s.expectStillRecovering(s.nodes[2])
+	})
+}

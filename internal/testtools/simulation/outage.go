@@ -127,8 +127,8 @@ func checkActive(nodes []*node) error {
 
 // endFaultsWithoutSite ends the faults with a power loss after which a site stays down. If all other disks are
 // intact, their nodes must become active in time, whatever the faults have interrupted.
-func (m *mesh) endFaultsWithoutSite() {
-	running := m.stopSite(m.random.IntN(siteCount))
+func (m *mesh) endFaultsWithoutSite(site int) {
+	running := m.stopSite(site)
 	for _, n := range running {
 		n.crash()
 	}
@@ -137,8 +137,16 @@ func (m *mesh) endFaultsWithoutSite() {
 		return
 	}
 	m.repairEnvironment()
+	if slices.ContainsFunc(running, (*node).isMarkedByLateReport) {
+		return
+	}
 	m.runUntilTimeout(maxOutageDuration, func() error { return checkActive(running) })
 	m.mark(coldStartWithoutSite)
+}
+
+// isMarkedByLateReport reports whether n's last recovery has trusted an old disk, which its process now knows to be stale.
+func (n *node) isMarkedByLateReport() bool {
+	return n.awaitsLateReport && n.findProcess(0).verifier.Recovery.IsKnownStale()
 }
 
 // loseSite stops a site for a while, alone or with a power loss of the others.

@@ -253,7 +253,7 @@ func (p *process) crash() {
 	p.stopConnections()
 	p.disk.process = nil
 	switch isSuperseded := errors.Is(p.verifier.Err(), host.ErrSuperseded); {
-	case p.disk.isStray(), p.resumeCount > 0 && !isSuperseded:
+	case p.disk.isStray(), p.resumeCount > 0 && !isSuperseded && (n.current == nil || n.current == p.disk):
 	case errors.Is(p.verifier.Err(), host.ErrObsoleteDisk):
 		p.setStoreAside()
 	case isSuperseded && n.hasReplaced(p.disk),

@@ -219,6 +219,7 @@ func TestWritesDoNotHideMemorySnapshot(t *testing.T) {
 		snapshot := s.takeIdleSnapshots(owners[2])[0]
 		accepted := s.acceptNextKey(s.moveToGroup(certificateX, 0))
 		s.runFor(witnessDelay)
+		s.dropPackets(hasType[*wire.Scan]) // A peer's cursor would reveal the snapshot too.
 		answers := s.dropPackets(hasType[*wire.WitnessReply])
 		snapshot.resumeProcess(resumption{})
 		snapshot.process.reconnectToGroup()

@@ -123,7 +123,7 @@ func (w *workload) runFaults() {
 	m.runFor(duration)
 
 	if m.drawBool(0.15) {
-		m.endFaultsWithoutSite()
+		m.endFaultsWithoutSite(m.random.IntN(siteCount))
 	}
 	m.stopFaults()
 	if m.bound.isExceeded {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 )
 
 const (
@@ -96,4 +98,22 @@ func TestSeedDeterminesEveryEvent(t *testing.T) {
 			t.Errorf("seed %d has %d events without a trace and %d with one", seed, untraced.EventCount, traced.EventCount)
 		}
 	}
+}
+
+// The fault generator has not counted a superseded copy as stale, so a crash must not start it again.
+func TestCrashDiscardsASupersededCopyThatWasOnceResumed(t *testing.T) {
+	runScenario(t, 5, 1, func(s *scenario) {
+		n := s.nodes[0]
+		s.takeIdleSnapshots(n)[0].resumeProcess(resumption{hasSignal: true})
+		s.waitUntilSettled()
+		s.dropPackets(hasType[*wire.Superseded])
+		successor := n.duplicate(emptyImage)
+		s.runFor(3 * longWait)
+		if len(n.disks) != 2 || n.current != successor.disk || n.isStale() {
+			s.t.Fatalf("%s has %d disks and isStale=%t, expected a recovered successor beside the original", n.id, len(n.disks), n.isStale())
+		}
+		if n.restartProcess(); n.isStale() {
+			s.t.Fatalf("%s is stale after a restart, expected only its successor's disk", n.id)
+		}
+	})
 }

@@ -6,7 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/model/authority"
+	"github.com/wilhaven/qcmesh/internal/model/quorum"
+	"github.com/wilhaven/qcmesh/internal/model/registry"
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/host"
+	"github.com/wilhaven/qcmesh/internal/protocol/registrylog"
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
 	"github.com/wilhaven/qcmesh/internal/storage"
 )
 
@@ -167,5 +174,57 @@ func TestStaleMajorityTakesNoEntryWithoutAnApproval(t *testing.T) {
 		s.nodes[0].restartFrom(emptyImage)
 		s.runFor(longWait)
 		s.applyUpdate(s.orderRestores(1))
+	})
+}
+
+// restartWithUnlearnedEntry restarts n, whose anchor is undeclared, while f keeps its last registry entry from its peers.
+func (s *scenario) restartWithUnlearnedEntry(n *node, f *filter) {
+	size := s.checker.log.Size()
+	s.proposeAtRegistry()
+	s.expectLogSize(n, size+1)
+	s.isOperatorAbsent = true
+	n.restartProcess()
+	s.runFor(10 * longWait)
+	s.expectStillRecovering(n)
+	s.network.removeFilter(f)
+	s.waitForRecovery(n)
+}
+
+// The checker reports an intact disk that is set aside.
+func TestUnvouchedDiskKeepsAnEntryThatTheAcceptorsHaveNotLearned(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 5, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		s.restartWithUnlearnedEntry(s.nodes[0], s.dropPackets(func(p *packet) bool {
+			return hasType[*wire.LogEntries](p) || hasType[*wire.Proposal](p) && p.from.node != s.nodes[0]
+		}))
+	})
+}
+
+func TestUnvouchedDiskKeepsAnEntryThatItsGroupHasNotReceived(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 5, groupCount: 2, hasUndeclaredAnchors: true}, func(s *scenario) {
+		s.restartWithUnlearnedEntry(s.nodes[5], s.dropPackets(hasType[*wire.LogEntries], matchReceiver(s.nodes[6:]...)))
+	})
+}
+
+// The disk has pulled a rehearsal's entry without becoming active, so neither a fence nor a report shows that it is stale.
+func TestUnvouchedDiskWithAnEntryThatWasNeverChosenIsSetAside(t *testing.T) {
+	runConfiguredScenario(t, meshConfig{replicas: 5, groupCount: 1, hasUndeclaredAnchors: true}, func(s *scenario) {
+		n, expectedSize := s.nodes[4], s.checker.log.Size()
+		n.crash()
+		content := n.current.image
+		entry := codec.Append(nil, &registrylog.StoredEntry{
+			PreviousHead: s.checker.log.Checkpoint().Head,
+			Data:         codec.Append(nil, &registry.Entry{Updates: []authority.Signed{meshAuthority.Sign(buildScenarioEpoch(2))}}),
+		})
+		summary := storage.Summary{Key: storage.Key{Space: host.SpaceRegistryLog, Round: expectedSize}, Position: content.end}
+		content.records = append(slices.Clip(content.records), logRecord{summary, entry, content.hash})
+		content.end, content.hash = content.end+storage.Position(recordHeaderSize+len(entry)), content.hash+1
+		s.isOperatorAbsent, s.restores.isForkExpected = true, true
+		n.restartFrom(content)
+		if status := n.getProcess().verifier.Recovery.GetStatus(); status.Trust != quorum.Unvouched {
+			s.t.Fatalf("the disk is %s, expected it to be unvouched", status.Trust)
+		}
+		s.waitForRecovery(n)
+		s.restores.isForkExpected = false
+		s.expectLogSize(n, expectedSize)
 	})
 }

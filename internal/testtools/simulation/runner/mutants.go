@@ -83,7 +83,7 @@ func (l *Log) handleProposal(`},
 		{"protocol/coordinator/decide.go", "used&^conflicting == 0", "used&^conflicting == 0 || true"},
 	}},
 	{"cursors that survive a peer's rollback", []edit{
-		{"protocol/replica/cursors.go", "min(cursor.Position, boots[index+1].Position)", "cursor.Position"},
+		{"protocol/replica/cursors.go", "min(cursor.Position, boots[index+1].start.Position)", "cursor.Position"},
 	}},
 	{"cursors that survive corruption", []edit{
 		{"protocol/replica/replica.go", "r.cursors = cursorState{}", "r.cursors.boots = nil"},

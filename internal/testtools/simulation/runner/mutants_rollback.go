@@ -11,6 +11,7 @@ func init() {
 		mutant{"identity: adoption without the fingerprint key", []edit{{adoption, "a.checkFingerprint(&fingerprintKey)", ""}}},
 		mutant{"identity: adoption without the incarnations", []edit{{adoption, "\ta.checkIncarnations()\n", ""}}},
 		mutant{"identity: adoption without the records' group", []edit{{adoption, "Locate(key); group != h.Group", "Locate(key); false"}}},
+		mutant{"restore: an unvouched disk is set aside for an entry that only acceptors have", []edit{{"protocol/registrylog/sync.go", "if reply.HasValue {", "if false {"}}},
 		mutant{"restore: entries from an unchecked log", []edit{{"protocol/registrylog/source.go", "if !m.IsUnchecked {", "if true {"}}},
 		mutant{"restore: a stale disk keeps its accepted value", []edit{{acceptor, "if !r.keepsAcceptedValue() {\n\t\tr.log", "if false {\n\t\tr.log"}}},
 		mutant{"restore: the accepted value of a stale peer counts", []edit{{acceptor, "r.judgeOwner(slot) == quorum.Trusted", "true"}}},
@@ -33,6 +34,11 @@ func init() {
 		}},
 		mutant{"restore: an abandoned order on a stale disk", []edit{{"protocol/recovery/recovery.go", "s.RestoreID = 0", ""}}},
 		mutant{"snapshot: a fetch that returns metadata", []edit{{"protocol/replica/source.go", "if key.Space < host.FirstMetadataSpace {", "if true {"}}},
-		mutant{"snapshot: cursors into reused positions", []edit{{disruption, "r.records.ForgetBoots(0)", ""}}},
+		mutant{"snapshot: cursors into reused positions", []edit{
+			{disruption, "r.records.ForgetBoots(0)", ""},
+			{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"},
+		}},
+		mutant{"snapshot: a cursor that the process has not served is no signal", []edit{{"protocol/replica/source.go", "served != m.From && served.Boot == r.boot {", "served.Boot == r.boot {\nserved = m.From\n} else if false {"}}},
+		mutant{"snapshot: a restart hides cursors into reused positions", []edit{{"protocol/replica/source.go", "r.resolveCursor(served)", "r.resolveCursor(m.From)"}}},
 	)
 }

@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/wire"
+)
+
+// The reverted owner's log outgrows every report before one arrives, so only the peers' cursors show the lost part.
+func TestPeersCopyTheRecordsAtPositionsThatASilentRevertReused(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {
+			runScenario(t, 6, 1, func(s *scenario) {
+				reverted, next := s.nodes[0], certificateX
+				snapshot := s.takeIdleSnapshots(reverted)[0]
+				s.decideAll(next)
+				s.runFor(3 * longWait)
+				lostEnd, partition := reverted.current.end, s.isolateNodes(reverted)
+				snapshot.resumeProcess(resumption{})
+				for reverted.current.end <= 2*lostEnd {
+					next.key.Round++
+					s.waitForResult(reverted.getProcess().submit(next))
+				}
+				if isRestarted {
+					s.dropPackets(hasType[*wire.Report], matchSender(reverted))
+					reverted.restartProcess()
+				}
+				s.network.removeFilter(partition)
+				s.runFor(3 * longWait)
+			})
+		})
+	}
+}
