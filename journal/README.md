@@ -94,6 +94,7 @@ Decisions:
 - [Session tickets](decisions/session-tickets.md)
 - [One overload policy](decisions/isolation.md)
 - [Who owns the Go client's state](decisions/collector-ownership.md)
+- [Lost packets while a site is down](decisions/lost-packets.md)
 - [A gateway or a watch that cannot work says so](decisions/silent-clients.md)
 - [Why gRPC and JSON are slower than the Go client](decisions/stock-clients.md)
 

@@ -2,9 +2,11 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
+	"github.com/wilhaven/qcmesh/internal/protocol/admission"
 	"github.com/wilhaven/qcmesh/internal/protocol/clientwire"
 	"github.com/wilhaven/qcmesh/internal/protocol/voter"
 	"github.com/wilhaven/qcmesh/internal/rpc/credentials"
@@ -67,6 +69,8 @@ func (s voteSession) Send(message clientwire.Message) {
 	switch m := message.(type) {
 	case *clientwire.Vote:
 		s.server.votes.counts[m.Reason].Add(1)
+	case *clientwire.Ping:
+		s.account.ChargeAlways(time.Now(), admission.CostReply)
 	case *clientwire.Abstention:
 		s.server.votes.counts[m.Reason].Add(1)
 		if m.IsDeclined {

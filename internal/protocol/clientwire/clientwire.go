@@ -7,6 +7,7 @@
 //
 //	VoteRequest   Proofs (any number), then one Vote or Abstention
 //	Lookup        one LookupReply or Abstention
+//	Ping          one Ping
 //
 // In VerifyProtocol a Request gets one Response. In both, a verifier that is at its
 // connection limit sends only a refusal: a zero byte, and the reason as text.
@@ -58,6 +59,7 @@ const (
 	kindProofs
 	kindLookup
 	kindLookupReply
+	kindPing
 )
 
 // Append appends the frame of message to buffer.
@@ -93,6 +95,8 @@ func (d *Decoder) Decode(frame []byte) (Message, error) {
 		message = new(Lookup)
 	case kindLookupReply:
 		message = new(LookupReply)
+	case kindPing:
+		message = new(Ping)
 	default:
 		return nil, fmt.Errorf("%w: unknown message kind %d", codec.ErrMalformed, frame[0])
 	}

@@ -29,9 +29,10 @@ type request struct {
 // harness is the environment and the driver of a collector. A test plays the verifiers.
 type harness struct {
 	*Collector
-	t                   *testing.T
-	requests            []request
-	links, stalledLinks []*Link
+	t                                  *testing.T
+	requests                           []request
+	pings                              []ping
+	links, stalledLinks, resumingLinks []*Link
 	// These are what the verifiers report.
 	replicas           int
 	addressBookVersion uint64
@@ -85,6 +86,8 @@ func (environment) Close(*Link) {}
 
 func (e environment) IsStalled(link *Link) bool { return slices.Contains(e.stalledLinks, link) }
 
+func (e environment) WillResume(link *Link) bool { return slices.Contains(e.resumingLinks, link) }
+
 func (e environment) Send(link *Link, frame []byte) {
 	sent := request{link: link}
 	if link.Protocol == clientwire.VerifyProtocol {
@@ -99,6 +102,9 @@ func (e environment) Send(link *Link, frame []byte) {
 			sent.id = m.ID
 		case *clientwire.Lookup:
 			sent.id = m.ID
+		case *clientwire.Ping:
+			e.pings = append(e.pings, ping{link.Node, e.clock.Now()})
+			return
 		}
 	}
 	e.requests = append(e.requests, sent)

@@ -10,6 +10,9 @@ import (
 // scheduleVotingTimeout sets the call's timer to the next time at which a must act without a reply.
 func (c *Collector) scheduleVotingTimeout(a *attempt) {
 	next := timing.GetEarlier(a.deadline, a.progressCheckAt)
+	if !a.pings.next.IsZero() {
+		next = timing.GetEarlier(next, a.pings.next)
+	}
 	for _, candidate := range [...]time.Time{a.optional.fallbackAt, a.markDeadline} {
 		if !c.clock.IsDue(candidate) {
 			next = timing.GetEarlier(next, candidate)
@@ -24,6 +27,7 @@ func (c *Collector) handleVotingTimeout(a *attempt) {
 		c.askUnreachedOwners(a)
 		c.requestNewerAddresses(a)
 	}
+	a.sendDuePings(c.pool, c.clock.Now())
 	c.scheduleVotingTimeout(a)
 	c.advanceVoting(a)
 }

@@ -29,6 +29,9 @@ func (c *Collector) HandleFrame(link *Link, frame []byte) error {
 	if err != nil {
 		return err
 	}
+	if _, isPing := message.(*clientwire.Ping); isPing {
+		return nil
+	}
 	if proofs, isProofs := message.(*clientwire.Proofs); isProofs {
 		c.handleProofs(link, proofs)
 		return nil
@@ -40,6 +43,7 @@ func (c *Collector) HandleFrame(link *Link, frame []byte) error {
 	c.pool.RecordReply(link)
 	switch m := message.(type) {
 	case *clientwire.Vote:
+		c.pool.RecordVote(link)
 		c.lookups.RecordAnswer(link)
 		if !c.deferToSignatureCheck(link, m) {
 			c.handleVote(link, m)

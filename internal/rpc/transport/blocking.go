@@ -67,6 +67,8 @@ func (b *blockingCarrier) pauseReading(until time.Time) {
 
 func (*blockingCarrier) isRetransmitting() bool { return false }
 
+func (*blockingCarrier) hasRetransmissionLimit() bool { return false }
+
 func (b *blockingCarrier) interrupt() {
 	close(b.closed)
 	b.socket.Conn.Close()

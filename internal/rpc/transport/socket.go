@@ -28,6 +28,8 @@ type carrier interface {
 	pauseReading(until time.Time)
 	// isRetransmitting is false if the system does not tell.
 	isRetransmitting() bool
+	// hasRetransmissionLimit reports whether the system applies maxRetransmissionTimeout.
+	hasRetransmissionLimit() bool
 	// interrupt makes the reader finish the connection. It requires socket.mutex.
 	interrupt()
 }

@@ -37,6 +37,13 @@ func (s *polledSocket) setRetransmissionLimits() error {
 	return unix.SetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadPeerTimeout.Milliseconds()))
 }
 
+func (s *polledSocket) hasRetransmissionLimit() bool {
+	s.socket.mutex.Lock()
+	defer s.socket.mutex.Unlock()
+	limit, err := unix.GetsockoptInt(s.descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+	return err == nil && int64(limit) <= maxRetransmissionTimeout.Milliseconds()
+}
+
 func (s *polledSocket) isRetransmitting() bool {
 	s.socket.mutex.Lock()
 	defer s.socket.mutex.Unlock()

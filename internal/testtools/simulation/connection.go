@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wilhaven/qcmesh/certificate"
 	"github.com/wilhaven/qcmesh/internal/base/codec"
@@ -13,6 +14,9 @@ import (
 )
 
 var errConnectionReset = errors.New("connection reset")
+
+// retransmissionTimeout is how long TCP takes to repeat a lost segment that no other follows.
+const retransmissionTimeout = 200 * time.Millisecond
 
 // connection is a service's connection to an API port. Unlike peer messages, its
 // frames arrive in order or not at all.
@@ -33,6 +37,9 @@ type connection struct {
 type stream struct {
 	steps       []func()
 	isScheduled bool
+	// lostSegment is the time of a loss, while the steps wait for its retransmission.
+	lostSegment      *time.Duration
+	losesNextSegment bool
 }
 
 // cut stalls the connections between a service and some nodes.
@@ -110,6 +117,12 @@ func (s *service) Close(link *collector.Link) {
 
 // IsStalled implements collector.Environment. A simulated connection resumes as soon as its cut ends.
 func (*service) IsStalled(*collector.Link) bool { return false }
+
+// WillResume implements collector.Environment.
+func (*service) WillResume(link *collector.Link) bool {
+	c := link.Connection.(*connection)
+	return link.IsConnected() && c.isStalled(&c.toServer)
+}
 
 // closeWithError must run in an event of the service.
 func (c *connection) closeWithError(cause error) {
@@ -231,12 +244,30 @@ func (c *connection) pushReply(frame []byte, observe func()) {
 
 func (c *connection) push(direction *stream, step func()) {
 	direction.steps = append(direction.steps, step)
+	switch m, lossRate := c.service.mesh, c.service.segmentLossRate; {
+	case direction.lostSegment != nil: // The receiver reports the gap.
+		m.markIf(recoveredLostSegment, m.now < *direction.lostSegment+retransmissionTimeout/2)
+		c.scheduleRetransmission(direction, m.drawNetworkDelay()+m.drawNetworkDelay())
+	case direction.losesNextSegment || lossRate > 0 && m.drawBool(lossRate):
+		direction.lostSegment, direction.losesNextSegment = new(m.now), false
+		c.scheduleRetransmission(direction, retransmissionTimeout)
+	}
 	c.resumeStream(direction)
+}
+
+func (c *connection) scheduleRetransmission(direction *stream, delay time.Duration) {
+	lost := direction.lostSegment
+	c.service.mesh.schedule(delay, func() {
+		if direction.lostSegment == lost {
+			direction.lostSegment = nil
+			c.resumeStream(direction)
+		}
+	})
 }
 
 // resumeStream delivers the next frames after a network delay, unless a cut stalls them.
 func (c *connection) resumeStream(direction *stream) {
-	if direction.isScheduled || len(direction.steps) == 0 {
+	if direction.isScheduled || direction.lostSegment != nil || len(direction.steps) == 0 {
 		return
 	}
 	m, count := c.service.mesh, len(direction.steps)

@@ -75,6 +75,7 @@ const (
 	brokenConnection
 	batchedReceipt
 	declinedVote
+	recoveredLostSegment
 	countedForgedVote
 	situationCount
 )
@@ -150,6 +151,7 @@ var situationNames = [situationCount]string{
 	brokenConnection:        "a connection broke during a call",
 	batchedReceipt:          "a receipt had a vote that shared its signature",
 	declinedVote:            "an owner declined an optional request",
+	recoveredLostSegment:    "a later frame caused the retransmission of a lost one",
 	countedForgedVote:       "an acceptance needed both honest and forged votes",
 }
 

@@ -38,6 +38,8 @@ type service struct {
 	connections []*connection
 	// cuts has the partitions that stall this service's connections.
 	cuts []*cut
+	// segmentLossRate is the share of frames that need a retransmission.
+	segmentLossRate float64
 	// isForgingProofs adds false proofs to the requests for votes.
 	isForgingProofs bool
 	// isDeclined has owners decline all optional requests, as they do when saturated.

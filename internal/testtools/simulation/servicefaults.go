@@ -14,6 +14,7 @@ func (m *mesh) addServices() {
 		s := m.addService(serviceConfig{isCoordinated: m.drawBool(0.15), learnsReplicas: m.layout.Replicas == 5 && m.drawBool(0.3)})
 		s.asksForReceipts = len(m.clients) == 1 && !s.collector.IsCoordinated
 		s.isForgingProofs, s.isDeclined = m.drawBool(0.1), m.drawBool(0.3)
+		s.segmentLossRate = drawElement(m.random, 0, 0, 0.01, 0.05)
 		m.clients = append(m.clients, s)
 	}
 }

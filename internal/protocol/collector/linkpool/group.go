@@ -61,10 +61,11 @@ func (g *Group) CloseIfFailed(slot int) {
 }
 
 // OpenVoteLink returns the link to the owner at slot, and opens one if there is none. It returns
-// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently.
+// nil if the owner lags by MaxLag requests or, unless isNeeded is set, has failed recently or is silent.
+// All requests on a silent link would reach the owner together, at the end of its pause or partition.
 func (g *Group) OpenVoteLink(slot int, isNeeded bool) *Link {
 	link := g.openOwnerLink(slot, &g.owners[slot].voteLink, clientwire.VoteProtocol, isNeeded)
-	if link != nil && link.openCount >= g.AttemptCount+MaxLag {
+	if link != nil && (link.openCount >= g.AttemptCount+MaxLag || !isNeeded && link.isSilent(g.pool.clock)) {
 		return nil
 	}
 	return link
@@ -94,7 +95,7 @@ func (g *Group) openOwnerLink(slot int, link **Link, protocol string, isNeeded b
 			return seed
 		}
 	}
-	*link, o.dialedAt = &Link{Address: address, Node: id, owner: o}, g.pool.clock.Now()
+	*link, o.dialedAt = &Link{Address: address, Node: id, owner: o, openedAt: g.pool.clock.Now()}, g.pool.clock.Now()
 	g.pool.environment.Open(*link)
 	return *link
 }

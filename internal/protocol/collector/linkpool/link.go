@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wilhaven/qcmesh/internal/model/topology"
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/timing"
 )
 
 var (
@@ -39,6 +40,9 @@ type Link struct {
 	openCount int
 	// activeAt is the time of the last reply, or of the request that ended an idle period.
 	activeAt time.Time
+	// openedAt is the start of the dial.
+	openedAt time.Time
+	pings    pingState
 	// VotedAt is the time of the last vote. AddressCheckAt is the earliest for the next read of
 	// the verifier's addresses. Both belong to package lookup.
 	VotedAt, AddressCheckAt time.Time
@@ -56,6 +60,11 @@ func (l *Link) HasOwner() bool { return l.owner != nil }
 // GetKeyGeneration returns the generation of the verifier's TLS key.
 func (l *Link) GetKeyGeneration() topology.KeyGeneration { return l.keyGeneration }
 
+// isSilent reports whether l has open requests, and has answered none for longer than a working verifier takes.
+func (l *Link) isSilent(clock *timing.Clock) bool {
+	return l.openCount > 0 && clock.IsDue(l.activeAt.Add(timing.AttemptTimeout))
+}
+
 // GetActiveAt returns the time of the last reply, or of the request that ended an idle period.
 func (l *Link) GetActiveAt() time.Time { return l.activeAt }
 
@@ -72,6 +81,7 @@ func (p *Pool) HandleConnect(link *Link, node topology.NodeID, generation topolo
 	}
 	p.directory.MarkReached(node)
 	link.Node, link.keyGeneration, link.isConnected = node, generation, true
+	link.pings.roundTrip = p.clock.Now().Sub(link.openedAt) / 2 // one each for TCP and TLS
 	return nil
 }
 
@@ -86,7 +96,8 @@ func (p *Pool) CloseIfUnusable(link *Link) {
 	var cause error
 	node := p.directory.GetNode(link.Node)
 	switch {
-	case link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(LinkTimeout)):
+	case link.openCount > 0 && p.clock.IsDue(link.activeAt.Add(LinkTimeout)) && !p.environment.WillResume(link):
+		// A link that outlasts a partition spares its owner a handshake with every client at the end.
 		cause = errUnresponsive
 	case link.owner != nil && node.Endpoint != link.Endpoint, link.isConnected && link.keyGeneration < node.MinKeyGeneration:
 		cause = errOutdated
@@ -132,6 +143,7 @@ func (p *Pool) markClosed(link *Link, cause error) {
 
 // Send queues a request, and counts it as open until RecordReply.
 func (p *Pool) Send(link *Link, frame []byte) {
+	link.pings.recordRequest(p.clock.Now(), link.openCount == 0)
 	if link.openCount == 0 {
 		link.activeAt = p.clock.Now()
 	}

@@ -1,0 +1,65 @@
+package collector
+
+import (
+	"time"
+
+	"github.com/wilhaven/qcmesh/internal/protocol/collector/linkpool"
+)
+
+// pingSchedule says when an attempt pings the owners that it waits for, in case a packet is lost.
+type pingSchedule struct {
+	// earliestLate is LateVoteMargin after the first vote, and zero before it. Owners that are
+	// all equally slow are busy, and have lost nothing.
+	earliestLate time.Time
+	// next is zero while no ping is planned.
+	next time.Time
+}
+
+// hasSpareOwner reports whether a would get a majority although one more vote were delayed.
+func (a *attempt) hasSpareOwner(pool *linkpool.Pool) bool {
+	count := a.voted.Count()
+	for _, link := range &a.awaited {
+		if link != nil && !pool.IsLate(link) {
+			count++
+		}
+	}
+	return count > a.group.Layout.Majority()
+}
+
+// sendDuePings also plans the next ping. Without a spare owner, as while a site is down, it does not wait until
+// a vote is late, which saves half a round trip and the margin. A group that declines requests gets no ping.
+func (a *attempt) sendDuePings(pool *linkpool.Pool, now time.Time) {
+	a.pings.next = time.Time{}
+	hasSpare := a.hasSpareOwner(pool)
+	if a.optional.declined != 0 || hasSpare && a.pings.earliestLate.IsZero() {
+		return
+	}
+	for _, link := range &a.awaited {
+		if link == nil {
+			continue
+		}
+		isEarly := !hasSpare && !pool.IsLate(link)
+		due := link.GetPingTime(isEarly, a.pings.earliestLate)
+		if !due.IsZero() && !due.After(now) {
+			pool.SendPing(link)
+			due = link.GetPingTime(isEarly, a.pings.earliestLate)
+		}
+		a.pings.planPing(due)
+	}
+}
+
+// planPing ignores a zero time.
+func (s *pingSchedule) planPing(due time.Time) {
+	if !due.IsZero() && (s.next.IsZero() || due.Before(s.next)) {
+		s.next = due
+	}
+}
+
+// recordVote reports whether the vote is the attempt's first.
+func (s *pingSchedule) recordVote(now time.Time) (isFirst bool) {
+	if isFirst = s.earliestLate.IsZero(); isFirst {
+		s.earliestLate = now.Add(linkpool.LateVoteMargin)
+		s.planPing(s.earliestLate)
+	}
+	return isFirst
+}

@@ -1,0 +1,63 @@
+# Lost packets while a site is down
+
+## The problem
+
+With one of three sites cut off, a verdict needs all four remaining owners. Two are remote, so four packets cross a link that loses 1%, and 4% of the calls lose one.
+With 10,000 clients a connection carries one request in three seconds, so no later packet shows the loss. A capture of a lost request, in ms:
+
+| Before | | With a ping | |
+|--:|---|--:|---|
+| 0 | The request is dropped. | 0 | The request is dropped. |
+| | | 10.7 | The client sends a ping of 27 bytes. |
+| | | 20.7 | The owner's kernel acknowledges it selectively. |
+| 224.4 | The client's kernel repeats the request. | 31.7 | The client's kernel repeats the request. |
+| 245.0 | The vote arrives. | 53.2 | The vote arrives. |
+
+A lost vote took 253 ms. With a ping, the owner's echo follows the vote by 10 ms, and the vote arrives after 52 ms.
+Linux's tail loss probe does not help: with one segment in flight it adds the 200 ms minimum timeout, to allow for a delayed acknowledgment.
+
+## Options
+
+`bench/cmd/failures` with sites 20 ms apart and 1% loss each way; 600 certificates a second from 2,000 clients in one site, which is the target's rate per connection.
+One run each, on four shared CPUs with stores in memory. Cells have the p99 of single seconds in ms. With all sites up, every variant had 22 to 27 ms.
+
+| Option | First 6 s after the cut | Then | Clients' CPU µs |
+|---|--:|--:|--:|
+| Before | 250 to 253 | 248 to 253 | 612 |
+| `tcp_thin_linear_timeouts`, which changes only later timeouts | 250 to 254 | 248 to 254 | 548 |
+| A minimum timeout of 8 ms (`tcp_rto_min_us`; the socket option needs Linux 6.15) | 71 to 82 | 66 to 77 | 525 |
+| A ping once the vote is 10 ms late | 72 to 73 | 72 to 99 | 556 |
+| **That, and an early ping while the call has no spare owner** | 72 to 74 | 52 to 54 | 632 |
+| The same with Reno instead of BBR | 71 to 73 | 52 to 72 | 570 |
+| The same with the minimum timeout of 8 ms | 52 to 104 | 53 to 73 | 614 |
+| An early ping after every remote request (`bench/rejected/always-ping.patch`) | 52 to 54 | 53 to 57 | 675 |
+
+A late ping needs three round trips and the margin. The early one needs two and a half. A client learns that it has no spare owner from its
+first call after the cut, so that call gets only the late ping. Such calls are over a quarter of all for about five seconds.
+Pinging always removes those seconds, but adds two packets per remote owner to every call of a healthy mesh, for good.
+
+Rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| A duplicate of the request | TCP delivers in order, so it waits behind the lost one. It does a ping's job, and then costs a second vote. |
+| A second path through a near owner | A vote counts by the TLS identity of its connection. A relayed one would need a signature or a key per client and owner, and the near owners would carry twice the requests when a third of the group is gone. It would give about 23 ms if always used, and 53 ms if used when a vote is late. |
+| A second connection to each owner | Twice the six million connections, and their handshakes |
+| A copy over UDP | Another port in every firewall, and a record layer of our own |
+
+## Overload
+
+A late vote usually means a busy owner, and a ping must not add to that. Three rules bound them, each with a test. No late ping precedes the attempt's first vote. An attempt with a declined request
+sends none. A link has three, and gets them back only with a vote that is not late, judged by the shortest round trip that it has seen.
+A smoothed estimate was rejected: it would rise with the queue, and pings would resume. The cost is that a route which becomes 10 ms longer gets no pings until its next connection.
+
+## The site's return
+
+A link without an answer was closed after 10 s. So the returning owners got a handshake from every client, and a lost SYN cost 1 s. Until then each call had queued its request on
+that link, and the owners got them all at once. Now a link that has been silent for 1.7 s gets only the requests that a majority needs, and it stays open while the
+kernel retransmits every second (`TCP_RTO_MAX_MS`). In the runs above, p99 in the two seconds after the return fell from 253 and 103 ms to 57 and 36.
+With another site cut off then, the worst second fell from 317 to 75 ms.
+
+An older kernel's backoff can outlast the partition by two minutes, so there the link still closes after 10 s. Dialing a replacement beside the stalled link would
+cover both, and was not built: it needs a second descriptor per lost owner, and its pending dials would bring back the handshakes.
+The cost of keeping a link is that an owner whose machine is lost, and which returns at another IP address, is dialed only after 5 minutes, or when a call is overdue.
